@@ -1,0 +1,17 @@
+cmake_minimum_required(VERSION 3.25)
+project(twinwarp VERSION 0.1.0 LANGUAGES C CXX)
+
+option(TWINWARP_BUILD_TESTS "Build the tests" ON)
+set(TWINWARP_SANITIZE "" CACHE STRING
+    "Value of -fsanitize, such as address,undefined or thread")
+
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/layer.cmake)
+
+# Lowest layer first. A layer may depend only on layers listed before it.
+foreach(layer
+    base kernel phold plant storage transport history cluster replication
+    ingest twin scenario client connectors api node simulator cli)
+  add_subdirectory(src/${layer})
+endforeach()

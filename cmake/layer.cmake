@@ -1,0 +1,44 @@
+# twinwarp_add_layer(NAME [DEPENDS ...] [TEST_DEPENDS ...])
+#
+# Builds the current directory's *.cc and *.proto files into the library
+# twinwarp_NAME, and its *_test.cc files into the executable NAME_test. Files
+# named *_main.cc are left to the caller.
+function(twinwarp_add_layer name)
+  cmake_parse_arguments(LAYER "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
+  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
+
+  set(generated_root ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated_root})
+  foreach(proto ${protos})
+    file(RELATIVE_PATH stem ${PROJECT_SOURCE_DIR}/src ${proto})
+    string(REGEX REPLACE "\\.proto$" ".pb" stem ${generated_root}/${stem})
+    add_custom_command(
+      OUTPUT ${stem}.cc ${stem}.h
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src
+              --cpp_out ${generated_root} ${proto}
+      DEPENDS ${proto})
+    list(APPEND sources ${stem}.cc ${stem}.h)
+  endforeach()
+
+  add_library(twinwarp_${name} STATIC ${sources})
+  set_target_properties(twinwarp_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(twinwarp_${name}
+    PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_include_directories(twinwarp_${name}
+    SYSTEM PUBLIC $<BUILD_INTERFACE:${generated_root}>)
+  target_link_libraries(twinwarp_${name} PUBLIC ${LAYER_DEPENDS})
+  if(protos)
+    target_link_libraries(twinwarp_${name} PUBLIC protobuf::libprotobuf)
+  endif()
+
+  if(TWINWARP_BUILD_TESTS AND tests)
+    add_executable(${name}_test ${tests})
+    target_link_libraries(${name}_test PRIVATE
+      twinwarp_${name} ${LAYER_TEST_DEPENDS} GTest::gmock GTest::gtest_main)
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST
+                         DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name})
+  endif()
+endfunction()

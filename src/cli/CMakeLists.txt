@@ -1,0 +1,7 @@
+twinwarp_add_layer(cli DEPENDS
+  CLI11::CLI11
+  nlohmann_json::nlohmann_json
+  twinwarp_base
+)
+add_executable(twinwarp twinwarp_main.cc)
+target_link_libraries(twinwarp PRIVATE twinwarp_cli)

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <stdexcept>
+#include <string>
+#include <utility>
+
+#include "absl/status/statusor.h"
+
+namespace twinwarp {
+
+// Ends a command: main prints the message to standard error and exits with 1.
+class CommandError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+inline void throw_if_error(const absl::Status& status) {
+  if (!status.ok()) throw CommandError(std::string(status.message()));
+}
+
+template <typename Result>
+Result get_or_throw(absl::StatusOr<Result> result) {
+  throw_if_error(result.status());
+  return *std::move(result);
+}
+
+// Each function adds subcommands to `app` and is defined in the file named
+// after them.
+
+}  // namespace twinwarp

@@ -1,0 +1,16 @@
+#include <exception>
+#include <iostream>
+
+#include "cli/command.h"
+
+int main(int argc, char** argv) {
+  try {
+    CLI::App app("A fault-tolerant Time Warp digital twin", "twinwarp");
+    app.require_subcommand(1);
+    CLI11_PARSE(app, argc, argv);
+    return 0;
+  } catch (const std::exception& error) {
+    std::cerr << "twinwarp: " << error.what() << '\n';
+    return 1;
+  }
+}

@@ -1,0 +1,1 @@
+twinwarp_add_layer(cluster DEPENDS twinwarp_history twinwarp_transport)

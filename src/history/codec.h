@@ -1,0 +1,31 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "history/history.pb.h"
+#include "history/segment.h"
+
+// Conversions between history and its stored and wire form. Thread-safe.
+namespace twinwarp {
+
+void append_reading(const Reading& reading, pb::Readings& columns);
+std::vector<Reading> unpack_readings(const pb::Readings& columns);
+
+void append_change(const StateChange& change, pb::Changes& columns);
+std::vector<StateChange> unpack_changes(const pb::Changes& columns);
+
+void append_event(const Event& event, pb::Events& columns);
+std::vector<Event> unpack_events(const pb::Events& columns);
+
+pb::Snapshot pack_snapshot(const Snapshot& snapshot);
+Snapshot unpack_snapshot(const pb::Snapshot& packed);
+
+// Returns the compressed and checksummed part of `segment` through `end_time`.
+std::string encode_segment(const Segment& segment, Time end_time);
+absl::StatusOr<Segment> decode_segment(std::string_view encoded);
+
+}  // namespace twinwarp

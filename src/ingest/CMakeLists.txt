@@ -1,0 +1,1 @@
+twinwarp_add_layer(ingest DEPENDS twinwarp_cluster)

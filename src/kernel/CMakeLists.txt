@@ -1,0 +1,1 @@
+twinwarp_add_layer(kernel DEPENDS twinwarp_base)

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <cstring>
+#include <string_view>
+#include <tuple>
+
+#include "base/check.h"
+#include "kernel/event.h"
+
+namespace twinwarp {
+
+// A number, boolean or short string. Equality is bitwise.
+class Value {
+ public:
+  // kBadQuality: the source reported that the sensor has no valid value.
+  enum class Type : std::uint8_t { kNumber, kBoolean, kString, kBadQuality };
+  static constexpr std::size_t kMaxStringSize = 30;
+
+  static Value from_number(double number) {
+    return {Type::kNumber, &number, sizeof(number)};
+  }
+  static Value from_boolean(bool boolean) {
+    const double number = boolean ? 1 : 0;
+    return {Type::kBoolean, &number, sizeof(number)};
+  }
+  // Requires: text.size() <= kMaxStringSize.
+  static Value from_string(std::string_view text) {
+    TWINWARP_CHECK(text.size() <= kMaxStringSize);
+    return {Type::kString, text.empty() ? "" : text.data(), text.size()};
+  }
+  static Value from_bad_quality() { return {Type::kBadQuality, "", 0}; }
+
+  // The number 0.
+  Value() = default;
+
+  Type get_type() const { return type_; }
+  // Requires: kNumber, or kBoolean, for which the result is 0 or 1.
+  double get_number() const {
+    double number = 0;
+    std::memcpy(&number, bytes_.data(), sizeof(number));
+    return number;
+  }
+  // Requires: kString.
+  std::string_view get_string() const { return {bytes_.data(), size_}; }
+
+  bool operator==(const Value&) const = default;
+
+ private:
+  Value(Type type, const void* data, std::size_t size)
+      : type_(type), size_(static_cast<std::uint8_t>(size)) {
+    std::memcpy(bytes_.data(), data, size);
+  }
+
+  std::array<char, kMaxStringSize> bytes_{};
+  Type type_ = Type::kNumber;
+  std::uint8_t size_ = sizeof(double);
+};
+
+// An external input: a sensor reading or a parameter change.
+struct Reading {
+  // Identifies the reading and orders it like the key of its event.
+  auto get_identity() const { return std::tuple(time, sensor, sequence); }
+  bool operator==(const Reading&) const = default;
+
+  Time time = 0;
+  SensorIndex sensor = 0;
+  std::uint32_t sequence = 0;
+  Value value;
+};
+
+struct ReadingOrder {
+  bool operator()(const Reading& left, const Reading& right) const {
+    return left.get_identity() < right.get_identity();
+  }
+};
+
+inline Event convert_to_event(const Reading& reading, ObjectIndex receiver) {
+  return {.time = reading.time,
+          .send_time = reading.time,
+          .depth = 0,
+          .sender = reading.sensor | kSensorSenderFlag,
+          .index = reading.sequence,
+          .receiver = receiver,
+          .payload = Payload::encode(reading.value)};
+}
+
+// Requires: event.is_reading().
+inline Reading convert_to_reading(const Event& event) {
+  return {.time = event.time,
+          .sensor = event.sender & ~kSensorSenderFlag,
+          .sequence = event.index,
+          .value = event.payload.decode<Value>()};
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,59 @@
+#include "kernel/snapshot.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <iterator>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace twinwarp {
+
+std::uint32_t get_failure_code(std::string_view state) {
+  std::uint32_t code = 0;
+  std::memcpy(&code, state.data(), sizeof(code));
+  return code;
+}
+
+std::uint64_t hash_reading(const Reading& reading) {
+  static_assert(std::has_unique_object_representations_v<Reading>);
+  return XXH3_64bits(&reading, sizeof(reading));
+}
+
+std::uint64_t compute_digest(const Snapshot& snapshot) {
+  static_assert(std::has_unique_object_representations_v<Event>);
+  std::uint64_t digest = snapshot.reading_digest;
+  for (const ObjectState& state : snapshot.objects) {
+    digest += XXH3_64bits_withSeed(state.bytes.data(), state.bytes.size(),
+                                   std::uint64_t{state.object} + 1);
+  }
+  for (const Event& event : snapshot.pending_events) {
+    digest += XXH3_64bits(&event, sizeof(event));
+  }
+  return digest;
+}
+
+std::string format_digest(std::uint64_t digest) {
+  return fmt::format("{:016x}", digest);
+}
+
+Snapshot merge_snapshots(std::vector<Snapshot> parts) {
+  Snapshot merged;
+  for (Snapshot& part : parts) {
+    merged.time = part.time;
+    merged.reading_digest += part.reading_digest;
+    std::move(part.objects.begin(), part.objects.end(),
+              std::back_inserter(merged.objects));
+    merged.pending_events.insert(merged.pending_events.end(),
+                                 part.pending_events.begin(),
+                                 part.pending_events.end());
+  }
+  std::sort(merged.objects.begin(), merged.objects.end(),
+            [](const ObjectState& left, const ObjectState& right) {
+              return left.object < right.object;
+            });
+  return merged;
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "kernel/gvt.h"
+#include "kernel/model.h"
+#include "kernel/reading.h"
+#include "kernel/snapshot.h"
+
+namespace twinwarp {
+
+// Identifies a thread or node that runs a TimeWarpEngine. Need not be dense.
+using WorkerIndex = std::uint32_t;
+
+// Receives the history that TimeWarpEngine::commit_through makes final.
+class CommitSink {
+ public:
+  virtual ~CommitSink() = default;
+
+  // The state of `object` after all its events at `time`. Called only if that
+  // instant modified it, and in time order for each object.
+  virtual void record_state(Time time, ObjectIndex object,
+                            std::string_view state) = 0;
+
+  // An uncancelled event to a local object with send_time in the committed
+  // interval and time > send_time, whenever it is due.
+  virtual void record_event(const Event& event) = 0;
+};
+
+struct TimeWarpOptions {
+  // Bounds saved states, queues and unsent messages. At the budget only the
+  // earliest work runs.
+  std::size_t memory_budget_bytes = std::size_t{128} << 20;
+  // Required in order to pass a CommitSink.
+  bool records_history = false;
+};
+
+struct TimeWarpStatistics {
+  std::uint64_t executed_count = 0;
+  std::uint64_t committed_count = 0;
+  std::uint64_t rolled_back_count = 0;
+  std::uint64_t remote_event_count = 0;
+  std::uint64_t remote_anti_message_count = 0;
+  std::size_t memory_bytes = 0;
+};
+
+// One worker of an optimistic simulation, with per-object rollback. Performs no
+// I/O and reads no clock. Not thread-safe. The caller delivers each batch
+// exactly once, in order for each pair of workers.
+class TimeWarpEngine {
+ public:
+  // Simulates the objects of `snapshot`. `owners` gives the worker of every
+  // object of the model. `model` must outlive the engine.
+  TimeWarpEngine(const Model& model, Snapshot snapshot,
+                 std::shared_ptr<const std::vector<WorkerIndex>> owners,
+                 WorkerIndex self, const TimeWarpOptions& options);
+  ~TimeWarpEngine();
+
+  // May roll the receiver back. Requires: a local receiver, an identity not
+  // added before, and a time after the committed time. The caller caps its GVT
+  // reports at the earliest time at which it may still add a reading.
+  void add_reading(const Reading& reading);
+
+  void receive_batch(WorkerIndex sender, std::string_view batch);
+
+  // Executes at most `event_limit` events at or before `horizon`. Returns the
+  // number executed; 0 means that nothing can run now.
+  std::size_t run_events(Time horizon, std::size_t event_limit);
+
+  // Passes the unsent events and anti-messages to `send`, batched by worker.
+  void flush_batches(absl::FunctionRef<void(WorkerIndex, std::string)> send);
+
+  // Requires: `wave` counts from 1, every worker has reported for wave - 1, and
+  // flush_batches was called after the last other non-const call.
+  GvtReport report_gvt(std::uint64_t wave);
+
+  // Frees the history at or before `time`, after passing it to `sink` unless
+  // that is null. Requires: time < GVT, and not below an earlier call's.
+  void commit_through(Time time, CommitSink* sink);
+
+  // Returns the state of a local object after the events at or before `time`
+  // that have been executed so far. Requires: time >= the committed time.
+  std::string copy_state(ObjectIndex object, Time time) const;
+
+  // Returns the cut of the local objects at the committed time.
+  Snapshot take_snapshot() const;
+
+  TimeWarpStatistics get_statistics() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace twinwarp

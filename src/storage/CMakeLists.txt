@@ -1,0 +1,1 @@
+twinwarp_add_layer(storage DEPENDS twinwarp_base)

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+
+namespace twinwarp {
+
+// Operations that take effect atomically and in order.
+struct WriteBatch {
+  struct Operation {
+    enum class Type { kPut, kErase, kEraseRange };
+    Type type;
+    std::string key;
+    // The value for kPut; the exclusive end key for kEraseRange.
+    std::string argument;
+  };
+
+  void put(std::string key, std::string value) {
+    operations.push_back(
+        {Operation::Type::kPut, std::move(key), std::move(value)});
+  }
+  void erase(std::string key) {
+    operations.push_back({Operation::Type::kErase, std::move(key), {}});
+  }
+  void erase_range(std::string begin, std::string end) {
+    operations.push_back(
+        {Operation::Type::kEraseRange, std::move(begin), std::move(end)});
+  }
+
+  std::vector<Operation> operations;
+};
+
+struct DiskSpace {
+  std::uint64_t free_bytes = 0;
+  std::uint64_t total_bytes = 0;
+};
+
+// A node's ordered key-value store. All calls and callbacks are on the protocol
+// thread. The first byte of a key names its owner; see docs/formats.md.
+//
+// Failures are not returned. After a failed write no further callback runs, a
+// failed read throws StorageError, and in both cases the owner of the Storage
+// destroys the node and starts a new incarnation.
+class Storage {
+ public:
+  virtual ~Storage() = default;
+
+  // Returns at once. Batches become durable in the order of the calls, and each
+  // `on_durable`, which may be empty, runs in that order, never within this
+  // call. Reads are guaranteed to observe a batch only once it is durable.
+  virtual void write(WriteBatch batch, std::function<void()> on_durable) = 0;
+
+  virtual std::optional<std::string> read(std::string_view key) = 0;
+
+  // Visits the entries in [begin, end) in key order until `visit` is false.
+  virtual void scan(
+      std::string_view begin, std::string_view end,
+      absl::FunctionRef<bool(std::string_view key, std::string_view value)>
+          visit) = 0;
+
+  // Cheap; may be a second old.
+  virtual DiskSpace get_space() = 0;
+};
+
+class StorageError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+}  // namespace twinwarp

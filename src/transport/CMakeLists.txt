@@ -1,0 +1,1 @@
+twinwarp_add_layer(transport DEPENDS twinwarp_base)

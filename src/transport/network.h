@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace twinwarp {
+
+using NodeIndex = std::uint32_t;
+
+// Lanes are independent streams, so that a large transfer cannot delay a commit
+// round.
+enum class Lane : std::uint8_t { kLive, kBulk, kScenario };
+inline constexpr std::size_t kLaneCount = 3;
+
+// Receives from a Network, on the protocol thread and never within a call of
+// the Network.
+class NetworkHandler {
+ public:
+  virtual ~NetworkHandler() = default;
+
+  virtual void handle_message(NodeIndex sender, Lane lane,
+                              std::string_view message) = 0;
+
+  // Messages already sent to `peer` on `lane` may have been lost: a connection
+  // was refused, was reset, timed out or overflowed its queue.
+  virtual void handle_link_failure(NodeIndex peer, Lane lane) = 0;
+};
+
+// Messages between nodes, including from a node to itself. Within one peer and
+// lane they arrive in order and at most once, and are lost or overtaken only
+// around a link failure or reset_link. Connections open on demand.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Never blocks.
+  virtual void send_message(NodeIndex receiver, Lane lane,
+                            std::string message) = 0;
+
+  // Sets the "host:port" of a node that the configuration does not list.
+  virtual void set_address(NodeIndex peer, const std::string& address) = 0;
+
+  // Closes the outgoing connections to `peer` and drops their queues, without
+  // calling handle_link_failure.
+  virtual void reset_link(NodeIndex peer) = 0;
+
+  virtual std::size_t get_queued_bytes(NodeIndex peer, Lane lane) const = 0;
+};
+
+}  // namespace twinwarp

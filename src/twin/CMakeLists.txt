@@ -1,0 +1,1 @@
+twinwarp_add_layer(twin DEPENDS twinwarp_ingest)

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "cluster/cluster.pb.h"
+#include "cluster/partitioned_model.h"
+#include "history/segment.h"
+#include "ingest/batch.h"
+#include "transport/network.h"
+
+namespace twinwarp {
+
+// Reads the committed history of several LPs on the nodes that store it.
+struct HistoryQuery {
+  // The name given to register_history_function.
+  std::string function;
+  std::string argument;
+  // The interval (from, to], or the instant `to` if from == to.
+  Time from = 0;
+  Time to = 0;
+  // Empty means all LPs.
+  std::vector<LpIndex> lps;
+};
+
+// Evaluates a HistoryQuery on one segment, with `from` and `to` clipped to it.
+// It must ignore entries after `to`, which may be uncommitted. It runs on the
+// protocol thread and should take about a millisecond at most.
+using HistoryFunction = std::function<std::string(
+    const Segment& segment, Time from, Time to, std::string_view argument)>;
+
+// For each LP in query order, the results of its segments in time order. An
+// instant has exactly one segment.
+using HistoryResult = std::vector<std::vector<std::string>>;
+
+struct SpeculativeState {
+  Time time = 0;
+  Time commit_point = 0;
+  std::string state;
+  // As in LpState, for this object's sensors.
+  std::vector<Reading> last_readings;
+};
+
+using CallHandler = std::function<void(
+    NodeIndex caller, std::string_view request, Callback<std::string> reply)>;
+
+// Counters of this node since it started, and its current gauges.
+struct NodeStatistics {
+  std::uint64_t admitted_reading_count = 0;
+  std::uint64_t executed_event_count = 0;
+  std::uint64_t committed_event_count = 0;
+  std::uint64_t rolled_back_count = 0;
+  std::uint64_t remote_anti_message_count = 0;
+  std::uint64_t commit_round_count = 0;
+  std::uint64_t uncommitted_reading_count = 0;
+  std::uint64_t missing_segment_count = 0;
+  std::size_t engine_memory_bytes = 0;
+  // The last commit point announced to this node; a lower bound.
+  Time commit_point = kMinTime;
+  // Whether this node takes part in an activated epoch.
+  bool is_ready = false;
+};
+
+// The live twin as seen from any node. All calls and callbacks are on the
+// protocol thread. A callback may run within the call, and runs within 3 s with
+// kUnavailable if the outcome cannot be determined; only a history query that
+// makes progress may take longer.
+class TwinService {
+ public:
+  virtual ~TwinService() = default;
+
+  virtual NodeIndex get_node_index() const = 0;
+  virtual const pb::Genesis& get_genesis() const = 0;
+  virtual const PartitionedModel& get_model() const = 0;
+  // The newest activated configuration known here; its epoch is 0 if none is.
+  virtual const pb::Configuration& get_configuration() const = 0;
+  virtual NodeStatistics get_statistics() const = 0;
+
+  // Succeeds once every reading is durable or refused.
+  virtual void submit_readings(IngestBatch batch,
+                               Callback<IngestResult> done) = 0;
+  virtual void close_source(std::string source, StatusCallback done) = 0;
+
+  // Linearizable.
+  virtual void get_commit_point(Callback<Time> done) = 0;
+
+  virtual void get_status(Callback<pb::ClusterStatus> done) = 0;
+
+  // Every node must register the same functions before it handles messages.
+  virtual void register_history_function(std::string name,
+                                         HistoryFunction function) = 0;
+
+  // Fails with kFailedPrecondition if query.to is after the confirmed commit
+  // point, and with kOutOfRange if query.from is before the retained history.
+  virtual void query_history(HistoryQuery query,
+                             Callback<HistoryResult> done) = 0;
+
+  // Returns the live timeline's current estimate for wall-clock.
+  virtual void read_speculative_state(ObjectIndex object,
+                                      Callback<SpeculativeState> done) = 0;
+
+  // Moves all LPs off `node`, or allows them back.
+  virtual void set_drained(NodeIndex node, bool is_drained,
+                           StatusCallback done) = 0;
+
+  // Remote calls for higher layers: at most once, on Lane::kBulk.
+  virtual void register_call(std::string name, CallHandler handler) = 0;
+  virtual void call_node(NodeIndex node, std::string name, std::string request,
+                         Duration timeout, Callback<std::string> done) = 0;
+};
+
+}  // namespace twinwarp
