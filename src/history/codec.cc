@@ -1,0 +1,223 @@
+#include "history/codec.h"
+
+#include <zstd.h>
+
+#include <memory>
+
+namespace twinwarp {
+namespace {
+
+constexpr int kCompressionLevel = 1;
+constexpr std::uint64_t kTypeMask = 3;
+constexpr std::uint64_t kSequenceFlag = 4;
+constexpr int kSensorShift = 3;
+
+std::string compress_bytes(std::string_view bytes) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>
+      context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel,
+                         kCompressionLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  std::string compressed(ZSTD_compressBound(bytes.size()), '\0');
+  const std::size_t size =
+      ZSTD_compress2(context.get(), compressed.data(), compressed.size(),
+                     bytes.data(), bytes.size());
+  TWINWARP_CHECK(!ZSTD_isError(size));
+  compressed.resize(size);
+  compressed.shrink_to_fit();
+  return compressed;
+}
+
+absl::StatusOr<std::string> decompress_bytes(std::string_view compressed) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)>
+      context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  const auto size =
+      ZSTD_getFrameContentSize(compressed.data(), compressed.size());
+  if (size > static_cast<unsigned>(std::numeric_limits<int>::max())) {
+    return absl::DataLossError("segment has an invalid zstd frame header");
+  }
+  std::string bytes(size, '\0');
+  const std::size_t result =
+      ZSTD_decompressDCtx(context.get(), bytes.data(), bytes.size(),
+                          compressed.data(), compressed.size());
+  if (ZSTD_isError(result) != 0) {
+    return absl::DataLossError(std::string("segment cannot be decompressed: ") +
+                               ZSTD_getErrorName(result));
+  }
+  return bytes;
+}
+
+template <typename Consumer>
+void visit_readings(const pb::Readings& columns, Consumer consume) {
+  Reading reading;
+  int sequence_index = 0;
+  int number_index = 0;
+  int string_index = 0;
+  for (int index = 0; index < columns.headers_size(); ++index) {
+    const std::uint64_t header = columns.headers(index);
+    reading.time += columns.time_deltas(index);
+    reading.sensor = static_cast<SensorIndex>(header >> kSensorShift);
+    reading.sequence =
+        (header & kSequenceFlag) != 0 ? columns.sequences(sequence_index++) : 0;
+    switch (static_cast<Value::Type>(header & kTypeMask)) {
+      case Value::Type::kNumber:
+        reading.value = Value::from_number(columns.numbers(number_index++));
+        break;
+      case Value::Type::kBoolean:
+        reading.value =
+            Value::from_boolean(columns.numbers(number_index++) != 0);
+        break;
+      case Value::Type::kString:
+        reading.value = Value::from_string(columns.strings(string_index++));
+        break;
+      case Value::Type::kBadQuality:
+        reading.value = Value::from_bad_quality();
+        break;
+    }
+    consume(reading);
+  }
+}
+
+}  // namespace
+
+void append_reading(const Reading& reading, pb::Readings& columns) {
+  const Value::Type type = reading.value.get_type();
+  columns.add_time_deltas(reading.time - columns.last_time());
+  columns.set_last_time(reading.time);
+  columns.add_headers(std::uint64_t{reading.sensor} << kSensorShift |
+                      (reading.sequence != 0 ? kSequenceFlag : 0) |
+                      static_cast<std::uint64_t>(type));
+  if (reading.sequence != 0) columns.add_sequences(reading.sequence);
+  if (type == Value::Type::kString) {
+    columns.add_strings(std::string(reading.value.get_string()));
+  } else if (type != Value::Type::kBadQuality) {
+    columns.add_numbers(reading.value.get_number());
+  }
+}
+
+std::vector<Reading> unpack_readings(const pb::Readings& columns) {
+  std::vector<Reading> readings;
+  readings.reserve(columns.headers_size());
+  visit_readings(columns,
+                 [&](const Reading& reading) { readings.push_back(reading); });
+  return readings;
+}
+
+void append_change(const StateChange& change, pb::Changes& columns) {
+  columns.add_time_deltas(change.time - columns.last_time());
+  columns.set_last_time(change.time);
+  columns.add_objects(change.state.object);
+  columns.add_states(change.state.bytes);
+}
+
+std::vector<StateChange> unpack_changes(const pb::Changes& columns) {
+  std::vector<StateChange> changes;
+  changes.reserve(columns.objects_size());
+  Time time = 0;
+  for (int index = 0; index < columns.objects_size(); ++index) {
+    time += columns.time_deltas(index);
+    changes.push_back({time, {columns.objects(index), columns.states(index)}});
+  }
+  return changes;
+}
+
+void append_event(const Event& event, pb::Events& columns) {
+  TWINWARP_CHECK(event.time > event.send_time);
+  columns.add_send_time_deltas(event.send_time - columns.last_send_time());
+  columns.set_last_send_time(event.send_time);
+  columns.add_delays(event.time - event.send_time);
+  columns.add_receivers(event.receiver);
+  columns.add_sender_offsets(std::int64_t{event.sender} - event.receiver);
+  columns.add_indexes(event.index);
+  columns.mutable_payloads()->append(
+      reinterpret_cast<const char*>(&event.payload), sizeof(Payload));
+}
+
+std::vector<Event> unpack_events(const pb::Events& columns) {
+  std::vector<Event> events(columns.receivers_size());
+  TWINWARP_CHECK(columns.payloads().size() == events.size() * sizeof(Payload));
+  Time send_time = 0;
+  for (int index = 0; index < columns.receivers_size(); ++index) {
+    Event& event = events[index];
+    send_time += columns.send_time_deltas(index);
+    event.send_time = send_time;
+    event.time = send_time + static_cast<Duration>(columns.delays(index));
+    event.receiver = columns.receivers(index);
+    event.sender = static_cast<std::uint32_t>(event.receiver +
+                                              columns.sender_offsets(index));
+    event.index = columns.indexes(index);
+    std::memcpy(event.payload.bytes.data(),
+                columns.payloads().data() + index * sizeof(Payload),
+                sizeof(Payload));
+  }
+  return events;
+}
+
+pb::Snapshot pack_snapshot(const Snapshot& snapshot) {
+  pb::Snapshot packed;
+  packed.set_time(snapshot.time);
+  packed.set_reading_digest(snapshot.reading_digest);
+  pb::Changes& states = *packed.mutable_states();
+  for (const ObjectState& state : snapshot.objects) {
+    states.add_objects(state.object);
+    states.add_states(state.bytes);
+  }
+  for (const Event& event : snapshot.pending_events) {
+    append_event(event, *packed.mutable_pending_events());
+  }
+  return packed;
+}
+
+Snapshot unpack_snapshot(const pb::Snapshot& packed) {
+  Snapshot snapshot{.time = packed.time(),
+                    .pending_events = unpack_events(packed.pending_events()),
+                    .reading_digest = packed.reading_digest()};
+  const pb::Changes& states = packed.states();
+  snapshot.objects.reserve(states.objects_size());
+  for (int index = 0; index < states.objects_size(); ++index) {
+    snapshot.objects.push_back({states.objects(index), states.states(index)});
+  }
+  return snapshot;
+}
+
+std::string encode_segment(const Segment& segment, Time end_time) {
+  pb::Segment packed;
+  *packed.mutable_checkpoint() = pack_snapshot(segment.checkpoint.snapshot);
+  for (const Reading& reading : segment.checkpoint.last_readings) {
+    append_reading(reading, *packed.mutable_last_readings());
+  }
+  for (const Reading& reading : segment.readings) {
+    if (reading.time > end_time) break;
+    append_reading(reading, *packed.mutable_readings());
+  }
+  for (const StateChange& change : segment.changes) {
+    if (change.time <= end_time) {
+      append_change(change, *packed.mutable_changes());
+    }
+  }
+  for (const Event& event : segment.events) {
+    if (event.send_time <= end_time) {
+      append_event(event, *packed.mutable_events());
+    }
+  }
+  return compress_bytes(packed.SerializeAsString());
+}
+
+absl::StatusOr<Segment> decode_segment(std::string_view encoded) {
+  const absl::StatusOr<std::string> bytes = decompress_bytes(encoded);
+  if (!bytes.ok()) return bytes.status();
+  pb::Segment packed;
+  if (!packed.ParseFromString(*bytes)) {
+    return absl::DataLossError("segment is not a valid Protobuf message");
+  }
+  Segment segment{.checkpoint = {unpack_snapshot(packed.checkpoint()),
+                                 unpack_readings(packed.last_readings())},
+                  .changes = unpack_changes(packed.changes()),
+                  .events = unpack_events(packed.events())};
+  visit_readings(packed.readings(), [&](const Reading& reading) {
+    segment.readings.insert(segment.readings.end(), reading);
+  });
+  return segment;
+}
+
+}  // namespace twinwarp
