@@ -1,0 +1,62 @@
+"""Fixtures for the end-to-end tests, which drive the built twinwarp program."""
+
+import contextlib
+import json
+import shutil
+
+import pytest
+
+from local_cluster import LocalCluster, run_twinwarp
+
+
+@pytest.fixture(scope="session")
+def generated_plant(tmp_path_factory):
+    """The path of a generated plant with 600 objects in 10 LPs."""
+    path = tmp_path_factory.mktemp("plant") / "plant.json"
+    run_twinwarp(
+        "generate", "--objects", 600, "--lps", 10, "--seed", 1, "--output", path
+    )
+    return path
+
+
+@contextlib.contextmanager
+def create_cluster_factory(tmp_path_factory, default_plant):
+    with contextlib.ExitStack() as cleanup:
+
+        def start_cluster(*options, plant=default_plant, node_count=5):
+            directory = tmp_path_factory.mktemp("cluster")
+            if isinstance(plant, dict):
+                (directory / "plant.json").write_text(json.dumps(plant))
+                plant = directory / "plant.json"
+            cluster = LocalCluster(
+                directory / "cluster", plant, *options, node_count=node_count
+            )
+            # The logs stay for diagnosis; the databases are large.
+            cleanup.callback(
+                shutil.rmtree, cluster.directory / "data", ignore_errors=True
+            )
+            cleanup.callback(cluster.stop)
+            cluster.start()
+            return cluster
+
+        yield start_cluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory, generated_plant):
+    """start_cluster(*options, plant=PATH_OR_DICT, node_count=5), for one test."""
+    with create_cluster_factory(tmp_path_factory, generated_plant) as factory:
+        yield factory
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster(tmp_path_factory, generated_plant):
+    """Like start_cluster, for a fixture that a module's tests share."""
+    with create_cluster_factory(tmp_path_factory, generated_plant) as factory:
+        yield factory
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    """Five nodes with the generated plant; tests must leave them running."""
+    return start_module_cluster()
