@@ -1,0 +1,139 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <type_traits>
+#include <vector>
+
+#include "kernel/event.h"
+#include "kernel/snapshot.h"
+
+namespace twinwarp {
+
+// Failure codes from kFirstKernelFailure up are set by the kernel.
+inline constexpr std::uint32_t kFirstKernelFailure = 0xffff0000;
+// The delay was negative or overflowed Time, or the receiver does not exist.
+inline constexpr std::uint32_t kInvalidSendFailure = kFirstKernelFailure;
+// A send exceeded kMaxZeroDelayDepth or kMaxSendsPerInstant.
+inline constexpr std::uint32_t kZeroDelayFailure = kFirstKernelFailure + 1;
+// The handler threw std::logic_error, as an out-of-range state access does.
+inline constexpr std::uint32_t kHandlerFailure = kFirstKernelFailure + 2;
+
+inline constexpr std::uint32_t kMaxZeroDelayDepth = 1U << 16;
+inline constexpr std::uint32_t kMaxSendsPerInstant = 1U << 18;
+
+// What an engine stores for each object.
+struct ObjectStorage {
+  std::string bytes;
+  Time last_send_time = kMinTime;
+  std::uint32_t send_count = 0;
+};
+
+// A handler's access to its own object. Offsets and sizes exclude the kernel
+// header. The model bytes are aligned to 8.
+class EventContext {
+ public:
+  explicit EventContext(ObjectIndex object_count)
+      : object_count_(object_count) {}
+
+  Time get_time() const { return time_; }
+  ObjectIndex get_object() const { return object_; }
+
+  std::size_t get_state_size() const {
+    return storage_->bytes.size() - kStateHeaderSize;
+  }
+
+  // Returns the state at `offset`. The reference observes later writes, and is
+  // valid until resize_state is called or the handler returns.
+  template <typename Field>
+  const Field& read_state(std::size_t offset = 0) const {
+    return read_state_array<Field>(offset, 1)[0];
+  }
+
+  // Like read_state, but writable. Every write must go through this function or
+  // modify_state_array, which is what lets an engine undo it. The cost of a
+  // call is proportional to sizeof(Field).
+  template <typename Field>
+  Field& modify_state(std::size_t offset = 0) {
+    return modify_state_array<Field>(offset, 1)[0];
+  }
+
+  template <typename Field>
+  std::span<const Field> read_state_array(std::size_t offset,
+                                          std::size_t count) const {
+    return {locate_fields<Field>(offset, count), count};
+  }
+
+  template <typename Field>
+  std::span<Field> modify_state_array(std::size_t offset, std::size_t count) {
+    return {locate_fields<Field>(offset, count), count};
+  }
+
+  // Truncates the state or extends it with zero bytes.
+  void resize_state(std::size_t size) {
+    storage_->bytes.resize(kStateHeaderSize + size);
+  }
+
+  // Sends an event due at get_time() + delay. A negative delay or an unknown
+  // receiver fails this object.
+  void send_event(ObjectIndex receiver, Duration delay,
+                  const Payload& payload) {
+    Time time = 0;
+    if (delay < 0 || receiver >= object_count_ ||
+        __builtin_add_overflow(time_, delay, &time)) [[unlikely]] {
+      return fail_object(kInvalidSendFailure);
+    }
+    const std::uint32_t depth = delay == 0 ? depth_ + 1 : 0;
+    const std::uint32_t index =
+        storage_->last_send_time == time_ ? storage_->send_count : 0;
+    if (depth > kMaxZeroDelayDepth || index >= kMaxSendsPerInstant)
+        [[unlikely]] {
+      return fail_object(kZeroDelayFailure);
+    }
+    storage_->last_send_time = time_;
+    storage_->send_count = index + 1;
+    outputs_.push_back({time, time_, depth, object_, index, receiver, payload});
+  }
+
+  // Marks this object failed, as an ordinary state change. A failed object
+  // ignores later events, and keeps its first code. Requires: code > 0.
+  void fail_object(std::uint32_t code);
+
+  // The rest is for engines.
+
+  void begin_event(ObjectStorage& storage, ObjectIndex object, Time time,
+                   std::uint32_t depth) {
+    storage_ = &storage;
+    object_ = object;
+    time_ = time;
+    depth_ = depth;
+    outputs_.clear();
+  }
+  // The events sent since begin_event.
+  std::span<const Event> get_outputs() const { return outputs_; }
+
+ private:
+  [[noreturn]] static void throw_out_of_range();
+
+  template <typename Field>
+  Field* locate_fields(std::size_t offset, std::size_t count) const {
+    static_assert(std::is_trivially_copyable_v<Field> && alignof(Field) <= 8);
+    const std::size_t size = get_state_size();
+    if (offset > size || count > (size - offset) / sizeof(Field)) [[unlikely]] {
+      throw_out_of_range();
+    }
+    return reinterpret_cast<Field*>(storage_->bytes.data() + kStateHeaderSize +
+                                    offset);
+  }
+
+  ObjectStorage* storage_ = nullptr;
+  Time time_ = 0;
+  ObjectIndex object_ = 0;
+  std::uint32_t depth_ = 0;
+  ObjectIndex object_count_;
+  std::vector<Event> outputs_;
+};
+
+}  // namespace twinwarp
