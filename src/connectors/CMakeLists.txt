@@ -1,0 +1,1 @@
+twinwarp_add_layer(connectors DEPENDS twinwarp_client)
