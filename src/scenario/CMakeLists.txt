@@ -1,0 +1,6 @@
+twinwarp_add_layer(scenario DEPENDS
+  Boost::headers
+  Threads::Threads
+  spdlog::spdlog
+  twinwarp_twin
+)

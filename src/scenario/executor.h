@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <functional>
+
+namespace twinwarp {
+
+// Runs CPU work outside the protocol thread's critical path. All calls are on
+// the protocol thread.
+class Executor {
+ public:
+  struct Task {
+    // May run on another thread, concurrently with other tasks. Takes about a
+    // millisecond where the work can be divided.
+    std::function<void()> work;
+    // Runs on the protocol thread after `work`, never within submit_task.
+    std::function<void()> on_completed;
+  };
+
+  virtual ~Executor() = default;
+
+  // The number of tasks that can run at once; at least 1.
+  virtual std::size_t get_thread_count() const = 0;
+
+  // Never blocks. Tasks start in the order of submission.
+  virtual void submit_task(Task task) = 0;
+};
+
+// Runs tasks on the calling thread, for deterministic simulation.
+class InlineExecutor : public Executor {
+ public:
+  std::size_t get_thread_count() const override { return 1; }
+  void submit_task(Task task) override { tasks_.push_back(std::move(task)); }
+
+  // Runs the oldest task, if there is one. Returns whether tasks remain.
+  bool run_pending_work() {
+    if (tasks_.empty()) return false;
+    const Task task = std::move(tasks_.front());
+    tasks_.pop_front();
+    task.work();
+    task.on_completed();
+    return !tasks_.empty();
+  }
+
+ private:
+  std::deque<Task> tasks_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,77 @@
+#include "scenario/thread_executor.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <memory>
+
+#include "base/check.h"
+
+namespace twinwarp {
+namespace {
+
+// The queues grow beyond this capacity on demand.
+constexpr std::size_t kInitialQueueCapacity = 256;
+
+}  // namespace
+
+ThreadExecutor::ThreadExecutor(std::size_t thread_count)
+    : submitted_tasks_(kInitialQueueCapacity),
+      completed_tasks_(kInitialQueueCapacity),
+      submission_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_SEMAPHORE)),
+      completion_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  TWINWARP_CHECK(thread_count > 0);
+  TWINWARP_CHECK(submission_descriptor_ >= 0 && completion_descriptor_ >= 0);
+  for (std::size_t index = 0; index < thread_count; ++index) {
+    threads_.emplace_back([this] { run_thread(); });
+  }
+}
+
+ThreadExecutor::~ThreadExecutor() {
+  is_stopping_ = true;
+  eventfd_write(submission_descriptor_, threads_.size());
+  for (std::thread& thread : threads_) thread.join();
+  submitted_tasks_.consume_all(std::default_delete<Task>());
+  completed_tasks_.consume_all(std::default_delete<Task>());
+  close(submission_descriptor_);
+  close(completion_descriptor_);
+}
+
+void ThreadExecutor::submit_task(Task task) {
+  submitted_tasks_.push(std::make_unique<Task>(std::move(task)).release());
+  eventfd_write(submission_descriptor_, 1);
+}
+
+void ThreadExecutor::run_completions() {
+  eventfd_t completed_count = 0;
+  if (eventfd_read(completion_descriptor_, &completed_count) != 0) return;
+  // The count bounds the loop although completions submit further tasks.
+  for (; completed_count > 0; --completed_count) {
+    completed_tasks_.consume_one(
+        [](Task* task) { std::unique_ptr<Task>(task)->on_completed(); });
+  }
+}
+
+void ThreadExecutor::run_thread() {
+  pthread_setname_np(pthread_self(), "scenario");
+  const sched_param parameters{};
+  if (const int error =
+          pthread_setschedparam(pthread_self(), SCHED_IDLE, &parameters)) {
+    spdlog::warn("scenarios run at normal priority: SCHED_IDLE: errno={}",
+                 error);
+  }
+  while (!is_stopping_) {
+    eventfd_t unit = 0;
+    if (eventfd_read(submission_descriptor_, &unit) != 0) continue;
+    submitted_tasks_.consume_one([this](Task* task) {
+      task->work();
+      completed_tasks_.push(task);
+      eventfd_write(completion_descriptor_, 1);
+    });
+  }
+}
+
+}  // namespace twinwarp

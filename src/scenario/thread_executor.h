@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+#include <boost/lockfree/queue.hpp>
+#include <cstddef>
+#include <thread>
+#include <vector>
+
+#include "scenario/executor.h"
+
+namespace twinwarp {
+
+// Runs tasks on threads of the lowest scheduling priority (SCHED_IDLE). The
+// protocol thread shares only lock-free queues and event descriptors with them,
+// so it never waits for a thread that the kernel does not schedule.
+class ThreadExecutor : public Executor {
+ public:
+  explicit ThreadExecutor(std::size_t thread_count);
+  // Waits for the tasks that are executing; drops the others and all
+  // completions.
+  ~ThreadExecutor() override;
+
+  std::size_t get_thread_count() const override { return threads_.size(); }
+  void submit_task(Task task) override;
+
+  // A non-blocking descriptor, owned by this object, that is readable while
+  // run_completions has work.
+  int get_completion_descriptor() const { return completion_descriptor_; }
+
+  // Runs Task::on_completed of the finished tasks.
+  void run_completions();
+
+ private:
+  void run_thread();
+
+  // The queues own their tasks.
+  boost::lockfree::queue<Task*> submitted_tasks_;
+  boost::lockfree::queue<Task*> completed_tasks_;
+  // A semaphore that counts submitted_tasks_.
+  int submission_descriptor_;
+  int completion_descriptor_;
+  std::atomic<bool> is_stopping_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace twinwarp
