@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "api/metrics.h"
+#include "api/router.h"
+#include "base/clock.h"
+
+namespace twinwarp {
+
+struct ApiContext;
+class TwinService;
+
+struct ApiServerOptions {
+  // An IP address or host name to listen on.
+  std::string host = "127.0.0.1";
+  // 0 selects a free port.
+  std::uint16_t port = 0;
+  // PEM files. If both are empty the server speaks plain HTTP.
+  std::string certificate_file;
+  std::string private_key_file;
+  // Returns the role of a bearer token, or nothing for an unknown token. If
+  // unset, no token is needed, `host` must be a loopback address, and requests
+  // for other host names or from other origins are refused.
+  std::function<std::optional<Role>(std::string_view token)> find_token_role;
+};
+
+// The HTTP API of one node process. All calls are on the protocol thread, which
+// is the only thread that runs `io_context`. Handlers call the TwinService, so
+// a StorageError may propagate from the io_context, and
+// TwinNode::run_pending_work is due after each group of handlers.
+class ApiServer {
+ public:
+  // `io_context` and `clock` must outlive the server.
+  ApiServer(ApiServerOptions options, boost::asio::io_context& io_context,
+            const Clock& clock);
+  ~ApiServer();
+
+  // Starts to listen.
+  absl::Status start();
+  std::uint16_t get_port() const;
+
+  // For routes that last as long as the process and need no TwinService.
+  Router& get_router();
+
+  // Adds to GET /metrics for as long as the process lasts.
+  void add_metric_source(MetricSource source);
+
+  // Starts to serve the twin's routes; before this they answer 503. Call it
+  // from TwinNodeOptions::on_service_created. Further routes may be added to
+  // the result, which is valid until detach_service.
+  ApiContext& attach_service(TwinService& service);
+
+  // Call before the TwinNode, or anything that an added route refers to, is
+  // destroyed, and run no handler of `io_context` in between. Requests in
+  // progress get 503. Does nothing if no service is attached.
+  void detach_service();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace twinwarp

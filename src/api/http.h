@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/status.h"
+
+// Requests and responses as route handlers see them.
+namespace twinwarp {
+
+struct HttpRequest {
+  using Fields = std::map<std::string, std::string, std::less<>>;
+
+  std::optional<std::string_view> find_query(std::string_view name) const;
+  // `name` is in lower case.
+  std::optional<std::string_view> find_header(std::string_view name) const;
+
+  std::string method;
+  // As sent, without the query string.
+  std::string path;
+  // The percent-decoded value of the placeholder in the route's pattern.
+  std::string path_parameter;
+  // Percent-decoded.
+  Fields query;
+  Fields headers;
+  // As sent: a Content-Encoding is left to the handler.
+  std::string body;
+};
+
+// Produces the next chunk of a streamed body, and is called again only after
+// that chunk has been written. An empty chunk ends the body. After an error the
+// connection closes without the final chunk, which HTTP clients report.
+using ChunkSource = std::function<void(Callback<std::string> done)>;
+
+struct HttpResponse {
+  int status = 200;
+  std::string content_type = "application/json";
+  // With a chunk_source, the first chunk.
+  std::string body;
+  std::vector<std::pair<std::string, std::string>> headers;
+  ChunkSource chunk_source;
+};
+
+HttpResponse create_json_response(const nlohmann::json& body, int status = 200);
+
+// Returns {"error": {"code", "message"}}.
+HttpResponse create_error_response(int status, std::string_view code,
+                                   std::string_view message);
+
+// kInvalidArgument: 400 invalid        kNotFound: 404 not_found
+// kFailedPrecondition: 409 not_committed   kAlreadyExists: 409 conflict
+// kOutOfRange: 410 expired             kResourceExhausted: 429 limit_exceeded
+// kInternal, kDataLoss: 500 internal   others: 503 unavailable
+HttpResponse create_error_response(const absl::Status& error);
+
+// Answers one request, on the protocol thread. Copyable; the first response
+// counts. If the last copy is destroyed without one, the answer is 503.
+class Responder {
+ public:
+  explicit Responder(std::function<void(HttpResponse)> deliver);
+
+  void send_response(HttpResponse response) const;
+  void send_json(const nlohmann::json& body, int status = 200) const;
+  void send_error(const absl::Status& error) const;
+
+  // Returns a callback that sends an error as the response and passes a result
+  // to `on_success`.
+  template <typename Result, typename Function>
+  Callback<Result> on_result(Function on_success) const {
+    return [responder = *this, on_success = std::move(on_success)](
+               absl::StatusOr<Result> result) mutable {
+      if (!result.ok()) return responder.send_error(result.status());
+      on_success(*std::move(result));
+    };
+  }
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace twinwarp

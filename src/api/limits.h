@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.h"
+
+// The limits that docs/api.md states.
+namespace twinwarp {
+
+inline constexpr std::size_t kMaxHeaderBytes = 16 << 10;
+inline constexpr std::size_t kMaxBodyBytes = 1 << 20;
+inline constexpr std::size_t kMaxIngestBodyBytes = 32 << 20;
+// The bodies of all requests that are being received or handled.
+inline constexpr std::size_t kMaxBufferedBodyBytes = 96 << 20;
+inline constexpr std::size_t kMaxReadingsPerRequest = 250'000;
+inline constexpr std::size_t kMaxSourceNameBytes = 128;
+inline constexpr int kMaxJsonDepth = 32;
+inline constexpr std::size_t kMaxConnectionCount = 2048;
+// For a request's header, including the idle time before it.
+inline constexpr Duration kIdleTimeout = 2 * kMinute;
+// For a request's body, and for each write of a response.
+inline constexpr Duration kTransferTimeout = 30 * kSecond;
+
+}  // namespace twinwarp

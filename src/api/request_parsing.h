@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <initializer_list>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "api/http.h"
+#include "base/time.h"
+
+// Each function fails with kInvalidArgument and names the field and value.
+namespace twinwarp {
+
+// Returns `text` in quotes, shortened and escaped for an error message.
+std::string quote_text(std::string_view text);
+
+// Parses a JSON object nested at most kMaxJsonDepth deep.
+absl::StatusOr<nlohmann::json> parse_json_object(std::string_view body);
+
+// Fails if `object` has a field that is not in `known_fields`.
+absl::Status check_known_fields(
+    const nlohmann::json& object,
+    std::initializer_list<std::string_view> known_fields);
+
+// Accepts an RFC 3339 string or integer nanoseconds.
+absl::StatusOr<Time> parse_json_time(const nlohmann::json& value,
+                                     std::string_view field);
+
+// These return nothing if the query parameter `name` is absent.
+absl::StatusOr<std::optional<Time>> parse_time_parameter(
+    const HttpRequest& request, std::string_view name);
+absl::StatusOr<std::optional<Duration>> parse_duration_parameter(
+    const HttpRequest& request, std::string_view name);
+absl::StatusOr<std::optional<std::uint64_t>> parse_integer_parameter(
+    const HttpRequest& request, std::string_view name, std::uint64_t minimum,
+    std::uint64_t maximum);
+
+}  // namespace twinwarp

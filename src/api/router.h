@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "api/http.h"
+#include "api/limits.h"
+
+namespace twinwarp {
+
+// What a token must grant for a route. kAdmin grants every role, and kPlan also
+// grants kRead. kPublic routes need no token.
+enum class Role : std::uint8_t { kPublic, kIngest, kRead, kPlan, kAdmin };
+
+// Runs on the protocol thread and must return within about a millisecond. It
+// either returns an error, which becomes the response, or answers through
+// `responder`, now or later. It may move from `request`.
+using HttpHandler = std::function<absl::Status(HttpRequest& request,
+                                               const Responder& responder)>;
+
+struct Route {
+  std::string method;
+  // A path in which one segment may be a placeholder: "/v1/objects/{name}".
+  std::string pattern;
+  Role role = Role::kAdmin;
+  // Any other query parameter is refused.
+  std::vector<std::string> query_parameters;
+  std::size_t max_body_bytes = kMaxBodyBytes;
+  HttpHandler handler;
+};
+
+class Router {
+ public:
+  // Every route must also be described in docs/openapi.json.
+  void add_route(Route route);
+
+  // Returns the route for `request` and sets its path_parameter, or null.
+  const Route* find_route(HttpRequest& request) const;
+
+  // Returns the methods of the routes that match `path`.
+  std::vector<std::string> get_allowed_methods(std::string_view path) const;
+
+  const std::vector<Route>& get_routes() const { return routes_; }
+
+ private:
+  std::vector<Route> routes_;
+};
+
+}  // namespace twinwarp

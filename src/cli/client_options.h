@@ -1,0 +1,22 @@
+#pragma once
+
+#include "cli/command.h"
+#include "client/http_client.h"
+
+namespace twinwarp {
+
+// Adds --url, --token and --ca-file, which store into `options`.
+inline void add_client_options(CLI::App& command, ClientOptions& options) {
+  command.add_option("--url", options.url, "Base URL of any node")
+      ->envname("TWINWARP_URL")
+      ->required();
+  command.add_option("--token", options.token, "Bearer token")
+      ->envname("TWINWARP_TOKEN");
+  command
+      .add_option("--ca-file", options.ca_file,
+                  "PEM file of the cluster's certificate authority")
+      ->envname("TWINWARP_CA_FILE")
+      ->check(CLI::ExistingFile);
+}
+
+}  // namespace twinwarp
