@@ -1,0 +1,36 @@
+#include "plant/definition.h"
+
+#include <algorithm>
+
+#include "plant/names.h"
+
+namespace twinwarp::plant {
+
+std::string_view get_type_name(ObjectType type) {
+  return kTypeNames[static_cast<std::size_t>(type)];
+}
+
+std::string_view get_kind_name(SensorKind kind) {
+  return kSensorKindNames[static_cast<std::size_t>(kind)];
+}
+
+std::optional<ObjectIndex> PlantDefinition::find_object(
+    std::string_view name) const {
+  const auto entry = object_indexes.find(convert_to_absl(name));
+  if (entry == object_indexes.end()) return std::nullopt;
+  return entry->second;
+}
+
+std::optional<AreaIndex> PlantDefinition::find_area(
+    std::string_view name) const {
+  return find_name<AreaIndex>(areas, name);
+}
+
+std::vector<std::uint32_t> PlantDefinition::list_object_lps() const {
+  std::vector<std::uint32_t> lps;
+  lps.reserve(objects.size());
+  for (const ObjectDefinition& object : objects) lps.push_back(object.lp);
+  return lps;
+}
+
+}  // namespace twinwarp::plant

@@ -1,0 +1,223 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "kernel/event.h"
+#include "plant/calendar.h"
+#include "plant/distribution.h"
+
+namespace twinwarp::plant {
+
+using AreaIndex = std::uint32_t;
+
+inline constexpr ObjectIndex kNoObject =
+    std::numeric_limits<ObjectIndex>::max();
+// The value of an optional index that is absent.
+inline constexpr std::uint16_t kNoIndex = 0xffff;
+
+enum class ObjectType : std::uint8_t {
+  kSource,
+  kSink,
+  kStation,
+  kRobot,
+  kAssembly,
+  kInspection,
+  kBuffer,
+  kConveyor,
+  kTransfer,
+  kOven,
+  kAgv,
+  kAgvFleet,
+  kCarrierPool,
+};
+
+enum class SensorKind : std::uint8_t {
+  kAnalog,
+  kFault,
+  kRunning,
+  kCycleComplete,
+  kCounter,
+  kPresence,
+  kCount,
+  kBodyId,
+  kVerdict,
+  kAgvPosition,
+};
+
+// What an analog value outside [min, max] does to the object.
+enum class AlarmEffect : std::uint8_t { kSlow, kStop, kRework };
+
+enum class Routing : std::uint8_t {
+  kFirstFree,
+  kRoundRobin,
+  kPercentage,
+  kVariant,
+  kColor,
+};
+
+// These return the spelling in a plant file.
+std::string_view get_type_name(ObjectType type);
+std::string_view get_kind_name(SensorKind kind);
+
+// Whether objects of `type` process one part at a time.
+constexpr bool is_station(ObjectType type) {
+  return type >= ObjectType::kStation && type <= ObjectType::kInspection;
+}
+// Whether objects of `type` lend vehicles or carriers.
+constexpr bool is_pool(ObjectType type) {
+  return type >= ObjectType::kAgvFleet;
+}
+
+// How the receiver of a link grants credits, each of which admits one part.
+enum class CreditMode : std::uint8_t {
+  // For all free slots, when the sender has none left.
+  kBatched,
+  // For every slot as soon as it is free.
+  kImmediate,
+  // One at a time, because several links share the slots.
+  kOnRequest,
+  // For the one slot that an assembly has for this component.
+  kComponent,
+};
+
+// One direction of a link between two objects.
+struct Link {
+  ObjectIndex peer = 0;
+  // The index of this link in the inputs or outputs of `peer`.
+  std::uint16_t peer_link = 0;
+  CreditMode credit_mode = CreditMode::kBatched;
+  bool crosses_areas = false;
+  // Applies to parts and to credits.
+  Duration delay = 0;
+};
+
+// The values that a parameter change can override.
+struct Parameters {
+  auto operator<=>(const Parameters&) const = default;
+
+  // The cycle time, interval, travel time, dwell time or return time.
+  Distribution process_time;
+  // A mean of 0 means no failures.
+  Distribution mtbf;
+  Distribution mttr;
+  Duration overtime = 0;
+  double rework_rate = 0;
+  double scrap_rate = 0;
+  // Slots, or the vehicles or carriers of a pool.
+  std::uint32_t capacity = 1;
+  std::uint16_t batch_size = 1;
+  std::uint16_t calendar = kNoIndex;
+};
+
+struct Changeover {
+  bool is_by_color = true;
+  // Indexed by the previous value, then by the next. Empty if there is none.
+  std::vector<std::vector<Duration>> times;
+};
+
+struct ObjectDefinition {
+  // Whether this is a robot that holds no parts and serves `station`.
+  bool is_device() const { return station != kNoObject; }
+
+  std::string name;
+  ObjectType type = ObjectType::kStation;
+  AreaIndex area = 0;
+  std::uint32_t lp = 0;
+  // Map coordinates in meters, from the file or from an automatic layout.
+  double x = 0;
+  double y = 0;
+  Parameters parameters;
+  std::uint32_t initial_part_count = 0;
+  std::vector<SensorIndex> sensors;
+
+  std::vector<Link> outputs;
+  // In descending priority if `has_merge_priority`.
+  std::vector<Link> inputs;
+  bool has_merge_priority = false;
+  Routing routing = Routing::kFirstFree;
+  // The weight of each output, for Routing::kPercentage.
+  std::vector<double> output_weights;
+  // The output of each variant or color, for routing by attribute.
+  std::vector<std::uint16_t> attribute_outputs;
+  // The last output of an inspection is its rework link.
+  bool has_rework_output = false;
+  // Whether a part is admitted only if a slot beyond the exit is reserved.
+  bool reserves_exit = false;
+  // Whether every part here ends as a component of an assembly.
+  bool is_feeder = false;
+
+  // The mix of the parts that this object creates; empty for the default.
+  std::vector<double> variant_weights;
+  std::vector<double> color_weights;
+  Changeover changeover;
+  // An oven marks a part for rework after this long. 0 means no limit.
+  Duration max_dwell_time = 0;
+
+  ObjectIndex station = kNoObject;
+  // The fleet of an AGV route, or the pool whose carriers are loaded here.
+  ObjectIndex pool = kNoObject;
+  bool unloads_carrier = false;
+  // The index in PlantDefinition::pools of the carriers of the initial parts.
+  std::uint16_t initial_carrier_pool = kNoIndex;
+  // The length of an AGV route in meters.
+  double length = 0;
+
+  // Pools only.
+  std::uint16_t pool_index = kNoIndex;
+  std::uint32_t initial_loan_count = 0;
+  Duration approach_time = 0;
+  // The driving time on one charge. 0 means no charging.
+  Duration battery_time = 0;
+  Duration charge_time = 0;
+};
+
+struct SensorDefinition {
+  bool is_in_range(double value) const {
+    return !(min && value < *min) && !(max && value > *max);
+  }
+
+  ObjectIndex object = 0;
+  SensorKind kind = SensorKind::kAnalog;
+  AlarmEffect effect = AlarmEffect::kSlow;
+  // The vehicle of a position sensor, from 0.
+  std::uint16_t vehicle = 0;
+  // A counter wraps to 0 after `max`.
+  std::optional<double> min;
+  std::optional<double> max;
+  // The debounce time of an occupancy sensor, or how long a station waits for
+  // a completion reading after the predicted completion.
+  Duration tolerance = 0;
+  std::string name;
+};
+
+// A validated and partitioned plant. Immutable once parse_plant returns it.
+struct PlantDefinition {
+  std::optional<ObjectIndex> find_object(std::string_view name) const;
+  std::optional<AreaIndex> find_area(std::string_view name) const;
+  std::vector<std::uint32_t> list_object_lps() const;
+
+  std::vector<ObjectDefinition> objects;
+  // The declared sensors. See plant/sensors.h for the implicit ones.
+  std::vector<SensorDefinition> sensors;
+  // Not empty: an object without an area is in the area "plant".
+  std::vector<std::string> areas;
+  // Not empty.
+  std::vector<std::string> variants;
+  std::vector<std::string> colors;
+  std::vector<Calendar> calendars;
+  std::vector<ObjectIndex> pools;
+  // Every LP below lp_count has an object.
+  std::uint32_t lp_count = 0;
+  bool has_body_id_sensors = false;
+
+  absl::flat_hash_map<std::string, ObjectIndex> object_indexes;
+  absl::flat_hash_map<std::string, SensorIndex> sensor_indexes;
+};
+
+}  // namespace twinwarp::plant
