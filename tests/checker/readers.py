@@ -1,0 +1,89 @@
+"""Clients that read the commit point, query state and run what-ifs."""
+
+import random
+from urllib.parse import quote
+
+from checker.record import RecordingClient
+from harness.client import MILLISECOND, SECOND
+from local_cluster import parse_time
+
+
+class Reader:
+    """Queries one node, also while that node is faulty.
+
+    `asked_paths` is shared, so that other nodes get the same questions later.
+    """
+
+    def __init__(
+        self,
+        client: RecordingClient,
+        generator: random.Random,
+        objects: list[str],
+        asked_paths: list[str],
+        earliest_time: int,
+    ) -> None:
+        self._client = client
+        self._node = client.node
+        self._generator = generator
+        self._objects = objects
+        self._asked_paths = asked_paths
+        self._earliest_time = earliest_time
+        self._commit_point = earliest_time
+
+    def read_commit_point(self) -> None:
+        self._client.node = self._node
+        reply = self._client.send_request("GET", "/v1/commit")
+        if reply.status == 200:
+            self._commit_point = parse_time(reply.json["commit_point"])
+
+    def send_query(self) -> None:
+        self.read_commit_point()
+        path = self._draw_path()
+        self._client.node = self._node
+        reply = self._client.send_request("GET", path)
+        if reply.status == 200 and "speculative" not in path:
+            if "?" not in path:
+                path += f"?at={parse_time(reply.json['time'])}"
+            self._asked_paths.append(path)
+
+    def _draw_path(self) -> str:
+        generator, commit_point = self._generator, self._commit_point
+        past_time = generator.randint(self._earliest_time, commit_point)
+        time = generator.choice([past_time, commit_point])
+        near_future = commit_point + generator.randint(1, 200 * MILLISECOND)
+        resource = "/v1/objects/" + quote(generator.choice(self._objects), safe="")
+        interval_start = max(self._earliest_time, time - 50 * MILLISECOND) - 1
+        weighted_paths = [
+            (4, resource),
+            (8, f"{resource}?at={time}"),
+            (4, f"{resource}?at={near_future}"),
+            (4, f"{resource}?consistency=speculative"),
+            (0.5, "/v1/summary"),
+            (0.5, f"/v1/summary?at={time}"),
+            (1, f"/v1/readings?from={interval_start}&to={time}"),
+            (20, generator.choice(self._asked_paths or [resource])),
+        ]
+        weights, paths = zip(*weighted_paths)
+        return generator.choices(paths, weights)[0]
+
+
+def submit_scenario_pair(
+    client: RecordingClient, generator: random.Random, station: str, horizon: str
+) -> list[str]:
+    """Submits the same what-if to two nodes; returns the accepted ones' paths."""
+    commit_reply = client.send_request("GET", "/v1/commit")
+    if commit_reply.status != 200:
+        return []
+    request = {
+        "horizon": horizon,
+        "at": parse_time(commit_reply.json["commit_point"]),
+        "seed": generator.randrange(SECOND),
+        "changes": [{"object": station, "stop_for": "5m"}],
+    }
+    paths = []
+    for _ in range(2):
+        client.select_next_node()
+        reply = client.send_request("POST", "/v1/scenarios", request)
+        if reply.status == 202:
+            paths.append(f"/v1/scenarios/{reply.json['id']}")
+    return paths

@@ -1,0 +1,119 @@
+"""The record of a run: record.jsonl, and the exported history.jsonl."""
+
+import hashlib
+import json
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Iterator
+
+from harness.client import NO_RESPONSE, Client, Endpoints, Reply, get_time
+from local_cluster import parse_time
+
+# Readings with a lower sequence number come from other writers.
+FIRST_SEQUENCE = 1000
+
+# Sensor, time and sequence number.
+Identity = tuple[str, int, int]
+
+
+@dataclass
+class Exchange:
+    """An HTTP request, or with method NOTE a command, a fault or a run's phase."""
+
+    client: str
+    node: int
+    method: str
+    path: str
+    request: Any
+    status: int
+    response: Any
+    start: int
+    end: int
+
+    def __str__(self) -> str:
+        return (
+            f"{self.method} {self.path} by {self.client} on node {self.node} "
+            f"during [{self.start}, {self.end}]"
+        )
+
+
+class Recorder:
+    """Appends exchanges to the record in `directory`. Thread-safe."""
+
+    def __init__(self, directory: Path) -> None:
+        self.history_path = directory / "history.jsonl"
+        self._file = (directory / "record.jsonl").open("w", buffering=1)
+        self._lock = threading.Lock()
+
+    def add_exchange(self, exchange: Exchange) -> None:
+        line = json.dumps(vars(exchange)) + "\n"
+        with self._lock:
+            self._file.write(line)
+
+    def add_note(self, name: str, content: Any) -> None:
+        now = get_time()
+        self.add_exchange(Exchange("", -1, "NOTE", name, None, 0, content, now, now))
+
+
+class RecordingClient(Client):
+    def __init__(
+        self, name: str, recorder: Recorder, endpoints: Endpoints, node: int = 0
+    ) -> None:
+        super().__init__(endpoints, node)
+        self.name = name
+        self._recorder = recorder
+
+    def send_request(
+        self, method: str, path: str, body: Any = None, timeout: float = 5
+    ) -> Reply:
+        reply = super().send_request(method, path, body, timeout)
+        request = (self.name, reply.node, method, path, body)
+        response = (reply.status, _decode_response(path, reply))
+        self._recorder.add_exchange(
+            Exchange(*request, *response, reply.start, reply.end)
+        )
+        return reply
+
+
+def _decode_response(path: str, reply: Reply) -> Any:
+    if reply.status in (NO_RESPONSE, 204):
+        return reply.body.decode()
+    if reply.status == 200 and path.startswith("/v1/readings?"):
+        return {"sha256": hashlib.sha256(reply.body).hexdigest()}
+    response = reply.json
+    if path == "/v1/status":
+        response.pop("lps", None)
+    return response
+
+
+class Record:
+    """A finished record, read from `directory`."""
+
+    def __init__(self, directory: Path) -> None:
+        self._history_path = directory / "history.jsonl"
+        with (directory / "record.jsonl").open() as file:
+            self.exchanges = [Exchange(**json.loads(line)) for line in file]
+
+    def select_exchanges(
+        self, method: str, prefix: str, *statuses: int
+    ) -> list[Exchange]:
+        """Filters by method, path prefix and, if any are given, status."""
+        return [
+            exchange
+            for exchange in self.exchanges
+            if exchange.method == method
+            and exchange.path.startswith(prefix)
+            and (not statuses or exchange.status in statuses)
+        ]
+
+    def get_notes(self, name: str) -> list[Any]:
+        return [x.response for x in self.select_exchanges("NOTE", name)]
+
+    def read_history(self) -> Iterator[tuple[Identity, Any]]:
+        """Streams the committed readings that the audit exported."""
+        with self._history_path.open() as file:
+            for line in file:
+                reading = json.loads(line)
+                time = parse_time(reading["time"])
+                yield (reading["sensor"], time, reading["sequence"]), reading["value"]

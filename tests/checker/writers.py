@@ -1,0 +1,160 @@
+"""Clients that send readings."""
+
+import itertools
+import random
+import threading
+import time
+from typing import Any
+
+from checker.record import FIRST_SEQUENCE, RecordingClient
+from harness.client import MILLISECOND, SECOND, get_time
+from local_cluster import parse_time, wait_until
+
+Reading = dict[str, Any]
+
+# The latest that an admissible reading is stamped after it is sent.
+MAX_LEAD = 300 * MILLISECOND
+
+
+class ReadingFactory:
+    """Creates readings with distinct identities; half are on the hot sensors."""
+
+    def __init__(self, sensors: list[Any], generator: random.Random) -> None:
+        self._sensors = [x for x in sensors if x["kind"] in ("analog", "fault")]
+        self.hot_sensors = generator.sample(self._sensors, min(30, len(self._sensors)))
+        self.created_readings: list[Reading] = []
+        self._sequences = itertools.count(FIRST_SEQUENCE)
+
+    def create_readings(
+        self, generator: random.Random, count: int, after: int, through: int
+    ) -> list[Reading]:
+        """Returns readings in (after, through], with ties and boundary times."""
+        boundaries = [after + 1, through]
+        readings = []
+        for _ in range(count):
+            times = [generator.randint(*boundaries), generator.choice(boundaries)]
+            sensors = generator.choice([self._sensors, self.hot_sensors])
+            sensor = generator.choice(sensors)
+            readings.append(
+                {
+                    "sensor": sensor["name"],
+                    "time": times[generator.random() < 0.2],
+                    "sequence": next(self._sequences),
+                    "value": _draw_value(sensor, generator),
+                }
+            )
+        self.created_readings += readings
+        return readings
+
+
+def _draw_value(sensor: Any, generator: random.Random) -> float:
+    """One value in ten is a fault or out of range, which changes behavior."""
+    is_abnormal = generator.random() < 0.1
+    if sensor["kind"] == "fault":
+        return int(is_abnormal)
+    low, high = sensor.get("min", 0), sensor.get("max", 1)
+    return generator.uniform(low, high) + is_abnormal * (high - low)
+
+
+class Writer:
+    def __init__(
+        self,
+        client: RecordingClient,
+        factory: ReadingFactory,
+        generator: random.Random,
+        stop_event: threading.Event,
+    ) -> None:
+        self.client = client
+        self.factory = factory
+        self.generator = generator
+        self.stop_event = stop_event
+
+    def send_batch(self, batch: Any, retries: bool = True) -> Any:
+        """Returns the response, or None if the outcome remains unknown."""
+        while True:
+            reply = self.client.send_request("POST", "/v1/readings", batch, timeout=1)
+            if reply.is_decided:
+                return reply.json
+            if not retries or self.stop_event.is_set():
+                return None
+            time.sleep(0.02)
+
+
+class HoldingWriter(Writer):
+    """A gateway that sends watermarks, and retries each batch until decided."""
+
+    _watermark = 0
+
+    def start_holding(self) -> None:
+        def is_holding() -> bool:
+            self._send_heartbeat()
+            sources = self.client.get_json("/v1/status")["sources"]
+            return any(x["name"] == self.client.name and x["holding"] for x in sources)
+
+        wait_until(is_holding)
+        # The commit point may have passed the watermarks sent before it held.
+        self._send_heartbeat()
+
+    def send_readings(self, rate: float) -> None:
+        """Sends the backlog, at most a second of it in each batch."""
+        end = get_time()
+        while self._watermark < end and not self.stop_event.is_set():
+            after = self._watermark
+            self._watermark = min(end, after + SECOND)
+            count = round(rate * (self._watermark - after) / SECOND)
+            self._send_with_watermark(
+                self.factory.create_readings(
+                    self.generator, count, after, self._watermark
+                )
+            )
+
+    def _send_heartbeat(self) -> None:
+        self._watermark = get_time()
+        self._send_with_watermark([])
+
+    def _send_with_watermark(self, readings: list[Reading]) -> None:
+        source = {"source": self.client.name, "watermark": self._watermark}
+        self.send_batch({**source, "readings": readings})
+
+
+class PlainWriter(Writer):
+    """A writer without watermarks whose readings race the commit point."""
+
+    _commit_point = 0
+
+    def send_readings(self, earliest_time: int) -> None:
+        now = get_time()
+        boundary = min(max(self._commit_point, earliest_time), now)
+        intervals = [
+            (max(earliest_time, boundary - SECOND), boundary + 1),
+            (boundary, boundary + 150 * MILLISECOND),
+            (now - 1, now + MAX_LEAD),
+            (now + 86400 * SECOND, now + 86401 * SECOND),
+        ]
+        readings = []
+        for count, interval in zip([2, 10, 4, 1], intervals):
+            readings += self.factory.create_readings(self.generator, count, *interval)
+        readings.append(self.generator.choice(readings))
+        self.generator.shuffle(readings)
+        self.client.select_next_node()
+        retries = self.generator.random() < 0.7
+        response = self.send_batch({"readings": readings}, retries)
+        if response and "commit_point" in response:
+            self._commit_point = parse_time(response["commit_point"])
+
+
+class RepeatingWriter(Writer):
+    """Repeats other writers' readings, old and in flight, some with a new value."""
+
+    def send_readings(self) -> None:
+        created = self.factory.created_readings
+        if not created:
+            return
+        originals = self.generator.choices(created, k=10)
+        originals += self.generator.choices(created[-50:], k=10)
+        readings = [
+            {**x, "value": 1 - x["value"]} if self.generator.random() < 0.3 else x
+            for x in originals
+        ]
+        self.client.select_next_node()
+        self.send_batch({"readings": readings})

@@ -1,0 +1,1 @@
+"""Clients, load and fault injection that the checker and the benchmarks share."""

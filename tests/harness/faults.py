@@ -1,0 +1,163 @@
+"""Faults as context managers: entry injects the fault, and exit removes it."""
+
+import contextlib
+import random
+import shutil
+import signal
+import time
+from typing import Callable, Iterator
+
+from harness.disk import clear_directory, damage_files
+from harness.faulty_cluster import FaultyCluster
+from harness.network import Link
+from harness.workers import Workers
+
+Injection = contextlib.AbstractContextManager[None]
+Fault = Callable[[FaultyCluster, list[int]], Injection]
+
+
+@contextlib.contextmanager
+def kill_nodes(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    cluster.kill_nodes(nodes)
+    yield
+    cluster.start_nodes(nodes)
+
+
+@contextlib.contextmanager
+def pause_nodes(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    for node in nodes:
+        cluster.signal_node(node, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            cluster.signal_node(node, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def throttle_nodes(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    """Lets the nodes run for 10 ms in every 100 ms, like a 10% CPU quota."""
+
+    def pause_briefly() -> None:
+        with pause_nodes(cluster, nodes):
+            time.sleep(0.09)
+
+    with Workers() as workers:
+        workers.start_periodic(pause_briefly, 0.1)
+        yield
+
+
+@contextlib.contextmanager
+def wipe_disks(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    with kill_nodes(cluster, nodes):
+        for node in nodes:
+            clear_directory(cluster.get_data_directory(node))
+        yield
+
+
+@contextlib.contextmanager
+def damage_disks(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    with kill_nodes(cluster, nodes):
+        for node in nodes:
+            damage_files(cluster.get_data_directory(node), random.Random(node))
+        yield
+
+
+@contextlib.contextmanager
+def restore_old_disks(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    """Restores each disk as it was at this fault's first use on that node."""
+    copies = {node: cluster.directory / "data" / f"old-{node}" for node in nodes}
+    for node, copy in copies.items():
+        if not copy.exists():
+            with pause_nodes(cluster, [node]):
+                shutil.copytree(cluster.get_data_directory(node), copy)
+            time.sleep(2)
+    with wipe_disks(cluster, nodes):
+        for node, copy in copies.items():
+            shutil.copytree(copy, cluster.get_data_directory(node), dirs_exist_ok=True)
+        yield
+
+
+@contextlib.contextmanager
+def fill_disks(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    for node in nodes:
+        cluster.disks[node].fill_disk()
+    yield
+    for node in nodes:
+        cluster.disks[node].free_disk()
+
+
+@contextlib.contextmanager
+def cut_power(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    """Kills the nodes and drops every write that they have not synced."""
+    for node in nodes:
+        cluster.signal_node(node, signal.SIGSTOP)
+    for node in nodes:
+        cluster.disks[node].drop_unsynced_writes()
+    with kill_nodes(cluster, nodes):
+        for node in nodes:
+            cluster.disks[node].unmount()
+            cluster.disks[node].mount()
+        yield
+
+
+def list_outbound_links(cluster: FaultyCluster, nodes: list[int]) -> list[Link]:
+    return [(a, b) for a in nodes for b in cluster.indices if b not in nodes]
+
+
+def drop_outbound(cluster: FaultyCluster, nodes: list[int]) -> Injection:
+    return cluster.network.drop_packets(list_outbound_links(cluster, nodes))
+
+
+def drop_inbound(cluster: FaultyCluster, nodes: list[int]) -> Injection:
+    links = list_outbound_links(cluster, nodes)
+    return cluster.network.drop_packets((b, a) for a, b in links)
+
+
+def partition_nodes(cluster: FaultyCluster, nodes: list[int]) -> Injection:
+    """Separates the nodes from the others; clients still reach both sides."""
+    links = list_outbound_links(cluster, nodes)
+    return cluster.network.drop_packets(links + [(b, a) for a, b in links])
+
+
+def cut_one_link(cluster: FaultyCluster, nodes: list[int]) -> Injection:
+    """Separates each node from its successor only."""
+    links = [(node, (node + 1) % cluster.node_count) for node in nodes]
+    return cluster.network.drop_packets(links + [(b, a) for a, b in links])
+
+
+PROCESS_FAULTS: dict[str, Fault] = {
+    "kill": kill_nodes,
+    "pause": pause_nodes,
+    "throttle": throttle_nodes,
+    "wipe": wipe_disks,
+    "old-disk": restore_old_disks,
+    "damage": damage_disks,
+    "kill-all": kill_nodes,
+}
+# These require FaultyCluster.virtualize_devices.
+DEVICE_FAULTS: dict[str, Fault] = {
+    "partition": partition_nodes,
+    "drop-inbound": drop_inbound,
+    "drop-outbound": drop_outbound,
+    "cut-link": cut_one_link,
+    "full-disk": fill_disks,
+    "power-cut": cut_power,
+}
+FAULTS = PROCESS_FAULTS | DEVICE_FAULTS
+WHOLE_CLUSTER_FAULTS = {"kill-all", "power-cut"}
+
+
+def select_victims(cluster: FaultyCluster, generator: random.Random) -> list[int]:
+    """Returns two nodes; often the coordinator, or two replicas of one LP."""
+    status = cluster.get_status()
+    coordinator = status["coordinator"]
+    replica_sets = [lp["replicas"] for lp in status["lps"]]
+    shared_sets = [replicas for replicas in replica_sets if coordinator in replicas]
+    selection = generator.choice(["any", "replicas", "coordinator"])
+    if selection == "any":
+        return generator.sample(cluster.indices, 2)
+    if selection == "replicas":
+        return generator.sample(generator.choice(replica_sets), 2)
+    partners = generator.choice(shared_sets or [cluster.indices])
+    return [coordinator, generator.choice([x for x in partners if x != coordinator])]

@@ -1,0 +1,110 @@
+"""A loopback cluster into which faults can be injected."""
+
+import contextlib
+import os
+import signal
+import subprocess
+from pathlib import Path
+from typing import Any, Iterable
+
+from harness.client import Client, Endpoints
+from harness.disk import LoopDisk
+from harness.network import Network, get_group_id
+from local_cluster import BINARY, LocalCluster, is_process_running, wait_until
+
+CONTROL_NODE_COUNT = 5
+
+
+class FaultyCluster(LocalCluster):
+    """Network and disk faults require virtualize_devices."""
+
+    network: Network
+    disks: list[LoopDisk]
+    _has_virtual_devices = False
+
+    @property
+    def endpoints(self) -> Endpoints:
+        return Endpoints(self.urls)
+
+    @property
+    def indices(self) -> list[int]:
+        return list(range(self.node_count))
+
+    def get_data_directory(self, index: int) -> Path:
+        return Path(self.nodes[index]["data_dir"])
+
+    def virtualize_devices(self, disk_size_bytes: int) -> None:
+        """Restarts each node on its own file system and under its own group ID.
+
+        Requires: enter_private_namespaces was called before the cluster started.
+        """
+        self.stop()
+        self.network = Network([node["peer_port"] for node in self.nodes])
+        self.disks = [
+            LoopDisk(
+                self.directory / "data" / f"disk-{index}.img",
+                self.get_data_directory(index),
+                disk_size_bytes,
+            )
+            for index in self.indices
+        ]
+        self._has_virtual_devices = True
+        self.start_nodes(self.indices)
+        self.wait_until_repaired()
+
+    def stop(self) -> None:
+        super().stop()
+        if self._has_virtual_devices:
+            for disk in self.disks:
+                disk.unmount()
+
+    def start_node(self, index: int) -> None:
+        command = [BINARY, "cluster", "start-node", "--data-dir", self.directory]
+        subprocess.run(
+            [*map(str, command), "--node", str(index)],
+            group=get_group_id(index) if self._has_virtual_devices else None,
+            stdout=subprocess.DEVNULL,
+            check=True,
+        )
+
+    def start_nodes(self, indices: Iterable[int]) -> None:
+        for index in indices:
+            self.start_node(index)
+
+    def kill_nodes(self, indices: Iterable[int]) -> None:
+        """Sends SIGKILL to all of `indices` before it waits for any."""
+        groups = [self.nodes[index]["process_group"] for index in indices]
+        for group in groups:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(group, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_process_running, groups)))
+
+    def get_status(self) -> Any:
+        return Client(self.endpoints).get_json("/v1/status", timeout=20)
+
+    def wait_until_repaired(self, timeout: float = 180) -> None:
+        """Waits until no node counts as faulty; a node that exited is an error."""
+
+        def is_repaired() -> bool:
+            for node in self.nodes:
+                if not is_process_running(node["process_group"]):
+                    log = self.read_node_log(node["index"])[-2000:]
+                    raise RuntimeError(f"node {node['index']} exited:\n{log}")
+            status = self.get_status()
+            return (
+                status["healthy"]
+                and status["missing_segment_count"] == 0
+                and len(status["voters"]) == CONTROL_NODE_COUNT
+                and all(node["state"] == "active" for node in status["nodes"])
+            )
+
+        # A status can predate the detection of a fault; a later commit cannot.
+        client = Client(self.endpoints)
+        for index in self.indices:
+            wait_until(lambda: _can_confirm_commit(client, index), timeout)
+        wait_until(is_repaired, timeout)
+
+
+def _can_confirm_commit(client: Client, index: int) -> bool:
+    client.node = index
+    return client.send_request("GET", "/v1/commit").status == 200
