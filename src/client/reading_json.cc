@@ -193,4 +193,18 @@ void append_value_json(std::string& output, const Value& value) {
   }
 }
 
+void append_reading_json(std::string& output, const NamedReading& reading) {
+  output += R"({"sensor":)";
+  append_json_string(output, reading.sensor);
+  output += R"(,"time":)";
+  output += fmt::format_int(reading.time).c_str();
+  output += R"(,"value":)";
+  append_value_json(output, reading.value);
+  if (reading.sequence != 0) {
+    output += R"(,"sequence":)";
+    output += fmt::format_int(reading.sequence).c_str();
+  }
+  output += '}';
+}
+
 }  // namespace twinwarp

@@ -43,4 +43,7 @@ void append_json_string(std::string& output, std::string_view text);
 // Appends JSON that parse_value_json converts back to the same bits.
 void append_value_json(std::string& output, const Value& value);
 
+// Appends a JSON object with the time in integer nanoseconds.
+void append_reading_json(std::string& output, const NamedReading& reading);
+
 }  // namespace twinwarp

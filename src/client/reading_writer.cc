@@ -1,0 +1,218 @@
+#include "client/reading_writer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <iterator>
+#include <map>
+#include <utility>
+
+namespace twinwarp {
+namespace {
+
+bool is_earlier(const OutgoingReading& left, const OutgoingReading& right) {
+  return left.reading.time < right.reading.time;
+}
+
+std::string encode_batch(std::string_view source, std::optional<Time> watermark,
+                         std::span<const OutgoingReading> readings) {
+  constexpr std::size_t kTypicalReadingBytes = 100;
+  std::string body = R"({"source":)";
+  body.reserve((readings.size() + 1) * kTypicalReadingBytes);
+  append_json_string(body, source);
+  if (watermark) {
+    body += R"(,"watermark":)";
+    body += std::to_string(*watermark);
+  }
+  body += R"(,"readings":[)";
+  for (const OutgoingReading& entry : readings) {
+    append_reading_json(body, entry.reading);
+    body += ',';
+  }
+  if (!readings.empty()) body.pop_back();
+  return body + "]}";
+}
+
+}  // namespace
+
+ReadingWriter::ReadingWriter(ClusterClient& client, std::string source,
+                             ResultHandler handle_result)
+    : client_(client),
+      source_(std::move(source)),
+      handle_result_(std::move(handle_result)),
+      last_endpoint_(client.choose_endpoint()) {}
+
+void ReadingWriter::add_reading(OutgoingReading reading) {
+  buffer_.push_back(std::move(reading));
+  ++pending_count_;
+}
+
+void ReadingWriter::flush_readings(std::optional<Time> watermark) {
+  watermark_ = std::max(watermark_, watermark);
+  is_flush_due_ |= watermark.has_value() || !buffer_.empty();
+  if (is_flush_due_ && undecided_request_count_ == 0 && status_.ok()) {
+    start_round();
+  }
+}
+
+void ReadingWriter::wait_until_idle(StatusCallback done) {
+  if (undecided_request_count_ == 0) return done(status_);
+  idle_callbacks_.push_back(std::move(done));
+}
+
+void ReadingWriter::close_source(StatusCallback done) {
+  flush_readings(std::nullopt);
+  wait_until_idle([this, done = std::move(done)](const absl::Status& status) {
+    if (!status.ok() || !watermark_) return done(status);
+    close_request_ = client_.send_until_decided(
+        last_endpoint_,
+        {.method = "DELETE",
+         .target = "/v1/sources/" + encode_url_component(source_)},
+        [done](const absl::StatusOr<ClientResponse>& response) {
+          done(response.ok() ? convert_to_status(*response)
+                             : response.status());
+        });
+  });
+}
+
+void ReadingWriter::start_round() {
+  partition_by_primary(take_oldest_readings());
+
+  // The earliest reading that the request with the watermark does not contain.
+  Time earliest_time = buffer_.empty() ? kMaxTime : buffer_.front().reading.time;
+  for (std::size_t index = 1; index < requests_.size(); ++index) {
+    const auto& readings = requests_[index].readings;
+    earliest_time = std::min(
+        earliest_time,
+        std::min_element(readings.begin(), readings.end(), is_earlier)
+            ->reading.time);
+  }
+  std::optional<Time> watermark;
+  if (watermark_) {
+    if (earliest_time > sent_watermark_) {
+      sent_watermark_ = std::min(*watermark_, earliest_time - 1);
+    }
+    watermark = sent_watermark_;
+  }
+  is_flush_due_ = !buffer_.empty() || watermark != watermark_;
+
+  undecided_request_count_ = requests_.size();
+  last_endpoint_ = requests_.front().endpoint;
+  for (Request& request : requests_) {
+    send_request(request, std::exchange(watermark, std::nullopt));
+  }
+}
+
+std::vector<OutgoingReading> ReadingWriter::take_oldest_readings() {
+  if (buffer_.size() > kMaxRequestSize) {
+    const auto unsorted =
+        buffer_.begin() + static_cast<std::ptrdiff_t>(sorted_count_);
+    std::stable_sort(unsorted, buffer_.end(), is_earlier);
+    if (unsorted != buffer_.end()) {
+      // Most new readings are later than the whole backlog.
+      std::inplace_merge(
+          std::upper_bound(buffer_.begin(), unsorted, *unsorted, is_earlier),
+          unsorted, buffer_.end(), is_earlier);
+    }
+  }
+  const auto end = buffer_.begin() + static_cast<std::ptrdiff_t>(std::min(
+                                         buffer_.size(), kMaxRoundSize));
+  std::vector<OutgoingReading> readings(
+      std::make_move_iterator(buffer_.begin()), std::make_move_iterator(end));
+  buffer_.erase(buffer_.begin(), end);
+  sorted_count_ = buffer_.size();
+  return readings;
+}
+
+void ReadingWriter::partition_by_primary(
+    std::vector<OutgoingReading> readings) {
+  std::vector<ClusterClient::Endpoint> primaries;
+  primaries.reserve(readings.size());
+  std::map<ClusterClient::Endpoint, std::size_t> counts{{last_endpoint_, 0}};
+  for (const OutgoingReading& entry : readings) {
+    ++counts[primaries.emplace_back(client_.find_primary(entry.reading.sensor))];
+  }
+  const ClusterClient::Endpoint main_endpoint =
+      std::max_element(counts.begin(), counts.end(),
+                       [](const auto& left, const auto& right) {
+                         return left.second < right.second;
+                       })
+          ->first;
+
+  requests_.clear();
+  requests_.push_back({.endpoint = main_endpoint});
+  std::map<ClusterClient::Endpoint, std::size_t> open_requests{
+      {main_endpoint, 0}};
+  for (std::size_t index = 0; index < readings.size(); ++index) {
+    const ClusterClient::Endpoint endpoint =
+        counts[primaries[index]] >= kMinDirectRequestSize ? primaries[index]
+                                                          : main_endpoint;
+    const auto [open_request, is_new] = open_requests.try_emplace(endpoint);
+    if (is_new ||
+        requests_[open_request->second].readings.size() == kMaxRequestSize) {
+      open_request->second = requests_.size();
+      requests_.push_back({.endpoint = endpoint});
+    }
+    requests_[open_request->second].readings.push_back(
+        std::move(readings[index]));
+  }
+}
+
+void ReadingWriter::send_request(Request& request,
+                                 std::optional<Time> watermark) {
+  request.pending = client_.send_until_decided(
+      request.endpoint,
+      {.method = "POST",
+       .target = "/v1/readings",
+       .body = encode_batch(source_, watermark, request.readings)},
+      [this, &request, start_time = std::chrono::steady_clock::now()](
+          const absl::StatusOr<ClientResponse>& response) {
+        const auto latency = std::chrono::steady_clock::now() - start_time;
+        status_.Update(response.ok() ? handle_response(request, *response,
+                                                       latency.count())
+                                     : response.status());
+        if (--undecided_request_count_ > 0) return;
+        if (is_flush_due_ && status_.ok()) return start_round();
+        for (const StatusCallback& done : std::exchange(idle_callbacks_, {})) {
+          done(status_);
+        }
+      });
+}
+
+absl::Status ReadingWriter::handle_response(const Request& request,
+                                            const ClientResponse& response,
+                                            Duration latency) {
+  if (response.status != 422) {
+    TWINWARP_RETURN_IF_ERROR(convert_to_status(response));
+  }
+  WriteResult result{.readings = request.readings, .latency = latency};
+  bool is_valid = true;
+  try {
+    const simdjson::dom::element body = parser_.parse(response.body);
+    result.accepted_count = body["accepted"];
+    result.duplicate_count = body["duplicates"];
+    for (const simdjson::dom::element refusal : body["refused"]) {
+      result.refusals.push_back(
+          {std::uint64_t(refusal["index"]),
+           std::string(std::string_view(refusal["code"])),
+           std::string(std::string_view(refusal["message"]))});
+      is_valid &= result.refusals.back().index < request.readings.size();
+    }
+  } catch (const simdjson::simdjson_error&) {
+    is_valid = false;
+  }
+  if (!is_valid ||
+      result.accepted_count + result.duplicate_count + result.refusals.size() !=
+          request.readings.size()) {
+    return absl::InternalError(fmt::format(
+        "the response to POST /v1/readings does not account for all {} "
+        "readings: {:.200}",
+        request.readings.size(), response.body));
+  }
+  pending_count_ -= request.readings.size();
+  handle_result_(result);
+  return absl::OkStatus();
+}
+
+}  // namespace twinwarp

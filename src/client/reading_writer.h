@@ -1,0 +1,115 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/cluster_client.h"
+#include "client/reading_json.h"
+
+namespace twinwarp {
+
+struct OutgoingReading {
+  NamedReading reading;
+  // Not sent; identifies the reading to the caller in a WriteResult.
+  std::uint64_t context = 0;
+};
+
+struct WriteRefusal {
+  // An index into WriteResult::readings.
+  std::size_t index = 0;
+  std::string code;
+  std::string message;
+};
+
+// The cluster's decision on one request.
+struct WriteResult {
+  std::span<const OutgoingReading> readings;
+  std::uint64_t accepted_count = 0;
+  // Includes readings that an earlier attempt of this request stored.
+  std::uint64_t duplicate_count = 0;
+  std::vector<WriteRefusal> refusals;
+  // From the first attempt to the decision.
+  Duration latency = 0;
+};
+
+// Delivers the readings of one source, each until it is durable or refused, and
+// holds the commit point meanwhile: a watermark is sent only when every reading
+// up to it is acknowledged or in the same request.
+//
+// It works in rounds of parallel requests, oldest readings first. Use it only
+// on the thread of `client`.
+class ReadingWriter {
+ public:
+  using ResultHandler = std::function<void(const WriteResult&)>;
+
+  static constexpr std::size_t kMaxRequestSize = 4000;
+  static constexpr std::size_t kMaxRoundSize = 4 * kMaxRequestSize;
+  // A primary with fewer readings in a round gets them through another node,
+  // which is cheaper than a request of their own plus one for the watermark.
+  static constexpr std::size_t kMinDirectRequestSize = 250;
+
+  ReadingWriter(ClusterClient& client, std::string source,
+                ResultHandler handle_result);
+
+  // Buffers a reading. To bound memory, the caller stops adding while
+  // get_pending_count() is large.
+  void add_reading(OutgoingReading reading);
+
+  // Starts to send the buffered readings. `watermark` promises that no reading
+  // at or before it will be added; a source that never gives one does not hold
+  // the commit point. To register, flush a watermark before adding readings.
+  void flush_readings(std::optional<Time> watermark);
+
+  // Calls `done`, possibly within this call, once every flushed reading and
+  // watermark is decided or the writer has failed.
+  void wait_until_idle(StatusCallback done);
+
+  // Flushes, waits until idle, and then stops holding the commit point.
+  void close_source(StatusCallback done);
+
+  // The number of readings that are added and not decided.
+  std::size_t get_pending_count() const { return pending_count_; }
+  // Not OK after a response that no retry can change, such as 401.
+  const absl::Status& get_status() const { return status_; }
+
+ private:
+  struct Request {
+    ClusterClient::Endpoint endpoint = 0;
+    std::vector<OutgoingReading> readings;
+    std::unique_ptr<PendingRequest> pending;
+  };
+
+  void start_round();
+  std::vector<OutgoingReading> take_oldest_readings();
+  void partition_by_primary(std::vector<OutgoingReading> readings);
+  void send_request(Request& request, std::optional<Time> watermark);
+  absl::Status handle_response(const Request& request,
+                               const ClientResponse& response,
+                               Duration latency);
+
+  ClusterClient& client_;
+  std::string source_;
+  ResultHandler handle_result_;
+  simdjson::dom::parser parser_;
+  std::deque<OutgoingReading> buffer_;
+  // The length of the prefix of `buffer_` that is sorted by time.
+  std::size_t sorted_count_ = 0;
+  std::size_t pending_count_ = 0;
+  std::optional<Time> watermark_;
+  Time sent_watermark_ = kMinTime;
+  bool is_flush_due_ = false;
+  std::vector<Request> requests_;
+  std::size_t undecided_request_count_ = 0;
+  ClusterClient::Endpoint last_endpoint_;
+  std::vector<StatusCallback> idle_callbacks_;
+  std::unique_ptr<PendingRequest> close_request_;
+  absl::Status status_;
+};
+
+}  // namespace twinwarp
