@@ -53,8 +53,9 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
         request_, [this, attempt](absl::StatusOr<ClientResponse> response) {
           handle_response(attempt, std::move(response));
         });
-    schedule_attempt(hedge_delay_ + static_cast<Duration>(request_.body.size()) *
-                                        kHedgeDelayPerByte);
+    schedule_attempt(hedge_delay_ +
+                     static_cast<Duration>(request_.body.size()) *
+                         kHedgeDelayPerByte);
   }
 
  private:
@@ -74,7 +75,8 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
       ++client_.retry_count_;
       if (!attempts_.empty()) {
         client_.suspect_endpoint(attempts_.back().endpoint);
-        hedge_delay_ += std::min(hedge_delay_, kMaxHedgeDelay - hedge_delay_) / 8;
+        hedge_delay_ +=
+            std::min(hedge_delay_, kMaxHedgeDelay - hedge_delay_) / 8;
       }
       start_attempt(client_.choose_endpoint());
     });
@@ -167,7 +169,8 @@ std::unique_ptr<PendingRequest> ClusterClient::send_until_decided(
 }
 
 ClusterClient::Endpoint ClusterClient::add_endpoint(const std::string& url) {
-  const auto [entry, is_new] = endpoints_by_url_.emplace(url, endpoints_.size());
+  const auto [entry, is_new] =
+      endpoints_by_url_.emplace(url, endpoints_.size());
   if (is_new) endpoints_.push_back({.url = url});
   return entry->second;
 }
@@ -225,7 +228,7 @@ void ClusterClient::apply_routing(const std::string& body) try {
   if (epoch <= routing_epoch_) return;
   absl::flat_hash_map<std::uint64_t, Endpoint> node_endpoints;
   for (const simdjson::dom::element node : routing["nodes"]) {
-    const std::string url(std::string_view(node["url"]));
+    const std::string url{std::string_view(node["url"])};
     if (url.empty()) continue;
     const Endpoint endpoint = add_endpoint(url);
     endpoints_[endpoint].is_active =

@@ -79,22 +79,10 @@ void ReadingWriter::close_source(StatusCallback done) {
 void ReadingWriter::start_round() {
   partition_by_primary(take_oldest_readings());
 
-  // The earliest reading that the request with the watermark does not contain.
-  Time earliest_time = buffer_.empty() ? kMaxTime : buffer_.front().reading.time;
-  for (std::size_t index = 1; index < requests_.size(); ++index) {
-    const auto& readings = requests_[index].readings;
-    earliest_time = std::min(
-        earliest_time,
-        std::min_element(readings.begin(), readings.end(), is_earlier)
-            ->reading.time);
-  }
-  std::optional<Time> watermark;
   if (watermark_) {
-    if (earliest_time > sent_watermark_) {
-      sent_watermark_ = std::min(*watermark_, earliest_time - 1);
-    }
-    watermark = sent_watermark_;
+    sent_watermark_ = std::min(*watermark_, find_watermark_limit());
   }
+  std::optional<Time> watermark = sent_watermark_;
   is_flush_due_ = !buffer_.empty() || watermark != watermark_;
 
   undecided_request_count_ = requests_.size();
@@ -102,6 +90,25 @@ void ReadingWriter::start_round() {
   for (Request& request : requests_) {
     send_request(request, std::exchange(watermark, std::nullopt));
   }
+}
+
+Time ReadingWriter::find_watermark_limit() const {
+  // Readings at or before a sent watermark are late already, and must not keep
+  // the watermark from advancing.
+  const Time late_time = sent_watermark_.value_or(kMinTime);
+  const auto oldest = std::partition_point(
+      buffer_.begin(), buffer_.end(), [&](const OutgoingReading& entry) {
+        return entry.reading.time <= late_time;
+      });
+  Time limit = oldest == buffer_.end() ? kMaxTime : oldest->reading.time - 1;
+  for (const Request& request : std::span(requests_).subspan(1)) {
+    for (const OutgoingReading& entry : request.readings) {
+      if (entry.reading.time > late_time) {
+        limit = std::min(limit, entry.reading.time - 1);
+      }
+    }
+  }
+  return limit;
 }
 
 std::vector<OutgoingReading> ReadingWriter::take_oldest_readings() {
@@ -131,7 +138,8 @@ void ReadingWriter::partition_by_primary(
   primaries.reserve(readings.size());
   std::map<ClusterClient::Endpoint, std::size_t> counts{{last_endpoint_, 0}};
   for (const OutgoingReading& entry : readings) {
-    ++counts[primaries.emplace_back(client_.find_primary(entry.reading.sensor))];
+    ++counts[primaries.emplace_back(
+        client_.find_primary(entry.reading.sensor))];
   }
   const ClusterClient::Endpoint main_endpoint =
       std::max_element(counts.begin(), counts.end(),
@@ -169,9 +177,9 @@ void ReadingWriter::send_request(Request& request,
       [this, &request, start_time = std::chrono::steady_clock::now()](
           const absl::StatusOr<ClientResponse>& response) {
         const auto latency = std::chrono::steady_clock::now() - start_time;
-        status_.Update(response.ok() ? handle_response(request, *response,
-                                                       latency.count())
-                                     : response.status());
+        status_.Update(
+            response.ok() ? handle_response(request, *response, latency.count())
+                          : response.status());
         if (--undecided_request_count_ > 0) return;
         if (is_flush_due_ && status_.ok()) return start_round();
         for (const StatusCallback& done : std::exchange(idle_callbacks_, {})) {

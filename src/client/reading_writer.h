@@ -86,6 +86,8 @@ class ReadingWriter {
   };
 
   void start_round();
+  // Returns the highest watermark that the round's first request may carry.
+  Time find_watermark_limit() const;
   std::vector<OutgoingReading> take_oldest_readings();
   void partition_by_primary(std::vector<OutgoingReading> readings);
   void send_request(Request& request, std::optional<Time> watermark);
@@ -102,7 +104,7 @@ class ReadingWriter {
   std::size_t sorted_count_ = 0;
   std::size_t pending_count_ = 0;
   std::optional<Time> watermark_;
-  Time sent_watermark_ = kMinTime;
+  std::optional<Time> sent_watermark_;
   bool is_flush_due_ = false;
   std::vector<Request> requests_;
   std::size_t undecided_request_count_ = 0;
