@@ -12,6 +12,8 @@ from local_cluster import parse_time
 
 # Readings with a lower sequence number come from other writers.
 FIRST_SEQUENCE = 1000
+# Starts the name of each client that holds the commit point.
+HOLDING_PREFIX = "checker-holding-"
 
 # Sensor, time and sequence number.
 Identity = tuple[str, int, int]

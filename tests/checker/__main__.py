@@ -1,0 +1,74 @@
+"""Records a run under faults, checks the record and prints a JSON report.
+
+The exit status is 1 if a promise was violated. With --url, no faults are
+injected: the cluster's operator injects them meanwhile, and removes them before
+--duration has elapsed.
+"""
+
+import argparse
+import contextlib
+import json
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+from checker.fault_schedule import inject_faults
+from checker.promises import check_record
+from checker.workload import Workload
+from harness.deployment import add_deployment_options, open_deployment
+from harness.faults import DEVICE_FAULTS, FAULTS, PROCESS_FAULTS
+
+_DISK_SIZE_BYTES = 4 << 30
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="checker", description=__doc__)
+    add_deployment_options(parser, remote=True)
+    parser.set_defaults(objects=600, lps=10)
+    parser.add_argument("--duration", type=float, default=60, help="in seconds")
+    parser.add_argument(
+        "--faults",
+        nargs="*",
+        choices=FAULTS,
+        default=list(PROCESS_FAULTS),
+        help=f"each is injected at least once; {', '.join(DEVICE_FAULTS)} need root",
+    )
+    parser.add_argument("--rate", type=int, default=1000, help="recorded readings/s")
+    parser.add_argument("--feed-rate", type=int, default=0, help="added readings/s")
+    parser.add_argument("--ignore-lag", action="store_true", help="for a busy machine")
+    parser.add_argument("--check", type=Path, help="only checks this earlier --output")
+    return parser.parse_args()
+
+
+def record_and_check(options: argparse.Namespace) -> dict[str, Any]:
+    needs_devices = any(name in DEVICE_FAULTS for name in options.faults)
+    disk_size_bytes = _DISK_SIZE_BYTES if needs_devices else None
+    with open_deployment(options, disk_size_bytes) as deployment:
+        workload = Workload(deployment, options.seed)
+        with contextlib.ExitStack() as stack:
+            if options.feed_rate:
+                stack.enter_context(workload.run_feed(options.feed_rate))
+            stack.enter_context(workload.run_clients(options.rate))
+            print("recording", file=sys.stderr)
+            if deployment.cluster and options.faults:
+                schedule = (options.faults, options.duration, options.seed)
+                inject_faults(deployment.cluster, workload.recorder, *schedule)
+            else:
+                time.sleep(options.duration)
+        workload.run_audit()
+        return check_record(deployment.directory, not options.ignore_lag)
+
+
+def main() -> int:
+    options = parse_options()
+    if options.check:
+        report = check_record(options.check, not options.ignore_lag)
+    else:
+        report = record_and_check(options)
+    print(json.dumps(report, indent=2))
+    return 1 if report["violations"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

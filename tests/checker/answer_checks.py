@@ -1,0 +1,130 @@
+"""P1, P3 and P5: checks the answers to committed queries."""
+
+import bisect
+import itertools
+import json
+from collections import defaultdict
+from typing import Any, Iterator
+from urllib.parse import unquote
+
+from checker.commit_reports import list_committed_answers
+from checker.history import History
+from checker.record import Exchange, Record
+from local_cluster import parse_time
+
+
+def _list_differing_answers(record: Record) -> Iterator[tuple[Exchange, Exchange]]:
+    questions = [
+        (f"{exchange.path.partition('?')[0]}?at={time}", exchange)
+        for exchange, time in list_committed_answers(record)
+    ]
+    intervals = record.select_exchanges("GET", "/v1/readings?", 200)
+    first_answers: dict[str, Exchange] = {}
+    for question, exchange in questions + [(x.path, x) for x in intervals]:
+        first = first_answers.setdefault(question, exchange)
+        if first.response != exchange.response:
+            yield first, exchange
+
+
+def check_answers_are_final(record: Record) -> Iterator[str]:
+    for first, later in _list_differing_answers(record):
+        if first.node == later.node:
+            yield f"the answer changed between {first} and {later}"
+
+
+def check_nodes_agree(record: Record) -> Iterator[str]:
+    for first, later in _list_differing_answers(record):
+        if first.node != later.node:
+            yield f"the answer differs between {first} and {later}"
+
+
+def list_object_answers(record: Record) -> Iterator[tuple[str, int, Exchange]]:
+    for exchange, time in list_committed_answers(record):
+        resource = exchange.path.partition("?")[0]
+        if resource.startswith("/v1/objects/"):
+            yield unquote(resource.removeprefix("/v1/objects/")), time, exchange
+
+
+def map_queried_sensors(record: Record) -> dict[str, list[str]]:
+    """Returns the sensors of each object that has a committed answer."""
+    sensors: dict[str, list[str]] = {x[0]: [] for x in list_object_answers(record)}
+    for exchange in record.select_exchanges("GET", "/v1/sensors", 200):
+        for sensor in exchange.response["sensors"]:
+            sensors.get(sensor["object"], []).append(sensor["name"])
+    return sensors
+
+
+def check_last_readings(record: Record, history: History) -> Iterator[str]:
+    """An object's state at T must show each sensor's last reading through T."""
+    object_sensors = map_queried_sensors(record)
+    for name, time, exchange in list_object_answers(record):
+        for sensor in object_sensors[name]:
+            series = history.series.get(sensor, [])
+            index = bisect.bisect_right(series, time, key=lambda entry: entry[0])
+            expected = series[index - 1][::2] if index else None
+            shown = exchange.response["state"]["sensors"].get(sensor)
+            actual = (parse_time(shown["time"]), shown["value"]) if shown else None
+            if actual and actual[0] <= history.start_time:
+                actual = None
+            if actual != expected:
+                yield f"{exchange} shows {sensor}={actual}, expected {expected}"
+
+
+def _map_summaries(record: Record) -> dict[int, Any]:
+    exchanges = record.select_exchanges("GET", "/v1/summary", 200)
+    return {parse_time(x.response["time"]): x.response for x in exchanges}
+
+
+def check_replays(record: Record, history: History) -> Iterator[str]:
+    summaries = _map_summaries(record)
+    (report,) = record.get_notes("verify")
+    digest = summaries[history.end_time]["digest"]
+    expected = {
+        "exit_status": 0,
+        "cluster_digest": digest,
+        "replay_digest": digest,
+        "reading_count": history.reading_count,
+    }
+    if not expected.items() <= report.items():
+        yield f"verify reported {report}, expected {expected}"
+    for result in record.get_notes("simulate"):
+        summary = summaries[result["time"]]
+        if any(result[key] != summary[key] for key in ("digest", "parts")):
+            yield f"simulate reported {result}, but the summary is {summary}"
+
+
+def check_scenarios(record: Record) -> Iterator[str]:
+    """An accepted what-if must finish, with a result that its request fixes."""
+    exchanges = record.select_exchanges("GET", "/v1/scenarios/")
+    last_answers = {exchange.path: exchange.response for exchange in exchanges}
+    first_results: dict[str, Any] = {}
+    for submission in record.select_exchanges("POST", "/v1/scenarios", 202):
+        answer = last_answers[f"/v1/scenarios/{submission.response['id']}"]
+        request = json.dumps(submission.request)
+        if answer.get("status") != "done":
+            yield f"the what-if of {submission} ended as {answer}"
+        elif first_results.setdefault(request, answer["result"]) != answer["result"]:
+            yield f"the what-if of {submission} has another result than its twin"
+
+
+def check_part_totals(record: Record) -> Iterator[str]:
+    totals = [(t, x["parts"]) for t, x in sorted(_map_summaries(record).items())]
+    for time, parts in totals:
+        if parts["entered"] != parts["present"] + parts["shipped"] + parts["scrapped"]:
+            yield f"parts={parts} are not conserved at time={time}"
+    for (_, earlier), (time, later) in itertools.pairwise(totals):
+        if any(later[key] < earlier[key] for key in ("entered", "shipped", "scrapped")):
+            yield f"parts fell from {earlier} to {later} at time={time}"
+
+
+def check_part_locations(record: Record) -> Iterator[str]:
+    """No part may be in two objects at one instant, or be there before arrival."""
+    locations: dict[tuple[int, str], set[str]] = defaultdict(set)
+    for name, time, exchange in list_object_answers(record):
+        for part in exchange.response["state"]["parts"]:
+            locations[time, part["id"]].add(name)
+            if parse_time(part["arrival_time"]) > time:
+                yield f"{exchange} shows part={part} before its arrival"
+    for (time, part_id), names in locations.items():
+        if len(names) > 1:
+            yield f"part={part_id} is in {sorted(names)} at time={time}"

@@ -1,0 +1,76 @@
+"""P4: labels, and the order and currency of the commit point."""
+
+import bisect
+from typing import Iterator, Optional
+from urllib.parse import parse_qs, urlsplit
+
+from checker.commit_reports import CommitReports, list_committed_answers
+from checker.record import Exchange, Record
+from harness.client import NO_RESPONSE, SECOND
+from local_cluster import parse_time
+
+MAX_HEALTHY_LAG = 2 * SECOND
+
+
+def _get_requested_time(exchange: Exchange) -> Optional[int]:
+    query = parse_qs(urlsplit(exchange.path).query)
+    times = query.get("at") or query.get("to")
+    return int(times[0]) if times else None
+
+
+def check_labels(record: Record) -> Iterator[str]:
+    for prefix in ("/v1/objects/", "/v1/summary", "/v1/scenarios/"):
+        for exchange in record.select_exchanges("GET", prefix, 200):
+            is_speculative = "speculative" in exchange.path or "scenarios" in prefix
+            expected = "speculative" if is_speculative else "committed"
+            if exchange.response.get("consistency") != expected:
+                yield f"{exchange} is not labeled {expected}"
+    for exchange, time in list_committed_answers(record):
+        if _get_requested_time(exchange) not in (None, time):
+            yield f"{exchange} answered for time={time}"
+
+
+def check_commit_order(record: Record, reports: CommitReports) -> Iterator[str]:
+    """No response may imply a commit point below one reported before its request."""
+    upper_bounds = [
+        (exchange, parse_time(exchange.response["commit_point"]))
+        for exchange in record.select_exchanges("GET", "/v1/commit", 200)
+    ]
+    upper_bounds += [x for x in list_committed_answers(record) if "?" not in x[0].path]
+    for exchange in record.select_exchanges("GET", "/v1/", 409):
+        upper_bounds.append((exchange, (_get_requested_time(exchange) or 0) - 1))
+    for exchange, commit_point in upper_bounds:
+        reported = reports.get_commit_point(exchange.start)
+        if commit_point < reported:
+            yield (
+                f"{exchange} implies commit_point<={commit_point} after "
+                f"commit_point={reported} was reported"
+            )
+
+
+def check_healthy_lag(record: Record) -> Iterator[str]:
+    """Applies where every status within MAX_HEALTHY_LAG of a read is healthy."""
+    polls = record.select_exchanges("GET", "/v1/status")
+    polls.sort(key=lambda poll: poll.start)
+    poll_times = [poll.start for poll in polls]
+    for exchange in record.select_exchanges("GET", "/v1/commit", 200):
+        lag = exchange.start - parse_time(exchange.response["commit_point"])
+        first = bisect.bisect(poll_times, exchange.start - MAX_HEALTHY_LAG) - 1
+        last = bisect.bisect(poll_times, exchange.end + MAX_HEALTHY_LAG)
+        if lag < MAX_HEALTHY_LAG or first < 0 or last == len(polls):
+            continue
+        nearby_polls = polls[first : last + 1]
+        if all(x.status == 200 and x.response["healthy"] for x in nearby_polls):
+            yield f"{exchange} trails by lag={lag / SECOND:.2f}s while healthy"
+
+
+def check_statuses(record: Record) -> Iterator[str]:
+    """The checker sends only valid requests, so few statuses are possible."""
+    for exchange in record.exchanges:
+        expected = {NO_RESPONSE, 200, 202, 204, 503}
+        if exchange.method == "POST":
+            expected.add(422 if exchange.path == "/v1/readings" else 429)
+        elif _get_requested_time(exchange) is not None:
+            expected.add(409)
+        if exchange.status not in expected:
+            yield f"{exchange} has status={exchange.status}: {exchange.response}"

@@ -1,0 +1,32 @@
+"""What the cluster had reported as committed by each instant of a run."""
+
+import bisect
+import itertools
+from typing import Iterator
+
+from checker.record import Exchange, Record
+from local_cluster import parse_time
+
+
+def list_committed_answers(record: Record) -> Iterator[tuple[Exchange, int]]:
+    """Yields each successful committed query, with the time that it describes."""
+    for prefix in ("/v1/objects/", "/v1/summary"):
+        for exchange in record.select_exchanges("GET", prefix, 200):
+            if "consistency=speculative" not in exchange.path:
+                yield exchange, parse_time(exchange.response["time"])
+
+
+class CommitReports:
+    def __init__(self, record: Record) -> None:
+        exchanges = record.select_exchanges("GET", "/v1/commit", 200)
+        exchanges += record.select_exchanges("POST", "/v1/readings", 200, 422)
+        reports = [(x.end, parse_time(x.response["commit_point"])) for x in exchanges]
+        reports += [(x.end, time) for x, time in list_committed_answers(record)]
+        reports.sort()
+        self._report_times = [report_time for report_time, _ in reports]
+        values = (commit_point for _, commit_point in reports)
+        self._maxima = list(itertools.accumulate(values, max, initial=0))
+
+    def get_commit_point(self, time: int) -> int:
+        """Returns the highest commit point that any client had before `time`."""
+        return self._maxima[bisect.bisect_left(self._report_times, time)]

@@ -1,0 +1,43 @@
+"""One pass over the exported history, keeping only what the checks need."""
+
+from collections import defaultdict
+from typing import Any
+
+from checker.record import FIRST_SEQUENCE, Identity, Record
+
+
+class History:
+    def __init__(self, record: Record, watched_sensors: set[str]) -> None:
+        (interval,) = record.get_notes("history")
+        (begin_time,) = record.get_notes("begin")
+        self.start_time: int = interval["from"]
+        self.end_time: int = interval["to"]
+        # The checker's own readings, after `begin_time`.
+        self.values: dict[Identity, Any] = {}
+        # Other writers' readings, after `begin_time`.
+        self.other_reading_count = 0
+        self.reading_count = 0
+        # (time, sequence, value) for each of `watched_sensors`, sorted.
+        self.series: dict[str, list[tuple[int, int, Any]]] = defaultdict(list)
+        self.errors: list[str] = []
+
+        previous_time = self.start_time + 1
+        instant: set[Identity] = set()
+        for identity, value in record.read_history():
+            sensor, time, sequence = identity
+            if not previous_time <= time <= self.end_time:
+                self.errors.append(f"{identity} is out of order or out of range")
+            if time != previous_time:
+                previous_time, instant = time, set()
+            if identity in instant:
+                self.errors.append(f"{identity} appears twice in history")
+            instant.add(identity)
+            self.reading_count += 1
+            if sensor in watched_sensors:
+                self.series[sensor].append((time, sequence, value))
+            if time > begin_time and sequence >= FIRST_SEQUENCE:
+                self.values[identity] = value
+            elif time > begin_time:
+                self.other_reading_count += 1
+        for series in self.series.values():
+            series.sort(key=lambda entry: entry[:2])

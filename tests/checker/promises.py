@@ -1,0 +1,57 @@
+"""Checks a finished record against each promise."""
+
+import itertools
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+from checker import answer_checks, commit_checks, reading_checks
+from checker.commit_reports import CommitReports, list_committed_answers
+from checker.history import History
+from checker.record import Record
+
+_MAX_EXAMPLE_COUNT = 3
+
+
+def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
+    """Returns {"violations": {CHECK: {"count", "examples"}}, "coverage"}."""
+    record = Record(directory)
+    queried_sensors = answer_checks.map_queried_sensors(record).values()
+    history = History(record, set(itertools.chain(*queried_sensors)))
+    reports = CommitReports(record)
+    writes = reading_checks.collect_writes(record)
+    checks = {
+        "P1 final answers": answer_checks.check_answers_are_final(record),
+        "P2 outcomes": reading_checks.check_outcomes(writes, history),
+        "P2 origin": reading_checks.check_history_origin(writes, history, reports),
+        "P2 counts": reading_checks.check_response_counts(record, writes),
+        "P2 late refusals": reading_checks.check_late_refusals(writes),
+        "P2 history order": iter(history.errors),
+        "P2 feed count": reading_checks.check_feed_count(record, history),
+        "P3 nodes agree": answer_checks.check_nodes_agree(record),
+        "P3 last readings": answer_checks.check_last_readings(record, history),
+        "P3 replay": answer_checks.check_replays(record, history),
+        "P3 what-ifs": answer_checks.check_scenarios(record),
+        "P4 labels": commit_checks.check_labels(record),
+        "P4 commit order": commit_checks.check_commit_order(record, reports),
+        "P5 part totals": answer_checks.check_part_totals(record),
+        "P5 part locations": answer_checks.check_part_locations(record),
+        "HTTP statuses": commit_checks.check_statuses(record),
+    }
+    if checks_lag:
+        checks["P4 healthy lag"] = commit_checks.check_healthy_lag(record)
+    violations = {
+        name: {"count": len(messages), "examples": messages[:_MAX_EXAMPLE_COUNT]}
+        for name, check in checks.items()
+        if (messages := list(check))
+    }
+    faults = Counter(note["name"] for note in record.get_notes("fault"))
+    coverage = {
+        "exchange_count": len(record.exchanges),
+        "reading_outcomes": reading_checks.count_outcomes(writes),
+        "history_reading_count": history.reading_count,
+        "committed_answer_count": len(list(list_committed_answers(record))),
+        "what_if_count": len(record.select_exchanges("POST", "/v1/scenarios", 202)),
+        "faults": faults,
+    }
+    return {"violations": violations, "coverage": coverage}

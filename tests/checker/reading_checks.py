@@ -1,0 +1,133 @@
+"""P2: compares the responses to writes with the committed history."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+from typing import Any, Iterator
+
+from checker.commit_reports import CommitReports
+from checker.history import History
+from checker.record import HOLDING_PREFIX, Exchange, Identity, Record
+from local_cluster import parse_time
+
+ACKNOWLEDGED = "acknowledged"
+UNKNOWN = "unknown"
+
+
+@dataclass
+class Attempt:
+    """One transmission of one reading."""
+
+    exchange: Exchange
+    value: Any
+    # ACKNOWLEDGED, UNKNOWN or a refusal code.
+    outcome: str
+
+
+Writes = dict[Identity, list[Attempt]]
+
+
+def _list_attempts(exchange: Exchange) -> Iterator[tuple[Identity, Attempt]]:
+    is_decided = exchange.status in (200, 422)
+    refusals = exchange.response["refused"] if is_decided else []
+    codes = {refusal["index"]: refusal["code"] for refusal in refusals}
+    for index, reading in enumerate(exchange.request["readings"]):
+        outcome = codes.get(index, ACKNOWLEDGED) if is_decided else UNKNOWN
+        identity = (reading["sensor"], reading["time"], reading["sequence"])
+        yield identity, Attempt(exchange, reading["value"], outcome)
+
+
+def collect_writes(record: Record) -> Writes:
+    writes: Writes = defaultdict(list)
+    for exchange in record.select_exchanges("POST", "/v1/readings"):
+        for identity, attempt in _list_attempts(exchange):
+            writes[identity].append(attempt)
+    return writes
+
+
+def count_outcomes(writes: Writes) -> Counter[str]:
+    return Counter(x.outcome for attempts in writes.values() for x in attempts)
+
+
+def check_outcomes(writes: Writes, history: History) -> Iterator[str]:
+    """Each acknowledgement and each refusal must agree with the history."""
+    for identity, attempts in writes.items():
+        stored = history.values.get(identity)
+        for attempt in attempts:
+            is_consistent = {
+                UNKNOWN: True,
+                ACKNOWLEDGED: stored == attempt.value,
+                "conflict": stored not in (None, attempt.value),
+                "too_late": stored is None,
+                "too_far_ahead": stored is None
+                and identity[1] > attempt.exchange.start,
+            }.get(attempt.outcome, False)
+            if not is_consistent:
+                yield (
+                    f"reading {identity}={attempt.value} was {attempt.outcome} in "
+                    f"{attempt.exchange}, but history has value={stored}"
+                )
+
+
+def check_history_origin(
+    writes: Writes, history: History, reports: CommitReports
+) -> Iterator[str]:
+    """A stored reading must have been sent before its time was committed."""
+    for identity, value in history.values.items():
+        if not any(
+            attempt.value == value
+            and attempt.outcome in (ACKNOWLEDGED, UNKNOWN)
+            and reports.get_commit_point(attempt.exchange.start) < identity[1]
+            for attempt in writes.get(identity, [])
+        ):
+            yield f"history has {identity}={value}, which was never sent in time"
+
+
+def check_response_counts(record: Record, writes: Writes) -> Iterator[str]:
+    for exchange in record.select_exchanges("POST", "/v1/readings", 200, 422):
+        response = exchange.response
+        attempts = list(_list_attempts(exchange))
+        acknowledged = [key for key, x in attempts if x.outcome == ACKNOWLEDGED]
+        has_refusals = len(acknowledged) < len(attempts)
+        if response["accepted"] + response["duplicates"] != len(acknowledged):
+            yield f"the counts of {exchange} do not add up to its batch size"
+        if has_refusals != (exchange.status == 422):
+            yield f"status={exchange.status} contradicts the refusals of {exchange}"
+        groups = [writes[identity] for identity in set(acknowledged)]
+        lowest = sum(_is_first_attempt(exchange, group) for group in groups)
+        highest = sum(not _is_known_duplicate(exchange, group) for group in groups)
+        if not lowest <= response["accepted"] <= highest:
+            yield (
+                f"accepted={response['accepted']} of {exchange} is outside "
+                f"[{lowest}, {highest}]"
+            )
+
+
+def _is_first_attempt(exchange: Exchange, attempts: list[Attempt]) -> bool:
+    return all(
+        x.exchange is exchange or x.exchange.start > exchange.end for x in attempts
+    )
+
+
+def _is_known_duplicate(exchange: Exchange, attempts: list[Attempt]) -> bool:
+    return any(
+        x.outcome == ACKNOWLEDGED and x.exchange.end < exchange.start for x in attempts
+    )
+
+
+def check_late_refusals(writes: Writes) -> Iterator[str]:
+    for identity, attempts in writes.items():
+        for exchange in (x.exchange for x in attempts if x.outcome == "too_late"):
+            if parse_time(exchange.response["commit_point"]) < identity[1]:
+                yield f"{exchange} refused {identity}, which is after its commit_point"
+            if exchange.client.startswith(HOLDING_PREFIX):
+                yield f"{exchange} refused {identity} from a holding source"
+
+
+def check_feed_count(record: Record, history: History) -> Iterator[str]:
+    """Compares what `twinwarp feed` reported with other writers' history."""
+    for report in record.get_notes("feed"):
+        lowest = report["acknowledged"]
+        highest = lowest + report["unacknowledged"]
+        count = history.other_reading_count
+        if count < lowest or (report["is_only_feed"] and count > highest):
+            yield f"history has {count} feed readings, outside [{lowest}, {highest}]"

@@ -1,0 +1,123 @@
+"""Runs all recording clients against a cluster, and then the audit."""
+
+import contextlib
+import random
+from functools import partial
+from typing import Any, Iterator, TypeVar
+
+from checker.audit import audit_cluster
+from checker.readers import Reader, submit_scenario_pair
+from checker.record import HOLDING_PREFIX, Recorder, RecordingClient
+from checker.writers import (
+    HoldingWriter,
+    PlainWriter,
+    ReadingFactory,
+    RepeatingWriter,
+    Writer,
+)
+from harness.deployment import Deployment
+from harness.feed import run_feed
+from harness.workers import Workers
+
+_HOLDING_WRITER_COUNT = 3
+_MAX_READER_COUNT = 8
+
+AnyWriter = TypeVar("AnyWriter", bound=Writer)
+
+
+class Workload:
+    def __init__(self, deployment: Deployment, seed: int) -> None:
+        self.recorder = Recorder(deployment.directory)
+        self._deployment = deployment
+        self._generator = random.Random(seed)
+        self._client = self.create_client("audit")
+        sensors = self._client.get_json("/v1/sensors")["sensors"]
+        self.factory = ReadingFactory(sensors, self._fork_generator())
+        self._objects = sorted({x["object"] for x in self.factory.hot_sensors})
+        self._station = next(x["object"] for x in sensors if x["kind"] == "fault")
+        self._earliest_time = self._client.get_commit_point()
+        self._asked_paths: list[str] = []
+        self._scenario_paths: list[str] = []
+
+    def create_client(self, name: str, node: int = 0) -> RecordingClient:
+        return RecordingClient(name, self.recorder, self._deployment.endpoints, node)
+
+    @contextlib.contextmanager
+    def run_clients(self, rate: float, horizon: str = "10m") -> Iterator[None]:
+        """`rate` is the holding writers' total in readings per second."""
+        self.recorder.add_note("begin", self._earliest_time)
+        with Workers() as workers:
+            sources = self._start_writers(workers, rate)
+            self._start_readers(workers, horizon)
+            yield
+        for source in sources:
+            self._client.send_until_decided("DELETE", f"/v1/sources/{source}")
+
+    @contextlib.contextmanager
+    def run_feed(self, rate: int) -> Iterator[dict[str, Any]]:
+        """Adds load from `twinwarp feed`, whose readings are checked by count."""
+        with run_feed(self._deployment.endpoints, rate) as report:
+            yield report
+        is_only_feed = self._deployment.cluster is not None
+        self.recorder.add_note("feed", {**report, "is_only_feed": is_only_feed})
+
+    def run_audit(self) -> None:
+        """Requires: the clients have stopped, and all faults have been removed."""
+        audit_cluster(
+            self._deployment,
+            self.recorder,
+            self._client,
+            self._earliest_time,
+            self._asked_paths,
+            self._scenario_paths,
+        )
+
+    def _fork_generator(self) -> random.Random:
+        return random.Random(self._generator.getrandbits(64))
+
+    def _start_writers(self, workers: Workers, rate: float) -> list[str]:
+        def create_writer(kind: type[AnyWriter], name: str) -> AnyWriter:
+            node = self._generator.randrange(len(self._client.urls))
+            client = self.create_client(name, node)
+            generator = self._fork_generator()
+            return kind(client, self.factory, generator, workers.stop_event)
+
+        sources = [f"{HOLDING_PREFIX}{i}" for i in range(_HOLDING_WRITER_COUNT)]
+        for source in sources:
+            holder = create_writer(HoldingWriter, source)
+            holder.start_holding()
+            step = partial(holder.send_readings, rate / _HOLDING_WRITER_COUNT)
+            workers.start_periodic(step, 0.1)
+        for index in range(2):
+            plain = create_writer(PlainWriter, f"plain-{index}")
+            step = partial(plain.send_readings, self._earliest_time)
+            workers.start_periodic(step, 0.07)
+        repeater = create_writer(RepeatingWriter, "repeating")
+        workers.start_periodic(repeater.send_readings, 0.05)
+        return sources
+
+    def _start_readers(self, workers: Workers, horizon: str) -> None:
+        node_count = len(self._client.urls)
+        reader_count = min(node_count, _MAX_READER_COUNT)
+        nodes = self._generator.sample(range(node_count), reader_count)
+        for node in nodes:
+            # Separate readers, so that a slow query delays no commit read.
+            for step in (Reader.read_commit_point, Reader.send_query):
+                reader = Reader(
+                    self.create_client(f"reader-{node}", node),
+                    self._fork_generator(),
+                    self._objects,
+                    self._asked_paths,
+                    self._earliest_time,
+                )
+                delay = self._generator.random() / 10
+                workers.start_periodic(partial(step, reader), 0.1, delay)
+        monitor = self.create_client("monitor")
+        workers.start_periodic(lambda: monitor.send_request("GET", "/v1/status"), 0.5)
+        planner = (self.create_client("planner"), self._fork_generator())
+        workers.start_periodic(
+            lambda: self._scenario_paths.extend(
+                submit_scenario_pair(*planner, self._station, horizon)
+            ),
+            5,
+        )

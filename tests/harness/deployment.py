@@ -1,0 +1,87 @@
+"""Command-line options that select a running cluster or start a local one."""
+
+import argparse
+import contextlib
+import shlex
+import shutil
+import signal
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Iterator, Optional
+
+from harness.client import Endpoints
+from harness.faulty_cluster import FaultyCluster
+from harness.network import enter_private_namespaces
+from local_cluster import run_twinwarp
+
+
+@dataclass
+class Deployment:
+    endpoints: Endpoints
+    # For logs and records.
+    directory: Path
+    plant: Optional[Path]
+    # None if the cluster was already running.
+    cluster: Optional[FaultyCluster]
+
+
+def add_deployment_options(parser: argparse.ArgumentParser, remote: bool) -> None:
+    parser.add_argument("--output", type=Path, help="keeps logs and records here")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--plant", type=Path, help="default: a generated plant")
+    group = parser.add_argument_group("local cluster")
+    group.add_argument("--nodes", type=int, default=5)
+    group.add_argument("--objects", type=int, default=60000)
+    group.add_argument("--lps", type=int, default=400)
+    group.add_argument("--lateness", default="0s")
+    group.add_argument("--cluster-options", default="", help="for `cluster up`")
+    parser.set_defaults(url=None)
+    if remote:
+        group = parser.add_argument_group("running cluster")
+        group.add_argument("--url", nargs="+", help="node URLs, in index order")
+        group.add_argument("--token-file", type=Path, help="an admin token")
+        group.add_argument("--ca-file", type=Path)
+
+
+@contextlib.contextmanager
+def open_deployment(
+    options: argparse.Namespace, disk_size_bytes: Optional[int] = None
+) -> Iterator[Deployment]:
+    """With `disk_size_bytes`, a local cluster gets virtual disks and network."""
+    # Unwinds the stack, so that the nodes are stopped.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    with contextlib.ExitStack() as stack:
+        directory = options.output or Path(
+            stack.enter_context(tempfile.TemporaryDirectory(prefix="twinwarp-"))
+        )
+        directory.mkdir(parents=True, exist_ok=True)
+        if options.url:
+            endpoints = Endpoints(options.url, options.token_file, options.ca_file)
+            yield Deployment(endpoints, directory, options.plant, None)
+            return
+        if disk_size_bytes:
+            enter_private_namespaces()
+        cluster = _create_cluster(options, directory)
+        stack.callback(shutil.rmtree, cluster.directory / "data", ignore_errors=True)
+        stack.callback(cluster.stop)
+        cluster.start()
+        if disk_size_bytes:
+            cluster.virtualize_devices(disk_size_bytes)
+        yield Deployment(cluster.endpoints, directory, cluster.plant, cluster)
+
+
+def _create_cluster(options: argparse.Namespace, directory: Path) -> FaultyCluster:
+    plant = options.plant or directory / "plant.json"
+    if not options.plant:
+        size = ["--objects", options.objects, "--lps", options.lps]
+        run_twinwarp("generate", *size, "--seed", options.seed, "--output", plant)
+    (directory / "cluster").mkdir()
+    return FaultyCluster(
+        directory / "cluster",
+        plant,
+        f"--lateness={options.lateness}",
+        *shlex.split(options.cluster_options),
+        node_count=options.nodes,
+    )
