@@ -3,6 +3,7 @@
 import json
 import random
 from pathlib import Path
+from typing import Any
 from urllib.parse import quote
 
 from checker.record import Recorder, RecordingClient
@@ -39,7 +40,7 @@ def audit_cluster(
     history_start = start_time if deployment.plant else earliest_time
     _export_history(deployment, recorder.history_path, history_start, end_time)
     recorder.add_note("history", {"from": history_start, "to": end_time})
-    recorder.add_note("verify", _run_verify(deployment, history_start, end_time))
+    recorder.add_note("verify", run_verify(deployment, history_start, end_time))
     for time in (random.Random(end_time).randint(earliest_time, end_time), end_time):
         client.get_json(f"/v1/summary?at={time}")
         if deployment.plant:
@@ -79,7 +80,7 @@ def _export_history(deployment: Deployment, path: Path, start: int, end: int) ->
             file.write(client.get_body(f"/v1/readings?from={after}&to={through}"))
 
 
-def _run_verify(deployment: Deployment, start: int, end: int) -> object:
+def run_verify(deployment: Deployment, start: int, end: int) -> dict[str, Any]:
     result = run_twinwarp(
         "verify",
         f"--url={deployment.endpoints.urls[-1]}",

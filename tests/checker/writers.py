@@ -28,6 +28,14 @@ class ReadingFactory:
     def create_readings(
         self, generator: random.Random, count: int, after: int, through: int
     ) -> list[Reading]:
+        """Like draw_readings, and offers them to the RepeatingWriter."""
+        readings = self.draw_readings(generator, count, after, through)
+        self.created_readings += readings
+        return readings
+
+    def draw_readings(
+        self, generator: random.Random, count: int, after: int, through: int
+    ) -> list[Reading]:
         """Returns readings in (after, through], with ties and boundary times."""
         boundaries = [after + 1, through]
         readings = []
@@ -43,7 +51,6 @@ class ReadingFactory:
                     "value": _draw_value(sensor, generator),
                 }
             )
-        self.created_readings += readings
         return readings
 
 
@@ -71,49 +78,59 @@ class Writer:
 
     def send_batch(self, batch: Any, retries: bool = True) -> Any:
         """Returns the response, or None if the outcome remains unknown."""
-        while True:
-            reply = self.client.send_request("POST", "/v1/readings", batch, timeout=1)
+        for attempt_index in itertools.count():
+            timeout = self.get_timeout(attempt_index)
+            reply = self.client.send_request("POST", "/v1/readings", batch, timeout)
             if reply.is_decided:
                 return reply.json
             if not retries or self.stop_event.is_set():
-                return None
+                break
             time.sleep(0.02)
+        return None
+
+    def get_timeout(self, attempt_index: int) -> float:
+        """Exceeds the server's timeout, to record what faulty nodes answer."""
+        return 5
 
 
 class HoldingWriter(Writer):
     """A gateway that sends watermarks, and retries each batch until decided."""
 
-    _watermark = 0
+    watermark = 0
+
+    def get_timeout(self, attempt_index: int) -> float:
+        """Is short, because waiting for a faulty node stalls the commit point."""
+        return 0.3 if attempt_index < 10 else 1.5
 
     def start_holding(self) -> None:
         def is_holding() -> bool:
-            self._send_heartbeat()
+            self.send_heartbeat()
             sources = self.client.get_json("/v1/status")["sources"]
             return any(x["name"] == self.client.name and x["holding"] for x in sources)
 
         wait_until(is_holding)
         # The commit point may have passed the watermarks sent before it held.
-        self._send_heartbeat()
+        self.send_heartbeat()
 
     def send_readings(self, rate: float) -> None:
         """Sends the backlog, at most a second of it in each batch."""
         end = get_time()
-        while self._watermark < end and not self.stop_event.is_set():
-            after = self._watermark
-            self._watermark = min(end, after + SECOND)
-            count = round(rate * (self._watermark - after) / SECOND)
+        while self.watermark < end and not self.stop_event.is_set():
+            after = self.watermark
+            self.watermark = min(end, after + SECOND)
+            count = round(rate * (self.watermark - after) / SECOND)
             self._send_with_watermark(
                 self.factory.create_readings(
-                    self.generator, count, after, self._watermark
+                    self.generator, count, after, self.watermark
                 )
             )
 
-    def _send_heartbeat(self) -> None:
-        self._watermark = get_time()
+    def send_heartbeat(self) -> None:
+        self.watermark = get_time()
         self._send_with_watermark([])
 
     def _send_with_watermark(self, readings: list[Reading]) -> None:
-        source = {"source": self.client.name, "watermark": self._watermark}
+        source = {"source": self.client.name, "watermark": self.watermark}
         self.send_batch({**source, "readings": readings})
 
 

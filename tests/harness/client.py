@@ -120,14 +120,15 @@ class Client:
     def wait_for_commit(self, time_ns: int, timeout: float = 120) -> None:
         wait_until(lambda: self.get_commit_point() >= time_ns, timeout)
 
-    def get_metric(self, name: str) -> float:
-        """Returns the sum of a metric's samples on `node`, or 0 if it is down."""
-        reply = self.send_request("GET", "/metrics", timeout=2)
-        if reply.status != 200:
-            return 0
-        lines = reply.body.decode().splitlines()
-        prefixes = (name + " ", name + "{")
-        return sum(float(x.split()[-1]) for x in lines if x.startswith(prefixes))
+    def list_metric_values(self, name: str) -> list[float]:
+        """Returns each node's sum of a metric, or 0 for a node that is down."""
+        values = []
+        for self.node in range(len(self.urls)):
+            reply = self.send_request("GET", "/metrics", timeout=1)
+            lines = reply.body.decode().splitlines()
+            samples = [x for x in lines if x.startswith((name + " ", name + "{"))]
+            values.append(sum(float(sample.split()[-1]) for sample in samples))
+        return values
 
     def _get_connection(self, node: int, timeout: float) -> http.client.HTTPConnection:
         if node not in self._connections:

@@ -24,6 +24,13 @@ def kill_nodes(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def kill_cluster(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    cluster.kill_nodes(nodes)
+    yield
+    cluster.start()
+
+
+@contextlib.contextmanager
 def pause_nodes(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
     for node in nodes:
         cluster.signal_node(node, signal.SIGSTOP)
@@ -133,7 +140,7 @@ PROCESS_FAULTS: dict[str, Fault] = {
     "wipe": wipe_disks,
     "old-disk": restore_old_disks,
     "damage": damage_disks,
-    "kill-all": kill_nodes,
+    "kill-all": kill_cluster,
 }
 # These require FaultyCluster.virtualize_devices.
 DEVICE_FAULTS: dict[str, Fault] = {

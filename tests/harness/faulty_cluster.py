@@ -49,8 +49,14 @@ class FaultyCluster(LocalCluster):
             for index in self.indices
         ]
         self._has_virtual_devices = True
-        self.start_nodes(self.indices)
+        self.start()
         self.wait_until_repaired()
+
+    def start(self) -> None:
+        if self._has_virtual_devices:
+            self.start_nodes(self.indices)
+        else:
+            super().start()
 
     def stop(self) -> None:
         super().stop()
@@ -98,7 +104,7 @@ class FaultyCluster(LocalCluster):
                 and all(node["state"] == "active" for node in status["nodes"])
             )
 
-        # A status can predate the detection of a fault; a later commit cannot.
+        # A status can predate the detection of a fault.
         client = Client(self.endpoints)
         for index in self.indices:
             wait_until(lambda: _can_confirm_commit(client, index), timeout)
