@@ -1,1 +1,1 @@
-twinwarp_add_layer(storage DEPENDS twinwarp_base)
+twinwarp_add_layer(storage DEPENDS twinwarp_base ${ROCKSDB_LIBRARY})

@@ -1,1 +1,1 @@
-twinwarp_add_layer(transport DEPENDS twinwarp_base)
+twinwarp_add_layer(transport DEPENDS twinwarp_base Boost::headers OpenSSL::SSL)

@@ -1,0 +1,195 @@
+#include "transport/connection.h"
+
+#include <fmt/format.h>
+#include <netinet/tcp.h>
+
+#include <algorithm>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/endian/conversion.hpp>
+
+#include "base/check.h"
+
+namespace twinwarp {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr std::size_t kLengthBytes = 4;
+// Buffers start small, because a node may have thousands of connections. They
+// grow with the traffic, and past kRetainedBufferBytes only while needed.
+constexpr std::size_t kInitialBufferBytes = 4096;
+constexpr std::size_t kRetainedBufferBytes = 128 * 1024;
+// How long sent data may stay unacknowledged. Without it, TCP's exponential
+// backoff would keep a link silent long after a partition has healed.
+constexpr int kAcknowledgementTimeoutMs = 5000;
+
+}  // namespace
+
+Connection::Connection(Socket socket, asio::ssl::context* tls_context,
+                       std::size_t& queued_byte_total, Callbacks callbacks)
+    : socket_(std::move(socket)),
+      resolver_(socket_.get_executor()),
+      timer_(socket_.get_executor()),
+      queued_byte_total_(queued_byte_total),
+      callbacks_(std::move(callbacks)),
+      input_(kInitialBufferBytes, '\0') {
+  if (tls_context != nullptr) tls_stream_.emplace(socket_, *tls_context);
+}
+
+template <typename Function>
+auto Connection::bind_handler(Function on_success) {
+  return [self = shared_from_this(), on_success](
+             const ErrorCode& error, const auto&... result) -> void {
+    if (self->is_closed_) return;
+    if (error) return self->fail(error.message());
+    on_success(result...);
+  };
+}
+
+void Connection::start_as_client(const HostPort& address) {
+  resolver_.async_resolve(
+      address.host, std::to_string(address.port),
+      asio::ip::tcp::resolver::numeric_service,
+      bind_handler([this](const asio::ip::tcp::resolver::results_type& found) {
+        asio::async_connect(
+            socket_, found,
+            bind_handler([this](const asio::ip::tcp::endpoint&) {
+              start_session(asio::ssl::stream_base::client);
+            }));
+      }));
+}
+
+void Connection::start_as_server() {
+  start_session(asio::ssl::stream_base::server);
+}
+
+void Connection::start_session(asio::ssl::stream_base::handshake_type role) {
+  // An error here recurs in the first read.
+  ErrorCode ignored;
+  socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT,
+             &kAcknowledgementTimeoutMs, sizeof(kAcknowledgementTimeoutMs));
+  if (!tls_stream_) return start_transfers();
+  tls_stream_->async_handshake(role,
+                               bind_handler([this] { start_transfers(); }));
+}
+
+void Connection::start_transfers() {
+  read_frames();
+  write_frames();
+}
+
+void Connection::read_frames() {
+  const auto buffer = asio::buffer(input_) + input_size_;
+  auto handler = bind_handler([this](std::size_t size) {
+    input_size_ += size;
+    deliver_frames();
+    if (!is_closed_) read_frames();
+  });
+  if (tls_stream_) {
+    tls_stream_->async_read_some(buffer, std::move(handler));
+  } else {
+    socket_.async_read_some(buffer, std::move(handler));
+  }
+}
+
+void Connection::deliver_frames() {
+  std::size_t next_capacity =
+      std::min(input_size_ == input_.size() ? 2 * input_.size() : input_.size(),
+               kRetainedBufferBytes);
+  std::string_view unread(input_.data(), input_size_);
+  while (unread.size() >= kLengthBytes) {
+    const std::size_t length = boost::endian::load_little_u32(
+        reinterpret_cast<const unsigned char*>(unread.data()));
+    if (length > frame_limit_) {
+      return fail(fmt::format("frame length={} exceeds the limit of {} bytes",
+                              length, frame_limit_));
+    }
+    if (unread.size() < kLengthBytes + length) {
+      next_capacity = std::max(next_capacity, kLengthBytes + length);
+      break;
+    }
+    callbacks_.on_frame(unread.substr(kLengthBytes, length));
+    if (is_closed_) return;
+    unread.remove_prefix(kLengthBytes + length);
+  }
+  if (unread.size() != input_size_) {
+    std::copy(unread.begin(), unread.end(), input_.begin());
+    input_size_ = unread.size();
+  }
+  const bool is_shrinking = next_capacity < input_.size();
+  input_.resize(next_capacity);
+  if (is_shrinking) input_.shrink_to_fit();
+}
+
+void Connection::send_frame(std::string_view prefix, std::string_view body) {
+  const std::size_t length = prefix.size() + body.size();
+  TWINWARP_CHECK(!is_closed_ && length <= kMaxFrameBytes);
+  const auto encoded_length =
+      boost::endian::native_to_little(static_cast<std::uint32_t>(length));
+  pending_.append(reinterpret_cast<const char*>(&encoded_length), kLengthBytes)
+      .append(prefix)
+      .append(body);
+  queued_byte_total_ += kLengthBytes + length;
+  if (std::exchange(is_write_scheduled_, true)) return;
+  asio::post(socket_.get_executor(), [self = shared_from_this()] {
+    if (!self->is_closed_) self->write_frames();
+  });
+}
+
+void Connection::write_frames() {
+  if (written_size_ == writing_.size()) {
+    writing_.clear();
+    if (writing_.capacity() > kRetainedBufferBytes) writing_.shrink_to_fit();
+    written_size_ = 0;
+    writing_.swap(pending_);
+  }
+  is_write_scheduled_ = !writing_.empty();
+  if (!is_write_scheduled_) return;
+  const auto buffer = asio::buffer(writing_) + written_size_;
+  auto handler = bind_handler([this](std::size_t size) {
+    written_size_ += size;
+    queued_byte_total_ -= size;
+    write_frames();
+  });
+  if (tls_stream_) {
+    tls_stream_->async_write_some(buffer, std::move(handler));
+  } else {
+    socket_.async_write_some(buffer, std::move(handler));
+  }
+}
+
+void Connection::set_timeout(Duration timeout) {
+  timer_.expires_after(std::chrono::nanoseconds(timeout));
+  timer_.async_wait([self = shared_from_this()](const ErrorCode&) {
+    // The timer may have been moved after this handler was queued.
+    if (!self->is_closed_ &&
+        self->timer_.expiry() <= std::chrono::steady_clock::now()) {
+      self->fail("timed out");
+    }
+  });
+}
+
+void Connection::clear_timeout() {
+  timer_.expires_at(asio::steady_timer::time_point::max());
+}
+
+void Connection::close() {
+  if (std::exchange(is_closed_, true)) return;
+  queued_byte_total_ -= get_queued_bytes();
+  ErrorCode ignored;
+  // A reset discards the kernel's unsent data, which a peer could otherwise
+  // receive long afterwards.
+  socket_.set_option(asio::socket_base::linger(true, 0), ignored);
+  socket_.close(ignored);
+  resolver_.cancel();
+  clear_timeout();
+}
+
+void Connection::fail(const std::string& cause) {
+  close();
+  callbacks_.on_failure(cause);
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,173 @@
+#include "transport/tcp_network.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <boost/asio/post.hpp>
+#include <random>
+
+#include "absl/container/node_hash_map.h"
+#include "transport/link_listener.h"
+#include "transport/outgoing_link.h"
+
+namespace twinwarp {
+namespace {
+
+namespace asio = boost::asio;
+
+absl::StatusOr<asio::ssl::context> create_tls_context(const TlsFiles& files) {
+  asio::ssl::context context(asio::ssl::context::tlsv13);
+  const std::string* path = &files.authority;
+  try {
+    context.load_verify_file(*path);
+    context.use_certificate_chain_file(*(path = &files.certificate));
+    context.use_private_key_file(*(path = &files.private_key),
+                                 asio::ssl::context::pem);
+  } catch (const boost::system::system_error& error) {
+    return absl::InvalidArgumentError(fmt::format(
+        "cannot load TLS file \"{}\": {}", *path, error.code().message()));
+  }
+  context.set_verify_mode(asio::ssl::verify_peer |
+                          asio::ssl::verify_fail_if_no_peer_cert);
+  SSL_CTX_set_num_tickets(context.native_handle(), 0);
+  return context;
+}
+
+class AsioNetwork : public TcpNetwork {
+ public:
+  AsioNetwork(asio::io_context& io_context, TcpNetworkOptions options)
+      : context_{.io_context = io_context, .options = std::move(options)},
+        listener_(std::make_shared<LinkListener>(
+            context_, [this](const auto& hello) { handle_hello(hello); })),
+        idle_timer_(io_context) {
+    std::random_device random;
+    context_.session = std::uniform_int_distribution<std::uint64_t>(1)(random);
+  }
+
+  absl::Status start() {
+    const TcpNetworkOptions& options = context_.options;
+    for (NodeIndex index = 0; index < options.addresses.size(); ++index) {
+      TWINWARP_ASSIGN_OR_RETURN(HostPort address,
+                                parse_host_port(options.addresses[index]));
+      peers_[index].addresses = {std::move(address)};
+    }
+    if (options.tls) {
+      TWINWARP_ASSIGN_OR_RETURN(context_.tls_context,
+                                create_tls_context(*options.tls));
+    }
+    close_idle_links();
+    return listener_->listen(
+        {options.listen_host, peers_.at(options.index).addresses[0].port});
+  }
+
+  void set_handler(NetworkHandler& handler) override {
+    context_.handler = &handler;
+  }
+
+  void send_message(NodeIndex receiver, Lane lane,
+                    std::string message) override {
+    if (receiver == context_.options.index) {
+      return send_to_self(lane, std::move(message));
+    }
+    if (context_.queued_byte_total > context_.options.queue_limit_bytes) {
+      fail_longest_queue();
+    }
+    Peer& peer = peers_[receiver];
+    auto& link = peer.links[static_cast<std::size_t>(lane)];
+    if (!link) {
+      link = links_.emplace_back(std::make_shared<OutgoingLink>(
+          context_, receiver, lane, peer.addresses));
+    }
+    link->send_message(message);
+  }
+
+  // The configured address stays a candidate, because either may be stale.
+  void set_address(NodeIndex peer, const std::string& address) override {
+    const absl::StatusOr<HostPort> parsed = parse_host_port(address);
+    if (!parsed.ok()) return;
+    std::vector<HostPort>& addresses = peers_[peer].addresses;
+    if (std::count(addresses.begin(), addresses.end(), *parsed) != 0) return;
+    // The configured address and the two latest announcements are kept.
+    if (addresses.size() == 3) addresses.erase(addresses.begin() + 1);
+    addresses.push_back(*parsed);
+  }
+
+  void reset_link(NodeIndex peer) override {
+    for (const auto& link : peers_[peer].links) {
+      if (link) link->reset();
+    }
+  }
+
+  std::size_t get_queued_bytes(NodeIndex peer, Lane lane) const override {
+    const auto found = peers_.find(peer);
+    if (found == peers_.end()) return 0;
+    const auto& link = found->second.links[static_cast<std::size_t>(lane)];
+    return link ? link->get_queued_bytes() : 0;
+  }
+
+  std::size_t get_connection_count() const override {
+    return listener_->get_connection_count() +
+           std::count_if(links_.begin(), links_.end(), [](const auto& link) {
+             return link->has_connection();
+           });
+  }
+
+ private:
+  struct Peer {
+    std::vector<HostPort> addresses;
+    std::array<std::shared_ptr<OutgoingLink>, kLaneCount> links;
+  };
+
+  void send_to_self(Lane lane, std::string message) {
+    asio::post(context_.io_context, [this, lifetime = std::weak_ptr(listener_),
+                                     lane, message = std::move(message)] {
+      if (lifetime.expired()) return;
+      context_.handler->handle_message(context_.options.index, lane, message);
+    });
+  }
+
+  void handle_hello(const pb::LinkHello& hello) {
+    set_address(hello.sender(), hello.address());
+    for (const auto& link : peers_[hello.sender()].links) {
+      if (link) link->cancel_backoff();
+    }
+  }
+
+  void fail_longest_queue() {
+    const auto longest = std::max_element(
+        links_.begin(), links_.end(), [](const auto& left, const auto& right) {
+          return left->get_queued_bytes() < right->get_queued_bytes();
+        });
+    if (longest == links_.end()) return;
+    (*longest)->fail(fmt::format("the queues exceed queue_limit_bytes={}",
+                                 context_.options.queue_limit_bytes));
+  }
+
+  void close_idle_links() {
+    for (const auto& link : links_) link->close_if_idle();
+    idle_timer_.expires_after(
+        std::chrono::nanoseconds(context_.options.idle_timeout));
+    idle_timer_.async_wait([this, lifetime = std::weak_ptr(listener_)](
+                               const boost::system::error_code&) {
+      if (!lifetime.expired()) close_idle_links();
+    });
+  }
+
+  LinkContext context_;
+  // Handlers detect the destruction of this object by a weak_ptr to listener_.
+  const std::shared_ptr<LinkListener> listener_;
+  absl::node_hash_map<NodeIndex, Peer> peers_;
+  std::vector<std::shared_ptr<OutgoingLink>> links_;
+  asio::steady_timer idle_timer_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<TcpNetwork>> TcpNetwork::create(
+    asio::io_context& io_context, TcpNetworkOptions options) {
+  auto network = std::make_unique<AsioNetwork>(io_context, std::move(options));
+  TWINWARP_RETURN_IF_ERROR(network->start());
+  return network;
+}
+
+}  // namespace twinwarp
