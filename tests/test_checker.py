@@ -1,0 +1,240 @@
+"""Each check of the black-box checker must reject a doctored record."""
+
+import copy
+import json
+from datetime import datetime, timezone
+
+import pytest
+
+from checker.promises import check_record
+from checker.record import HOLDING_PREFIX, Exchange, Recorder
+from harness.client import SECOND
+
+
+def format_time(second):
+    text = datetime.fromtimestamp(second, timezone.utc).strftime("%FT%T")
+    return text + ".000000000Z"
+
+
+def create_reading(second, value, sequence=1000):
+    return {
+        "sensor": "s",
+        "time": second * SECOND,
+        "sequence": sequence,
+        "value": value,
+    }
+
+
+def create_exchange(second, path, response, status=200, node=0, request=None):
+    method = "NOTE" if path[0] != "/" else "POST" if request else "GET"
+    start = int(second * SECOND)
+    response = copy.deepcopy(response)
+    return Exchange(
+        "c", node, method, path, request, status, response, start, start + 9
+    )
+
+
+def create_write(second, reading, outcome):
+    is_refused = outcome not in ("accepted", "duplicates")
+    response = {
+        "accepted": int(outcome == "accepted"),
+        "duplicates": int(outcome == "duplicates"),
+        "refused": [{"index": 0, "code": outcome}] if is_refused else [],
+        "commit_point": format_time(second - 1),
+    }
+    status, request = 422 if is_refused else 200, {"readings": [reading]}
+    return create_exchange(second, "/v1/readings", response, status, request=request)
+
+
+def create_object_answer(second, name, node, part_id):
+    sensors = {"s": {"time": format_time(11), "value": 1.5}} if name == "a" else {}
+    parts = [{"id": part_id, "arrival_time": format_time(5)}]
+    response = {
+        "consistency": "committed",
+        "time": format_time(12),
+        "state": {"status": "working", "sensors": sensors, "parts": parts},
+    }
+    path = f"/v1/objects/{name}?at={12 * SECOND}"
+    return create_exchange(second, path, response, node=node)
+
+
+def create_summary(second, entered):
+    parts = {"entered": entered, "present": 2, "shipped": entered - 2, "scrapped": 0}
+    response = {"consistency": "committed", "digest": "d", "parts": parts}
+    response["time"] = format_time(second)
+    return create_exchange(second + 1, f"/v1/summary?at={second * SECOND}", response)
+
+
+def create_valid_run():
+    """Returns the exchanges by name, and the history, of a correct run."""
+    final_summary = create_summary(30, 9)
+    digests = {"cluster_digest": "d", "replay_digest": "d"}
+    scenario = {"consistency": "speculative", "status": "done", "result": {"jph": 60}}
+    notes = {
+        "begin": 9 * SECOND,
+        "history": {"from": 0, "to": 30 * SECOND},
+        "feed": {"acknowledged": 1, "unacknowledged": 0, "is_only_feed": True},
+        "verify": {"exit_status": 0, "reading_count": 3, **digests},
+        "simulate": {**final_summary.response, "time": 30 * SECOND},
+    }
+    run = {name: create_exchange(0, name, note, 0) for name, note in notes.items()}
+    sensors = {"sensors": [{"name": "s", "object": "a"}]}
+    interval = f"/v1/readings?from=0&to={12 * SECOND}"
+    run |= {
+        "sensors": create_exchange(9, "/v1/sensors", sensors),
+        "accepted": create_write(11, create_reading(11, 1.5), "accepted"),
+        "duplicate": create_write(13, create_reading(11, 1.5), "duplicates"),
+        "conflict": create_write(14, create_reading(11, 2.5), "conflict"),
+        "late": create_write(15, create_reading(13, 3.5), "too_late"),
+        "ahead": create_write(15, create_reading(999, 3.5), "too_far_ahead"),
+        "unknown": create_write(16, create_reading(16, 4.5), "accepted"),
+        "object": create_object_answer(13, "a", 0, "p1"),
+        "same_node": create_object_answer(14, "a", 0, "p1"),
+        "other_node": create_object_answer(15, "a", 1, "p1"),
+        "other_object": create_object_answer(15, "b", 1, "p2"),
+        "interval": create_exchange(13, interval, {"sha256": "1"}),
+        "same_interval": create_exchange(14, interval, {"sha256": "1"}),
+        "speculative": create_exchange(
+            15, "/v1/objects/a?consistency=speculative", {"consistency": "speculative"}
+        ),
+        "future": create_exchange(15.5, f"/v1/objects/a?at={15 * SECOND}", {}, 409),
+        "commit": create_exchange(20, "/v1/commit", {"commit_point": format_time(19)}),
+        "summary": create_summary(20, 5),
+        "final_summary": final_summary,
+    }
+    run["unknown"].status = 503
+    for second in (17, 20, 23):
+        run[f"status{second}"] = create_exchange(
+            second, "/v1/status", {"healthy": True}
+        )
+    for name in ("x", "y"):
+        run[f"submit_{name}"] = create_exchange(
+            20, "/v1/scenarios", {"id": name}, 202, request={"seed": 1}
+        )
+        run[f"result_{name}"] = create_exchange(25, f"/v1/scenarios/{name}", scenario)
+    history = [
+        create_reading(11, 1.5),
+        create_reading(16, 4.5),
+        create_reading(17, 0, 0),
+    ]
+    return run, history
+
+
+def list_failed_checks(directory, run, history):
+    recorder = Recorder(directory)
+    for exchange in run.values():
+        recorder.add_exchange(exchange)
+    lines = (
+        json.dumps({**reading, "time": format_time(reading["time"] // SECOND)}) + "\n"
+        for reading in history
+    )
+    recorder.history_path.write_text("".join(lines))
+    return set(check_record(directory)["violations"])
+
+
+def test_accepts_valid_run(tmp_path):
+    assert list_failed_checks(tmp_path, *create_valid_run()) == set()
+
+
+@pytest.mark.parametrize(
+    "check, field, value",
+    [
+        ("P1 final answers", "same_node.state.status", "down"),
+        ("P1 final answers", "same_interval.sha256", "2"),
+        ("P2 outcomes", "conflict.refused.0.code", "too_late"),
+        ("P2 outcomes", "late.refused.0.code", "conflict"),
+        ("P2 outcomes", "late.refused.0.code", "too_far_ahead"),
+        ("P2 outcomes", "late.refused.0.code", "invalid"),
+        ("P2 counts", "accepted.duplicates", 1),
+        ("P2 late refusals", "late.commit_point", format_time(12)),
+        ("P2 feed count", "feed.acknowledged", 2),
+        ("P2 feed count", "feed.acknowledged", 0),
+        ("P3 nodes agree", "other_node.state.status", "down"),
+        ("P3 replay", "verify.exit_status", 1),
+        ("P3 replay", "verify.replay_digest", "e"),
+        ("P3 replay", "verify.reading_count", 2),
+        ("P3 replay", "simulate.digest", "e"),
+        ("P3 replay", "simulate.parts.present", 3),
+        ("P3 what-ifs", "result_y.result.jph", 61),
+        ("P3 what-ifs", "result_y.status", "failed"),
+        ("P4 labels", "speculative.consistency", "committed"),
+        ("P4 labels", "result_x.consistency", "committed"),
+        ("P4 labels", "other_object.consistency", "speculative"),
+        ("P4 labels", "other_object.time", format_time(11)),
+        ("P4 commit order", "late.commit_point", format_time(15)),
+        ("P4 healthy lag", "commit.commit_point", format_time(18)),
+        ("P5 part totals", "summary.parts.present", 3),
+        ("P5 part totals", "summary.parts", create_summary(20, 10).response["parts"]),
+        ("P5 part locations", "other_object.state.parts.0.id", "p1"),
+        (
+            "P5 part locations",
+            "other_object.state.parts.0.arrival_time",
+            format_time(13),
+        ),
+    ],
+)
+def test_rejects_doctored_response(tmp_path, check, field, value):
+    run, history = create_valid_run()
+    name, *keys, last_key = [int(x) if x.isdigit() else x for x in field.split(".")]
+    container = run[name].response
+    for key in keys:
+        container = container[key]
+    container[last_key] = value
+    assert list_failed_checks(tmp_path, run, history) == {check}
+
+
+@pytest.mark.parametrize(
+    "checks, first_entries",
+    [
+        ({"P2 outcomes", "P3 last readings"}, []),
+        ({"P2 outcomes", "P2 origin", "P3 last readings"}, [(11, 9.5)]),
+        ({"P2 outcomes", "P2 origin", "P3 last readings"}, [(10, 1.5)]),
+        ({"P2 outcomes", "P2 origin"}, [(11, 1.5), (13, 3.5)]),
+        ({"P2 origin"}, [(11, 1.5), (14, 7.5)]),
+        ({"P2 history order"}, [(11, 1.5), (11, 1.5)]),
+        ({"P2 history order"}, [(11, 1.5), (8, 1.5)]),
+    ],
+    ids=["lost", "altered", "moved", "refused", "invented", "repeated", "unordered"],
+)
+def test_rejects_doctored_history(tmp_path, checks, first_entries):
+    run, history = create_valid_run()
+    history[:1] = [create_reading(*entry) for entry in first_entries]
+    run["verify"].response["reading_count"] = len(history)
+    assert list_failed_checks(tmp_path, run, history) == checks
+
+
+@pytest.mark.parametrize(
+    "check, exchange",
+    [
+        ("P2 counts", create_write(17, create_reading(11, 1.5), "accepted")),
+        ("P2 counts", create_write(10, create_reading(16, 4.5), "duplicates")),
+        ("HTTP statuses", create_exchange(9, "/v1/commit", {}, 500)),
+        (
+            "P4 commit order",
+            create_exchange(12.5, "/v1/commit", {"commit_point": format_time(9)}),
+        ),
+    ],
+    ids=["accepted twice", "false duplicate", "server error", "commit point fell"],
+)
+def test_rejects_added_exchange(tmp_path, check, exchange):
+    run, history = create_valid_run()
+    assert list_failed_checks(tmp_path, {**run, "added": exchange}, history) == {check}
+
+
+def test_rejects_reading_admitted_behind_commit_point(tmp_path):
+    run, history = create_valid_run()
+    run["unknown"].start = 21 * SECOND
+    assert list_failed_checks(tmp_path, run, history) == {"P2 origin"}
+
+
+def test_rejects_late_refusal_of_holding_source(tmp_path):
+    run, history = create_valid_run()
+    run["late"].client = HOLDING_PREFIX + "0"
+    assert list_failed_checks(tmp_path, run, history) == {"P2 late refusals"}
+
+
+def test_accepts_lag_while_unhealthy(tmp_path):
+    run, history = create_valid_run()
+    run["commit"].response["commit_point"] = format_time(18)
+    run["status23"].response["healthy"] = False
+    assert list_failed_checks(tmp_path, run, history) == set()

@@ -1,0 +1,44 @@
+"""Short seeded runs of the black-box checker against real processes."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+from harness.faults import DEVICE_FAULTS, PROCESS_FAULTS
+from local_cluster import REPOSITORY
+
+
+def can_virtualize_devices():
+    command = ["unshare", "--net", "--mount", "nft", "add", "table", "ip", "probe"]
+    return (
+        os.access("/dev/loop-control", os.W_OK)
+        and subprocess.run(command, capture_output=True).returncode == 0
+    )
+
+
+def assert_promises_hold(directory, faults, *options):
+    command = [sys.executable, "-m", "checker", "--output", str(directory), *options]
+    command += ["--duration=0", "--rate=300", "--ignore-lag", "--faults", *faults]
+    result = subprocess.run(command, cwd=REPOSITORY / "tests", stdout=subprocess.PIPE)
+    assert result.stdout, f"the checker exited with {result.returncode}"
+    report = json.loads(result.stdout)
+    assert report["violations"] == {}
+    coverage = report["coverage"]
+    assert set(coverage["faults"]) == set(faults)
+    assert {"acknowledged", "conflict", "too_late"} <= set(coverage["reading_outcomes"])
+    assert coverage["committed_answer_count"] > 0
+    assert coverage["what_if_count"] > 0
+
+
+def test_promises_hold_under_process_faults(tmp_path):
+    assert_promises_hold(tmp_path, PROCESS_FAULTS, "--seed=1", "--feed-rate=1000")
+
+
+@pytest.mark.skipif(
+    not can_virtualize_devices(), reason="needs root, loop devices and nftables"
+)
+def test_promises_hold_under_network_and_disk_faults(tmp_path):
+    assert_promises_hold(tmp_path, DEVICE_FAULTS, "--seed=2", "--nodes=6")
