@@ -1,0 +1,1 @@
+twinwarp_add_layer(simulator DEPENDS twinwarp_twin)

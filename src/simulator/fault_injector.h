@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "simulator/fault_budget.h"
+#include "simulator/faults.h"
+#include "simulator/simulated_cluster.h"
+
+namespace twinwarp::simulator {
+
+// Decides which faults start, where and when. Each simulation enables a random
+// subset of the fault types (Groce et al., "Swarm Testing", 2012). Half of the
+// faults wait for a rare message, and so strike during a protocol transition.
+class FaultInjector {
+ public:
+  explicit FaultInjector(SimulatedCluster& cluster);
+
+  void start_injection();
+  // Starts no more faults. Those that the cluster must tolerate indefinitely
+  // last until end_all_faults; the others end when they are due.
+  void stop_injection();
+  void end_all_faults();
+
+  // `type` is a classification of the message that is stable within a run.
+  void observe_message(NodeIndex sender, NodeIndex receiver,
+                       std::uint32_t type);
+
+  bool has_active_faults() const { return !active_faults_.empty(); }
+  std::uint64_t get_fault_count() const { return next_fault_id_; }
+
+ private:
+  struct ActiveFault {
+    const FaultType* type;
+    NodeIndex node;
+    FaultEnd end;
+  };
+
+  void schedule_next_fault();
+  void inject_fault(NodeIndex preferred_node);
+  void end_fault(std::uint64_t id);
+  NodeIndex draw_target();
+  Duration draw_fault_duration();
+
+  SimulatedCluster& cluster_;
+  Environment& environment_;
+  Random& random_;
+  FaultBudget budget_;
+  FaultContext context_;
+  std::vector<const FaultType*> enabled_types_;
+  std::map<std::uint64_t, ActiveFault> active_faults_;
+  std::uint64_t next_fault_id_ = 0;
+  bool is_injecting_ = false;
+  bool is_waiting_for_transition_ = false;
+  std::map<std::uint32_t, std::uint64_t> message_counts_;
+};
+
+}  // namespace twinwarp::simulator

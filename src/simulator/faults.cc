@@ -1,0 +1,281 @@
+#include "simulator/faults.h"
+
+#include <array>
+
+namespace twinwarp::simulator {
+namespace {
+
+using LinkPredicate = std::function<bool(NodeIndex, NodeIndex)>;
+
+void do_nothing() {}
+
+FaultEnd begin_crash(FaultContext& context, NodeIndex node) {
+  Machine& machine = context.cluster.get_machine(node);
+  machine.begin_outage(context.random.draw_choice(
+      {Machine::StopMode::kKill, Machine::StopMode::kPowerLoss}));
+  return [&machine] { machine.end_outage(); };
+}
+
+FaultEnd begin_old_disk(FaultContext& context, NodeIndex node) {
+  FaultEnd end = begin_crash(context, node);
+  const std::vector<DiskContents>& copies = context.disk_copies[node];
+  if (!copies.empty()) {
+    context.cluster.get_machine(node).get_disk().durable_contents =
+        context.random.draw_element(copies);
+  }
+  return end;
+}
+
+FaultEnd begin_damaged_disk(FaultContext& context, NodeIndex node) {
+  Disk& disk = context.cluster.get_machine(node).get_disk();
+  disk.is_damaged = true;
+  return [&context, &disk, node] {
+    // If no read has found the damage, a compaction does.
+    if (std::exchange(disk.is_damaged, false)) {
+      begin_empty_disk(context, node)();
+    }
+  };
+}
+
+FaultEnd begin_low_disk_space(FaultContext& context, NodeIndex node) {
+  Disk& disk = context.cluster.get_machine(node).get_disk();
+  ++disk.low_space_fault_count;
+  return [&disk] { --disk.low_space_fault_count; };
+}
+
+FaultEnd begin_full_disk(FaultContext& context, NodeIndex node) {
+  Disk& disk = context.cluster.get_machine(node).get_disk();
+  ++disk.write_fault_count;
+  return [&disk, end_low_space = begin_low_disk_space(context, node)] {
+    --disk.write_fault_count;
+    end_low_space();
+  };
+}
+
+FaultEnd begin_slow_disk(FaultContext& context, NodeIndex node) {
+  Disk& disk = context.cluster.get_machine(node).get_disk();
+  const Duration delay =
+      context.random.draw_log_uniform(10 * kMillisecond, 2 * kSecond);
+  disk.max_sync_duration += delay;
+  return [&disk, delay] { disk.max_sync_duration -= delay; };
+}
+
+FaultEnd begin_pause(FaultContext& context, NodeIndex node) {
+  const auto process = context.cluster.get_machine(node).get_process();
+  if (process == nullptr) return do_nothing;
+  process->pause_process();
+  return [process] { process->resume_process(); };
+}
+
+FaultEnd begin_slow_node(FaultContext& context, NodeIndex node) {
+  const auto process = context.cluster.get_machine(node).get_process();
+  if (process == nullptr) return do_nothing;
+  process->set_max_scheduling_delay(
+      context.random.draw_log_uniform(10 * kMillisecond, 400 * kMillisecond));
+  return
+      [process, delay = context.cluster.get_parameters().max_scheduling_delay] {
+        process->set_max_scheduling_delay(delay);
+      };
+}
+
+FaultEnd begin_link_fault(FaultContext& context, LinkPredicate is_affected,
+                          Duration max_delay = 0) {
+  SimulatedNetwork& network = context.cluster.get_network();
+  const auto id = network.add_fault({std::move(is_affected), max_delay});
+  return [&network, id] { network.remove_fault(id); };
+}
+
+LinkPredicate select_links_of(NodeIndex node) {
+  return [node](NodeIndex sender, NodeIndex receiver) {
+    return sender == node || receiver == node;
+  };
+}
+
+FaultEnd begin_isolation(FaultContext& context, NodeIndex node) {
+  return begin_link_fault(context, select_links_of(node));
+}
+
+FaultEnd begin_outbound_cut(FaultContext& context, NodeIndex node) {
+  return begin_link_fault(
+      context, [node](NodeIndex sender, NodeIndex) { return sender == node; });
+}
+
+FaultEnd begin_inbound_cut(FaultContext& context, NodeIndex node) {
+  return begin_link_fault(context, [node](NodeIndex, NodeIndex receiver) {
+    return receiver == node;
+  });
+}
+
+// Cuts the link to one peer, or to each peer with probability 1/2.
+FaultEnd begin_partial_cut(FaultContext& context, NodeIndex node) {
+  Random& random = context.random;
+  const std::uint64_t peers = random.draw_one_in(2)
+                                  ? std::uint64_t{1}
+                                        << (context.cluster.draw_node() % 64)
+                                  : random.draw_bits();
+  const int direction = random.draw_index(3);
+  const std::uint64_t receivers = direction == 0 ? 0 : peers;
+  const std::uint64_t senders = direction == 1 ? 0 : peers;
+  context.cluster.get_environment().write_trace(
+      TraceLevel::kFaults, "cut senders={:#b} receivers={:#b}",
+      senders & 0xfffU, receivers & 0xfffU);
+  return begin_link_fault(context, [=](NodeIndex sender, NodeIndex receiver) {
+    return (sender == node && ((receivers >> (receiver % 64)) & 1U) != 0) ||
+           (receiver == node && ((senders >> (sender % 64)) & 1U) != 0);
+  });
+}
+
+FaultEnd begin_network_delay(FaultContext& context, NodeIndex node) {
+  return begin_link_fault(
+      context, select_links_of(node),
+      context.random.draw_log_uniform(5 * kMillisecond, 400 * kMillisecond));
+}
+
+FaultEnd begin_connection_resets(FaultContext& context, NodeIndex node) {
+  SimulatedNetwork& network = context.cluster.get_network();
+  for (int count = 1 + context.random.draw_index(4); count > 0; --count) {
+    const NodeIndex peer = context.cluster.draw_node();
+    network.reset_connections(node, peer);
+    network.reset_connections(peer, node);
+  }
+  return do_nothing;
+}
+
+// At most two clocks are wrong at a time, so the median of five is right.
+FaultEnd begin_clock_step(FaultContext& context, NodeIndex node) {
+  if (context.wrong_clock_count == 2) return do_nothing;
+  ++context.wrong_clock_count;
+  Machine& machine = context.cluster.get_machine(node);
+  Duration step =
+      context.random.draw_log_uniform(100 * kMillisecond, 24 * kHour);
+  if (context.random.draw_one_in(2)) step = -step;
+  context.cluster.get_environment().write_trace(
+      TraceLevel::kFaults, "clock step={}", format_duration(step));
+  machine.step_wall_clock(step);
+  return [&context, &machine, step] {
+    machine.step_wall_clock(-step);
+    --context.wrong_clock_count;
+  };
+}
+
+FaultEnd begin_total_power_loss(FaultContext& context, NodeIndex /*node*/) {
+  SimulatedCluster& cluster = context.cluster;
+  const NodeIndex node_count = cluster.get_node_count();
+  for (NodeIndex node = 0; node < node_count; ++node) {
+    cluster.get_machine(node).begin_outage(Machine::StopMode::kPowerLoss);
+  }
+  return [&context, &cluster, node_count] {
+    // A machine that stayed absent for the grace period would be faulty.
+    const Duration max_boot_duration = context.random.draw_log_uniform(
+        kMillisecond, cluster.get_parameters().settings.grace_period() / 4);
+    for (NodeIndex node = 0; node < node_count; ++node) {
+      cluster.get_environment().schedule_task(
+          context.random.draw_index(max_boot_duration),
+          [&machine = cluster.get_machine(node)] { machine.end_outage(); });
+    }
+  };
+}
+
+// Sends the request up to `attempt_count` times, until a node decides it.
+void set_drained(SimulatedCluster& cluster, NodeIndex node, bool is_drained,
+                 int attempt_count) {
+  const auto has_succeeded = std::make_shared<bool>(false);
+  cluster.send_request<bool>(
+      cluster.draw_node(),
+      [node, is_drained](TwinService& service, Callback<bool> reply) {
+        service.set_drained(node, is_drained,
+                            [reply](const absl::Status& status) {
+                              reply(!absl::IsUnavailable(status));
+                            });
+      },
+      [has_succeeded](const absl::StatusOr<bool>& result) {
+        *has_succeeded = result.value_or(false);
+      });
+  cluster.get_environment().schedule_task(200 * kMillisecond, [=, &cluster] {
+    if (!*has_succeeded && attempt_count > 1) {
+      set_drained(cluster, node, is_drained, attempt_count - 1);
+    }
+  });
+}
+
+FaultEnd begin_drain(FaultContext& context, NodeIndex node) {
+  set_drained(context.cluster, node, true, 1);
+  return [&context, node] { set_drained(context.cluster, node, false, 20); };
+}
+
+FaultEnd begin_node_addition(FaultContext& context, NodeIndex /*node*/) {
+  constexpr NodeIndex kMaxAddedNodeCount = 2;
+  SimulatedCluster& cluster = context.cluster;
+  if (cluster.get_node_count() <
+      cluster.get_parameters().node_count + kMaxAddedNodeCount) {
+    cluster.add_machine();
+  }
+  return do_nothing;
+}
+
+constexpr FaultType define_machine_fault(std::string_view name,
+                                         decltype(FaultType::begin) begin,
+                                         int weight) {
+  return {.name = name,
+          .begin = begin,
+          .weight = weight,
+          .makes_machine_faulty = true,
+          .is_tolerated_indefinitely = true};
+}
+
+constexpr FaultType define_disk_loss(std::string_view name,
+                                     decltype(FaultType::begin) begin,
+                                     int weight) {
+  FaultType type = define_machine_fault(name, begin, weight);
+  type.loses_data = true;
+  return type;
+}
+
+constexpr std::array kFaultTypes = {
+    define_machine_fault("crash", begin_crash, 6),
+    define_machine_fault("pause", begin_pause, 3),
+    define_machine_fault("slow node", begin_slow_node, 1),
+    define_machine_fault("slow disk", begin_slow_disk, 2),
+    define_machine_fault("low disk space", begin_low_disk_space, 1),
+    define_machine_fault("full disk", begin_full_disk, 1),
+    define_machine_fault("isolation", begin_isolation, 2),
+    define_machine_fault("outbound cut", begin_outbound_cut, 1),
+    define_machine_fault("inbound cut", begin_inbound_cut, 1),
+    define_machine_fault("partial cut", begin_partial_cut, 3),
+    define_machine_fault("network delay", begin_network_delay, 2),
+    define_disk_loss("empty disk", begin_empty_disk, 5),
+    define_disk_loss("old disk", begin_old_disk, 6),
+    define_disk_loss("damaged disk", begin_damaged_disk, 1),
+    FaultType{.name = "connection resets",
+              .begin = begin_connection_resets,
+              .weight = 3},
+    FaultType{.name = "clock step",
+              .begin = begin_clock_step,
+              .weight = 2,
+              .is_tolerated_indefinitely = true},
+    FaultType{.name = "total power loss",
+              .begin = begin_total_power_loss,
+              .weight = 2},
+    FaultType{.name = "drain", .begin = begin_drain},
+    FaultType{.name = "node addition", .begin = begin_node_addition},
+};
+
+}  // namespace
+
+std::span<const FaultType> get_fault_types() { return kFaultTypes; }
+
+void copy_disks(FaultContext& context) {
+  for (int count = 0; count < 3; ++count) {
+    const NodeIndex node = context.cluster.draw_node();
+    context.disk_copies[node].push_back(
+        context.cluster.get_machine(node).get_disk().durable_contents);
+  }
+}
+
+FaultEnd begin_empty_disk(FaultContext& context, NodeIndex node) {
+  FaultEnd end = begin_crash(context, node);
+  context.cluster.get_machine(node).get_disk().durable_contents.clear();
+  return end;
+}
+
+}  // namespace twinwarp::simulator

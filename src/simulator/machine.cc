@@ -1,0 +1,177 @@
+#include "simulator/machine.h"
+
+#include "base/clock.h"
+#include "simulator/history_functions.h"
+
+namespace twinwarp::simulator {
+namespace {
+
+void add_counters(const NodeStatistics& addend, NodeStatistics& total) {
+  total.committed_event_count += addend.committed_event_count;
+  total.rolled_back_count += addend.rolled_back_count;
+  total.remote_anti_message_count += addend.remote_anti_message_count;
+}
+
+}  // namespace
+
+// One process of the node, with its devices.
+class Machine::Incarnation : public Clock, public NetworkHandler {
+ public:
+  explicit Incarnation(Machine& machine)
+      : machine_(machine),
+        environment_(machine.context_.environment),
+        id_(environment_.get_random().draw_bits() | 1U),
+        monotonic_origin_(environment_.get_time() -
+                          environment_.get_random().draw_log_uniform(
+                              kMillisecond, 1000 * kHour)),
+        process_(std::make_shared<Process>(
+            environment_, fmt::format("node {}", machine.index_),
+            machine.context_.parameters.max_scheduling_delay,
+            Process::Hooks{[this] { return node_.run_pending_work(); },
+                           [&machine] { machine.handle_storage_error(); }})),
+        storage_(environment_, machine.disk_, process_),
+        endpoint_(machine.context_.network, machine.index_,
+                  machine.listed_node_count_, process_, *this),
+        node_(create_options(), *this, endpoint_, storage_) {}
+
+  ~Incarnation() override { process_->kill_process(); }
+
+  void start_node() {
+    environment_.set_log_label(fmt::format("node {}", machine_.index_));
+    if (const absl::Status status = node_.start(); !status.ok()) {
+      throw Violation("node {} failed to start: {}", machine_.index_,
+                      status.ToString());
+    }
+    schedule_tick();
+  }
+
+  Time get_wall_time() const override {
+    return environment_.get_time() + machine_.wall_clock_error_;
+  }
+  Time get_monotonic_time() const override {
+    return environment_.get_time() - monotonic_origin_;
+  }
+
+  void handle_message(NodeIndex sender, Lane lane,
+                      std::string_view message) override {
+    node_.handle_message(sender, lane, message);
+  }
+  void handle_link_failure(NodeIndex peer, Lane lane) override {
+    node_.handle_link_failure(peer, lane);
+  }
+
+ private:
+  friend class Machine;
+
+  TwinNodeOptions create_options() const {
+    const TestModel& model = machine_.context_.model;
+    return {
+        .index = machine_.index_,
+        .node_count = machine_.listed_node_count_,
+        .incarnation = id_,
+        .address = fmt::format("node{}:1", machine_.index_),
+        .url = fmt::format("http://node{}:2", machine_.index_),
+        .memory_budget_bytes = machine_.context_.parameters.memory_budget_bytes,
+        .load_model =
+            [&model](const pb::Genesis&) { return model.partitioned; },
+        .on_service_created =
+            [&model](TwinService& service) {
+              register_history_functions(service, model);
+            }};
+  }
+
+  void schedule_tick() {
+    environment_.schedule_task(machine_.context_.parameters.tick_interval,
+                               [this, process = process_] {
+                                 process->post_task(kTimerStream, [this] {
+                                   schedule_tick();
+                                   node_.tick();
+                                 });
+                               });
+  }
+
+  Machine& machine_;
+  Environment& environment_;
+  std::uint64_t id_;
+  Time monotonic_origin_;
+  std::shared_ptr<Process> process_;
+  SimulatedStorage storage_;
+  SimulatedNetwork::Endpoint endpoint_;
+  TwinNode node_;
+};
+
+Machine::Machine(const MachineContext& context, NodeIndex index,
+                 std::uint32_t listed_node_count)
+    : context_(context),
+      index_(index),
+      listed_node_count_(listed_node_count),
+      wall_clock_error_(context.environment.get_random().draw_uniform(
+          -context.parameters.max_clock_skew,
+          context.parameters.max_clock_skew)) {
+  disk_.max_sync_duration = context.parameters.max_sync_duration;
+  disk_.reads_observe_unsynced_writes =
+      context.environment.get_random().draw_one_in(2);
+  start_node();
+}
+
+Machine::~Machine() = default;
+
+void Machine::start_node() {
+  incarnation_ = std::make_unique<Incarnation>(*this);
+  context_.environment.write_trace(TraceLevel::kFaults,
+                                   "node {} starts as incarnation {}", index_,
+                                   incarnation_->id_);
+  try {
+    incarnation_->start_node();
+  } catch (const StorageError&) {
+    handle_storage_error();
+  }
+}
+
+void Machine::begin_outage(StopMode mode) {
+  if (outage_count_++ > 0) return;
+  if (mode == StopMode::kPowerLoss) incarnation_->endpoint_.suppress_resets();
+  past_statistics_ = get_total_statistics();
+  incarnation_.reset();
+}
+
+void Machine::end_outage() {
+  if (--outage_count_ == 0) start_node();
+}
+
+void Machine::handle_storage_error() {
+  Environment& environment = context_.environment;
+  environment.write_trace(TraceLevel::kFaults, "node {} has a storage error",
+                          index_);
+  begin_outage(StopMode::kKill);
+  if (std::exchange(disk_.is_damaged, false)) disk_.durable_contents.clear();
+  environment.schedule_task(
+      environment.get_random().draw_uniform(kMillisecond, 300 * kMillisecond),
+      [this] { end_outage(); });
+}
+
+std::shared_ptr<Process> Machine::get_process() const {
+  return incarnation_ ? incarnation_->process_ : nullptr;
+}
+
+TwinNode* Machine::get_node() const {
+  return incarnation_ ? &incarnation_->node_ : nullptr;
+}
+
+TwinService* Machine::get_service() const {
+  return incarnation_ ? incarnation_->node_.get_service() : nullptr;
+}
+
+std::uint64_t Machine::get_incarnation() const {
+  return incarnation_ ? incarnation_->id_ : 0;
+}
+
+NodeStatistics Machine::get_total_statistics() const {
+  NodeStatistics total = past_statistics_;
+  if (const TwinService* service = get_service()) {
+    add_counters(service->get_statistics(), total);
+  }
+  return total;
+}
+
+}  // namespace twinwarp::simulator

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "simulator/parameters.h"
+#include "simulator/simulated_network.h"
+#include "simulator/simulated_storage.h"
+#include "simulator/test_model.h"
+#include "twin/twin_node.h"
+
+namespace twinwarp::simulator {
+
+// What all machines of a simulation share.
+struct MachineContext {
+  Environment& environment;
+  SimulatedNetwork& network;
+  const Parameters& parameters;
+  const TestModel& model;
+};
+
+// A machine with a disk and a wall clock. It runs one incarnation of a node at
+// a time, and restarts the node after a storage error as src/node does.
+class Machine {
+ public:
+  enum class StopMode : std::uint8_t { kKill, kPowerLoss };
+
+  // Starts the node, whose configuration file lists `listed_node_count` nodes.
+  Machine(const MachineContext& context, NodeIndex index,
+          std::uint32_t listed_node_count);
+  ~Machine();
+
+  // Calls nest: the node restarts once each outage has ended.
+  void begin_outage(StopMode mode);
+  void end_outage();
+
+  Disk& get_disk() { return disk_; }
+  void step_wall_clock(Duration step) { wall_clock_error_ += step; }
+
+  // These return null, or 0, during an outage.
+  std::shared_ptr<Process> get_process() const;
+  TwinNode* get_node() const;
+  TwinService* get_service() const;
+  std::uint64_t get_incarnation() const;
+
+  // Returns the sums of the counters of all incarnations.
+  NodeStatistics get_total_statistics() const;
+
+ private:
+  class Incarnation;
+
+  void start_node();
+  void handle_storage_error();
+
+  MachineContext context_;
+  NodeIndex index_;
+  std::uint32_t listed_node_count_;
+  Disk disk_;
+  Duration wall_clock_error_;
+  int outage_count_ = 0;
+  NodeStatistics past_statistics_;
+  std::unique_ptr<Incarnation> incarnation_;
+};
+
+}  // namespace twinwarp::simulator

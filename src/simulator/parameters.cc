@@ -1,0 +1,94 @@
+#include "simulator/parameters.h"
+
+#include <array>
+
+#include "cluster/settings.h"
+#include "twin/twin_node.h"
+
+namespace twinwarp::simulator {
+namespace {
+
+constexpr std::array kProfileNames = {"healthy", "fault_model", "intact_disks",
+                                      "lost_lp", "lost_control_disks"};
+
+Profile draw_profile(Random& random) {
+  const int percentile = random.draw_index(100);
+  if (percentile < 4) return Profile::kHealthy;
+  if (percentile < 7) return Profile::kLostLp;
+  if (percentile < 10) return Profile::kLostControlDisks;
+  if (percentile < 25) return Profile::kIntactDisks;
+  return Profile::kFaultModel;
+}
+
+// Timeouts are shorter than the defaults, so that a few simulated seconds hold
+// several recoveries and segments.
+pb::Settings draw_settings(Random& random) {
+  pb::Settings settings = get_default_settings();
+  settings.set_lateness(random.draw_choice<Duration>({0, 0, 50, 200}) *
+                        kMillisecond);
+  settings.set_max_hold(random.draw_choice<Duration>({2, 10}) * kSecond);
+  settings.set_max_ahead(random.draw_choice<Duration>({2, 60}) * kSecond);
+  settings.set_failure_timeout(random.draw_uniform(120, 300) * kMillisecond);
+  settings.set_grace_period(random.draw_uniform(800, 1500) * kMillisecond);
+  settings.set_segment_duration(random.draw_log_uniform(15, 300) * 10 *
+                                kMillisecond);
+  settings.set_round_interval(random.draw_log_uniform(20, 120) * kMillisecond);
+  return settings;
+}
+
+}  // namespace
+
+Parameters draw_parameters(std::uint32_t node_count, Random& random) {
+  Parameters parameters;
+  parameters.profile = draw_profile(random);
+  parameters.node_count =
+      random.draw_choice<std::uint32_t>({5, 5, 5, 5, 6, 6, 6, 7, 7, 8, 9, 12});
+  if (node_count != 0) {
+    parameters.node_count = node_count;
+    parameters.profile = Profile::kFaultModel;
+  }
+  parameters.lp_count =
+      parameters.node_count / 2 + random.draw_index(parameters.node_count + 1);
+  parameters.settings = draw_settings(random);
+  parameters.memory_budget_bytes =
+      random.draw_one_in(8) ? std::size_t{256} << 10 : std::size_t{512} << 20;
+  NetworkOptions& network = parameters.network;
+  network.max_latency =
+      random.draw_log_uniform(100 * kMicrosecond, 4 * kMillisecond);
+  network.max_bulk_latency =
+      random.draw_log_uniform(network.max_latency, 20 * kMillisecond);
+  network.connection_timeout =
+      random.draw_log_uniform(100 * kMillisecond, 5 * kSecond);
+  parameters.tick_interval =
+      TwinNode::kTickInterval * random.draw_choice<Duration>({1, 2, 3, 3});
+  parameters.max_scheduling_delay =
+      random.draw_log_uniform(20 * kMicrosecond, 2 * kMillisecond);
+  parameters.max_sync_duration =
+      random.draw_log_uniform(200 * kMicrosecond, 10 * kMillisecond);
+  parameters.max_clock_skew =
+      random.draw_choice<Duration>({0, 1, 20}) * kMillisecond;
+  parameters.fault_phase_duration = random.draw_uniform(kSecond, 4 * kSecond);
+  parameters.mean_fault_interval =
+      random.draw_log_uniform(100 * kMillisecond, 800 * kMillisecond);
+  return parameters;
+}
+
+std::string format_parameters(const Parameters& parameters) {
+  return fmt::format(
+      "profile={} node_count={} lp_count={} settings={{{}}} "
+      "memory_budget_bytes={} max_latency={} max_bulk_latency={} "
+      "connection_timeout={} tick_interval={} max_scheduling_delay={} "
+      "max_sync_duration={} max_clock_skew={}",
+      kProfileNames.at(static_cast<std::size_t>(parameters.profile)),
+      parameters.node_count, parameters.lp_count,
+      parameters.settings.ShortDebugString(), parameters.memory_budget_bytes,
+      format_duration(parameters.network.max_latency),
+      format_duration(parameters.network.max_bulk_latency),
+      format_duration(parameters.network.connection_timeout),
+      format_duration(parameters.tick_interval),
+      format_duration(parameters.max_scheduling_delay),
+      format_duration(parameters.max_sync_duration),
+      format_duration(parameters.max_clock_skew));
+}
+
+}  // namespace twinwarp::simulator

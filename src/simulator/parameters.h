@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include "cluster/cluster.pb.h"
+#include "simulator/random.h"
+#include "simulator/simulated_network.h"
+
+namespace twinwarp::simulator {
+
+enum class Profile : std::uint8_t {
+  // No faults: nothing may be evicted, and the commit lag is bounded.
+  kHealthy,
+  // Any fault, on at most two machines at a time.
+  kFaultModel,
+  // Any number of faults that leave every disk intact.
+  kIntactDisks,
+  // Beyond the fault model: all three copies of an LP are erased.
+  kLostLp,
+  // Beyond the fault model: three control nodes are erased.
+  kLostControlDisks,
+};
+
+// The configuration of one simulation.
+struct Parameters {
+  Profile profile = Profile::kFaultModel;
+  std::uint32_t node_count = 5;
+  std::uint32_t lp_count = 5;
+  pb::Settings settings;
+  std::size_t memory_budget_bytes = 0;
+  NetworkOptions network;
+  // At least TwinNode::kTickInterval; longer means that ticks are late.
+  Duration tick_interval = 0;
+  Duration max_scheduling_delay = 0;
+  Duration max_sync_duration = 0;
+  // The largest error of a correct wall clock.
+  Duration max_clock_skew = 0;
+  // How long faults are injected.
+  Duration fault_phase_duration = 0;
+  Duration mean_fault_interval = 0;
+};
+
+// `node_count` 0 means a random count.
+Parameters draw_parameters(std::uint32_t node_count, Random& random);
+
+std::string format_parameters(const Parameters& parameters);
+
+}  // namespace twinwarp::simulator

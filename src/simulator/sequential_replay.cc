@@ -1,0 +1,60 @@
+#include "simulator/sequential_replay.h"
+
+#include "simulator/environment.h"
+
+namespace twinwarp::simulator {
+namespace {
+
+bool has_bad_quality(const Reading& reading) {
+  return reading.value.get_type() == Value::Type::kBadQuality;
+}
+
+}  // namespace
+
+SequentialReplay::SequentialReplay(const PartitionedModel& model,
+                                   const ReadingSet& readings)
+    : model_(model),
+      readings_(readings),
+      next_reading_(readings.begin()),
+      engine_(*model.model,
+              create_initial_snapshot(*model.model, kSimulationStart)),
+      lp_reading_digests_(model.lp_count) {}
+
+std::vector<LpState> SequentialReplay::compute_lp_states(Time time) {
+  for (; next_reading_ != readings_.end() && next_reading_->time <= time;
+       ++next_reading_) {
+    const Reading& reading = *next_reading_;
+    engine_.add_reading(reading);
+    lp_reading_digests_[model_.get_sensor_lp(reading.sensor)] +=
+        hash_reading(reading);
+    std::vector<Reading>& last_readings = last_readings_[reading.sensor];
+    std::erase_if(last_readings, [&](const Reading& earlier) {
+      return has_bad_quality(earlier) || !has_bad_quality(reading);
+    });
+    last_readings.push_back(reading);
+  }
+  engine_.run_until(time);
+
+  std::vector<LpState> states(model_.lp_count);
+  for (LpIndex lp = 0; lp < model_.lp_count; ++lp) {
+    states[lp].snapshot.time = time;
+    states[lp].snapshot.reading_digest = lp_reading_digests_[lp];
+  }
+  Snapshot snapshot = engine_.take_snapshot();
+  for (ObjectState& state : snapshot.objects) {
+    states[model_.object_lps[state.object]].snapshot.objects.push_back(
+        std::move(state));
+  }
+  for (const Event& event : snapshot.pending_events) {
+    states[model_.object_lps[event.receiver]].snapshot.pending_events.push_back(
+        event);
+  }
+  for (const auto& [sensor, readings] : last_readings_) {
+    std::vector<Reading>& target =
+        states[model_.get_sensor_lp(sensor)].last_readings;
+    target.insert(target.end(), readings.begin(), readings.end());
+  }
+  return states;
+}
+
+}  // namespace twinwarp::simulator

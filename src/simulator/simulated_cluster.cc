@@ -1,0 +1,97 @@
+#include "simulator/simulated_cluster.h"
+
+#include "cluster/settings.h"
+
+namespace twinwarp::simulator {
+
+SimulatedCluster::SimulatedCluster(Environment& environment,
+                                   const Parameters& parameters,
+                                   const TestModel& model)
+    : network_(environment, parameters.network),
+      context_{environment, network_, parameters, model} {
+  for (NodeIndex node = 0; node < parameters.node_count; ++node) {
+    machines_.push_back(
+        std::make_unique<Machine>(context_, node, parameters.node_count));
+  }
+}
+
+void SimulatedCluster::create_cluster() {
+  Environment& environment = get_environment();
+  pb::Genesis genesis;
+  genesis.set_format_version(kFormatVersion);
+  genesis.set_cluster_id(environment.get_random().draw_bits() | 1U);
+  genesis.set_definition(get_model().name);
+  genesis.set_start_time(kSimulationStart);
+  genesis.set_node_count(get_node_count());
+  *genesis.mutable_settings() = get_parameters().settings;
+
+  for (NodeIndex node = 0; node < get_voter_count(get_node_count()); ++node) {
+    const auto outcome = std::make_shared<std::optional<absl::Status>>();
+    Machine& machine = get_machine(node);
+    machine.get_process()->post_task(kClientStream, [&, outcome] {
+      machine.get_node()->create_cluster(
+          genesis, [outcome](absl::Status status) { *outcome = status; });
+    });
+    environment.run_until(5 * kSecond, [&] { return outcome->has_value(); });
+    const absl::Status status =
+        outcome->value_or(absl::DeadlineExceededError("no reply"));
+    if (!status.ok()) {
+      throw Violation("create_cluster failed on node {}: {}", node,
+                      status.ToString());
+    }
+  }
+}
+
+void SimulatedCluster::add_machine() {
+  machines_.push_back(std::make_unique<Machine>(context_, get_node_count(),
+                                                get_node_count() + 1));
+}
+
+NodeIndex SimulatedCluster::draw_node() const {
+  return get_environment().get_random().draw_index(get_node_count());
+}
+
+const pb::Configuration& SimulatedCluster::find_newest_configuration() {
+  for (const auto& machine : machines_) {
+    const TwinService* const service = machine->get_service();
+    if (service != nullptr &&
+        service->get_configuration().epoch() > newest_configuration_.epoch()) {
+      newest_configuration_ = service->get_configuration();
+    }
+  }
+  return newest_configuration_;
+}
+
+Duration SimulatedCluster::draw_client_latency() const {
+  return get_environment().get_random().draw_log_uniform(10 * kMicrosecond,
+                                                         4 * kMillisecond);
+}
+
+void SimulatedCluster::run_on_node(NodeIndex node,
+                                   std::function<void(TwinService*)> task) {
+  get_environment().schedule_task(
+      draw_client_latency(),
+      [&machine = get_machine(node), task = std::move(task)] {
+        if (machine.get_service() == nullptr) return task(nullptr);
+        machine.get_process()->post_task(
+            kClientStream, [&machine, task] { task(machine.get_service()); });
+      });
+}
+
+void request_commit_point(TwinService& service, Callback<Time> done) {
+  service.get_commit_point(std::move(done));
+}
+
+void request_status(TwinService& service, Callback<pb::ClusterStatus> done) {
+  service.get_status(std::move(done));
+}
+
+SimulatedCluster::Request<HistoryResult> create_history_request(
+    HistoryQuery query) {
+  return [query = std::move(query)](TwinService& service,
+                                    Callback<HistoryResult> done) {
+    service.query_history(query, std::move(done));
+  };
+}
+
+}  // namespace twinwarp::simulator

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "simulator/machine.h"
+
+namespace twinwarp::simulator {
+
+// The machines of a simulation, and clients' access to them. Clients reach
+// every running node, also one that is cut off from the others.
+class SimulatedCluster {
+ public:
+  template <typename Result>
+  using Request = std::function<void(TwinService&, Callback<Result>)>;
+
+  // Starts the nodes with empty disks. The arguments must outlive the cluster.
+  SimulatedCluster(Environment& environment, const Parameters& parameters,
+                   const TestModel& model);
+
+  // Does what `cluster init` does, with kSimulationStart as the start time.
+  void create_cluster();
+
+  // Starts a new node with the next index.
+  void add_machine();
+
+  Environment& get_environment() const { return context_.environment; }
+  const Parameters& get_parameters() const { return context_.parameters; }
+  const TestModel& get_model() const { return context_.model; }
+  SimulatedNetwork& get_network() { return network_; }
+  NodeIndex get_node_count() const { return machines_.size(); }
+  Machine& get_machine(NodeIndex node) const { return *machines_[node]; }
+  NodeIndex draw_node() const;
+
+  // Returns the newest configuration that any node has known during a call.
+  const pb::Configuration& find_newest_configuration();
+
+  // Runs `request` on `node`, and then `done` outside the node. `done` does not
+  // run if the node stops first.
+  template <typename Result>
+  void send_request(NodeIndex node, Request<Result> request,
+                    Callback<Result> done) {
+    const Callback<Result> reply = [this, node, done = std::move(done),
+                                    has_replied = std::make_shared<bool>()](
+                                       absl::StatusOr<Result> result) {
+      if (std::exchange(*has_replied, true)) {
+        throw Violation("node {} ran a callback twice", node);
+      }
+      get_environment().schedule_task(
+          draw_client_latency(),
+          [done, result = std::move(result)] { done(result); });
+    };
+    run_on_node(node,
+                [request = std::move(request), reply](TwinService* service) {
+                  if (service == nullptr) {
+                    reply(absl::UnavailableError("the node is not running"));
+                  } else {
+                    request(*service, reply);
+                  }
+                });
+  }
+
+  // Sends `request` to random nodes until one succeeds or `timeout` has passed,
+  // and returns the last outcome. Runs the simulation meanwhile.
+  template <typename Result>
+  absl::StatusOr<Result> wait_for_result(Duration timeout,
+                                         const Request<Result>& request) {
+    Environment& environment = get_environment();
+    const Time deadline = environment.get_time() + timeout;
+    const auto outcome = std::make_shared<absl::StatusOr<Result>>(
+        absl::DeadlineExceededError("no node replied"));
+    do {
+      send_request<Result>(draw_node(), request,
+                           [outcome](absl::StatusOr<Result> result) {
+                             if (!outcome->ok()) *outcome = std::move(result);
+                           });
+      environment.run_until(kRetryInterval, [&] { return outcome->ok(); });
+    } while (!outcome->ok() && environment.get_time() < deadline);
+    return *outcome;
+  }
+
+ private:
+  static constexpr Duration kRetryInterval = 100 * kMillisecond;
+
+  Duration draw_client_latency() const;
+  // Passes null to `task` if the node has no service.
+  void run_on_node(NodeIndex node, std::function<void(TwinService*)> task);
+
+  SimulatedNetwork network_;
+  MachineContext context_;
+  std::vector<std::unique_ptr<Machine>> machines_;
+  pb::Configuration newest_configuration_;
+};
+
+// Requests for SimulatedCluster::send_request.
+void request_commit_point(TwinService& service, Callback<Time> done);
+void request_status(TwinService& service, Callback<pb::ClusterStatus> done);
+SimulatedCluster::Request<HistoryResult> create_history_request(
+    HistoryQuery query);
+
+}  // namespace twinwarp::simulator

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "simulator/process.h"
+#include "storage/storage.h"
+
+namespace twinwarp::simulator {
+
+// Values are shared so that copying a disk is cheap.
+using DiskContents =
+    std::map<std::string, std::shared_ptr<const std::string>, std::less<>>;
+
+// The part of a machine that outlives its processes.
+struct Disk {
+  DiskContents durable_contents;
+  Duration max_sync_duration = kMillisecond;
+  // The Storage contract allows both values.
+  bool reads_observe_unsynced_writes = false;
+  // The numbers of active faults that make get_space report almost no free
+  // space, and that make writes fail.
+  int low_space_fault_count = 0;
+  int write_fault_count = 0;
+  // Reads fail at random, as they do on a checksum mismatch.
+  bool is_damaged = false;
+};
+
+// Storage on a Disk. Destruction is a crash: a random prefix of the unsynced
+// batches becomes durable and the rest is lost.
+class SimulatedStorage : public Storage {
+ public:
+  SimulatedStorage(Environment& environment, Disk& disk,
+                   std::shared_ptr<Process> process);
+  ~SimulatedStorage() override;
+
+  void write(WriteBatch batch, std::function<void()> on_durable) override;
+  std::optional<std::string> read(std::string_view key) override;
+  void scan(std::string_view begin, std::string_view end,
+            absl::FunctionRef<bool(std::string_view, std::string_view)> visit)
+      override;
+  DiskSpace get_space() override;
+
+ private:
+  struct UnsyncedWrite {
+    WriteBatch batch;
+    std::function<void()> on_durable;
+  };
+
+  void start_sync();
+  void finish_sync(std::size_t write_count);
+  const DiskContents& get_readable_contents();
+
+  Environment& environment_;
+  Disk& disk_;
+  std::shared_ptr<Process> process_;
+  std::deque<UnsyncedWrite> unsynced_writes_;
+  // Includes the unsynced writes. Set if reads observe them.
+  std::optional<DiskContents> cached_contents_;
+  bool is_syncing_ = false;
+};
+
+}  // namespace twinwarp::simulator

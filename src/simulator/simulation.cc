@@ -1,0 +1,289 @@
+#include "simulator/simulation.h"
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "cluster/settings.h"
+#include "simulator/fault_injector.h"
+#include "simulator/message_format.h"
+#include "simulator/reader.h"
+#include "simulator/writers.h"
+
+namespace twinwarp::simulator {
+namespace {
+
+// The time allowed for each step of recovery. It covers doubled quarantines.
+constexpr Duration kLivenessTimeout = 60 * kSecond;
+// P4's bound.
+constexpr Duration kMaxHealthyLag = 2 * kSecond;
+
+class Simulation {
+ public:
+  explicit Simulation(const SimulationOptions& options)
+      : environment_(options.seed, options.trace_level),
+        random_(environment_.get_random()),
+        parameters_(draw_parameters(options.node_count, random_)),
+        model_(create_token_model(parameters_.lp_count, random_)),
+        cluster_(environment_, parameters_, model_),
+        checker_(environment_, parameters_, model_),
+        injector_(cluster_),
+        reader_(cluster_, checker_),
+        plain_writer_(cluster_, checker_) {
+    cluster_.get_network().set_observer([this](NodeIndex sender,
+                                               NodeIndex receiver, Lane lane,
+                                               std::string_view message) {
+      observe_message(sender, receiver, lane, message);
+    });
+  }
+
+  SimulationReport run_phases() {
+    environment_.write_trace(TraceLevel::kFaults, "model={} {}", model_.name,
+                             format_parameters(parameters_));
+    cluster_.create_cluster();
+    start_clients();
+    wait_for_repair();
+    if (parameters_.profile == Profile::kFaultModel ||
+        parameters_.profile == Profile::kIntactDisks) {
+      run_with_faults();
+    } else {
+      run_without_faults();
+    }
+    const Time end_time = finish_writers();
+    const std::vector<Reading> history = read_history(end_time);
+    if (parameters_.profile == Profile::kLostLp ||
+        parameters_.profile == Profile::kLostControlDisks) {
+      exceed_fault_model();
+      // No reading follows end_time, so all later answers can be checked too.
+      checker_.verify_history(history, environment_.get_time());
+    } else {
+      checker_.verify_history(history, end_time);
+    }
+    report_.reading_count = history.size();
+    return complete_report();
+  }
+
+ private:
+  void observe_message(NodeIndex sender, NodeIndex receiver, Lane lane,
+                       std::string_view message) {
+    ++report_.message_count;
+    if (environment_.is_tracing(TraceLevel::kMessages)) {
+      environment_.write_trace(TraceLevel::kMessages, "    {} -> {}: {}",
+                               sender, receiver, format_message(lane, message));
+    }
+    visit_message_types(lane, message, [&](std::uint32_t type) {
+      injector_.observe_message(sender, receiver, type);
+    });
+  }
+
+  void begin_phase(std::string_view name) {
+    environment_.write_trace(TraceLevel::kFaults, "PHASE {}, commit_point={}",
+                             name, format_offset(checker_.get_commit_point()));
+  }
+
+  void start_clients() {
+    const auto draw_interval = [this] {
+      return random_.draw_log_uniform(15 * kMillisecond, 80 * kMillisecond);
+    };
+    reader_.start_actions(draw_interval());
+    plain_writer_.start_actions(draw_interval());
+    for (std::uint32_t id = random_.draw_index(3U); id > 0; --id) {
+      sources_.push_back(
+          std::make_unique<HoldingSource>(cluster_, checker_, id));
+      sources_.back()->start_actions(draw_interval());
+    }
+  }
+
+  void run_without_faults() {
+    begin_phase("healthy");
+    wait_for_commit(environment_.get_time());
+    const std::uint64_t epoch = cluster_.find_newest_configuration().epoch();
+    const bool is_lagging =
+        environment_.run_until(parameters_.fault_phase_duration, [this] {
+          return environment_.get_time() - checker_.get_commit_point() >
+                 kMaxHealthyLag;
+        });
+    if (is_lagging || cluster_.find_newest_configuration().epoch() != epoch) {
+      report_stall(
+          "P4: without any fault, the epoch changed or the commit lag "
+          "exceeded 2s");
+    }
+  }
+
+  void run_with_faults() {
+    begin_phase("faults");
+    injector_.start_injection();
+    environment_.run_for(parameters_.fault_phase_duration);
+    injector_.stop_injection();
+    if (parameters_.profile == Profile::kFaultModel && random_.draw_one_in(3)) {
+      begin_phase("lasting faults");
+      wait_for_commit(environment_.get_time());
+    }
+    begin_phase("healing");
+    injector_.end_all_faults();
+    wait_for_repair();
+  }
+
+  // Returns a committed time at or after every acknowledged reading.
+  Time finish_writers() {
+    begin_phase("finishing");
+    plain_writer_.stop_actions();
+    for (const auto& source : sources_) source->stop_readings();
+    wait_until("a holding source's readings were not acknowledged", [this] {
+      return std::none_of(sources_.begin(), sources_.end(),
+                          [](const auto& source) {
+                            return source->has_unacknowledged_readings();
+                          });
+    });
+    if (!sources_.empty() && random_.draw_one_in(4)) {
+      sources_.front()->close_source();
+    } else if (!sources_.empty() && random_.draw_one_in(16)) {
+      sources_.front()->abandon_source();
+    }
+    wait_for_commit(
+        std::max(environment_.get_time(), plain_writer_.get_last_time()));
+    wait_until("the commit lag did not return below 2s", [this] {
+      return environment_.get_time() - checker_.get_commit_point() <
+             kMaxHealthyLag;
+    });
+    return checker_.get_commit_point();
+  }
+
+  // Reads the states at `end_time`, and returns the readings through it.
+  std::vector<Reading> read_history(Time end_time) {
+    run_query({kSummaryFunction, "", end_time, end_time});
+    return decode_records<Reading>(
+        run_query({kReadingsFunction, "", kSimulationStart, end_time}));
+  }
+
+  HistoryResult run_query(const HistoryQuery& query) {
+    const auto invocation = checker_.begin_invocation(0);
+    const auto result = cluster_.wait_for_result(kLivenessTimeout,
+                                                 create_history_request(query));
+    if (!result.ok()) {
+      report_stall("P1: history is unreadable: " + result.status().ToString());
+    }
+    checker_.record_query(invocation, query, result);
+    return *result;
+  }
+
+  // The cluster must stop and say why. The readers check its answers.
+  void exceed_fault_model() {
+    begin_phase("beyond the fault model");
+    const bool loses_lp = parameters_.profile == Profile::kLostLp;
+    const LpIndex lp = random_.draw_index(parameters_.lp_count);
+    const auto replicas =
+        cluster_.find_newest_configuration().lps(lp).replicas();
+    std::vector<NodeIndex> nodes(replicas.begin(), replicas.end());
+    const NodeIndex voter_count = get_voter_count(parameters_.node_count);
+    if (!loses_lp) {
+      const NodeIndex first = random_.draw_index(voter_count);
+      nodes = {first, (first + 1) % voter_count, (first + 3) % voter_count};
+    }
+    FaultContext context{cluster_, random_};
+    std::vector<FaultEnd> fault_ends;
+    for (const NodeIndex node : nodes) {
+      environment_.write_trace(TraceLevel::kFaults, "erasing node {}", node);
+      fault_ends.push_back(begin_empty_disk(context, node));
+    }
+    const Time loss_time = environment_.get_time();
+    environment_.run_for(random_.draw_log_uniform(kMillisecond, kSecond));
+    for (const FaultEnd& end : fault_ends) end();
+    environment_.run_for(2 * parameters_.settings.grace_period() + kSecond);
+
+    if (checker_.get_commit_point() > loss_time + checker_.get_clock_error()) {
+      report_stall("commit continued although three disks were erased");
+    }
+    const bool loses_quorum =
+        std::all_of(nodes.begin(), nodes.end(),
+                    [&](NodeIndex node) { return node < voter_count; });
+    wait_for_status("the status did not name what is lost",
+                    [&](const pb::ClusterStatus& status) {
+                      return !status.healthy() &&
+                             status.holding_commit().find(
+                                 loses_quorum ? "control" : "LP") !=
+                                 std::string::npos;
+                    });
+  }
+
+  void wait_for_commit(Time time) {
+    wait_until("the commit point did not reach " + format_offset(time),
+               [&] { return checker_.get_commit_point() >= time; });
+  }
+
+  void wait_for_repair() {
+    wait_for_status(
+        "a machine was not repaired", [this](const pb::ClusterStatus& status) {
+          for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
+            if (!is_machine_repaired(cluster_, node, status)) {
+              return false;
+            }
+          }
+          return true;
+        });
+  }
+
+  void wait_for_status(
+      const std::string& failure,
+      absl::FunctionRef<bool(const pb::ClusterStatus&)> is_expected) {
+    const Time deadline = environment_.get_time() + kLivenessTimeout;
+    while (true) {
+      const auto status =
+          cluster_.wait_for_result<pb::ClusterStatus>(kSecond, request_status);
+      if (status.ok() && is_expected(*status)) return;
+      if (environment_.get_time() > deadline) report_stall(failure);
+      environment_.run_for(30 * kMillisecond);
+    }
+  }
+
+  void wait_until(const std::string& failure,
+                  absl::FunctionRef<bool()> is_done) {
+    if (!environment_.run_until(kLivenessTimeout, is_done)) {
+      report_stall(failure);
+    }
+  }
+
+  [[noreturn]] void report_stall(const std::string& failure) {
+    auto status = cluster_.wait_for_result<pb::ClusterStatus>(5 * kSecond,
+                                                              request_status);
+    if (status.ok()) status->mutable_configuration()->clear_lps();
+    throw Violation(
+        "liveness: {}; time={} commit_point={} status={{{}}}", failure,
+        format_offset(environment_.get_time()),
+        format_offset(checker_.get_commit_point()),
+        status.ok() ? status->ShortDebugString() : status.status().ToString());
+  }
+
+  SimulationReport complete_report() {
+    report_.fingerprint = environment_.get_fingerprint();
+    report_.simulated_duration = environment_.get_time() - kSimulationStart;
+    report_.fault_count = injector_.get_fault_count();
+    for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
+      const NodeStatistics statistics =
+          cluster_.get_machine(node).get_total_statistics();
+      report_.rolled_back_count += statistics.rolled_back_count;
+      report_.remote_anti_message_count += statistics.remote_anti_message_count;
+    }
+    return report_;
+  }
+
+  Environment environment_;
+  Random& random_;
+  Parameters parameters_;
+  TestModel model_;
+  SimulatedCluster cluster_;
+  PromiseChecker checker_;
+  FaultInjector injector_;
+  Reader reader_;
+  PlainWriter plain_writer_;
+  std::vector<std::unique_ptr<HoldingSource>> sources_;
+  SimulationReport report_;
+};
+
+}  // namespace
+
+SimulationReport run_simulation(const SimulationOptions& options) {
+  return Simulation(options).run_phases();
+}
+
+}  // namespace twinwarp::simulator

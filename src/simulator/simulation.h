@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+
+#include "simulator/environment.h"
+
+namespace twinwarp::simulator {
+
+struct SimulationOptions {
+  std::uint64_t seed = 0;
+  // 0 selects a random count from 5 to 12 and a random Profile.
+  std::uint32_t node_count = 0;
+  TraceLevel trace_level = TraceLevel::kNone;
+};
+
+// What a simulation exercised. Trivially copyable.
+struct SimulationReport {
+  std::uint64_t fingerprint = 0;
+  Duration simulated_duration = 0;
+  std::uint64_t fault_count = 0;
+  std::uint64_t message_count = 0;
+  std::uint64_t reading_count = 0;
+  std::uint64_t rolled_back_count = 0;
+  std::uint64_t remote_anti_message_count = 0;
+};
+
+// Runs a cluster under load and faults. The outcome depends only on the seed
+// and the node count. Throws Violation if a promise is broken.
+SimulationReport run_simulation(const SimulationOptions& options);
+
+}  // namespace twinwarp::simulator

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "cluster/partitioned_model.h"
+#include "simulator/random.h"
+
+namespace twinwarp::simulator {
+
+// A model with what the simulator needs to feed and check it.
+struct TestModel {
+  std::string name;
+  PartitionedModel partitioned;
+  SensorIndex sensor_count = 0;
+  std::function<Value(SensorIndex, Random&)> draw_value;
+  // Returns the parts that are present or have left, minus those that have
+  // entered. The results for the LPs of one cut add up to 0.
+  std::function<std::int64_t(const Snapshot&)> compute_part_balance;
+};
+
+// Returns a model whose objects pass tokens to each other, mostly across LPs,
+// with zero-delay chains and timestamp ties. Most readings change what is sent.
+TestModel create_token_model(LpIndex lp_count, Random& random);
+
+}  // namespace twinwarp::simulator

@@ -1,0 +1,148 @@
+#include "simulator/writers.h"
+
+#include <algorithm>
+
+namespace twinwarp::simulator {
+
+HoldingSource::HoldingSource(SimulatedCluster& cluster, PromiseChecker& checker,
+                             std::uint32_t id)
+    : Client(cluster, checker),
+      id_(id),
+      name_(fmt::format("gateway{}", id)),
+      request_timeout_(get_random().draw_uniform(80, 250) * kMillisecond),
+      node_(cluster.draw_node()),
+      watermark_(get_time()) {}
+
+void HoldingSource::abandon_source() {
+  stop_actions();
+  held_since_ = kMaxTime;
+  unacknowledged_.clear();
+}
+
+void HoldingSource::close_source() {
+  abandon_source();
+  get_cluster().send_request<bool>(
+      node_,
+      [name = name_](TwinService& service, Callback<bool> reply) {
+        service.close_source(
+            name, [reply](const absl::Status& status) { reply(status.ok()); });
+      },
+      [](const absl::StatusOr<bool>&) {});
+}
+
+void HoldingSource::perform_action() {
+  produce_readings();
+  const Time now = get_time();
+  if (produces_readings_ && now > silence_end_time_ + kSecond &&
+      get_random().draw_one_in(100)) {
+    silence_end_time_ = now + get_random().draw_uniform(0, kSecond);
+  }
+  if (now >= std::max(next_send_time_, silence_end_time_)) {
+    send_unacknowledged();
+  }
+}
+
+void HoldingSource::produce_readings() {
+  const Time watermark = draw_rounded_time(get_time());
+  if (watermark <= watermark_) return;
+  for (int count = produces_readings_ ? get_random().draw_index(5) : 0;
+       count > 0; --count) {
+    const Time time =
+        draw_rounded_time(get_random().draw_uniform(watermark_ + 1, watermark));
+    unacknowledged_.insert(draw_reading(std::max(time, watermark_ + 1), id_));
+  }
+  watermark_ = watermark;
+}
+
+void HoldingSource::send_unacknowledged() {
+  if (is_request_outstanding_ || get_random().draw_one_in(10)) {
+    node_ = get_cluster().draw_node();
+  }
+  is_request_outstanding_ = true;
+  next_send_time_ = get_time() + request_timeout_;
+  const IngestBatch batch{
+      .source = name_,
+      .watermark = watermark_,
+      .readings = {unacknowledged_.begin(), unacknowledged_.end()}};
+  submit_batch(
+      node_, batch, [this] { return held_since_; },
+      [this, watermark = watermark_,
+       request = ++request_count_](const absl::Status& status) {
+        if (request == request_count_) {
+          next_send_time_ = kMinTime;
+          is_request_outstanding_ = !status.ok();
+        }
+        if (!status.ok()) return;
+        unacknowledged_.erase(unacknowledged_.begin(),
+                              find_reading_after(unacknowledged_, watermark));
+        // The source holds from the first current watermark that is confirmed,
+        // but the cluster may already have closed its own wall-clock time.
+        if (produces_readings_ && get_time() - watermark < kSecond) {
+          held_since_ = std::min(held_since_,
+                                 get_time() + get_checker().get_clock_error());
+        }
+      });
+}
+
+void PlainWriter::perform_action() {
+  Random& random = get_random();
+  IngestBatch batch;
+  for (int count = 1 + random.draw_index(4); count > 0; --count) {
+    if (sent_readings_.empty() || !random.draw_one_in(3)) {
+      batch.readings.push_back(sent_readings_.emplace_back(draw_new_reading()));
+      continue;
+    }
+    const std::int64_t age = random.draw_log_uniform(1, sent_readings_.size());
+    Reading& reading = batch.readings.emplace_back(sent_readings_.end()[-age]);
+    if (random.draw_one_in(2)) {
+      reading.value =
+          get_cluster().get_model().draw_value(reading.sensor, random);
+    }
+  }
+  send_batch(batch, random.draw_index(4));
+  // A concurrent request for the same identities, through another node.
+  if (random.draw_one_in(4)) {
+    Reading& reading = batch.readings.front();
+    reading.value =
+        get_cluster().get_model().draw_value(reading.sensor, random);
+    send_batch(batch, random.draw_index(4));
+  }
+}
+
+Reading PlainWriter::draw_new_reading() {
+  Random& random = get_random();
+  const Time commit_point =
+      std::max(get_checker().get_commit_point(), kSimulationStart);
+  Time time = get_time();
+  switch (random.draw_index(8)) {
+    case 0:
+      time = commit_point + random.draw_uniform(-1, 1);
+      break;
+    case 1:
+    case 2:
+      time = random.draw_uniform(commit_point, std::max(commit_point, time));
+      break;
+    case 3:
+      time -= random.draw_log_uniform(kMillisecond, 4 * kSecond);
+      break;
+    case 4:
+      if (random.draw_one_in(10)) return draw_reading(time + 1000 * kHour, 0);
+      break;
+    default:
+      time += random.draw_log_uniform(kMillisecond, 400 * kMillisecond);
+      break;
+  }
+  last_time_ = std::max(last_time_, time);
+  // Sequence 0 separates these readings from those of the holding sources.
+  return draw_reading(draw_rounded_time(time), 0);
+}
+
+void PlainWriter::send_batch(const IngestBatch& batch, int retry_count) {
+  submit_batch(
+      get_cluster().draw_node(), batch, [] { return kMaxTime; },
+      [this, batch, retry_count](const absl::Status& status) {
+        if (!status.ok() && retry_count > 0) send_batch(batch, retry_count - 1);
+      });
+}
+
+}  // namespace twinwarp::simulator

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "simulator/client.h"
+
+namespace twinwarp::simulator {
+
+// A gateway that sends watermarks and retries on other nodes. Sometimes it is
+// silent for a while and then sends its backlog.
+class HoldingSource : public Client {
+ public:
+  // `id` is positive and unique among the holding sources.
+  HoldingSource(SimulatedCluster& cluster, PromiseChecker& checker,
+                std::uint32_t id);
+
+  // Produces no more readings, but continues to send watermarks.
+  void stop_readings() { produces_readings_ = false; }
+  bool has_unacknowledged_readings() const { return !unacknowledged_.empty(); }
+
+  // Falls silent for good, as a gateway that has failed.
+  void abandon_source();
+  // Stops and closes the source.
+  void close_source();
+
+ private:
+  void perform_action() override;
+  void produce_readings();
+  void send_unacknowledged();
+
+  std::uint32_t id_;
+  std::string name_;
+  Duration request_timeout_;
+  NodeIndex node_;
+  Time watermark_;
+  // Readings after this time must not be refused as too late.
+  Time held_since_ = kMaxTime;
+  Time next_send_time_ = kMinTime;
+  Time silence_end_time_ = kMinTime;
+  std::uint64_t request_count_ = 0;
+  bool is_request_outstanding_ = false;
+  bool produces_readings_ = true;
+  ReadingSet unacknowledged_;
+};
+
+// Sends readings without a watermark: current, late and future ones, repeated
+// ones, and ones that conflict with earlier readings.
+class PlainWriter : public Client {
+ public:
+  using Client::Client;
+
+  // Returns a time at or after every reading sent so far that is not too far
+  // ahead.
+  Time get_last_time() const { return last_time_; }
+
+ private:
+  void perform_action() override;
+  Reading draw_new_reading();
+  void send_batch(const IngestBatch& batch, int retry_count);
+
+  std::vector<Reading> sent_readings_;
+  Time last_time_ = kMinTime;
+};
+
+}  // namespace twinwarp::simulator
