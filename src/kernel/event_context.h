@@ -3,12 +3,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <string>
 #include <type_traits>
 #include <vector>
 
 #include "kernel/event.h"
+#include "kernel/execution_log.h"
 #include "kernel/snapshot.h"
+#include "kernel/state_buffer.h"
 
 namespace twinwarp {
 
@@ -21,28 +22,23 @@ inline constexpr std::uint32_t kZeroDelayFailure = kFirstKernelFailure + 1;
 // The handler threw std::logic_error, as an out-of-range state access does.
 inline constexpr std::uint32_t kHandlerFailure = kFirstKernelFailure + 2;
 
+inline constexpr std::size_t kMaxStateSize = std::size_t{64} << 20;
 inline constexpr std::uint32_t kMaxZeroDelayDepth = 1U << 16;
 inline constexpr std::uint32_t kMaxSendsPerInstant = 1U << 18;
-
-// What an engine stores for each object.
-struct ObjectStorage {
-  std::string bytes;
-  Time last_send_time = kMinTime;
-  std::uint32_t send_count = 0;
-};
 
 // A handler's access to its own object. Offsets and sizes exclude the kernel
 // header. The model bytes are aligned to 8.
 class EventContext {
  public:
-  explicit EventContext(ObjectIndex object_count)
-      : object_count_(object_count) {}
+  // `log` is null in an engine that never undoes an event.
+  explicit EventContext(ObjectIndex object_count, ExecutionLog* log = nullptr)
+      : object_count_(object_count), log_(log) {}
 
   Time get_time() const { return time_; }
   ObjectIndex get_object() const { return object_; }
 
   std::size_t get_state_size() const {
-    return storage_->bytes.size() - kStateHeaderSize;
+    return state_->get_size() - kStateHeaderSize;
   }
 
   // Returns the state at `offset`. The reference observes later writes, and is
@@ -68,13 +64,17 @@ class EventContext {
 
   template <typename Field>
   std::span<Field> modify_state_array(std::size_t offset, std::size_t count) {
-    return {locate_fields<Field>(offset, count), count};
+    Field* fields = locate_fields<Field>(offset, count);
+    if (log_ != nullptr) {
+      log_->save_bytes(*state_, kStateHeaderSize + offset,
+                       count * sizeof(Field));
+    }
+    return {fields, count};
   }
 
-  // Truncates the state or extends it with zero bytes.
-  void resize_state(std::size_t size) {
-    storage_->bytes.resize(kStateHeaderSize + size);
-  }
+  // Truncates the state or extends it with zero bytes. A size above
+  // kMaxStateSize fails this object.
+  void resize_state(std::size_t size);
 
   // Sends an event due at get_time() + delay. A negative delay or an unknown
   // receiver fails this object.
@@ -86,15 +86,12 @@ class EventContext {
       return fail_object(kInvalidSendFailure);
     }
     const std::uint32_t depth = delay == 0 ? depth_ + 1 : 0;
-    const std::uint32_t index =
-        storage_->last_send_time == time_ ? storage_->send_count : 0;
-    if (depth > kMaxZeroDelayDepth || index >= kMaxSendsPerInstant)
+    if (depth > kMaxZeroDelayDepth || send_count_ >= kMaxSendsPerInstant)
         [[unlikely]] {
       return fail_object(kZeroDelayFailure);
     }
-    storage_->last_send_time = time_;
-    storage_->send_count = index + 1;
-    outputs_.push_back({time, time_, depth, object_, index, receiver, payload});
+    outputs_.emplace_back() = {time,          time_,    depth,  object_,
+                               send_count_++, receiver, payload};
   }
 
   // Marks this object failed, as an ordinary state change. A failed object
@@ -103,14 +100,17 @@ class EventContext {
 
   // The rest is for engines.
 
-  void begin_event(ObjectStorage& storage, ObjectIndex object, Time time,
-                   std::uint32_t depth) {
-    storage_ = &storage;
-    object_ = object;
-    time_ = time;
-    depth_ = depth;
+  // `send_count` is the number of events already sent at event.time.
+  void begin_event(const Event& event, StateBuffer& state,
+                   std::uint32_t send_count) {
+    state_ = &state;
+    object_ = event.receiver;
+    time_ = event.time;
+    depth_ = event.depth;
+    send_count_ = send_count;
     outputs_.clear();
   }
+  std::uint32_t get_send_count() const { return send_count_; }
   // The events sent since begin_event.
   std::span<const Event> get_outputs() const { return outputs_; }
 
@@ -124,15 +124,17 @@ class EventContext {
     if (offset > size || count > (size - offset) / sizeof(Field)) [[unlikely]] {
       throw_out_of_range();
     }
-    return reinterpret_cast<Field*>(storage_->bytes.data() + kStateHeaderSize +
+    return reinterpret_cast<Field*>(state_->get_data() + kStateHeaderSize +
                                     offset);
   }
 
-  ObjectStorage* storage_ = nullptr;
+  StateBuffer* state_ = nullptr;
   Time time_ = 0;
   ObjectIndex object_ = 0;
   std::uint32_t depth_ = 0;
+  std::uint32_t send_count_ = 0;
   ObjectIndex object_count_;
+  ExecutionLog* log_;
   std::vector<Event> outputs_;
 };
 

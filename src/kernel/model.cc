@@ -11,15 +11,17 @@ Snapshot create_initial_snapshot(const Model& model, Time start_time,
   Snapshot snapshot{.time = start_time};
   snapshot.objects.reserve(objects.size());
   EventContext context(model.get_object_count());
+  StateBuffer state;
   for (const ObjectIndex object : objects) {
-    ObjectStorage storage{std::string(kStateHeaderSize, '\0')};
-    context.begin_event(storage, object, start_time, 0);
+    state.resize_bytes(0);
+    state.resize_bytes(kStateHeaderSize);
+    context.begin_event({.time = start_time, .receiver = object}, state, 0);
     model.initialize_object(context);
     for (const Event& event : context.get_outputs()) {
       TWINWARP_CHECK(event.receiver == object && event.time > start_time);
       snapshot.pending_events.push_back(event);
     }
-    snapshot.objects.push_back({object, std::move(storage.bytes)});
+    snapshot.objects.push_back({object, std::string(state.get_bytes())});
   }
   return snapshot;
 }

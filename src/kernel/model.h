@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <stdexcept>
 
 #include "kernel/event.h"
 #include "kernel/event_context.h"
@@ -30,6 +31,21 @@ class Model {
   virtual void handle_event(const Event& event,
                             EventContext& context) const = 0;
 };
+
+// Executes `event` on `state` unless the object has failed. The outputs are
+// left in `context`. `send_count` is as in EventContext::begin_event.
+inline void invoke_handler(const Model& model, const Event& event,
+                           StateBuffer& state, std::uint32_t send_count,
+                           EventContext& context) {
+  context.begin_event(event, state, send_count);
+  if (get_failure_code(state.get_bytes()) != 0) [[unlikely]]
+    return;
+  try {
+    model.handle_event(event, context);
+  } catch (const std::logic_error&) {
+    context.fail_object(kHandlerFailure);
+  }
+}
 
 // Returns the initial cut of `objects`, which are sorted.
 Snapshot create_initial_snapshot(const Model& model, Time start_time,

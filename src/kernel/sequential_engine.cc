@@ -1,61 +1,55 @@
 #include "kernel/sequential_engine.h"
 
 #include <algorithm>
-#include <stdexcept>
 
 #include "base/check.h"
+#include "kernel/event_queue.h"
+#include "kernel/state_buffer.h"
 
 namespace twinwarp {
-namespace {
-
-struct LaterEvent {
-  bool operator()(const Event& left, const Event& right) const {
-    return left.get_key() > right.get_key();
-  }
-};
-
-}  // namespace
 
 class SequentialEngine::Implementation {
  public:
-  Implementation(const Model& model, Snapshot snapshot)
+  Implementation(const Model& model, const Snapshot& snapshot)
       : model_(model),
         context_(model.get_object_count()),
         time_(snapshot.time),
         reading_digest_(snapshot.reading_digest),
-        heap_(std::move(snapshot.pending_events)) {
+        arena_(snapshot.objects) {
     TWINWARP_CHECK(snapshot.objects.size() == model.get_object_count());
-    for (ObjectState& state : snapshot.objects) {
-      objects_.push_back({std::move(state.bytes)});
+    objects_.reserve(snapshot.objects.size());
+    for (const ObjectState& state : snapshot.objects) {
+      objects_.push_back({arena_.add_state(state.bytes)});
     }
-    std::make_heap(heap_.begin(), heap_.end(), LaterEvent());
+    queue_.reserve_items(2 * snapshot.pending_events.size());
+    for (const Event& event : snapshot.pending_events) push_event(event);
   }
+
+ private:
+  friend class SequentialEngine;
+
+  struct Object {
+    StateBuffer state;
+    Time last_time = kMinTime;
+    // The number of events sent at last_time.
+    std::uint32_t send_count = 0;
+  };
 
   void push_event(const Event& event) {
-    heap_.push_back(event);
-    std::push_heap(heap_.begin(), heap_.end(), LaterEvent());
+    queue_.push_item(event, event.receiver);
   }
 
-  void run_until(Time end_time) {
-    while (!heap_.empty() && heap_.front().time <= end_time) {
-      std::pop_heap(heap_.begin(), heap_.end(), LaterEvent());
-      const Event event = heap_.back();
-      heap_.pop_back();
-      ++event_count_;
-      if (event.is_reading()) {
-        reading_digest_ += hash_reading(convert_to_reading(event));
-      }
-      ObjectStorage& storage = objects_[event.receiver];
-      if (get_failure_code(storage.bytes) != 0) continue;
-      context_.begin_event(storage, event.receiver, event.time, event.depth);
-      try {
-        model_.handle_event(event, context_);
-      } catch (const std::logic_error&) {
-        context_.fail_object(kHandlerFailure);
-      }
-      for (const Event& output : context_.get_outputs()) push_event(output);
+  void execute_event(const Event& event, Object& object) {
+    ++event_count_;
+    if (event.is_reading()) {
+      reading_digest_ += hash_reading(convert_to_reading(event));
     }
-    time_ = std::max(time_, end_time);
+    invoke_handler(model_, event, object.state,
+                   object.last_time == event.time ? object.send_count : 0,
+                   context_);
+    object.last_time = event.time;
+    object.send_count = context_.get_send_count();
+    for (const Event& output : context_.get_outputs()) push_event(output);
   }
 
   const Model& model_;
@@ -63,13 +57,13 @@ class SequentialEngine::Implementation {
   Time time_;
   std::uint64_t reading_digest_;
   std::uint64_t event_count_ = 0;
-  std::vector<Event> heap_;
-  std::vector<ObjectStorage> objects_;
+  StateArena arena_;
+  HugePageVector<Object> objects_;
+  EventQueue<Event> queue_;
 };
 
 SequentialEngine::SequentialEngine(const Model& model, Snapshot snapshot)
-    : implementation_(
-          std::make_unique<Implementation>(model, std::move(snapshot))) {}
+    : implementation_(std::make_unique<Implementation>(model, snapshot)) {}
 
 SequentialEngine::~SequentialEngine() = default;
 
@@ -80,7 +74,15 @@ void SequentialEngine::add_reading(const Reading& reading) {
 }
 
 void SequentialEngine::run_until(Time end_time) {
-  implementation_->run_until(end_time);
+  Implementation& engine = *implementation_;
+  for (const QueueEntry* first = engine.queue_.find_first();
+       first != nullptr && first->time <= end_time;
+       first = engine.queue_.find_first()) {
+    engine.queue_.prefetch_next(engine.objects_.data());
+    Implementation::Object& object = engine.objects_[first->object];
+    engine.execute_event(engine.queue_.pop_first(first), object);
+  }
+  engine.time_ = std::max(engine.time_, end_time);
 }
 
 Time SequentialEngine::get_time() const { return implementation_->time_; }
@@ -90,17 +92,19 @@ std::uint64_t SequentialEngine::get_event_count() const {
 }
 
 std::string_view SequentialEngine::get_state(ObjectIndex object) const {
-  return implementation_->objects_[object].bytes;
+  return implementation_->objects_[object].state.get_bytes();
 }
 
 Snapshot SequentialEngine::take_snapshot() const {
-  Snapshot snapshot{.time = get_time(),
-                    .reading_digest = implementation_->reading_digest_};
-  for (const ObjectStorage& storage : implementation_->objects_) {
-    snapshot.objects.push_back(
-        {static_cast<ObjectIndex>(snapshot.objects.size()), storage.bytes});
+  const Implementation& engine = *implementation_;
+  Snapshot snapshot{.time = engine.time_,
+                    .reading_digest = engine.reading_digest_};
+  snapshot.objects.reserve(engine.objects_.size());
+  for (ObjectIndex object = 0; object < engine.objects_.size(); ++object) {
+    snapshot.objects.push_back({object, std::string(get_state(object))});
   }
-  for (const Event& event : implementation_->heap_) {
+  for (const QueueEntry& entry : engine.queue_.list_entries()) {
+    const Event& event = engine.queue_.get_item(entry);
     if (!event.is_reading()) snapshot.pending_events.push_back(event);
   }
   return snapshot;

@@ -10,12 +10,6 @@
 
 namespace twinwarp {
 
-std::uint32_t get_failure_code(std::string_view state) {
-  std::uint32_t code = 0;
-  std::memcpy(&code, state.data(), sizeof(code));
-  return code;
-}
-
 std::uint64_t hash_reading(const Reading& reading) {
   static_assert(std::has_unique_object_representations_v<Reading>);
   return XXH3_64bits(&reading, sizeof(reading));
@@ -54,6 +48,20 @@ Snapshot merge_snapshots(std::vector<Snapshot> parts) {
               return left.object < right.object;
             });
   return merged;
+}
+
+std::vector<Snapshot> split_snapshot(
+    Snapshot snapshot, std::span<const std::uint32_t> part_indexes,
+    std::size_t part_count) {
+  std::vector<Snapshot> parts(part_count, Snapshot{.time = snapshot.time});
+  parts.at(0).reading_digest = snapshot.reading_digest;
+  for (ObjectState& state : snapshot.objects) {
+    parts.at(part_indexes[state.object]).objects.push_back(std::move(state));
+  }
+  for (const Event& event : snapshot.pending_events) {
+    parts.at(part_indexes[event.receiver]).pending_events.push_back(event);
+  }
+  return parts;
 }
 
 }  // namespace twinwarp

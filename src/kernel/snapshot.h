@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,7 +36,12 @@ struct Snapshot {
   std::uint64_t reading_digest = 0;
 };
 
-std::uint32_t get_failure_code(std::string_view state);
+inline std::uint32_t get_failure_code(std::string_view state) {
+  std::uint32_t code = 0;
+  std::memcpy(&code, state.data(), sizeof(code));
+  return code;
+}
+
 inline std::string_view get_model_bytes(std::string_view state) {
   return state.substr(kStateHeaderSize);
 }
@@ -50,5 +57,11 @@ std::string format_digest(std::uint64_t digest);
 
 // Returns the union of disjoint snapshots with the same time.
 Snapshot merge_snapshots(std::vector<Snapshot> parts);
+
+// The inverse of merge_snapshots. `part_indexes` gives the part of every object
+// of the model. Part 0 takes the whole reading_digest.
+std::vector<Snapshot> split_snapshot(
+    Snapshot snapshot, std::span<const std::uint32_t> part_indexes,
+    std::size_t part_count);
 
 }  // namespace twinwarp

@@ -35,14 +35,29 @@ class CommitSink {
 
 struct TimeWarpOptions {
   // Bounds saved states, queues and unsent messages. At the budget only the
-  // earliest work runs.
+  // earliest work runs, and later work is undone to make room for it. Readings
+  // and batches are never refused: the caller applies backpressure.
   std::size_t memory_budget_bytes = std::size_t{128} << 20;
   // Required in order to pass a CommitSink.
   bool records_history = false;
+  // Cancels the outputs of an undone event at once, instead of waiting for its
+  // re-execution. This stops wrong events sooner, and suits a model in which a
+  // straggler changes nearly every later output. It is off because most
+  // stragglers of the plant change none. See journal/cancellation.md.
+  bool cancels_aggressively = false;
+  // Executes, undoes and re-executes every event, and aborts if a state or an
+  // output differs. Finds writes that bypass modify_state, and nondeterminism.
+  // It is off because it is several times slower; turn it on to test a model.
+  // See journal/state-saving.md.
+  bool verifies_rollback = false;
 };
 
 struct TimeWarpStatistics {
+  void merge(const TimeWarpStatistics& other);
+
   std::uint64_t executed_count = 0;
+  // Counted when history is freed, so it trails commit_through. Exact once the
+  // committed time has reached every horizon passed to run_events.
   std::uint64_t committed_count = 0;
   std::uint64_t rolled_back_count = 0;
   std::uint64_t remote_event_count = 0;
@@ -75,13 +90,17 @@ class TimeWarpEngine {
 
   // Passes the unsent events and anti-messages to `send`, batched by worker.
   void flush_batches(absl::FunctionRef<void(WorkerIndex, std::string)> send);
+  // The same without a copy. Each batch is valid only during its `send`.
+  void flush_batch_views(
+      absl::FunctionRef<void(WorkerIndex, std::string_view)> send);
 
   // Requires: `wave` counts from 1, every worker has reported for wave - 1, and
   // flush_batches was called after the last other non-const call.
   GvtReport report_gvt(std::uint64_t wave);
 
   // Frees the history at or before `time`, after passing it to `sink` unless
-  // that is null. Requires: time < GVT, and not below an earlier call's.
+  // that is null. Requires: time < GVT, and not below an earlier call's. At
+  // the memory budget, progress requires that `time` reaches GVT - 1.
   void commit_through(Time time, CommitSink* sink);
 
   // Returns the state of a local object after the events at or before `time`
@@ -91,6 +110,7 @@ class TimeWarpEngine {
   // Returns the cut of the local objects at the committed time.
   Snapshot take_snapshot() const;
 
+  // Takes constant time.
   TimeWarpStatistics get_statistics() const;
 
  private:

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
+#include "kernel/gvt.h"
+#include "kernel/time_warp_engine.h"
+#include "kernel/transmission.h"
+
+namespace twinwarp {
+
+// The messages of a received batch, as unaligned arrays.
+struct BatchContents {
+  template <typename Message, typename Visitor>
+  static void visit_messages(std::string_view bytes, Visitor visit) {
+    for (std::size_t offset = 0; offset < bytes.size();
+         offset += sizeof(Message)) {
+      Message message;
+      std::memcpy(static_cast<void*>(&message), bytes.data() + offset,
+                  sizeof(Message));
+      visit(message);
+    }
+  }
+
+  std::string_view transmissions;
+  std::string_view anti_messages;
+};
+
+// Encodes one worker's messages into batches, and accounts for them in GVT.
+//
+// A batch carries the last wave for which its sender had reported. The report
+// for wave w covers the batches of wave w - 1 by their earliest send time, and
+// counts older ones as sent or received (Mattern, 1993).
+class BatchExchange {
+ public:
+  void send_transmission(WorkerIndex worker, const Transmission& transmission) {
+    append_message(transmission, find_outbox(worker).transmissions);
+  }
+  void send_anti_message(WorkerIndex worker, const AntiMessage& anti_message) {
+    append_message(anti_message, find_outbox(worker).anti_messages);
+  }
+
+  // The batch passed to `send` is valid during that call.
+  void flush_batches(
+      absl::FunctionRef<void(WorkerIndex, std::string_view)> send);
+
+  // Counts `batch` as received.
+  BatchContents decode_batch(std::string_view batch);
+
+  // `pending_time` is the time of the earliest local unprocessed event.
+  GvtReport report_gvt(std::uint64_t wave, Time pending_time);
+
+  std::size_t get_unsent_bytes() const { return unsent_bytes_; }
+
+ private:
+  struct Outbox {
+    WorkerIndex worker = 0;
+    std::string transmissions;
+    std::string anti_messages;
+  };
+
+  Outbox& find_outbox(WorkerIndex worker) {
+    const auto [entry, is_new] =
+        outbox_indexes_.try_emplace(worker, outboxes_.size());
+    if (is_new) outboxes_.push_back({worker});
+    return outboxes_[entry->second];
+  }
+
+  template <typename Message>
+  void append_message(const Message& message, std::string& bytes) {
+    bytes.append(reinterpret_cast<const char*>(&message), sizeof(message));
+    unsent_bytes_ += sizeof(message);
+    minimum_send_time_ = std::min(minimum_send_time_, message.send_time);
+  }
+
+  std::int64_t& get_balance(std::uint64_t wave) {
+    return balances_[wave % balances_.size()];
+  }
+
+  absl::flat_hash_map<WorkerIndex, std::size_t> outbox_indexes_;
+  std::vector<Outbox> outboxes_;
+  std::size_t unsent_bytes_ = 0;
+
+  std::uint64_t wave_ = 0;
+  // Over the messages sent since the report for wave_.
+  Time minimum_send_time_ = kMaxTime;
+  // Batches sent minus batches received, for the waves before wave_.
+  std::int64_t old_balance_ = 0;
+  // The same for wave_ and wave_ + 1.
+  std::array<std::int64_t, 2> balances_{};
+};
+
+}  // namespace twinwarp

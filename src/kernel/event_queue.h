@@ -1,0 +1,150 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "kernel/event.h"
+#include "kernel/huge_page_vector.h"
+#include "kernel/time_buckets.h"
+
+namespace twinwarp {
+
+// A priority queue of events in key order. Item is Event or derives from it.
+//
+// The earliest events form a sorted run, which tells the engine what to
+// prefetch. New events within or before the run (zero-delay events and
+// stragglers) go to a binary heap, and all others to TimeBuckets.
+template <typename Item>
+class EventQueue {
+ public:
+  std::size_t get_size() const { return pool_.size() - free_slots_.size(); }
+  std::size_t get_memory_bytes() const {
+    return get_size() * (sizeof(Item) + sizeof(QueueEntry));
+  }
+  void reserve_items(std::size_t count) { pool_.reserve(count); }
+
+  void push_item(const Item& item, std::uint32_t object) {
+    QueueEntry entry{item.time, 0, object};
+    if (free_slots_.empty()) {
+      entry.slot = static_cast<std::uint32_t>(pool_.size());
+      pool_.push_back(item);
+    } else {
+      entry.slot = free_slots_.back();
+      free_slots_.pop_back();
+      pool_[entry.slot] = item;
+    }
+    if (entry.time > buckets_.get_drained_time()) {
+      buckets_.push_entry(entry);
+    } else {
+      heap_.push_back(entry);
+      std::push_heap(heap_.begin(), heap_.end(), get_heap_order());
+    }
+  }
+
+  // Returns the earliest entry, or null. Valid until the next non-const call.
+  const QueueEntry* find_first() {
+    if (run_index_ == run_.size()) [[unlikely]] {
+      if (!heap_.empty()) return heap_.data();
+      load_run();
+      if (run_.empty()) return nullptr;
+    }
+    const QueueEntry* first = &run_[run_index_];
+    return !heap_.empty() && is_earlier(heap_[0], *first) ? heap_.data()
+                                                          : first;
+  }
+
+  // Requires: `first` is the result of find_first. The returned item is valid
+  // until the next push_item.
+  const Item& pop_first(const QueueEntry* first) {
+    const std::uint32_t slot = first->slot;
+    if (first == heap_.data()) {
+      std::pop_heap(heap_.begin(), heap_.end(), get_heap_order());
+      heap_.pop_back();
+    } else {
+      ++run_index_;
+    }
+    free_slots_.push_back(slot);
+    return pool_[slot];
+  }
+
+  const Item& get_item(const QueueEntry& entry) const {
+    return pool_[entry.slot];
+  }
+
+  // Prefetches the items, objects and states of the next events. `objects` is
+  // indexed by QueueEntry::object, and its elements have a StateBuffer `state`.
+  template <typename Object>
+  void prefetch_next(const Object* objects) const {
+    const std::size_t remaining_count = run_.size() - run_index_;
+    if (remaining_count > kItemPrefetchDistance) {
+      prefetch_entry(run_[run_index_ + kItemPrefetchDistance], objects);
+    }
+    if (remaining_count > kStatePrefetchDistance) {
+      objects[run_[run_index_ + kStatePrefetchDistance].object]
+          .state.prefetch_bytes();
+    }
+  }
+
+  // Returns all entries, in a deterministic order.
+  std::vector<QueueEntry> list_entries() const {
+    std::vector<QueueEntry> entries = heap_;
+    entries.insert(entries.end(), run_.begin() + run_index_, run_.end());
+    buckets_.list_entries(entries);
+    return entries;
+  }
+
+ private:
+  static constexpr std::size_t kItemPrefetchDistance = 12;
+  static constexpr std::size_t kStatePrefetchDistance = 5;
+
+  bool is_earlier(const QueueEntry& left, const QueueEntry& right) const {
+    if (left.time != right.time) return left.time < right.time;
+    return get_item(left).get_key() < get_item(right).get_key();
+  }
+
+  auto get_heap_order() const {
+    return [this](const QueueEntry& later, const QueueEntry& earlier) {
+      return is_earlier(earlier, later);
+    };
+  }
+
+  template <typename Object>
+  void prefetch_entry(const QueueEntry& entry, const Object* objects) const {
+    const char* item = reinterpret_cast<const char*>(&get_item(entry));
+    __builtin_prefetch(item);
+    if constexpr (sizeof(Item) > kCacheLineSize) {
+      __builtin_prefetch(item + kCacheLineSize);
+    }
+    __builtin_prefetch(&objects[entry.object]);
+  }
+
+  [[gnu::noinline]] void load_run() {
+    buckets_.extract_run(run_);
+    run_index_ = 0;
+    const auto have_equal_times = [](const auto& left, const auto& right) {
+      return left.time == right.time;
+    };
+    for (auto tie = run_.begin();
+         (tie = std::adjacent_find(tie, run_.end(), have_equal_times)) !=
+         run_.end();) {
+      const auto tie_end = std::find_if(
+          tie, run_.end(),
+          [&](const auto& entry) { return entry.time != tie->time; });
+      std::sort(tie, tie_end, [this](const auto& left, const auto& right) {
+        return is_earlier(left, right);
+      });
+      tie = tie_end;
+    }
+  }
+
+  HugePageVector<Item> pool_;
+  std::vector<std::uint32_t> free_slots_;
+  std::vector<QueueEntry> run_;
+  std::size_t run_index_ = 0;
+  std::vector<QueueEntry> heap_;
+  TimeBuckets buckets_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,215 @@
+#include "kernel/time_warp_engine.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "kernel/time_warp_implementation.h"
+
+namespace twinwarp {
+namespace {
+
+// Set in the serial numbers that a receiver gives to readings and to the events
+// of its snapshot, to keep them apart from those that senders give.
+constexpr std::uint64_t kExternalSerialFlag = std::uint64_t{1} << 63;
+
+}  // namespace
+
+void TimeWarpStatistics::merge(const TimeWarpStatistics& other) {
+  executed_count += other.executed_count;
+  committed_count += other.committed_count;
+  rolled_back_count += other.rolled_back_count;
+  remote_event_count += other.remote_event_count;
+  remote_anti_message_count += other.remote_anti_message_count;
+  memory_bytes += other.memory_bytes;
+}
+
+TimeWarpEngine::Implementation::Implementation(
+    const Model& model, const Snapshot& snapshot,
+    std::shared_ptr<const std::vector<WorkerIndex>> owners, WorkerIndex self,
+    const TimeWarpOptions& options)
+    : model_(model),
+      owners_(std::move(owners)),
+      options_(options),
+      local_indexes_(model.get_object_count(), snapshot.objects),
+      arena_(snapshot.objects),
+      context_(model.get_object_count(), &log_),
+      committed_time_(snapshot.time),
+      reading_digest_(snapshot.reading_digest) {
+  TWINWARP_CHECK(owners_->size() == model.get_object_count());
+  objects_.reserve(snapshot.objects.size());
+  for (const ObjectState& state : snapshot.objects) {
+    TWINWARP_CHECK((*owners_)[state.object] == self);
+    objects_.push_back(
+        {.state = arena_.add_state(state.bytes), .object = state.object});
+  }
+  queue_.reserve_items(2 * snapshot.pending_events.size());
+  for (const Event& event : snapshot.pending_events) add_external_event(event);
+}
+
+std::uint32_t TimeWarpEngine::Implementation::get_local_index(
+    ObjectIndex object) const {
+  TWINWARP_CHECK(object < owners_->size());
+  const std::uint32_t index = local_indexes_.find_index(object);
+  TWINWARP_CHECK(index != LocalIndexMap::kRemote);
+  return index;
+}
+
+void TimeWarpEngine::Implementation::add_external_event(const Event& event) {
+  TWINWARP_CHECK(event.time > committed_time_);
+  queue_.push_item({event, next_serial_++ | kExternalSerialFlag},
+                   get_local_index(event.receiver));
+}
+
+inline void TimeWarpEngine::Implementation::execute_in_order(
+    const Transmission& event, std::uint32_t index) {
+  ExecutionRecord& record =
+      execute_handler(event, index, objects_[index].latest);
+  Transmission* output = record.get_outputs().data();
+  for (const Event& sent : context_.get_outputs()) send_output(sent, *output++);
+}
+
+std::size_t TimeWarpEngine::Implementation::run_events(
+    Time horizon, std::size_t event_limit) {
+  const std::uint64_t initial_count = statistics_.executed_count;
+  // Below this size of the log, no event needs the exact test of the budget.
+  const std::size_t unchecked_log_bytes = get_log_allowance() / 4;
+  while (statistics_.executed_count - initial_count < event_limit) {
+    const QueueEntry* first = queue_.find_first();
+    if (first == nullptr || first->time > horizon) break;
+    if (log_.get_memory_bytes() > unchecked_log_bytes) [[unlikely]] {
+      if (!reclaim_memory(first->time)) break;
+      first = queue_.find_first();
+      if (first == nullptr || first->time > horizon) break;
+    }
+    queue_.prefetch_next(objects_.data());
+    const std::uint32_t index = first->object;
+    const ObjectTimeline& object = objects_[index];
+    const Transmission& event = queue_.pop_first(first);
+    if (object.latest.is_after(event) || options_.verifies_rollback ||
+        (object.annotation_count > 0 && annotations_.contains(event.get_id())))
+        [[unlikely]] {
+      execute_with_rollback(event, index);
+    } else {
+      execute_in_order(event, index);
+      ++statistics_.executed_count;
+    }
+  }
+  return statistics_.executed_count - initial_count;
+}
+
+std::size_t TimeWarpEngine::Implementation::get_memory_bytes() const {
+  return log_.get_memory_bytes() + queue_.get_memory_bytes() +
+         exchange_.get_unsent_bytes() + history_.get_memory_bytes() +
+         annotations_.size() * sizeof(decltype(annotations_)::value_type);
+}
+
+TimeWarpEngine::TimeWarpEngine(
+    const Model& model, Snapshot snapshot,
+    std::shared_ptr<const std::vector<WorkerIndex>> owners, WorkerIndex self,
+    const TimeWarpOptions& options)
+    : implementation_(std::make_unique<Implementation>(
+          model, snapshot, std::move(owners), self, options)) {}
+
+TimeWarpEngine::~TimeWarpEngine() = default;
+
+void TimeWarpEngine::add_reading(const Reading& reading) {
+  Implementation& engine = *implementation_;
+  engine.reading_digest_ += hash_reading(reading);
+  engine.add_external_event(convert_to_event(
+      reading, engine.model_.get_reading_receiver(reading.sensor)));
+}
+
+void TimeWarpEngine::receive_batch(WorkerIndex /*sender*/,
+                                   std::string_view batch) {
+  Implementation& engine = *implementation_;
+  const BatchContents contents = engine.exchange_.decode_batch(batch);
+  BatchContents::visit_messages<Transmission>(
+      contents.transmissions, [&](const Transmission& transmission) {
+        TWINWARP_CHECK(transmission.send_time > engine.committed_time_);
+        engine.enqueue_transmission(
+            transmission, engine.get_local_index(transmission.receiver));
+      });
+  // Queuing executes nothing, so the anti-messages still take effect first.
+  BatchContents::visit_messages<AntiMessage>(
+      contents.anti_messages, [&](const AntiMessage& anti_message) {
+        engine.anti_messages_.push_back(anti_message);
+      });
+  engine.apply_anti_messages();
+}
+
+std::size_t TimeWarpEngine::run_events(Time horizon, std::size_t event_limit) {
+  return implementation_->run_events(horizon, event_limit);
+}
+
+void TimeWarpEngine::flush_batches(
+    absl::FunctionRef<void(WorkerIndex, std::string)> send) {
+  flush_batch_views([&](WorkerIndex worker, std::string_view batch) {
+    send(worker, std::string(batch));
+  });
+}
+
+void TimeWarpEngine::flush_batch_views(
+    absl::FunctionRef<void(WorkerIndex, std::string_view)> send) {
+  implementation_->exchange_.flush_batches(send);
+}
+
+GvtReport TimeWarpEngine::report_gvt(std::uint64_t wave) {
+  const QueueEntry* first = implementation_->find_first_uncancelled();
+  return implementation_->exchange_.report_gvt(
+      wave, first == nullptr ? kMaxTime : first->time);
+}
+
+void TimeWarpEngine::commit_through(Time time, CommitSink* sink) {
+  Implementation& engine = *implementation_;
+  const QueueEntry* first = engine.find_first_uncancelled();
+  TWINWARP_CHECK(time >= engine.committed_time_);
+  TWINWARP_CHECK(first == nullptr || first->time > time);
+  TWINWARP_CHECK(sink == nullptr || engine.options_.records_history);
+  if (engine.options_.records_history) {
+    engine.history_.commit_interval(engine.committed_time_, time,
+                                    engine.objects_, sink);
+  }
+  engine.committed_time_ = time;
+  engine.statistics_.committed_count += engine.log_.release_through(time);
+}
+
+std::string TimeWarpEngine::copy_state(ObjectIndex object, Time time) const {
+  const Implementation& engine = *implementation_;
+  TWINWARP_CHECK(time >= engine.committed_time_);
+  return engine.objects_[engine.get_local_index(object)].copy_state(time);
+}
+
+Snapshot TimeWarpEngine::take_snapshot() const {
+  const Implementation& engine = *implementation_;
+  Snapshot snapshot{.time = engine.committed_time_,
+                    .reading_digest = engine.reading_digest_};
+  const auto add_uncommitted_event = [&](const Event& event) {
+    if (event.is_reading()) {
+      snapshot.reading_digest -= hash_reading(convert_to_reading(event));
+    } else if (event.send_time <= snapshot.time) {
+      snapshot.pending_events.push_back(event);
+    }
+  };
+  snapshot.objects.reserve(engine.objects_.size());
+  for (ObjectTimeline& object : engine.objects_) {
+    snapshot.objects.push_back(
+        {object.object, object.copy_state(snapshot.time)});
+    for (RecordLink link = object.latest; link.time > snapshot.time;
+         link = link.record->previous) {
+      add_uncommitted_event(link.record->event);
+    }
+  }
+  for (const QueueEntry& entry : engine.queue_.list_entries()) {
+    const Transmission& event = engine.queue_.get_item(entry);
+    if (!engine.is_cancelled(event)) add_uncommitted_event(event);
+  }
+  return snapshot;
+}
+
+TimeWarpStatistics TimeWarpEngine::get_statistics() const {
+  TimeWarpStatistics statistics = implementation_->statistics_;
+  statistics.memory_bytes = implementation_->get_memory_bytes();
+  return statistics;
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,138 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
+#include "kernel/batch_exchange.h"
+#include "kernel/event_queue.h"
+#include "kernel/execution_log.h"
+#include "kernel/history_recorder.h"
+#include "kernel/local_index_map.h"
+#include "kernel/object_timeline.h"
+#include "kernel/time_warp_engine.h"
+
+namespace twinwarp {
+
+// Private to time_warp_engine.cc (the interface and forward execution) and
+// time_warp_rollback.cc (rollback, cancellation and the memory budget).
+//
+// Invariant: the cause of every held output is an uncancelled event in queue_.
+// The earliest queued event therefore bounds the send times of held outputs,
+// and GVT needs no other account of them.
+class TimeWarpEngine::Implementation {
+ public:
+  Implementation(const Model& model, const Snapshot& snapshot,
+                 std::shared_ptr<const std::vector<WorkerIndex>> owners,
+                 WorkerIndex self, const TimeWarpOptions& options);
+
+ private:
+  friend class TimeWarpEngine;
+
+  // The outputs of an undone execution that are not cancelled yet.
+  using HeldOutputs = absl::InlinedVector<Transmission, 2>;
+
+  // What is known about a queued event. Only events that took part in a
+  // rollback or a cancellation have one.
+  struct Annotation {
+    bool is_cancelled = false;
+    HeldOutputs held_outputs;
+  };
+
+  // time_warp_engine.cc
+  std::uint32_t get_local_index(ObjectIndex object) const;
+  void add_external_event(const Event& event);
+  void enqueue_transmission(const Transmission& transmission,
+                            std::uint32_t index);
+  std::size_t run_events(Time horizon, std::size_t event_limit);
+  void execute_in_order(const Transmission& event, std::uint32_t index);
+  ExecutionRecord& execute_handler(const Transmission& event,
+                                   std::uint32_t index, RecordLink& link);
+  void send_output(const Event& event, Transmission& output);
+  std::size_t get_memory_bytes() const;
+
+  // time_warp_rollback.cc
+  bool is_cancelled(const Transmission& event) const;
+  const QueueEntry* find_first_uncancelled();
+  void execute_with_rollback(Transmission event, std::uint32_t index);
+  void verify_rollback(const Transmission& event, std::uint32_t index,
+                       RecordLink link);
+  Annotation take_annotation(const TransmissionId& id, ObjectTimeline& object);
+  void requeue_undone_events(std::uint32_t index, bool holds_outputs);
+  void cancel_output(const Transmission& output);
+  void apply_anti_messages();
+  void apply_anti_message(const AntiMessage& anti_message);
+  void purge_cancelled_events();
+  std::size_t get_log_allowance() const;
+  bool reclaim_memory(Time time);
+  void roll_back_after(Time time);
+
+  const Model& model_;
+  const std::shared_ptr<const std::vector<WorkerIndex>> owners_;
+  const TimeWarpOptions options_;
+  const LocalIndexMap local_indexes_;
+  StateArena arena_;
+  // Mutable because copying an earlier state rewinds and restores the current.
+  mutable HugePageVector<ObjectTimeline> objects_;
+  ExecutionLog log_;
+  EventContext context_;
+  BatchExchange exchange_;
+  HistoryRecorder history_;
+
+  Time committed_time_;
+  // Includes the uncommitted readings.
+  std::uint64_t reading_digest_;
+  std::uint64_t next_serial_ = 0;
+  TimeWarpStatistics statistics_;
+
+  // Never iterated, because its order differs between processes.
+  absl::flat_hash_map<TransmissionId, Annotation> annotations_;
+  // The number of cancelled events that are still in queue_.
+  std::size_t cancelled_count_ = 0;
+  // To local objects. Empty between calls of the interface.
+  std::vector<AntiMessage> anti_messages_;
+  // Scratch space for ObjectTimeline::rewind_state.
+  std::vector<ExecutionRecord*> undone_;
+  EventQueue<Transmission> queue_;
+};
+
+inline void TimeWarpEngine::Implementation::enqueue_transmission(
+    const Transmission& transmission, std::uint32_t index) {
+  queue_.push_item(transmission, index);
+  if (options_.records_history) history_.add_transmission(transmission);
+}
+
+// Executes `event` on the current state, and inserts its record at `link`. The
+// outputs are left in context_.
+inline ExecutionRecord& TimeWarpEngine::Implementation::execute_handler(
+    const Transmission& event, std::uint32_t index, RecordLink& link) {
+  log_.start_record(event, link);
+  invoke_handler(model_, event, objects_[index].state,
+                 link.time == event.time ? link.record->send_count : 0,
+                 context_);
+  ExecutionRecord& record = log_.finish_record(context_.get_outputs().size(),
+                                               context_.get_send_count());
+  link = {event.time, &record};
+  if (options_.records_history && record.change_size > 0) {
+    history_.add_state_change(event.time, index);
+  }
+  return record;
+}
+
+// Sends `event` as a new transmission, and stores that in `output`.
+inline void TimeWarpEngine::Implementation::send_output(const Event& event,
+                                                        Transmission& output) {
+  output = {event, next_serial_++};
+  const std::uint32_t index = local_indexes_.find_index(event.receiver);
+  if (index != LocalIndexMap::kRemote) {
+    enqueue_transmission(output, index);
+  } else {
+    ++statistics_.remote_event_count;
+    exchange_.send_transmission((*owners_)[event.receiver], output);
+  }
+}
+
+}  // namespace twinwarp
