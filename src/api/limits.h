@@ -8,11 +8,11 @@
 namespace twinwarp {
 
 inline constexpr std::size_t kMaxHeaderBytes = 16 << 10;
-inline constexpr std::size_t kMaxBodyBytes = 1 << 20;
-inline constexpr std::size_t kMaxIngestBodyBytes = 32 << 20;
+inline constexpr std::size_t kMaxBodyBytes = 256 << 10;
+inline constexpr std::size_t kMaxIngestBodyBytes = 16 << 20;
 // The bodies of all requests that are being received or handled.
-inline constexpr std::size_t kMaxBufferedBodyBytes = 96 << 20;
-inline constexpr std::size_t kMaxReadingsPerRequest = 250'000;
+inline constexpr std::size_t kMaxBufferedBodyBytes = 48 << 20;
+inline constexpr std::size_t kMaxReadingsPerRequest = 200'000;
 inline constexpr std::size_t kMaxSourceNameBytes = 128;
 inline constexpr int kMaxJsonDepth = 32;
 inline constexpr std::size_t kMaxConnectionCount = 2048;

@@ -16,6 +16,9 @@ namespace twinwarp {
 // Returns `text` in quotes, shortened and escaped for an error message.
 std::string quote_text(std::string_view text);
 
+// Sets request.path and request.query from the target of the request line.
+absl::Status parse_target(std::string_view target, HttpRequest& request);
+
 // Parses a JSON object nested at most kMaxJsonDepth deep.
 absl::StatusOr<nlohmann::json> parse_json_object(std::string_view body);
 

@@ -38,7 +38,8 @@ class Router {
   // Every route must also be described in docs/openapi.json.
   void add_route(Route route);
 
-  // Returns the route for `request` and sets its path_parameter, or null.
+  // Returns the most specific route for `request` and sets its path_parameter,
+  // or returns null.
   const Route* find_route(HttpRequest& request) const;
 
   // Returns the methods of the routes that match `path`.

@@ -1,0 +1,97 @@
+#include "api/http.h"
+
+#include <nlohmann/json.hpp>
+
+namespace twinwarp {
+namespace {
+
+std::optional<std::string_view> find_field(const HttpRequest::Fields& fields,
+                                           std::string_view name) {
+  const auto found = fields.find(name);
+  if (found == fields.end()) return std::nullopt;
+  return found->second;
+}
+
+std::pair<int, std::string_view> get_http_error(absl::StatusCode code) {
+  switch (code) {
+    case absl::StatusCode::kInvalidArgument:
+      return {400, "invalid"};
+    case absl::StatusCode::kNotFound:
+      return {404, "not_found"};
+    case absl::StatusCode::kFailedPrecondition:
+      return {409, "not_committed"};
+    case absl::StatusCode::kAlreadyExists:
+      return {409, "conflict"};
+    case absl::StatusCode::kOutOfRange:
+      return {410, "expired"};
+    case absl::StatusCode::kResourceExhausted:
+      return {429, "limit_exceeded"};
+    case absl::StatusCode::kInternal:
+    case absl::StatusCode::kDataLoss:
+      return {500, "internal"};
+    default:
+      return {503, "unavailable"};
+  }
+}
+
+}  // namespace
+
+std::optional<std::string_view> HttpRequest::find_query(
+    std::string_view name) const {
+  return find_field(query, name);
+}
+
+std::optional<std::string_view> HttpRequest::find_header(
+    std::string_view name) const {
+  return find_field(headers, name);
+}
+
+HttpResponse create_json_response(const nlohmann::json& body, int status) {
+  // Error messages may quote input that is not UTF-8.
+  return {.status = status,
+          .body = body.dump(-1, ' ', false,
+                            nlohmann::json::error_handler_t::replace) +
+                  '\n'};
+}
+
+HttpResponse create_error_response(int status, std::string_view code,
+                                   std::string_view message) {
+  return create_json_response(
+      {{"error", {{"code", code}, {"message", message}}}}, status);
+}
+
+HttpResponse create_error_response(const absl::Status& error) {
+  const auto [status, code] = get_http_error(error.code());
+  return create_error_response(status, code, std::string(error.message()));
+}
+
+struct Responder::State {
+  ~State() {
+    if (!deliver) return;
+    deliver(create_error_response(absl::UnavailableError(
+        "the node restarted before the outcome was known")));
+  }
+
+  std::function<void(HttpResponse)> deliver;
+};
+
+Responder::Responder(std::function<void(HttpResponse)> deliver)
+    : state_(std::make_shared<State>()) {
+  state_->deliver = std::move(deliver);
+}
+
+void Responder::send_response(HttpResponse response) const {
+  if (const auto deliver = std::exchange(state_->deliver, nullptr)) {
+    deliver(std::move(response));
+  }
+}
+
+void Responder::send_json(const nlohmann::json& body, int status) const {
+  send_response(create_json_response(body, status));
+}
+
+void Responder::send_error(const absl::Status& error) const {
+  send_response(create_error_response(error));
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,298 @@
+#include "api/http_connection.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl.hpp>
+#include <chrono>
+#include <limits>
+#include <optional>
+#include <utility>
+
+#include "absl/strings/ascii.h"
+#include "api/limits.h"
+#include "api/request_parsing.h"
+
+namespace twinwarp {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::ip::tcp;
+using beast::error_code;
+
+// Beast reads no more at once than the buffer's capacity.
+constexpr std::size_t kReadBufferBytes = 16 << 10;
+// Bodies up to this size are received whatever other requests have buffered.
+constexpr std::size_t kUncountedBodyBytes = 16 << 10;
+// How long the rest of a refused request is discarded. Closing earlier would
+// reset the connection before the client has read the response.
+constexpr Duration kLingerTimeout = 5 * kSecond;
+
+HttpResponse create_too_large_response(std::string_view part,
+                                       std::size_t limit, int status) {
+  return create_error_response(
+      status, "too_large",
+      fmt::format("request {} exceeds the limit of {} bytes", part, limit));
+}
+
+std::string serialize_header(const HttpResponse& response, bool keeps_alive) {
+  std::string text = fmt::format(
+      "HTTP/1.1 {} {}\r\nConnection: {}\r\nX-Content-Type-Options: nosniff\r\n",
+      response.status,
+      std::string_view(
+          http::obsolete_reason(http::int_to_status(response.status))),
+      keeps_alive ? "keep-alive" : "close");
+  for (const auto& [name, value] : response.headers) {
+    text += fmt::format("{}: {}\r\n", name, value);
+  }
+  if (response.status == 204 || response.status == 304) return text + "\r\n";
+  text += fmt::format("Content-Type: {}\r\n", response.content_type);
+  if (response.chunk_source) return text + "Transfer-Encoding: chunked\r\n\r\n";
+  return text + fmt::format("Content-Length: {}\r\n\r\n", response.body.size());
+}
+
+// Owned by its pending operation, or by the callback that continues it.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(tcp::socket socket, std::shared_ptr<ConnectionGroup> group)
+      : group_(std::move(group)),
+        stream_(std::move(socket)),
+        is_over_limit_(group_->sockets.size() >= kMaxConnectionCount) {
+    group_->sockets.insert(&stream_.socket());
+    buffer_.reserve(kReadBufferBytes);
+  }
+
+  ~Connection() {
+    set_counted_bytes(0);
+    group_->sockets.erase(&stream_.socket());
+  }
+
+  void start_session() {
+    error_code ignored;
+    stream_.socket().set_option(tcp::no_delay(true), ignored);
+    if (!group_->tls_context) return read_header();
+    tls_stream_.emplace(stream_, *group_->tls_context);
+    set_timeout(kTransferTimeout);
+    tls_stream_->async_handshake(asio::ssl::stream_base::server,
+                                 continue_with(&Connection::read_header));
+  }
+
+ private:
+  using Step = void (Connection::*)();
+
+  // A completion handler that calls `next` after a success.
+  struct Continuation {
+    void operator()(const error_code& error, std::size_t /*size*/ = 0) const {
+      if (self->group_->dispatcher == nullptr) return;
+      if (error) return self->handle_error(error);
+      ((*self).*next)();
+    }
+
+    std::shared_ptr<Connection> self;
+    Step next;
+  };
+
+  Continuation continue_with(Step next) { return {shared_from_this(), next}; }
+
+  void set_timeout(Duration timeout) {
+    stream_.expires_after(std::chrono::nanoseconds(timeout));
+  }
+
+  template <typename Operation>
+  void start_operation(Duration timeout, Operation operation) {
+    set_timeout(timeout);
+    if (tls_stream_) return operation(*tls_stream_);
+    operation(stream_);
+  }
+
+  void set_counted_bytes(std::size_t size) {
+    group_->buffered_body_bytes += size - std::exchange(counted_bytes_, size);
+  }
+
+  void read_header() {
+    parser_.emplace();
+    parser_->header_limit(kMaxHeaderBytes);
+    parser_->body_limit(std::numeric_limits<std::uint64_t>::max());
+    start_operation(
+        is_over_limit_ ? kLingerTimeout : kIdleTimeout, [this](auto& stream) {
+          http::async_read_header(stream, buffer_, *parser_,
+                                  continue_with(&Connection::screen_request));
+        });
+  }
+
+  void screen_request() {
+    if (is_over_limit_) {
+      return send_response(create_error_response(absl::UnavailableError(
+          fmt::format("this node has reached its limit of {} connections",
+                      kMaxConnectionCount))));
+    }
+    const auto& header = parser_->get();
+    // The response to HEAD is that to GET without its body.
+    request_ = {.method = header.method() == http::verb::head
+                              ? "GET"
+                              : std::string(header.method_string())};
+    for (const auto& field : header) {
+      request_.headers.emplace(
+          absl::AsciiStrToLower(std::string(field.name_string())),
+          field.value());
+    }
+    if (const absl::Status status = parse_target(header.target(), request_);
+        !status.ok()) {
+      return send_response(create_error_response(status));
+    }
+    auto decision = group_->dispatcher->screen_request(request_);
+    if (auto* const refusal = std::get_if<HttpResponse>(&decision)) {
+      return send_response(std::move(*refusal));
+    }
+    max_body_bytes_ = std::get<std::size_t>(decision);
+    if (parser_->content_length().value_or(0) > max_body_bytes_) {
+      return refuse_large_body();
+    }
+    parser_->eager(true);
+    if (!beast::iequals(header[http::field::expect], "100-continue")) {
+      return read_body();
+    }
+    write_text("HTTP/1.1 100 Continue\r\n\r\n", {}, &Connection::read_body);
+  }
+
+  void refuse_large_body() {
+    send_response(create_too_large_response("body", max_body_bytes_, 413));
+  }
+
+  void read_body() {
+    std::string& body = parser_->get().body();
+    if (body.size() > max_body_bytes_) return refuse_large_body();
+    if (body.size() > kUncountedBodyBytes) {
+      set_counted_bytes(body.size());
+      if (group_->buffered_body_bytes >
+          std::max(kMaxBufferedBodyBytes, max_body_bytes_)) {
+        return send_response(create_error_response(absl::UnavailableError(
+            fmt::format("request bodies in progress exceed {} bytes",
+                        kMaxBufferedBodyBytes))));
+      }
+    }
+    if (!parser_->is_done()) {
+      return start_operation(kTransferTimeout, [this](auto& stream) {
+        http::async_read_some(stream, buffer_, *parser_,
+                              continue_with(&Connection::read_body));
+      });
+    }
+    HttpRequest request = std::move(request_);
+    request.body = std::move(body);
+    group_->dispatcher->dispatch_request(
+        request, [self = shared_from_this()](HttpResponse response) {
+          self->send_response(std::move(response));
+        });
+  }
+
+  void handle_error(const error_code& error) {
+    if (error == http::error::header_limit) {
+      return send_response(
+          create_too_large_response("header", kMaxHeaderBytes, 431));
+    }
+    const error_code closed = http::error::end_of_stream;
+    if (error.category() == closed.category() && error != closed) {
+      send_response(create_error_response(
+          absl::InvalidArgumentError("malformed HTTP: " + error.message())));
+    }
+  }
+
+  void send_response(HttpResponse response) {
+    if (group_->dispatcher == nullptr) return;
+    keeps_alive_ =
+        !is_over_limit_ && parser_->is_done() && parser_->keep_alive();
+    std::string header = serialize_header(response, keeps_alive_);
+    const bool omits_body = parser_->get().method() == http::verb::head;
+    parser_.reset();
+    set_counted_bytes(0);
+    if (omits_body || !response.chunk_source) {
+      return write_text(std::move(header),
+                        omits_body ? "" : std::move(response.body),
+                        &Connection::finish_response);
+    }
+    chunk_source_ = std::move(response.chunk_source);
+    if (response.body.empty()) {
+      return write_text(std::move(header), {}, &Connection::request_chunk);
+    }
+    write_chunk(std::move(header), std::move(response.body));
+  }
+
+  void request_chunk() {
+    chunk_source_([self = shared_from_this()](
+                      absl::StatusOr<std::string> chunk) {
+      if (chunk.ok()) return self->write_chunk({}, *std::move(chunk));
+      spdlog::warn("aborted a streamed response: {}", chunk.status().ToString());
+      // Ends JSON Lines with the cause, for clients that show a partial body.
+      std::string line = create_error_response(chunk.status()).body;
+      self->keeps_alive_ = false;
+      self->write_text(fmt::format("{:x}\r\n{}\r\n", line.size(), line), {},
+                       &Connection::finish_response);
+    });
+  }
+
+  void write_chunk(std::string prefix, std::string chunk) {
+    const Step next = chunk.empty() ? &Connection::finish_response
+                                    : &Connection::request_chunk;
+    prefix += fmt::format("{:x}\r\n", chunk.size());
+    chunk += "\r\n";
+    write_text(std::move(prefix), std::move(chunk), next);
+  }
+
+  void write_text(std::string prefix, std::string text, Step next) {
+    output_ = {std::move(prefix), std::move(text)};
+    start_operation(kTransferTimeout, [this, next](auto& stream) {
+      asio::async_write(
+          stream,
+          std::array{asio::buffer(output_[0]), asio::buffer(output_[1])},
+          continue_with(next));
+    });
+  }
+
+  void finish_response() {
+    chunk_source_ = nullptr;
+    for (std::string& text : output_) std::string().swap(text);
+    if (keeps_alive_) return read_header();
+    error_code ignored;
+    stream_.socket().shutdown(tcp::socket::shutdown_send, ignored);
+    set_timeout(kLingerTimeout);
+    discard_input();
+  }
+
+  void discard_input() {
+    buffer_.clear();
+    stream_.async_read_some(buffer_.prepare(kReadBufferBytes),
+                            continue_with(&Connection::discard_input));
+  }
+
+  std::shared_ptr<ConnectionGroup> group_;
+  beast::tcp_stream stream_;
+  std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_stream_;
+  // The limit bounds chunk extensions and trailers, which Beast does not.
+  beast::flat_buffer buffer_{4 * kMaxHeaderBytes};
+  const bool is_over_limit_;
+
+  std::optional<http::request_parser<http::string_body>> parser_;
+  HttpRequest request_;
+  std::size_t max_body_bytes_ = 0;
+  // This connection's share of ConnectionGroup::buffered_body_bytes.
+  std::size_t counted_bytes_ = 0;
+
+  bool keeps_alive_ = false;
+  ChunkSource chunk_source_;
+  std::array<std::string, 2> output_;
+};
+
+}  // namespace
+
+void serve_connection(tcp::socket socket,
+                      std::shared_ptr<ConnectionGroup> group) {
+  std::make_shared<Connection>(std::move(socket), std::move(group))
+      ->start_session();
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <cstddef>
+#include <memory>
+
+#include "absl/container/flat_hash_set.h"
+#include "api/http_server.h"
+
+namespace boost::asio::ssl {
+class context;
+}  // namespace boost::asio::ssl
+
+namespace twinwarp {
+
+// What the connections of one HttpServer share.
+struct ConnectionGroup {
+  // Null after the server's destruction.
+  RequestDispatcher* dispatcher = nullptr;
+  // Null for plain HTTP.
+  std::shared_ptr<boost::asio::ssl::context> tls_context;
+  absl::flat_hash_set<boost::asio::ip::tcp::socket*> sockets;
+  std::size_t buffered_body_bytes = 0;
+};
+
+// Serves requests on `socket` until it closes.
+void serve_connection(boost::asio::ip::tcp::socket socket,
+                      std::shared_ptr<ConnectionGroup> group);
+
+}  // namespace twinwarp

@@ -1,0 +1,129 @@
+#include "api/http_server.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/ssl/context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <chrono>
+#include <utility>
+
+#include "api/http_connection.h"
+#include "api/limits.h"
+
+namespace twinwarp {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+// This many connections past kMaxConnectionCount get an error response. Any
+// further ones are closed without one.
+constexpr std::size_t kMaxRefusingConnectionCount = 128;
+constexpr std::chrono::milliseconds kAcceptRetryDelay(100);
+
+}  // namespace
+
+class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
+ public:
+  explicit Listener(asio::io_context& io_context)
+      : acceptor(io_context), retry_timer_(io_context) {}
+
+  void accept_connection() {
+    acceptor.async_accept([self = shared_from_this()](const error_code& error,
+                                                      tcp::socket socket) {
+      if (!self->acceptor.is_open()) return;
+      if (error) return self->retry_accept(error);
+      if (self->group->sockets.size() <
+          kMaxConnectionCount + kMaxRefusingConnectionCount) {
+        serve_connection(std::move(socket), self->group);
+      }
+      self->accept_connection();
+    });
+  }
+
+  void close_sockets() {
+    group->dispatcher = nullptr;
+    error_code ignored;
+    acceptor.close(ignored);
+    retry_timer_.cancel();
+    for (tcp::socket* const socket : group->sockets) socket->close(ignored);
+  }
+
+  tcp::acceptor acceptor;
+  std::shared_ptr<ConnectionGroup> group = std::make_shared<ConnectionGroup>();
+
+ private:
+  void retry_accept(const error_code& cause) {
+    spdlog::warn("cannot accept an HTTP connection: {}", cause.message());
+    retry_timer_.expires_after(kAcceptRetryDelay);
+    retry_timer_.async_wait(
+        [self = shared_from_this()](const error_code& error) {
+          if (!error) self->accept_connection();
+        });
+  }
+
+  asio::steady_timer retry_timer_;
+};
+
+HttpServer::HttpServer(asio::io_context& io_context,
+                       RequestDispatcher& dispatcher)
+    : listener_(std::make_shared<Listener>(io_context)) {
+  listener_->group->dispatcher = &dispatcher;
+}
+
+HttpServer::~HttpServer() { listener_->close_sockets(); }
+
+absl::Status HttpServer::enable_tls(const std::string& certificate_file,
+                                    const std::string& private_key_file) {
+  using asio::ssl::context;
+  try {
+    auto tls_context = std::make_shared<context>(context::tls_server);
+    tls_context->set_options(context::no_tlsv1 | context::no_tlsv1_1);
+    // A ticket would make an idle connection readable, which clients take as
+    // the sign that the server has closed it.
+    SSL_CTX_set_num_tickets(tls_context->native_handle(), 0);
+    tls_context->use_certificate_chain_file(certificate_file);
+    tls_context->use_private_key_file(private_key_file, context::pem);
+    listener_->group->tls_context = std::move(tls_context);
+    return absl::OkStatus();
+  } catch (const boost::system::system_error& error) {
+    return absl::InvalidArgumentError(fmt::format(
+        "cannot load certificate_file=\"{}\" and private_key_file=\"{}\": {}",
+        certificate_file, private_key_file, error.what()));
+  }
+}
+
+absl::Status HttpServer::start_listening(const std::string& host,
+                                         std::uint16_t port,
+                                         bool requires_loopback) {
+  try {
+    tcp::resolver resolver(listener_->acceptor.get_executor());
+    const tcp::endpoint endpoint =
+        *resolver.resolve(host, std::to_string(port), tcp::resolver::passive)
+             .begin();
+    if (requires_loopback && !endpoint.address().is_loopback()) {
+      return absl::InvalidArgumentError(fmt::format(
+          "host=\"{}\" is not a loopback address, so tokens are required",
+          host));
+    }
+    listener_->acceptor = tcp::acceptor(resolver.get_executor(), endpoint);
+  } catch (const boost::system::system_error& error) {
+    return absl::UnavailableError(
+        fmt::format("cannot listen for HTTP on host=\"{}\" port={}: {}", host,
+                    port, error.code().message()));
+  }
+  listener_->accept_connection();
+  return absl::OkStatus();
+}
+
+std::uint16_t HttpServer::get_port() const {
+  return listener_->acceptor.local_endpoint().port();
+}
+
+std::size_t HttpServer::get_connection_count() const {
+  return listener_->group->sockets.size();
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <variant>
+
+#include "api/http.h"
+
+namespace twinwarp {
+
+// Receives the requests of an HttpServer.
+class RequestDispatcher {
+ public:
+  virtual ~RequestDispatcher() = default;
+
+  // Decides from the header alone. Returns the size limit of the body, or the
+  // response that refuses the request.
+  virtual std::variant<std::size_t, HttpResponse> screen_request(
+      HttpRequest& request) = 0;
+
+  // `deliver` must be called once.
+  virtual void dispatch_request(HttpRequest& request,
+                                std::function<void(HttpResponse)> deliver) = 0;
+};
+
+// HTTP/1.1 with keep-alive, optional TLS and the limits of limits.h, on the one
+// thread that runs `io_context`. Destruction closes all connections.
+class HttpServer {
+ public:
+  HttpServer(boost::asio::io_context& io_context,
+             RequestDispatcher& dispatcher);
+  ~HttpServer();
+
+  // Loads PEM files. Call before start_listening.
+  absl::Status enable_tls(const std::string& certificate_file,
+                          const std::string& private_key_file);
+
+  absl::Status start_listening(const std::string& host, std::uint16_t port,
+                               bool requires_loopback);
+
+  std::uint16_t get_port() const;
+  std::size_t get_connection_count() const;
+
+ private:
+  class Listener;
+  std::shared_ptr<Listener> listener_;
+};
+
+}  // namespace twinwarp

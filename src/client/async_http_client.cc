@@ -1,0 +1,262 @@
+#include "client/async_http_client.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl.hpp>
+#include <boost/url/parse.hpp>
+#include <chrono>
+#include <limits>
+#include <optional>
+#include <utility>
+
+#include "base/check.h"
+
+namespace twinwarp {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::ip::tcp;
+using beast::error_code;
+
+// Beast reads no more at once than the buffer's capacity.
+constexpr std::size_t kReadBufferBytes = 64 << 10;
+
+struct Endpoint {
+  bool uses_tls = false;
+  std::string host;
+  std::string port;
+  std::string authority;
+};
+
+absl::StatusOr<Endpoint> parse_endpoint(const std::string& text) {
+  const auto url = boost::urls::parse_uri(text);
+  if (!url || (url->scheme() != "http" && url->scheme() != "https") ||
+      url->host().empty() || url->encoded_path().size() > 1) {
+    return absl::InvalidArgumentError(fmt::format(
+        "url=\"{}\" must be http://HOST:PORT or https://HOST:PORT", text));
+  }
+  Endpoint endpoint{.uses_tls = url->scheme() == "https",
+                    .host = url->host_address(),
+                    .port = std::string(url->port()),
+                    .authority = std::string(url->encoded_host_and_port())};
+  if (endpoint.port.empty()) endpoint.port = endpoint.uses_tls ? "443" : "80";
+  return endpoint;
+}
+
+}  // namespace
+
+class AsyncHttpClient::Connection
+    : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(asio::io_context& io_context, ClientOptions options)
+      : options_(std::move(options)),
+        resolver_(io_context),
+        stream_(io_context) {
+    buffer_.reserve(kReadBufferBytes);
+  }
+
+  // An idle connection is readable only if the server has closed it.
+  bool is_reusable() {
+    pollfd descriptor{.fd = stream_.socket().native_handle(), .events = POLLIN};
+    return stream_.socket().is_open() && ::poll(&descriptor, 1, 0) == 0;
+  }
+
+  void send_request(ClientRequest request, Callback<ClientResponse> done) {
+    TWINWARP_CHECK(!done_);
+    done_ = std::move(done);
+    consume_body_ = std::move(request.consume_body);
+    const bool is_connected = stream_.socket().is_open();
+    if (const absl::Status status = is_connected ? absl::Status() : configure();
+        !status.ok()) {
+      return asio::post(stream_.get_executor(),
+                        [self = shared_from_this(), status] {
+                          if (self->done_) self->fail_request(status);
+                        });
+    }
+    prepare_request(std::move(request));
+    if (is_connected) return write_request();
+    resolver_.async_resolve(endpoint_.host, endpoint_.port,
+                            continue_with(&Connection::connect_socket));
+  }
+
+  void cancel_request() {
+    done_ = nullptr;
+    resolver_.cancel();
+    stream_.close();
+  }
+
+ private:
+  // Returns a completion handler that calls `next` after a success.
+  template <typename... Results>
+  struct Continuation {
+    template <typename... Arguments>
+    void operator()(const error_code& error, Arguments&&... arguments) const {
+      if (!self->done_) return;
+      if (error) return self->handle_error(error);
+      if constexpr (sizeof...(Results) == 0) {
+        ((*self).*next)();
+      } else {
+        ((*self).*next)(std::forward<Arguments>(arguments)...);
+      }
+    }
+
+    std::shared_ptr<Connection> self;
+    void (Connection::*next)(Results...);
+  };
+
+  template <typename... Results>
+  Continuation<Results...> continue_with(void (Connection::*next)(Results...)) {
+    return {shared_from_this(), next};
+  }
+
+  // Restarts the timeout and calls `operation` with the outermost stream.
+  template <typename Operation>
+  void start_operation(Operation operation) {
+    stream_.expires_after(std::chrono::nanoseconds(options_.timeout));
+    if (tls_stream_) return operation(*tls_stream_);
+    operation(stream_);
+  }
+
+  absl::Status configure() {
+    TWINWARP_ASSIGN_OR_RETURN(endpoint_, parse_endpoint(options_.url));
+    if (options_.token.find_first_of("\r\n") != std::string::npos) {
+      return absl::InvalidArgumentError("token must not contain a line break");
+    }
+    if (!endpoint_.uses_tls) return absl::OkStatus();
+    tls_context_.emplace(asio::ssl::context::tls_client);
+    error_code error;
+    if (options_.ca_file.empty()) {
+      tls_context_->set_default_verify_paths(error);
+    } else {
+      tls_context_->load_verify_file(options_.ca_file, error);
+    }
+    if (error) {
+      return absl::InvalidArgumentError(fmt::format(
+          "cannot load ca_file=\"{}\": {}", options_.ca_file, error.message()));
+    }
+    tls_stream_.emplace(stream_, *tls_context_);
+    tls_stream_->set_verify_mode(asio::ssl::verify_peer);
+    tls_stream_->set_verify_callback(
+        asio::ssl::host_name_verification(endpoint_.host));
+    return absl::OkStatus();
+  }
+
+  void prepare_request(ClientRequest request) {
+    request_ = {};
+    request_.method_string(request.method);
+    request_.target(request.target);
+    request_.set(http::field::host, endpoint_.authority);
+    if (!options_.token.empty()) {
+      request_.set(http::field::authorization, "Bearer " + options_.token);
+    }
+    if (!request.body.empty()) {
+      request_.set(http::field::content_type, request.content_type);
+    }
+    request_.body() = std::move(request.body);
+    request_.prepare_payload();
+    parser_.emplace();
+    parser_->body_limit(std::numeric_limits<std::uint64_t>::max());
+    parser_->eager(true);
+  }
+
+  void connect_socket(const tcp::resolver::results_type& addresses) {
+    stream_.expires_after(std::chrono::nanoseconds(options_.timeout));
+    stream_.async_connect(addresses, continue_with(&Connection::start_session));
+  }
+
+  void start_session() {
+    error_code ignored;
+    stream_.socket().set_option(tcp::no_delay(true), ignored);
+    if (!tls_stream_) return write_request();
+    tls_stream_->async_handshake(asio::ssl::stream_base::client,
+                                 continue_with(&Connection::write_request));
+  }
+
+  void write_request() {
+    start_operation([this](auto& stream) {
+      http::async_write(stream, request_,
+                        continue_with(&Connection::read_response));
+    });
+  }
+
+  void read_response() {
+    start_operation([this](auto& stream) {
+      http::async_read_some(stream, buffer_, *parser_,
+                            continue_with(&Connection::handle_response_part));
+    });
+  }
+
+  void handle_response_part() {
+    auto& response = parser_->get();
+    if (consume_body_ && response.result_int() / 100 == 2) {
+      const absl::Status status = consume_body_(response.body());
+      if (!status.ok()) return fail_request(status);
+      response.body().clear();
+    }
+    if (!parser_->is_done()) return read_response();
+    if (!response.keep_alive()) stream_.close();
+    std::exchange(done_, nullptr)(
+        ClientResponse{.status = static_cast<int>(response.result_int()),
+                       .body = std::move(response.body())});
+  }
+
+  void handle_error(const error_code& error) {
+    const bool is_untrusted =
+        error.category() == asio::error::get_ssl_category() &&
+        ERR_GET_REASON(error.value()) == SSL_R_CERTIFICATE_VERIFY_FAILED;
+    if (is_untrusted) {
+      return fail_request(absl::InvalidArgumentError(fmt::format(
+          "the certificate of {} is not valid for host=\"{}\" and "
+          "ca_file=\"{}\"",
+          options_.url, endpoint_.host, options_.ca_file)));
+    }
+    fail_request(absl::UnavailableError(fmt::format(
+        "request to {} failed: {}", options_.url, error.message())));
+  }
+
+  void fail_request(const absl::Status& status) {
+    stream_.close();
+    std::exchange(done_, nullptr)(status);
+  }
+
+  ClientOptions options_;
+  Endpoint endpoint_;
+  tcp::resolver resolver_;
+  beast::tcp_stream stream_;
+  std::optional<asio::ssl::context> tls_context_;
+  std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_stream_;
+  beast::flat_buffer buffer_;
+  http::request<http::string_body> request_;
+  std::optional<http::response_parser<http::string_body>> parser_;
+  std::function<absl::Status(std::string_view)> consume_body_;
+  // Empty while no request is in progress.
+  Callback<ClientResponse> done_;
+};
+
+AsyncHttpClient::AsyncHttpClient(asio::io_context& io_context,
+                                 ClientOptions options)
+    : io_context_(io_context), options_(std::move(options)) {}
+
+AsyncHttpClient::~AsyncHttpClient() { cancel_request(); }
+
+void AsyncHttpClient::send_request(ClientRequest request,
+                                   Callback<ClientResponse> done) {
+  if (!connection_ || !connection_->is_reusable()) {
+    connection_ = std::make_shared<Connection>(io_context_, options_);
+  }
+  connection_->send_request(std::move(request), std::move(done));
+}
+
+void AsyncHttpClient::cancel_request() {
+  if (connection_) std::exchange(connection_, nullptr)->cancel_request();
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,2 @@
+// Boost.URL is compiled in this one translation unit.
+#include <boost/url/src.hpp>
