@@ -8,30 +8,17 @@
 #include <vector>
 
 #include "api/http.h"
+#include "api/metrics.h"
+#include "api/refusal_log.h"
+#include "api/worker_pool.h"
+#include "base/clock.h"
 #include "base/status.h"
 #include "kernel/reading.h"
+#include "plant/definition.h"
+#include "twin/twin_service.h"
 
 // The one path by which readings of every format enter the twin.
 namespace twinwarp {
-
-enum class RefusalCode : std::uint8_t {
-  kTooLate,
-  kTooFarAhead,
-  kConflict,
-  kExpired,
-  kUnknownSensor,
-  kInvalid,
-};
-
-// Returns the name in responses, such as "too_late".
-std::string_view get_refusal_name(RefusalCode code);
-
-struct Refusal {
-  // Chosen by the parser: an array index or a line number.
-  std::uint32_t index = 0;
-  RefusalCode code = RefusalCode::kInvalid;
-  std::string message;
-};
 
 // A parsed request. Fill it through ReadingAdmission::add_reading and
 // add_invalid, in order of index.
@@ -60,8 +47,20 @@ struct IngestOutcome {
 // Returns the 200 or 422 response of POST /v1/readings. Thread-safe.
 HttpResponse create_ingest_response(const IngestOutcome& outcome);
 
+// Resolves `sensor` and validates `value`, then appends a reading or a refusal
+// to `request`.
+void add_named_reading(const plant::PlantDefinition& plant,
+                       IngestRequest& request, std::uint32_t index,
+                       std::string_view sensor, Time time, const Value& value,
+                       std::uint32_t sequence);
+
+absl::Status validate_source_name(std::string_view source);
+
 class ReadingAdmission {
  public:
+  ReadingAdmission(TwinService& service, const plant::PlantDefinition& plant,
+                   const Clock& clock, WorkerPool& workers);
+
   // Resolves `sensor` and validates `value`, then appends a reading or a
   // refusal to `request`. Thread-safe, so a parser may run on a worker.
   void add_reading(IngestRequest& request, std::uint32_t index,
@@ -72,6 +71,35 @@ class ReadingAdmission {
   // refusals. Fails with kInvalidArgument for an invalid source or watermark,
   // and with kUnavailable if the outcome is unknown.
   void submit_request(IngestRequest request, Callback<IngestOutcome> done);
+
+  // Submits `request` and answers as POST /v1/readings does.
+  void answer_request(IngestRequest request, const Responder& responder);
+
+  const RefusalLog& get_refusal_log() const { return refusal_log_; }
+  void write_metrics(MetricWriter& writer) const;
+
+ private:
+  struct Submission;
+
+  std::optional<Time> derive_watermark(const IngestRequest& request) const;
+  void submit_slice(const std::shared_ptr<Submission>& submission,
+                    std::size_t offset);
+  void handle_slice_result(const std::shared_ptr<Submission>& submission,
+                           std::size_t offset, const IngestResult& result);
+  void finish_submission(const std::shared_ptr<Submission>& submission);
+  IngestOutcome create_outcome(Submission& submission) const;
+  Refusal describe_refusal(const Submission& submission,
+                           std::size_t position) const;
+
+  TwinService& service_;
+  const plant::PlantDefinition& plant_;
+  const Clock& clock_;
+  WorkerPool& workers_;
+  const Time start_time_;
+  const Duration max_ahead_;
+  RefusalLog refusal_log_;
+  std::uint64_t accepted_count_ = 0;
+  std::uint64_t duplicate_count_ = 0;
 };
 
 }  // namespace twinwarp

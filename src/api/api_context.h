@@ -1,9 +1,13 @@
 #pragma once
 
+#include <functional>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "api/admission.h"
 #include "api/metrics.h"
+#include "api/plant_query.h"
 #include "api/router.h"
 #include "api/worker_pool.h"
 #include "base/clock.h"
@@ -15,11 +19,18 @@ namespace twinwarp {
 // capture it by reference: none of them runs after its destruction.
 struct ApiContext {
   TwinService& service;
+  const plant::PlantDefinition& plant;
   const Clock& clock;
   Router& router;
   WorkerPool& workers;
   ReadingAdmission& admission;
   std::vector<MetricSource> metric_sources;
+  // Filled by register_snapshot_function.
+  std::map<std::string, SnapshotFunction> snapshot_functions;
+  // Evaluates a snapshot function on the forecast. Set by enable_forecast_reads.
+  std::function<void(Time time, const PlantQuery& query,
+                     Callback<PlantAnswer> done)>
+      query_forecast;
 };
 
 }  // namespace twinwarp

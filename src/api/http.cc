@@ -46,12 +46,12 @@ std::optional<std::string_view> HttpRequest::find_header(
   return find_field(headers, name);
 }
 
+std::string serialize_json(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
 HttpResponse create_json_response(const nlohmann::json& body, int status) {
-  // Error messages may quote input that is not UTF-8.
-  return {.status = status,
-          .body = body.dump(-1, ' ', false,
-                            nlohmann::json::error_handler_t::replace) +
-                  '\n'};
+  return {.status = status, .body = serialize_json(body) + '\n'};
 }
 
 HttpResponse create_error_response(int status, std::string_view code,

@@ -49,6 +49,9 @@ struct HttpResponse {
   ChunkSource chunk_source;
 };
 
+// Replaces bytes that are not UTF-8, which error messages may quote.
+std::string serialize_json(const nlohmann::json& value);
+
 HttpResponse create_json_response(const nlohmann::json& body, int status = 200);
 
 // Returns {"error": {"code", "message"}}.

@@ -14,12 +14,13 @@ namespace {
 
 constexpr std::size_t kMaxQuotedBytes = 80;
 
-template <typename Result>
-absl::StatusOr<Result> add_field_name(absl::StatusOr<Result> result,
-                                      std::string_view field) {
-  if (result.ok()) return result;
-  return absl::InvalidArgumentError(
-      fmt::format("{}: {:.300}", field, std::string(result.status().message())));
+// The parser does not recurse, but copying and printing a document do.
+bool exceeds_depth(const nlohmann::json& value, int max_depth) {
+  if (!value.is_structured()) return false;
+  return max_depth == 0 ||
+         std::any_of(value.begin(), value.end(), [&](const auto& child) {
+           return exceeds_depth(child, max_depth - 1);
+         });
 }
 
 // Requires: `text` has only valid percent escapes.
@@ -31,13 +32,16 @@ std::string decode_query_text(const std::string& text) {
 }  // namespace
 
 std::string quote_text(std::string_view text) {
-  std::string quoted =
-      nlohmann::json(text.substr(0, kMaxQuotedBytes))
-          .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  std::string quoted = serialize_json(text.substr(0, kMaxQuotedBytes));
   if (text.size() > kMaxQuotedBytes) {
     quoted += fmt::format("... ({} bytes)", text.size());
   }
   return quoted;
+}
+
+absl::Status create_depth_error() {
+  return absl::InvalidArgumentError(fmt::format(
+      "body is nested deeper than the limit of {} levels", kMaxJsonDepth));
 }
 
 absl::Status parse_target(std::string_view target, HttpRequest& request) {
@@ -61,19 +65,12 @@ absl::Status parse_target(std::string_view target, HttpRequest& request) {
 }
 
 absl::StatusOr<nlohmann::json> parse_json_object(std::string_view body) {
-  struct DepthExceeded {};
-  const auto check_depth = [](int depth, auto /*event*/, auto& /*value*/) {
-    if (depth > kMaxJsonDepth) throw DepthExceeded();
-    return true;
-  };
   try {
-    auto document = nlohmann::json::parse(body, check_depth);
+    auto document = nlohmann::json::parse(body);
+    if (exceeds_depth(document, kMaxJsonDepth)) return create_depth_error();
     if (document.is_object()) return document;
     return absl::InvalidArgumentError(
         fmt::format("body={} must be a JSON object", quote_text(body)));
-  } catch (const DepthExceeded&) {
-    return absl::InvalidArgumentError(fmt::format(
-        "body is nested deeper than the limit of {} levels", kMaxJsonDepth));
   } catch (const nlohmann::json::exception& error) {
     const std::string_view message = error.what();
     // The message starts with an identifier in brackets.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include <cstdint>
 #include <initializer_list>
 #include <nlohmann/json.hpp>
@@ -16,8 +18,19 @@ namespace twinwarp {
 // Returns `text` in quotes, shortened and escaped for an error message.
 std::string quote_text(std::string_view text);
 
+// Prefixes the message of an error with `field`.
+template <typename Result>
+absl::StatusOr<Result> add_field_name(absl::StatusOr<Result> result,
+                                      std::string_view field) {
+  if (result.ok()) return result;
+  return absl::InvalidArgumentError(
+      fmt::format("{}: {:.300}", field, std::string(result.status().message())));
+}
+
 // Sets request.path and request.query from the target of the request line.
 absl::Status parse_target(std::string_view target, HttpRequest& request);
+
+absl::Status create_depth_error();
 
 // Parses a JSON object nested at most kMaxJsonDepth deep.
 absl::StatusOr<nlohmann::json> parse_json_object(std::string_view body);

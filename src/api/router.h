@@ -13,8 +13,8 @@
 namespace twinwarp {
 
 // What a token must grant for a route. kAdmin grants every role, and kPlan also
-// grants kRead. kPublic routes need no token.
-enum class Role : std::uint8_t { kPublic, kIngest, kRead, kPlan, kAdmin };
+// grants kRead. kAny is any token; kPublic routes need none.
+enum class Role : std::uint8_t { kPublic, kIngest, kRead, kPlan, kAdmin, kAny };
 
 // Runs on the protocol thread and must return within about a millisecond. It
 // either returns an error, which becomes the response, or answers through

@@ -1,7 +1,9 @@
 #include "api/worker_pool.h"
 
 #include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <chrono>
 #include <list>
 
 namespace twinwarp {
@@ -13,13 +15,25 @@ constexpr std::size_t kThreadCount = 2;
 struct Task {
   std::function<void()> work;
   std::function<void()> done;
+  std::optional<boost::asio::steady_timer> timer;
 };
 
 }  // namespace
 
-struct WorkerPool::State {
+struct WorkerPool::State : std::enable_shared_from_this<State> {
   explicit State(boost::asio::io_context& protocol_context)
       : io_context(protocol_context) {}
+
+  // Returns a handler that completes `task` unless the pool has been destroyed.
+  auto create_completion(std::list<Task>::iterator task) {
+    return [weak_state = weak_from_this(), task](auto... /*error*/) {
+      const auto state = weak_state.lock();
+      if (!state) return;
+      const Task completed = std::move(*task);
+      state->tasks.erase(task);
+      completed.done();
+    };
+  }
 
   boost::asio::io_context& io_context;
   // Modified only on the protocol thread. Outlives `threads`.
@@ -36,18 +50,19 @@ void WorkerPool::enqueue_task(std::function<void()> work,
                               std::function<void()> done) {
   const auto task = state_->tasks.insert(state_->tasks.end(),
                                          {std::move(work), std::move(done)});
-  auto complete_task = [weak_state = std::weak_ptr(state_), task] {
-    const auto state = weak_state.lock();
-    if (!state) return;
-    const Task completed = std::move(*task);
-    state->tasks.erase(task);
-    completed.done();
-  };
   boost::asio::post(state_->threads,
-                    [&io_context = state_->io_context, task, complete_task] {
+                    [&io_context = state_->io_context, task,
+                     completion = state_->create_completion(task)] {
                       task->work();
-                      boost::asio::post(io_context, complete_task);
+                      boost::asio::post(io_context, completion);
                     });
+}
+
+void WorkerPool::run_after(Duration delay, std::function<void()> done) {
+  const auto task =
+      state_->tasks.insert(state_->tasks.end(), {.done = std::move(done)});
+  task->timer.emplace(state_->io_context, std::chrono::nanoseconds(delay));
+  task->timer->async_wait(state_->create_completion(task));
 }
 
 }  // namespace twinwarp

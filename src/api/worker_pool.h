@@ -7,6 +7,9 @@
 #include <type_traits>
 #include <utility>
 
+#include "api/http.h"
+#include "base/time.h"
+
 namespace twinwarp {
 
 // Runs CPU-heavy work off the protocol thread. Destruction waits for running
@@ -28,6 +31,24 @@ class WorkerPool {
           done(std::move(**result));
         });
   }
+
+  // Like run_task, but calls both functions at once unless `is_heavy`.
+  template <typename Work, typename Done>
+  void run_task_if_heavy(bool is_heavy, Work work, Done done) {
+    if (is_heavy) return run_task(std::move(work), std::move(done));
+    done(work());
+  }
+
+  // Answers with the HttpResponse that `work()` returns on a worker thread.
+  template <typename Work>
+  void respond_from_worker(const Responder& responder, Work work) {
+    run_task(std::move(work), [responder](HttpResponse response) {
+      responder.send_response(std::move(response));
+    });
+  }
+
+  // Calls `done` on the protocol thread after `delay`.
+  void run_after(Duration delay, std::function<void()> done);
 
  private:
   void enqueue_task(std::function<void()> work, std::function<void()> done);

@@ -1,0 +1,298 @@
+#include "api/admission.h"
+
+#include <fmt/format.h>
+#include <simdjson.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "absl/strings/ascii.h"
+#include "api/limits.h"
+#include "api/request_parsing.h"
+#include "client/reading_json.h"
+#include "plant/sensors.h"
+
+namespace twinwarp {
+namespace {
+
+// A larger request is submitted in slices, between which the protocol thread
+// does its other work.
+constexpr std::size_t kSliceReadingCount = 2048;
+constexpr Duration kSliceInterval = 2 * kMillisecond;
+// More refusals than this are described on a worker thread.
+constexpr std::size_t kMaxInlineRefusalCount = 128;
+
+bool is_refusal(Admission admission) {
+  return admission != Admission::kAccepted &&
+         admission != Admission::kDuplicate;
+}
+
+}  // namespace
+
+void IngestRequest::add_invalid(std::uint32_t index, std::string message) {
+  refusals.push_back({index, RefusalCode::kInvalid, std::move(message)});
+}
+
+HttpResponse create_ingest_response(const IngestOutcome& outcome) {
+  std::string body = fmt::format(
+      R"({{"accepted":{},"duplicates":{},"commit_point":"{}","refused":[)",
+      outcome.accepted_count, outcome.duplicate_count,
+      format_time(outcome.commit_point));
+  for (const Refusal& refusal : outcome.refusals) {
+    if (&refusal != outcome.refusals.data()) body += ',';
+    body += fmt::format(R"({{"index":{},"code":"{}","message":{}}})",
+                        refusal.index, get_refusal_name(refusal.code),
+                        serialize_json(refusal.message));
+  }
+  body += "]}\n";
+  return {.status = outcome.refusals.empty() ? 200 : 422,
+          .body = std::move(body)};
+}
+
+absl::Status validate_source_name(std::string_view source) {
+  if (!source.empty() && source.size() <= kMaxSourceNameBytes &&
+      simdjson::validate_utf8(source) &&
+      std::none_of(source.begin(), source.end(), absl::ascii_iscntrl)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "source={} must be 1 to {} bytes of UTF-8 without control characters",
+      quote_text(source), kMaxSourceNameBytes));
+}
+
+struct ReadingAdmission::Submission {
+  // Returns a callback that ends this submission on an error.
+  template <typename Function>
+  Callback<IngestResult> on_result(Function on_success) {
+    return [this, on_success](const absl::StatusOr<IngestResult>& slice) {
+      if (!done) return;
+      if (!slice.ok()) return std::exchange(done, nullptr)(slice.status());
+      result.commit_point = std::max(result.commit_point, slice->commit_point);
+      on_success(*slice);
+    };
+  }
+
+  IngestRequest request;
+  // Empty after an error.
+  Callback<IngestOutcome> done;
+  IngestResult result;
+  std::size_t decided_count = 0;
+};
+
+ReadingAdmission::ReadingAdmission(TwinService& service,
+                                   const plant::PlantDefinition& plant,
+                                   const Clock& clock, WorkerPool& workers)
+    : service_(service),
+      plant_(plant),
+      clock_(clock),
+      workers_(workers),
+      start_time_(service.get_genesis().start_time()),
+      max_ahead_(service.get_genesis().settings().max_ahead()) {}
+
+void ReadingAdmission::add_reading(IngestRequest& request, std::uint32_t index,
+                                   std::string_view sensor, Time time,
+                                   const Value& value,
+                                   std::uint32_t sequence) const {
+  add_named_reading(plant_, request, index, sensor, time, value, sequence);
+}
+
+void add_named_reading(const plant::PlantDefinition& plant,
+                       IngestRequest& request, std::uint32_t index,
+                       std::string_view sensor, Time time, const Value& value,
+                       std::uint32_t sequence) {
+  const auto sensor_index = plant::find_sensor(plant, sensor);
+  if (!sensor_index) {
+    request.refusals.push_back(
+        {index, RefusalCode::kUnknownSensor,
+         fmt::format("sensor={} is not in the plant", quote_text(sensor))});
+  } else if (const absl::Status status =
+                 plant::validate_value(plant, *sensor_index, value);
+             !status.ok()) {
+    request.add_invalid(index, std::string(status.message()));
+  } else {
+    request.readings.push_back({time, *sensor_index, sequence, value});
+    request.indexes.push_back(index);
+  }
+}
+
+void ReadingAdmission::submit_request(IngestRequest request,
+                                      Callback<IngestOutcome> done) {
+  if (!request.source.empty()) {
+    const absl::Status status = validate_source_name(request.source);
+    if (!status.ok()) return done(status);
+  } else if (request.watermark || request.max_disorder) {
+    return done(absl::InvalidArgumentError(
+        fmt::format("{} requires the field source",
+                    request.watermark ? "watermark" : "max_disorder")));
+  }
+  if (!request.watermark) request.watermark = derive_watermark(request);
+  const auto submission = std::make_shared<Submission>();
+  submission->result.admissions.resize(request.readings.size());
+  submission->result.commit_point = start_time_;
+  submission->request = std::move(request);
+  submission->done = std::move(done);
+  submit_slice(submission, 0);
+}
+
+void ReadingAdmission::answer_request(IngestRequest request,
+                                      const Responder& responder) {
+  submit_request(
+      std::move(request),
+      responder.on_result<IngestOutcome>([this, responder](
+                                             IngestOutcome outcome) {
+        const bool is_heavy = outcome.refusals.size() > kMaxInlineRefusalCount;
+        workers_.run_task_if_heavy(
+            is_heavy,
+            [outcome = std::move(outcome)] {
+              return create_ingest_response(outcome);
+            },
+            [responder](HttpResponse response) {
+              responder.send_response(std::move(response));
+            });
+      }));
+}
+
+std::optional<Time> ReadingAdmission::derive_watermark(
+    const IngestRequest& request) const {
+  if (!request.max_disorder) return std::nullopt;
+  const Time now = clock_.get_wall_time();
+  const bool is_heartbeat = request.readings.empty() && request.refusals.empty();
+  std::optional<Time> newest;
+  if (is_heartbeat) newest = now;
+  // A reading with a wrong date must not release the source's other readings.
+  for (const Reading& reading : request.readings) {
+    if (reading.time > start_time_ && reading.time <= now + max_ahead_) {
+      newest = std::max(newest.value_or(kMinTime), std::min(reading.time, now));
+    }
+  }
+  if (!newest) return std::nullopt;
+  // A later reading may be exactly max_disorder older than the newest.
+  return *newest - *request.max_disorder - 1;
+}
+
+void ReadingAdmission::submit_slice(
+    const std::shared_ptr<Submission>& submission, std::size_t offset) {
+  if (!submission->done) return;
+  const IngestRequest& request = submission->request;
+  const std::size_t count = request.readings.size();
+  const std::size_t end = std::min(count, offset + kSliceReadingCount);
+  IngestBatch batch{.source = request.source,
+                    .readings = {request.readings.begin() + offset,
+                                 request.readings.begin() + end}};
+  if (count <= kSliceReadingCount) batch.watermark = request.watermark;
+  service_.submit_readings(
+      std::move(batch),
+      submission->on_result([this, submission, offset](const auto& result) {
+        handle_slice_result(submission, offset, result);
+      }));
+  if (end == count) return;
+  workers_.run_after(kSliceInterval,
+                     [this, submission, end] { submit_slice(submission, end); });
+}
+
+void ReadingAdmission::handle_slice_result(
+    const std::shared_ptr<Submission>& submission, std::size_t offset,
+    const IngestResult& result) {
+  std::copy(result.admissions.begin(), result.admissions.end(),
+            submission->result.admissions.begin() + offset);
+  submission->decided_count += result.admissions.size();
+  const IngestRequest& request = submission->request;
+  if (submission->decided_count < request.readings.size()) return;
+  if (request.readings.size() <= kSliceReadingCount || !request.watermark) {
+    return finish_submission(submission);
+  }
+  // The watermark counts only once every slice is durable.
+  service_.submit_readings(
+      {.source = request.source, .watermark = request.watermark},
+      submission->on_result([this, submission](const auto& /*result*/) {
+        finish_submission(submission);
+      }));
+}
+
+void ReadingAdmission::finish_submission(
+    const std::shared_ptr<Submission>& submission) {
+  const auto& admissions = submission->result.admissions;
+  const std::size_t refusal_count =
+      std::count_if(admissions.begin(), admissions.end(), is_refusal);
+  workers_.run_task_if_heavy(
+      refusal_count > kMaxInlineRefusalCount,
+      [this, submission] { return create_outcome(*submission); },
+      [this, submission](IngestOutcome outcome) {
+        accepted_count_ += outcome.accepted_count;
+        duplicate_count_ += outcome.duplicate_count;
+        refusal_log_.record_refusals(clock_.get_wall_time(),
+                                     submission->request.source,
+                                     outcome.refusals);
+        submission->done(std::move(outcome));
+      });
+}
+
+IngestOutcome ReadingAdmission::create_outcome(Submission& submission) const {
+  IngestOutcome outcome{.refusals = std::move(submission.request.refusals),
+                        .commit_point = submission.result.commit_point};
+  const std::size_t parser_refusal_count = outcome.refusals.size();
+  const auto& admissions = submission.result.admissions;
+  for (std::size_t position = 0; position < admissions.size(); ++position) {
+    if (is_refusal(admissions[position])) {
+      outcome.refusals.push_back(describe_refusal(submission, position));
+    } else if (admissions[position] == Admission::kAccepted) {
+      ++outcome.accepted_count;
+    } else {
+      ++outcome.duplicate_count;
+    }
+  }
+  std::inplace_merge(outcome.refusals.begin(),
+                     outcome.refusals.begin() + parser_refusal_count,
+                     outcome.refusals.end(),
+                     [](const Refusal& left, const Refusal& right) {
+                       return left.index < right.index;
+                     });
+  return outcome;
+}
+
+Refusal ReadingAdmission::describe_refusal(const Submission& submission,
+                                           std::size_t position) const {
+  const Reading& reading = submission.request.readings[position];
+  std::string subject = fmt::format(
+      "sensor={} time={} value=",
+      quote_text(plant::get_sensor_name(plant_, reading.sensor)),
+      format_time(reading.time));
+  append_value_json(subject, reading.value);
+  const auto create_refusal = [&](RefusalCode code, std::string_view cause) {
+    return Refusal{submission.request.indexes[position], code,
+                   fmt::format("{}: {}", subject, cause)};
+  };
+  switch (submission.result.admissions[position]) {
+    case Admission::kTooLate:
+      return create_refusal(RefusalCode::kTooLate,
+                            "time is at or before commit_point=" +
+                                format_time(submission.result.commit_point));
+    case Admission::kTooFarAhead:
+      return create_refusal(
+          RefusalCode::kTooFarAhead,
+          fmt::format("time is more than max_ahead={} after wall-clock",
+                      format_duration(max_ahead_)));
+    case Admission::kConflict:
+      return create_refusal(
+          RefusalCode::kConflict,
+          fmt::format("a reading with this sensor, time and sequence={} has "
+                      "another value",
+                      reading.sequence));
+    default:
+      return create_refusal(RefusalCode::kExpired,
+                            "time is before the retained history");
+  }
+}
+
+void ReadingAdmission::write_metrics(MetricWriter& writer) const {
+  writer.add_counter("accepted_readings_total",
+                     "New readings that this node acknowledged.",
+                     accepted_count_);
+  writer.add_counter("duplicate_readings_total",
+                     "Repeated readings that this node acknowledged.",
+                     duplicate_count_);
+  refusal_log_.write_metrics(writer);
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,245 @@
+#include "api/api_server.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "api/access_control.h"
+#include "api/http_server.h"
+#include "api/request_metrics.h"
+#include "api/request_parsing.h"
+#include "api/routes.h"
+#include "plant/plant_model.h"
+
+namespace twinwarp {
+namespace {
+
+// Owns what an ApiContext refers to.
+struct Attachment {
+  Attachment(TwinService& service, boost::asio::io_context& io_context,
+             const Clock& clock)
+      : plant(dynamic_cast<const plant::PlantModel&>(*service.get_model().model)
+                  .get_definition()),
+        workers(std::in_place, io_context),
+        admission(service, plant, clock, *workers),
+        context{service, plant, clock, router, *workers, admission} {
+    add_ingest_routes(context);
+    add_status_routes(context);
+    add_object_routes(context);
+    add_summary_routes(context);
+    add_export_routes(context);
+    add_catalog_routes(context);
+  }
+
+  // Running work refers to the other members.
+  ~Attachment() { workers.reset(); }
+
+  const plant::PlantDefinition& plant;
+  Router router;
+  std::optional<WorkerPool> workers;
+  ReadingAdmission admission;
+  ApiContext context;
+};
+
+absl::Status check_query_parameters(const HttpRequest& request,
+                                    const Route& route) {
+  const auto& known = route.query_parameters;
+  for (const auto& [name, value] : request.query) {
+    if (std::find(known.begin(), known.end(), name) != known.end()) continue;
+    return absl::InvalidArgumentError(fmt::format(
+        "unknown query parameter {}; {} {} has the parameters [{}]",
+        quote_text(name), route.method, route.pattern, fmt::join(known, ", ")));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status create_detached_error() {
+  return absl::UnavailableError(
+      "this node is not part of a cluster yet: it is starting, or waiting for "
+      "`twinwarp cluster init` or for its peers");
+}
+
+// Keeps a streamed response from using an Attachment after its destruction.
+void guard_chunk_source(HttpResponse& response,
+                        const std::weak_ptr<Attachment>& attachment) {
+  if (!response.chunk_source) return;
+  response.chunk_source = [attachment,
+                           source = std::move(response.chunk_source)](
+                              Callback<std::string> done) {
+    if (attachment.expired()) return done(create_detached_error());
+    source(std::move(done));
+  };
+}
+
+}  // namespace
+
+class ApiServer::Implementation : public RequestDispatcher {
+ public:
+  Implementation(ApiServerOptions server_options,
+                 boost::asio::io_context& protocol_context,
+                 const Clock& protocol_clock)
+      : options(std::move(server_options)),
+        io_context(protocol_context),
+        clock(protocol_clock),
+        server(protocol_context, *this) {
+    add_process_route("/healthz", Role::kPublic,
+                      [] { return create_json_response({{"alive", true}}); });
+    add_process_route("/readyz", Role::kPublic, [this] {
+      return is_ready() ? create_json_response({{"ready", true}})
+                        : create_error_response(absl::UnavailableError(
+                              "this node takes part in no activated epoch"));
+    });
+    add_process_route("/metrics", Role::kRead, [this] {
+      return HttpResponse{.content_type = "text/plain; version=0.0.4",
+                          .body = collect_metrics()};
+    });
+  }
+
+  std::variant<std::size_t, HttpResponse> screen_request(
+      HttpRequest& request) override {
+    const Route* const route = find_route(request);
+    std::optional<HttpResponse> refusal =
+        options.find_token_role
+            ? check_token(request, route != nullptr ? route->role : Role::kAny,
+                          options.find_token_role)
+            : check_same_origin(request);
+    if (!refusal && route == nullptr) refusal = refuse_unknown_route(request);
+    if (!refusal) return route->max_body_bytes;
+    request_metrics_->get_route_metrics("refused").record_response(
+        refusal->status, 0);
+    return *std::move(refusal);
+  }
+
+  void dispatch_request(HttpRequest& request,
+                        std::function<void(HttpResponse)> deliver) override {
+    const Route* const route = find_route(request);
+    if (route == nullptr) return deliver(refuse_unknown_route(request));
+    const Responder responder(
+        [&clock = clock, start_time = clock.get_monotonic_time(),
+         metrics = std::shared_ptr<RequestMetrics::RouteMetrics>(
+             request_metrics_, &request_metrics_->get_route_metrics(
+                                   route->method + ' ' + route->pattern)),
+         weak_attachment = std::weak_ptr(attachment),
+         deliver = std::move(deliver)](HttpResponse response) {
+          metrics->record_response(response.status,
+                                   clock.get_monotonic_time() - start_time);
+          guard_chunk_source(response, weak_attachment);
+          deliver(std::move(response));
+        });
+    absl::Status status = check_query_parameters(request, *route);
+    if (status.ok()) status = route->handler(request, responder);
+    if (!status.ok()) responder.send_error(status);
+  }
+
+  const ApiServerOptions options;
+  boost::asio::io_context& io_context;
+  const Clock& clock;
+  Router router;
+  std::vector<MetricSource> metric_sources;
+  std::shared_ptr<Attachment> attachment;
+  HttpServer server;
+
+ private:
+  void add_process_route(const std::string& pattern, Role role,
+                         const std::function<HttpResponse()>& create_response) {
+    router.add_route(
+        {.method = "GET",
+         .pattern = pattern,
+         .role = role,
+         .handler = [create_response](HttpRequest& /*request*/,
+                                      const Responder& responder) {
+           responder.send_response(create_response());
+           return absl::OkStatus();
+         }});
+  }
+
+  const Route* find_route(HttpRequest& request) const {
+    const Route* const route = router.find_route(request);
+    return route != nullptr || !attachment
+               ? route
+               : attachment->router.find_route(request);
+  }
+
+  HttpResponse refuse_unknown_route(const HttpRequest& request) const {
+    if (!attachment) return create_error_response(create_detached_error());
+    auto methods = attachment->router.get_allowed_methods(request.path);
+    if (methods.empty()) methods = router.get_allowed_methods(request.path);
+    if (methods.empty()) {
+      return create_error_response(absl::NotFoundError(fmt::format(
+          "path={} is not in the API; see /openapi.json",
+          quote_text(request.path))));
+    }
+    const std::string allowed = fmt::format("{}", fmt::join(methods, ", "));
+    HttpResponse response = create_error_response(
+        405, "method_not_allowed",
+        fmt::format("method={} is not allowed for path={}; expected one of: {}",
+                    quote_text(request.method), quote_text(request.path),
+                    allowed));
+    response.headers.emplace_back("Allow", allowed);
+    return response;
+  }
+
+  bool is_ready() const {
+    return attachment && attachment->context.service.get_statistics().is_ready;
+  }
+
+  std::string collect_metrics() const {
+    MetricWriter writer;
+    writer.add_gauge("ready", "1 if this node takes part in an activated epoch.",
+                     is_ready());
+    writer.add_gauge("http_connections", "Open HTTP connections.",
+                     server.get_connection_count());
+    request_metrics_->write_metrics(writer);
+    for (const MetricSource& source : metric_sources) source(writer);
+    if (attachment) {
+      for (const auto& source : attachment->context.metric_sources) {
+        source(writer);
+      }
+    }
+    return writer.serialize_metrics();
+  }
+
+  // Shared with responders, which may outlive the server.
+  const std::shared_ptr<RequestMetrics> request_metrics_ =
+      std::make_shared<RequestMetrics>();
+};
+
+ApiServer::ApiServer(ApiServerOptions options,
+                     boost::asio::io_context& io_context, const Clock& clock)
+    : implementation_(std::make_unique<Implementation>(std::move(options),
+                                                       io_context, clock)) {}
+
+ApiServer::~ApiServer() = default;
+
+absl::Status ApiServer::start() {
+  const ApiServerOptions& options = implementation_->options;
+  HttpServer& server = implementation_->server;
+  if (!options.certificate_file.empty() || !options.private_key_file.empty()) {
+    TWINWARP_RETURN_IF_ERROR(
+        server.enable_tls(options.certificate_file, options.private_key_file));
+  }
+  return server.start_listening(options.host, options.port,
+                                /*requires_loopback=*/!options.find_token_role);
+}
+
+std::uint16_t ApiServer::get_port() const {
+  return implementation_->server.get_port();
+}
+
+Router& ApiServer::get_router() { return implementation_->router; }
+
+void ApiServer::add_metric_source(MetricSource source) {
+  implementation_->metric_sources.push_back(std::move(source));
+}
+
+ApiContext& ApiServer::attach_service(TwinService& service) {
+  implementation_->attachment = std::make_shared<Attachment>(
+      service, implementation_->io_context, implementation_->clock);
+  return implementation_->attachment->context;
+}
+
+void ApiServer::detach_service() { implementation_->attachment.reset(); }
+
+}  // namespace twinwarp

@@ -1,0 +1,161 @@
+#include "api/cluster_monitor.h"
+
+#include <algorithm>
+
+#include "absl/strings/ascii.h"
+#include "api/plain_codec.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kPollInterval = kSecond;
+constexpr Duration kRefreshInterval = 10 * kSecond;
+
+// Restores nothing: a failed object never changes again.
+std::string list_failed_objects(const Segment& segment, Time /*from*/,
+                                Time time, std::string_view /*argument*/) {
+  std::string failures;
+  const auto add_if_failed = [&](const ObjectState& state) {
+    if (const std::uint32_t code = get_failure_code(state.bytes)) {
+      append_record(failures, FailedObject{state.object, code});
+    }
+  };
+  for (const ObjectState& state : segment.checkpoint.snapshot.objects) {
+    add_if_failed(state);
+  }
+  for (const StateChange& change : segment.changes) {
+    if (change.time <= time) add_if_failed(change.state);
+  }
+  return failures;
+}
+
+}  // namespace
+
+std::string get_state_name(pb::Member::State state) {
+  return absl::AsciiStrToLower(pb::Member::State_Name(state));
+}
+
+double get_lag_seconds(Time now, Time time) {
+  // Subtracts in long double, which holds any Time exactly and cannot overflow.
+  return static_cast<double>((static_cast<long double>(now) - time) / kSecond);
+}
+
+ClusterMonitor::ClusterMonitor(ApiContext& context) : context_(context) {
+  context.service.register_history_function("failed_objects",
+                                            list_failed_objects);
+  context.workers.run_after(kPollInterval, [this] { poll_cluster(); });
+}
+
+void ClusterMonitor::refresh_failed_objects(const std::function<void()>& done) {
+  const Time now = context_.clock.get_monotonic_time();
+  const NodeStatistics statistics = context_.service.get_statistics();
+  if (now < next_refresh_time_ || !statistics.is_ready) return done();
+  next_refresh_time_ = now + kRefreshInterval;
+  const auto call_once = [done, is_done = std::make_shared<bool>(false)] {
+    if (!std::exchange(*is_done, true)) done();
+  };
+  context_.workers.run_after(kMaxRefreshWait, call_once);
+  query_plant(context_, {.time = statistics.commit_point},
+              {.function = "failed_objects"},
+              [this, call_once](const absl::StatusOr<PlantAnswer>& answer) {
+                if (answer.ok()) {
+                  failed_objects_ =
+                      decode_records<FailedObject>(answer->results);
+                  checked_time_ = answer->time;
+                }
+                call_once();
+              });
+}
+
+bool ClusterMonitor::is_coordinator() const {
+  const pb::Configuration& configuration = context_.service.get_configuration();
+  return configuration.epoch() > 0 &&
+         configuration.coordinator() == context_.service.get_node_index();
+}
+
+void ClusterMonitor::poll_cluster() {
+  context_.workers.run_after(kPollInterval, [this] { poll_cluster(); });
+  if (!is_coordinator()) return status_.reset();
+  refresh_failed_objects([] {});
+  context_.service.get_status([this](absl::StatusOr<pb::ClusterStatus> status) {
+    status_.reset();
+    if (status.ok() && status->confirmed()) status_ = *std::move(status);
+  });
+}
+
+void ClusterMonitor::write_metrics(MetricWriter& writer) const {
+  const NodeStatistics node = context_.service.get_statistics();
+  const Time commit_point =
+      std::max(node.commit_point, context_.service.get_genesis().start_time());
+  writer.add_gauge(
+      "commit_lag_seconds",
+      "Wall-clock minus the last commit point announced to this node.",
+      get_lag_seconds(context_.clock.get_wall_time(), commit_point));
+  writer.add_gauge("epoch", "The newest epoch known to this node.",
+                   context_.service.get_configuration().epoch());
+  writer.add_gauge("coordinator", "1 if this node is the coordinator.",
+                   is_coordinator());
+  writer.add_counter("admitted_readings_total",
+                     "Readings admitted to this node's LPs.",
+                     node.admitted_reading_count);
+  writer.add_counter("executed_events_total", "Live events executed.",
+                     node.executed_event_count);
+  writer.add_counter("committed_events_total", "Live events committed.",
+                     node.committed_event_count);
+  writer.add_counter("rolled_back_events_total", "Live events undone.",
+                     node.rolled_back_count);
+  writer.add_counter("remote_anti_messages_total",
+                     "Anti-messages sent to other nodes.",
+                     node.remote_anti_message_count);
+  writer.add_counter("commit_rounds_total", "Commit rounds.",
+                     node.commit_round_count);
+  writer.add_gauge("uncommitted_readings",
+                   "Durable readings after the commit point.",
+                   node.uncommitted_reading_count);
+  writer.add_gauge("missing_segments",
+                   "History segments that this node has yet to copy.",
+                   node.missing_segment_count);
+  writer.add_gauge("engine_memory_bytes",
+                   "Saved states and queues of the live timeline.",
+                   node.engine_memory_bytes);
+  if (status_) write_cluster_metrics(writer);
+}
+
+void ClusterMonitor::write_cluster_metrics(MetricWriter& writer) const {
+  writer.add_gauge("cluster_healthy",
+                   "1 if every placed node responds and every holding source "
+                   "is current.",
+                   status_->healthy());
+  writer.add_gauge("cluster_voters", "Control nodes that vote.",
+                   status_->voters_size());
+  writer.add_gauge("cluster_warnings", "Warnings in the cluster status.",
+                   status_->warnings_size());
+  writer.add_gauge("cluster_failed_objects",
+                   "Objects whose handler failed in committed history.",
+                   failed_objects_.size());
+  writer.add_counter("cluster_evictions_total",
+                     "Evictions that this coordinator has decided.",
+                     status_->eviction_count());
+  const auto& members = status_->configuration().members();
+  for (int index = 0; index < pb::Member::State_ARRAYSIZE; ++index) {
+    const auto state = static_cast<pb::Member::State>(index);
+    writer.add_gauge("cluster_nodes", "Nodes by state.",
+                     std::count_if(members.begin(), members.end(),
+                                   [&](const pb::Member& member) {
+                                     return member.state() == state;
+                                   }),
+                     {{"state", get_state_name(state)}});
+  }
+  for (const pb::SourceStatus& source : status_->sources()) {
+    const MetricLabels labels = {{"source", source.name()}};
+    writer.add_gauge("source_lag_seconds",
+                     "Wall-clock minus the source's watermark.",
+                     get_lag_seconds(status_->now(), source.watermark()),
+                     labels);
+    writer.add_gauge("source_holding",
+                     "1 if the source holds the commit point.",
+                     source.holding(), labels);
+  }
+}
+
+}  // namespace twinwarp

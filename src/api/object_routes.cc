@@ -1,0 +1,238 @@
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "api/plain_codec.h"
+#include "api/request_parsing.h"
+#include "api/routes.h"
+#include "plant/sensors.h"
+#include "plant/state_json.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kDefaultHistoryLength = 10 * kMinute;
+// How much history one query reads, and how much one request reads.
+constexpr Duration kHistoryWindow = 2 * kMinute;
+constexpr Duration kMaxHistoryLength = 8 * kHour;
+constexpr std::uint64_t kDefaultChangeCount = 1000;
+constexpr std::uint64_t kMaxChangeCount = 10'000;
+
+json convert_value(const Value& value) {
+  switch (value.get_type()) {
+    case Value::Type::kNumber:
+      return value.get_number();
+    case Value::Type::kBoolean:
+      return value.get_number() != 0;
+    case Value::Type::kString:
+      return value.get_string();
+    case Value::Type::kBadQuality:
+      break;
+  }
+  return nullptr;
+}
+
+// `last_readings` is as in LpState, and may include other objects' sensors.
+std::string describe_object(const plant::PlantDefinition& plant,
+                            ObjectIndex object, std::string_view state,
+                            const std::vector<Reading>& last_readings) {
+  json description = plant::convert_state_to_json(plant, object, state);
+  json& sensors = description["sensors"] = json::object();
+  for (const Reading& reading : last_readings) {
+    if (plant::get_sensor_object(plant, reading.sensor) != object) continue;
+    json& sensor = sensors[plant::get_sensor_name(plant, reading.sensor)];
+    if (sensor.is_null()) {
+      sensor = {{"time", format_time(reading.time)},
+                {"value", convert_value(reading.value)}};
+    }
+    if (reading.value.get_type() == Value::Type::kBadQuality) {
+      sensor["bad_quality_at"] = format_time(reading.time);
+    }
+  }
+  return serialize_json(description);
+}
+
+const std::string& get_state(const Snapshot& snapshot, ObjectIndex object) {
+  return std::partition_point(
+             snapshot.objects.begin(), snapshot.objects.end(),
+             [&](const ObjectState& state) { return state.object < object; })
+      ->bytes;
+}
+
+void send_object(const Responder& responder, const PlantAnswer& answer) {
+  json body = label_answer(answer);
+  body["state"] = json::parse(answer.results.at(0));
+  responder.send_json(body);
+}
+
+PlantQuery create_object_query(const ApiContext& context, ObjectIndex object) {
+  return {"object",
+          encode_record(object),
+          {context.service.get_model().object_lps[object]}};
+}
+
+absl::Status get_object(ApiContext& context, HttpRequest& request,
+                        const Responder& responder) {
+  TWINWARP_ASSIGN_OR_RETURN(const ObjectIndex object,
+                            resolve_object(context, request.path_parameter));
+  TWINWARP_ASSIGN_OR_RETURN(const TimeSelection selection,
+                            parse_time_selection(request));
+  if (selection.time || !selection.is_speculative) {
+    query_plant(context, selection, create_object_query(context, object),
+                responder.on_result<PlantAnswer>(
+                    std::bind_front(send_object, responder)));
+    return absl::OkStatus();
+  }
+  context.service.read_speculative_state(
+      object,
+      responder.on_result<SpeculativeState>(
+          [&context, object, responder](const SpeculativeState& estimate) {
+            send_object(responder,
+                        {estimate.time,
+                         estimate.commit_point,
+                         {describe_object(context.plant, object, estimate.state,
+                                          estimate.last_readings)}});
+          }));
+  return absl::OkStatus();
+}
+
+struct ChangeHeader {
+  Time time = 0;
+  std::uint64_t state_size = 0;
+};
+
+// Returns the state at `from` and the changes in (from, to], each as a
+// ChangeHeader and the state.
+std::string list_changes(const Segment& segment, Time from, Time to,
+                         std::string_view argument) {
+  const auto object = decode_record<ObjectIndex>(argument);
+  const std::string* initial = &get_state(segment.checkpoint.snapshot, object);
+  std::string changes;
+  for (const StateChange& change : segment.changes) {
+    if (change.state.object != object || change.time > to) continue;
+    if (change.time <= from) {
+      initial = &change.state.bytes;
+      continue;
+    }
+    append_record(changes, ChangeHeader{change.time, change.state.bytes.size()});
+    changes += change.state.bytes;
+  }
+  return encode_record(ChangeHeader{from, initial->size()}) + *initial + changes;
+}
+
+// Collects the distinct states of an object, one window at a time.
+struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
+  HistoryReader(ApiContext& api_context, Responder request_responder)
+      : context(api_context), responder(std::move(request_responder)) {}
+
+  void read_window() {
+    const Time from = std::exchange(
+        read_through, std::min(interval.to, read_through + kHistoryWindow));
+    context.service.query_history(
+        {"object_changes", encode_record(object), from, read_through,
+         create_object_query(context, object).lps},
+        responder.on_result<HistoryResult>(
+            [self = shared_from_this()](HistoryResult lps) {
+              self->context.workers.run_task(
+                  [self, segments = std::move(lps.at(0))] {
+                    return self->add_states(segments);
+                  },
+                  [self](bool is_full) { self->continue_reading(is_full); });
+            }));
+  }
+
+  // Returns whether the limit has been reached.
+  bool add_states(const std::vector<std::string>& segments) {
+    for (std::string_view bytes : segments) {
+      while (!bytes.empty()) {
+        const auto header = consume_record<ChangeHeader>(bytes);
+        json state = plant::convert_state_to_json(
+            context.plant, object, bytes.substr(0, header.state_size));
+        bytes.remove_prefix(header.state_size);
+        if (!states.empty() && states.back()["state"] == state) continue;
+        if (states.size() > limit) {
+          read_through = header.time - 1;
+          return true;
+        }
+        states.push_back(
+            {{"time", format_time(header.time)}, {"state", std::move(state)}});
+      }
+    }
+    return false;
+  }
+
+  void continue_reading(bool is_full) {
+    if (!is_full && read_through < interval.to &&
+        read_through - interval.from < kMaxHistoryLength) {
+      return read_window();
+    }
+    context.workers.respond_from_worker(responder, [self = shared_from_this()] {
+      return create_json_response(
+          {{"consistency", "committed"},
+           {"from", format_time(self->interval.from)},
+           {"to", format_time(self->read_through)},
+           {"truncated", self->read_through < self->interval.to},
+           {"states", std::move(self->states)}});
+    });
+  }
+
+  ApiContext& context;
+  const Responder responder;
+  ObjectIndex object = 0;
+  std::uint64_t limit = 0;
+  Interval interval;
+  Time read_through = 0;
+  json states = json::array();
+};
+
+absl::Status get_history(ApiContext& context, HttpRequest& request,
+                         const Responder& responder) {
+  const auto reader = std::make_shared<HistoryReader>(context, responder);
+  TWINWARP_ASSIGN_OR_RETURN(reader->object,
+                            resolve_object(context, request.path_parameter));
+  TWINWARP_ASSIGN_OR_RETURN(
+      const auto limit,
+      parse_integer_parameter(request, "limit", 1, kMaxChangeCount));
+  reader->limit = limit.value_or(kDefaultChangeCount);
+  return confirm_interval(context, request, kDefaultHistoryLength, responder,
+                          [reader](Interval interval) {
+                            reader->interval = interval;
+                            reader->read_through = interval.from;
+                            reader->read_window();
+                          });
+}
+
+}  // namespace
+
+void add_object_routes(ApiContext& context) {
+  const plant::PlantDefinition& plant = context.plant;
+  context.service.register_history_function(
+      "object", [&plant](const Segment& segment, Time /*from*/, Time time,
+                         std::string_view argument) {
+        const auto object = decode_record<ObjectIndex>(argument);
+        const LpState lp = restore_lp(segment, time);
+        return describe_object(plant, object, get_state(lp.snapshot, object),
+                               lp.last_readings);
+      });
+  // A forecast has no readings.
+  context.snapshot_functions["object"] = [&plant](const Snapshot& snapshot,
+                                                  std::string_view argument) {
+    const auto object = decode_record<ObjectIndex>(argument);
+    return describe_object(plant, object, get_state(snapshot, object), {});
+  };
+  context.service.register_history_function("object_changes", list_changes);
+
+  context.router.add_route({.method = "GET",
+                            .pattern = "/v1/objects/{name}",
+                            .role = Role::kRead,
+                            .query_parameters = {"at", "consistency"},
+                            .handler = bind_context(context, get_object)});
+  context.router.add_route({.method = "GET",
+                            .pattern = "/v1/objects/{name}/history",
+                            .role = Role::kRead,
+                            .query_parameters = {"from", "to", "limit"},
+                            .handler = bind_context(context, get_history)});
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,170 @@
+#include "api/plant_query.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "api/api_context.h"
+#include "api/request_parsing.h"
+
+namespace twinwarp {
+namespace {
+
+void query_committed(ApiContext& context, Time time, PlantQuery query,
+                     Callback<PlantAnswer> done) {
+  context.service.query_history(
+      {std::move(query.function), std::move(query.argument), time, time,
+       std::move(query.lps)},
+      [time, done = std::move(done)](absl::StatusOr<HistoryResult> lps) {
+        if (!lps.ok()) return done(lps.status());
+        PlantAnswer answer{.time = time};
+        for (std::vector<std::string>& segments : *lps) {
+          answer.results.push_back(std::move(segments.at(0)));
+        }
+        done(std::move(answer));
+      });
+}
+
+// A speculative read of a committed time is answered from history.
+void query_speculative(ApiContext& context, Time time, PlantQuery query,
+                       Callback<PlantAnswer> done) {
+  const Time commit_point = context.service.get_statistics().commit_point;
+  if (time <= commit_point) {
+    return query_plant(
+        context, {.time = time}, std::move(query),
+        [commit_point, done](absl::StatusOr<PlantAnswer> answer) {
+          if (answer.ok()) answer->commit_point = commit_point;
+          done(std::move(answer));
+        });
+  }
+  if (!context.query_forecast) {
+    return done(absl::UnavailableError("this node has no forecast"));
+  }
+  context.query_forecast(time, query, std::move(done));
+}
+
+}  // namespace
+
+void register_snapshot_function(ApiContext& context, const std::string& name,
+                                const SnapshotFunction& function) {
+  context.snapshot_functions[name] = function;
+  context.service.register_history_function(
+      name, [function](const Segment& segment, Time /*from*/, Time time,
+                       std::string_view argument) {
+        return function(restore_lp(segment, time).snapshot, argument);
+      });
+}
+
+absl::StatusOr<TimeSelection> parse_time_selection(const HttpRequest& request) {
+  TimeSelection selection;
+  TWINWARP_ASSIGN_OR_RETURN(selection.time,
+                            parse_time_parameter(request, "at"));
+  const auto consistency =
+      request.find_query("consistency").value_or("committed");
+  selection.is_speculative = consistency == "speculative";
+  if (selection.is_speculative || consistency == "committed") return selection;
+  return absl::InvalidArgumentError(
+      fmt::format(R"(consistency={} must be "committed" or "speculative")",
+                  quote_text(consistency)));
+}
+
+nlohmann::json label_answer(const PlantAnswer& answer) {
+  nlohmann::json label = {
+      {"consistency", answer.commit_point ? "speculative" : "committed"},
+      {"time", format_time(answer.time)}};
+  if (answer.commit_point) {
+    label["commit_point"] = format_time(*answer.commit_point);
+  }
+  return label;
+}
+
+void confirm_time(ApiContext& context, std::optional<Time> time,
+                  std::string_view field, Callback<Time> done) {
+  if (!time) return context.service.get_commit_point(std::move(done));
+  const Time start_time = context.service.get_genesis().start_time();
+  if (*time < start_time) {
+    return done(absl::OutOfRangeError(
+        fmt::format("{}={} is before start_time={}", field, format_time(*time),
+                    format_time(start_time))));
+  }
+  if (*time <= context.service.get_statistics().commit_point) {
+    return done(*time);
+  }
+  context.service.get_commit_point(
+      [time = *time, field = std::string(field),
+       done = std::move(done)](const absl::StatusOr<Time>& commit_point) {
+        if (!commit_point.ok()) return done(commit_point);
+        if (time <= *commit_point) return done(time);
+        done(absl::FailedPreconditionError(
+            fmt::format("{}={} is after commit_point={}", field,
+                        format_time(time), format_time(*commit_point))));
+      });
+}
+
+void query_plant(ApiContext& context, const TimeSelection& selection,
+                 PlantQuery query, Callback<PlantAnswer> done) {
+  if (selection.is_speculative) {
+    return query_speculative(
+        context, selection.time.value_or(context.clock.get_wall_time()),
+        std::move(query), std::move(done));
+  }
+  confirm_time(context, selection.time, "at",
+               [&context, query = std::move(query), done = std::move(done)](
+                   const absl::StatusOr<Time>& time) mutable {
+                 if (!time.ok()) return done(time.status());
+                 query_committed(context, *time, std::move(query),
+                                 std::move(done));
+               });
+}
+
+void answer_plant_query(
+    ApiContext& context, const TimeSelection& selection, PlantQuery query,
+    const Responder& responder,
+    std::function<nlohmann::json(const PlantAnswer& answer)> reduce) {
+  query_plant(context, selection, std::move(query),
+              responder.on_result<PlantAnswer>(
+                  [&context, responder, reduce](PlantAnswer answer) {
+                    context.workers.respond_from_worker(
+                        responder, [answer = std::move(answer), reduce] {
+                          nlohmann::json body = reduce(answer);
+                          body.update(label_answer(answer));
+                          return create_json_response(body);
+                        });
+                  }));
+}
+
+absl::Status confirm_interval(ApiContext& context, const HttpRequest& request,
+                              Duration default_length,
+                              const Responder& responder,
+                              std::function<void(Interval)> on_success) {
+  TWINWARP_ASSIGN_OR_RETURN(const auto from,
+                            parse_time_parameter(request, "from"));
+  TWINWARP_ASSIGN_OR_RETURN(auto to, parse_time_parameter(request, "to"));
+  if (from && to && *from > *to) {
+    return absl::InvalidArgumentError(fmt::format(
+        "from={} is after to={}", format_time(*from), format_time(*to)));
+  }
+  const Time start_time = context.service.get_genesis().start_time();
+  confirm_time(
+      context, to, "to", responder.on_result<Time>([=](Time end_time) {
+        if (from > end_time) {
+          return responder.send_error(absl::FailedPreconditionError(
+              fmt::format("from={} is after commit_point={}",
+                          format_time(*from), format_time(end_time))));
+        }
+        const Time begin_time = from.value_or(end_time - default_length);
+        on_success({std::max(begin_time, start_time), end_time});
+      }));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<ObjectIndex> resolve_object(const ApiContext& context,
+                                           std::string_view name) {
+  if (const auto object = context.plant.find_object(name)) return *object;
+  return absl::NotFoundError(
+      fmt::format("object={} is not in the plant", quote_text(name)));
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "api/http.h"
+#include "history/segment.h"
+
+// Reads of the plant at one instant, committed or forecast. A function runs on
+// each LP where it is stored, and the node that was asked reduces the results.
+namespace twinwarp {
+
+struct ApiContext;
+
+// Thread-safe. `snapshot` is one LP, or the whole plant in a forecast.
+using SnapshotFunction = std::function<std::string(const Snapshot& snapshot,
+                                                   std::string_view argument)>;
+
+void register_snapshot_function(ApiContext& context, const std::string& name,
+                                const SnapshotFunction& function);
+
+struct PlantQuery {
+  std::string function;
+  std::string argument;
+  // Empty means all LPs.
+  std::vector<LpIndex> lps;
+};
+
+// The query parameters "at" and "consistency".
+struct TimeSelection {
+  // Absent means the commit point, or wall-clock if speculative.
+  std::optional<Time> time;
+  bool is_speculative = false;
+};
+
+absl::StatusOr<TimeSelection> parse_time_selection(const HttpRequest& request);
+
+struct PlantAnswer {
+  Time time = 0;
+  // Set if speculative: the commit point on which the answer is based.
+  std::optional<Time> commit_point;
+  std::vector<std::string> results;
+};
+
+// Returns {"consistency", "time"}, and "commit_point" if speculative.
+nlohmann::json label_answer(const PlantAnswer& answer);
+
+// Returns `time` once it is known to be committed, or the confirmed commit
+// point if `time` is absent. Errors call the time `field`.
+void confirm_time(ApiContext& context, std::optional<Time> time,
+                  std::string_view field, Callback<Time> done);
+
+void query_plant(ApiContext& context, const TimeSelection& selection,
+                 PlantQuery query, Callback<PlantAnswer> done);
+
+// Answers with label_answer and the fields that `reduce` returns. It runs on a
+// worker thread.
+void answer_plant_query(
+    ApiContext& context, const TimeSelection& selection, PlantQuery query,
+    const Responder& responder,
+    std::function<nlohmann::json(const PlantAnswer& answer)> reduce);
+
+// The query parameters "from" and "to": the committed interval (from, to].
+struct Interval {
+  Time from = 0;
+  Time to = 0;
+};
+
+// `to` defaults to the commit point, and `from` to `default_length` before it.
+// `from` is raised to the start time. Errors are sent to `responder`.
+absl::Status confirm_interval(ApiContext& context, const HttpRequest& request,
+                              Duration default_length,
+                              const Responder& responder,
+                              std::function<void(Interval)> on_success);
+
+// Fails with kNotFound.
+absl::StatusOr<ObjectIndex> resolve_object(const ApiContext& context,
+                                           std::string_view name);
+
+}  // namespace twinwarp

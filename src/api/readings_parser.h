@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+#include "api/admission.h"
+#include "plant/definition.h"
+
+namespace twinwarp {
+
+// Parses the body of POST /v1/readings. An invalid reading becomes a refusal;
+// any other mistake fails the request. Thread-safe.
+absl::StatusOr<IngestRequest> parse_readings_request(
+    const std::string& body, const plant::PlantDefinition& plant);
+
+}  // namespace twinwarp

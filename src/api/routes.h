@@ -1,0 +1,23 @@
+#pragma once
+
+#include "api/api_context.h"
+
+// Each function is defined in the file named after its routes.
+namespace twinwarp {
+
+void add_catalog_routes(ApiContext& context);
+void add_export_routes(ApiContext& context);
+void add_ingest_routes(ApiContext& context);
+void add_object_routes(ApiContext& context);
+void add_status_routes(ApiContext& context);
+void add_summary_routes(ApiContext& context);
+
+// Returns `handler` with `context` as its first argument.
+template <typename Handler>
+HttpHandler bind_context(ApiContext& context, Handler handler) {
+  return [&context, handler](HttpRequest& request, const Responder& responder) {
+    return handler(context, request, responder);
+  };
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,182 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "api/cluster_monitor.h"
+#include "api/routes.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+// Status lists this many; GET /v1/diagnostics lists more.
+constexpr std::size_t kMaxFailedObjectCount = 100;
+
+json describe_member(const pb::Member& member) {
+  return {{"index", member.index()},
+          {"url", member.url()},
+          {"state", get_state_name(member.state())}};
+}
+
+json describe_nodes(const pb::ClusterStatus& status) {
+  std::map<NodeIndex, int> primary_counts;
+  std::map<NodeIndex, int> replica_counts;
+  for (const pb::LpPlacement& lp : status.configuration().lps()) {
+    if (!lp.replicas().empty()) ++primary_counts[lp.replicas(0)];
+    for (const NodeIndex node : lp.replicas()) ++replica_counts[node];
+  }
+  json nodes = json::array();
+  for (const pb::Member& member : status.configuration().members()) {
+    json& node = nodes.emplace_back(describe_member(member));
+    node["address"] = member.address();
+    node["voter"] = std::count(status.voters().begin(), status.voters().end(),
+                               member.index()) > 0;
+    node["primary_count"] = primary_counts[member.index()];
+    node["replica_count"] = replica_counts[member.index()];
+  }
+  return nodes;
+}
+
+json describe_sources(const pb::ClusterStatus& status) {
+  json sources = json::array();
+  for (const pb::SourceStatus& source : status.sources()) {
+    sources.push_back(
+        {{"name", source.name()},
+         {"watermark", format_time(source.watermark())},
+         {"lag_seconds", get_lag_seconds(status.now(), source.watermark())},
+         {"holding", source.holding()},
+         {"state", source.state()}});
+  }
+  return sources;
+}
+
+json describe_cluster(const pb::ClusterStatus& status) {
+  const pb::Configuration& configuration = status.configuration();
+  json lps = json::array();
+  for (const pb::LpPlacement& lp : configuration.lps()) {
+    lps.push_back({{"index", lps.size()}, {"replicas", lp.replicas()}});
+  }
+  return {{"epoch", configuration.epoch()},
+          {"coordinator", configuration.coordinator()},
+          {"healthy", status.healthy()},
+          {"confirmed", status.confirmed()},
+          {"now", format_time(status.now())},
+          {"commit_point", format_time(status.commit_point())},
+          {"commit_lag_seconds",
+           get_lag_seconds(status.now(), status.commit_point())},
+          {"holding_commit", status.holding_commit()},
+          {"warnings", status.warnings()},
+          {"voters", status.voters()},
+          {"missing_segment_count", status.missing_segment_count()},
+          {"committed_event_count", status.committed_event_count()},
+          {"rolled_back_count", status.rolled_back_count()},
+          {"eviction_count", status.eviction_count()},
+          {"nodes", describe_nodes(status)},
+          {"sources", describe_sources(status)},
+          {"lps", std::move(lps)}};
+}
+
+json describe_settings(const pb::Settings& settings) {
+  return {{"lateness", format_duration(settings.lateness())},
+          {"max_hold", format_duration(settings.max_hold())},
+          {"max_ahead", format_duration(settings.max_ahead())},
+          {"failure_timeout", format_duration(settings.failure_timeout())},
+          {"retention", format_duration(settings.retention())}};
+}
+
+// Returns the fields of the status that this node knows by itself.
+json describe_twin(const ApiContext& context, const ClusterMonitor& monitor) {
+  const pb::Genesis& genesis = context.service.get_genesis();
+  json failed_objects = json::array();
+  for (const FailedObject& failure : monitor.get_failed_objects()) {
+    if (failed_objects.size() == kMaxFailedObjectCount) break;
+    failed_objects.push_back({{"name", context.plant.objects[failure.object].name},
+                              {"code", failure.code}});
+  }
+  const auto checked_time = monitor.get_checked_time();
+  return {{"node", context.service.get_node_index()},
+          {"cluster_id", format_digest(genesis.cluster_id())},
+          {"start_time", format_time(genesis.start_time())},
+          {"seed", genesis.seed()},
+          {"model_version", genesis.model_version()},
+          {"object_count", context.plant.objects.size()},
+          {"tolerated_node_loss", genesis.node_count() == 1 ? 0 : 2},
+          {"settings", describe_settings(genesis.settings())},
+          {"failed_objects", std::move(failed_objects)},
+          {"failed_objects_time",
+           checked_time ? json(format_time(*checked_time)) : json()}};
+}
+
+void send_status(ApiContext& context, const ClusterMonitor& monitor,
+                 const Responder& responder) {
+  context.service.get_status(responder.on_result<pb::ClusterStatus>(
+      [&context, &monitor, responder](pb::ClusterStatus status) {
+        context.workers.respond_from_worker(
+            responder, [status = std::move(status),
+                        twin = describe_twin(context, monitor)] {
+              json body = describe_cluster(status);
+              body.update(twin);
+              return create_json_response(body);
+            });
+      }));
+}
+
+absl::Status get_commit(ApiContext& context, HttpRequest& /*request*/,
+                        const Responder& responder) {
+  context.service.get_commit_point(
+      responder.on_result<Time>([responder](Time commit_point) {
+        responder.send_json({{"commit_point", format_time(commit_point)}});
+      }));
+  return absl::OkStatus();
+}
+
+absl::Status get_routing(ApiContext& context, HttpRequest& /*request*/,
+                         const Responder& responder) {
+  const pb::Configuration& configuration = context.service.get_configuration();
+  if (configuration.epoch() == 0) {
+    return absl::UnavailableError("this node knows no placement yet");
+  }
+  json nodes = json::array();
+  for (const pb::Member& member : configuration.members()) {
+    nodes.push_back(describe_member(member));
+  }
+  json primaries = json::array();
+  for (const pb::LpPlacement& lp : configuration.lps()) {
+    primaries.push_back(lp.replicas(0));
+  }
+  responder.send_json({{"epoch", configuration.epoch()},
+                       {"nodes", std::move(nodes)},
+                       {"lp_primaries", std::move(primaries)}});
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_status_routes(ApiContext& context) {
+  const auto monitor = std::make_shared<ClusterMonitor>(context);
+  context.metric_sources.emplace_back(
+      std::bind_front(&ClusterMonitor::write_metrics, monitor));
+  context.router.add_route(
+      {.method = "GET",
+       .pattern = "/v1/status",
+       .role = Role::kAny,
+       .handler = [&context, monitor](HttpRequest& /*request*/,
+                                      const Responder& responder) {
+         monitor->refresh_failed_objects([&context, monitor, responder] {
+           send_status(context, *monitor, responder);
+         });
+         return absl::OkStatus();
+       }});
+  context.router.add_route({.method = "GET",
+                            .pattern = "/v1/commit",
+                            .role = Role::kAny,
+                            .handler = bind_context(context, get_commit)});
+  context.router.add_route({.method = "GET",
+                            .pattern = "/v1/routing",
+                            .role = Role::kAny,
+                            .handler = bind_context(context, get_routing)});
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,92 @@
+#include <nlohmann/json.hpp>
+
+#include "api/plain_codec.h"
+#include "api/routes.h"
+#include "plant/parts.h"
+#include "plant/state_json.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+struct LpSummary {
+  std::uint64_t digest = 0;
+  plant::PartTotals parts;
+};
+
+json reduce_summary(const PlantAnswer& answer) {
+  LpSummary total;
+  for (const LpSummary& lp : decode_records<LpSummary>(answer.results)) {
+    total.digest += lp.digest;
+    total.parts += lp.parts;
+  }
+  return {{"digest", format_digest(total.digest)},
+          {"parts", plant::convert_to_json(total.parts)},
+          {"handoff_count", total.parts.handoff_count},
+          {"discrepancy_count", total.parts.discrepancy_count},
+          {"failed_object_count", total.parts.failed_object_count}};
+}
+
+struct ObjectStatus {
+  ObjectIndex object = 0;
+  // A character of GET /v1/map.
+  std::uint32_t letter = 0;
+};
+
+std::string list_statuses(const Snapshot& snapshot,
+                          std::string_view /*argument*/) {
+  std::string statuses;
+  for (const ObjectState& state : snapshot.objects) {
+    const std::string_view name = plant::get_status_name(state.bytes);
+    // "starved" has the initial of "setup".
+    const std::uint32_t letter = name == "setup" ? 'u' : name.front();
+    append_record(statuses, ObjectStatus{state.object, letter});
+  }
+  return statuses;
+}
+
+json reduce_map(const PlantAnswer& answer) {
+  const auto statuses = decode_records<ObjectStatus>(answer.results);
+  std::string letters(statuses.size(), ' ');
+  for (const ObjectStatus& status : statuses) {
+    letters.at(status.object) = static_cast<char>(status.letter);
+  }
+  return {{"statuses", std::move(letters)}};
+}
+
+// Adds GET /v1/NAME, which reduces the results of `function` on all LPs.
+void add_reduction_route(ApiContext& context, const std::string& name,
+                         const SnapshotFunction& function,
+                         json (*reduce)(const PlantAnswer&)) {
+  register_snapshot_function(context, name, function);
+  context.router.add_route(
+      {.method = "GET",
+       .pattern = "/v1/" + name,
+       .role = Role::kRead,
+       .query_parameters = {"at", "consistency"},
+       .handler = [&context, name, reduce](HttpRequest& request,
+                                           const Responder& responder) {
+         TWINWARP_ASSIGN_OR_RETURN(const TimeSelection selection,
+                                   parse_time_selection(request));
+         answer_plant_query(context, selection, {.function = name}, responder,
+                            reduce);
+         return absl::OkStatus();
+       }});
+}
+
+}  // namespace
+
+void add_summary_routes(ApiContext& context) {
+  add_reduction_route(
+      context, "summary",
+      [&plant = context.plant](const Snapshot& snapshot,
+                               std::string_view /*argument*/) {
+        return encode_record(LpSummary{compute_digest(snapshot),
+                                       plant::count_parts(plant, snapshot)});
+      },
+      reduce_summary);
+  add_reduction_route(context, "map", list_statuses, reduce_map);
+}
+
+}  // namespace twinwarp
