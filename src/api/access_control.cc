@@ -39,9 +39,8 @@ std::optional<std::string_view> find_token(const HttpRequest& request) {
 
 bool is_local_host(std::string_view host_header) {
   const auto authority = boost::urls::parse_authority(host_header);
-  return authority &&
-         (authority->host_type() != boost::urls::host_type::name ||
-          absl::AsciiStrToLower(authority->host()) == "localhost");
+  return authority && (authority->host_type() != boost::urls::host_type::name ||
+                       absl::AsciiStrToLower(authority->host()) == "localhost");
 }
 
 }  // namespace

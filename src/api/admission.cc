@@ -137,27 +137,28 @@ void ReadingAdmission::submit_request(IngestRequest request,
 
 void ReadingAdmission::answer_request(IngestRequest request,
                                       const Responder& responder) {
-  submit_request(
-      std::move(request),
-      responder.on_result<IngestOutcome>([this, responder](
-                                             IngestOutcome outcome) {
-        const bool is_heavy = outcome.refusals.size() > kMaxInlineRefusalCount;
-        workers_.run_task_if_heavy(
-            is_heavy,
-            [outcome = std::move(outcome)] {
-              return create_ingest_response(outcome);
-            },
-            [responder](HttpResponse response) {
-              responder.send_response(std::move(response));
-            });
-      }));
+  submit_request(std::move(request),
+                 responder.on_result<IngestOutcome>(
+                     [this, responder](IngestOutcome outcome) {
+                       const bool is_heavy =
+                           outcome.refusals.size() > kMaxInlineRefusalCount;
+                       workers_.run_task_if_heavy(
+                           is_heavy,
+                           [outcome = std::move(outcome)] {
+                             return create_ingest_response(outcome);
+                           },
+                           [responder](HttpResponse response) {
+                             responder.send_response(std::move(response));
+                           });
+                     }));
 }
 
 std::optional<Time> ReadingAdmission::derive_watermark(
     const IngestRequest& request) const {
   if (!request.max_disorder) return std::nullopt;
   const Time now = clock_.get_wall_time();
-  const bool is_heartbeat = request.readings.empty() && request.refusals.empty();
+  const bool is_heartbeat =
+      request.readings.empty() && request.refusals.empty();
   std::optional<Time> newest;
   if (is_heartbeat) newest = now;
   // A reading with a wrong date must not release the source's other readings.
@@ -187,8 +188,9 @@ void ReadingAdmission::submit_slice(
         handle_slice_result(submission, offset, result);
       }));
   if (end == count) return;
-  workers_.run_after(kSliceInterval,
-                     [this, submission, end] { submit_slice(submission, end); });
+  workers_.run_after(kSliceInterval, [this, submission, end] {
+    submit_slice(submission, end);
+  });
 }
 
 void ReadingAdmission::handle_slice_result(
@@ -242,22 +244,21 @@ IngestOutcome ReadingAdmission::create_outcome(Submission& submission) const {
       ++outcome.duplicate_count;
     }
   }
-  std::inplace_merge(outcome.refusals.begin(),
-                     outcome.refusals.begin() + parser_refusal_count,
-                     outcome.refusals.end(),
-                     [](const Refusal& left, const Refusal& right) {
-                       return left.index < right.index;
-                     });
+  std::inplace_merge(
+      outcome.refusals.begin(), outcome.refusals.begin() + parser_refusal_count,
+      outcome.refusals.end(), [](const Refusal& left, const Refusal& right) {
+        return left.index < right.index;
+      });
   return outcome;
 }
 
 Refusal ReadingAdmission::describe_refusal(const Submission& submission,
                                            std::size_t position) const {
   const Reading& reading = submission.request.readings[position];
-  std::string subject = fmt::format(
-      "sensor={} time={} value=",
-      quote_text(plant::get_sensor_name(plant_, reading.sensor)),
-      format_time(reading.time));
+  std::string subject =
+      fmt::format("sensor={} time={} value=",
+                  quote_text(plant::get_sensor_name(plant_, reading.sensor)),
+                  format_time(reading.time));
   append_value_json(subject, reading.value);
   const auto create_refusal = [&](RefusalCode code, std::string_view cause) {
     return Refusal{submission.request.indexes[position], code,

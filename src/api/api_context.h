@@ -27,7 +27,8 @@ struct ApiContext {
   std::vector<MetricSource> metric_sources;
   // Filled by register_snapshot_function.
   std::map<std::string, SnapshotFunction> snapshot_functions;
-  // Evaluates a snapshot function on the forecast. Set by enable_forecast_reads.
+  // Evaluates a snapshot function on the forecast. Set by
+  // enable_forecast_reads.
   std::function<void(Time time, const PlantQuery& query,
                      Callback<PlantAnswer> done)>
       query_forecast;

@@ -65,12 +65,12 @@ absl::Status create_detached_error() {
 void guard_chunk_source(HttpResponse& response,
                         const std::weak_ptr<Attachment>& attachment) {
   if (!response.chunk_source) return;
-  response.chunk_source = [attachment,
-                           source = std::move(response.chunk_source)](
-                              Callback<std::string> done) {
-    if (attachment.expired()) return done(create_detached_error());
-    source(std::move(done));
-  };
+  response.chunk_source =
+      [attachment,
+       source = std::move(response.chunk_source)](Callback<std::string> done) {
+        if (attachment.expired()) return done(create_detached_error());
+        source(std::move(done));
+      };
 }
 
 }  // namespace
@@ -84,8 +84,9 @@ class ApiServer::Implementation : public RequestDispatcher {
         io_context(protocol_context),
         clock(protocol_clock),
         server(protocol_context, *this) {
-    add_process_route("/healthz", Role::kPublic,
-                      [] { return create_json_response({{"alive", true}}); });
+    add_process_route("/healthz", Role::kPublic, [] {
+      return create_json_response({{"alive", true}});
+    });
     add_process_route("/readyz", Role::kPublic, [this] {
       return is_ready() ? create_json_response({{"ready", true}})
                         : create_error_response(absl::UnavailableError(
@@ -144,15 +145,14 @@ class ApiServer::Implementation : public RequestDispatcher {
  private:
   void add_process_route(const std::string& pattern, Role role,
                          const std::function<HttpResponse()>& create_response) {
-    router.add_route(
-        {.method = "GET",
-         .pattern = pattern,
-         .role = role,
-         .handler = [create_response](HttpRequest& /*request*/,
-                                      const Responder& responder) {
-           responder.send_response(create_response());
-           return absl::OkStatus();
-         }});
+    router.add_route({.method = "GET",
+                      .pattern = pattern,
+                      .role = role,
+                      .handler = [create_response](HttpRequest& /*request*/,
+                                                   const Responder& responder) {
+                        responder.send_response(create_response());
+                        return absl::OkStatus();
+                      }});
   }
 
   const Route* find_route(HttpRequest& request) const {
@@ -167,9 +167,9 @@ class ApiServer::Implementation : public RequestDispatcher {
     auto methods = attachment->router.get_allowed_methods(request.path);
     if (methods.empty()) methods = router.get_allowed_methods(request.path);
     if (methods.empty()) {
-      return create_error_response(absl::NotFoundError(fmt::format(
-          "path={} is not in the API; see /openapi.json",
-          quote_text(request.path))));
+      return create_error_response(absl::NotFoundError(
+          fmt::format("path={} is not in the API; see /openapi.json",
+                      quote_text(request.path))));
     }
     const std::string allowed = fmt::format("{}", fmt::join(methods, ", "));
     HttpResponse response = create_error_response(
@@ -187,7 +187,8 @@ class ApiServer::Implementation : public RequestDispatcher {
 
   std::string collect_metrics() const {
     MetricWriter writer;
-    writer.add_gauge("ready", "1 if this node takes part in an activated epoch.",
+    writer.add_gauge("ready",
+                     "1 if this node takes part in an activated epoch.",
                      is_ready());
     writer.add_gauge("http_connections", "Open HTTP connections.",
                      server.get_connection_count());

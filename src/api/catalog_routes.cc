@@ -46,9 +46,9 @@ std::string format_layout(const plant::PlantDefinition& plant) {
   append_array(text, plant.objects, [&](const plant::ObjectDefinition& object) {
     text += R"({"name":)";
     append_json_string(text, object.name);
-    text += fmt::format(R"(,"type":"{}","area":{},"x":{:.2f},"y":{:.2f},"next":)",
-                        plant::get_type_name(object.type), object.area,
-                        object.x, object.y);
+    text += fmt::format(
+        R"(,"type":"{}","area":{},"x":{:.2f},"y":{:.2f},"next":)",
+        plant::get_type_name(object.type), object.area, object.x, object.y);
     append_array(text, object.outputs, [&](const plant::Link& link) {
       text += std::to_string(link.peer);
     });

@@ -148,10 +148,9 @@ void ClusterMonitor::write_cluster_metrics(MetricWriter& writer) const {
   }
   for (const pb::SourceStatus& source : status_->sources()) {
     const MetricLabels labels = {{"source", source.name()}};
-    writer.add_gauge("source_lag_seconds",
-                     "Wall-clock minus the source's watermark.",
-                     get_lag_seconds(status_->now(), source.watermark()),
-                     labels);
+    writer.add_gauge(
+        "source_lag_seconds", "Wall-clock minus the source's watermark.",
+        get_lag_seconds(status_->now(), source.watermark()), labels);
     writer.add_gauge("source_holding",
                      "1 if the source holds the commit point.",
                      source.holding(), labels);

@@ -19,8 +19,8 @@ class ClusterMonitor {
  public:
   explicit ClusterMonitor(ApiContext& context);
 
-  // Refreshes the failed objects if they are stale, and then calls `done`, within
-  // kMaxRefreshWait.
+  // Refreshes the failed objects if they are stale, and then calls `done`,
+  // within kMaxRefreshWait.
   void refresh_failed_objects(const std::function<void()>& done);
 
   // In committed state at get_checked_time().

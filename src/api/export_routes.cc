@@ -214,17 +214,16 @@ void start_export(const std::shared_ptr<ReadingExport>& source,
                   const Responder& responder) {
   source->read_chunk(
       responder.on_result<std::string>([source, responder](std::string lines) {
-        responder.send_response(
-            {.content_type = "application/x-ndjson",
-             .body = std::move(lines),
-             .chunk_source =
-                 std::bind_front(&ReadingExport::read_chunk, source)});
+        responder.send_response({.content_type = "application/x-ndjson",
+                                 .body = std::move(lines),
+                                 .chunk_source = std::bind_front(
+                                     &ReadingExport::read_chunk, source)});
       }));
 }
 
-absl::Status get_readings(ApiContext& context,
-                          const std::shared_ptr<std::size_t>& held_reading_count,
-                          HttpRequest& request, const Responder& responder) {
+absl::Status get_readings(
+    ApiContext& context, const std::shared_ptr<std::size_t>& held_reading_count,
+    HttpRequest& request, const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(HistoryQuery query,
                             create_export_query(context, request));
   if (*held_reading_count > kMaxHeldReadingCount) {

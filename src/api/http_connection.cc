@@ -33,8 +33,8 @@ constexpr std::size_t kUncountedBodyBytes = 16 << 10;
 // reset the connection before the client has read the response.
 constexpr Duration kLingerTimeout = 5 * kSecond;
 
-HttpResponse create_too_large_response(std::string_view part,
-                                       std::size_t limit, int status) {
+HttpResponse create_too_large_response(std::string_view part, std::size_t limit,
+                                       int status) {
   return create_error_response(
       status, "too_large",
       fmt::format("request {} exceeds the limit of {} bytes", part, limit));
@@ -223,16 +223,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void request_chunk() {
-    chunk_source_([self = shared_from_this()](
-                      absl::StatusOr<std::string> chunk) {
-      if (chunk.ok()) return self->write_chunk({}, *std::move(chunk));
-      spdlog::warn("aborted a streamed response: {}", chunk.status().ToString());
-      // Ends JSON Lines with the cause, for clients that show a partial body.
-      std::string line = create_error_response(chunk.status()).body;
-      self->keeps_alive_ = false;
-      self->write_text(fmt::format("{:x}\r\n{}\r\n", line.size(), line), {},
-                       &Connection::finish_response);
-    });
+    chunk_source_(
+        [self = shared_from_this()](absl::StatusOr<std::string> chunk) {
+          if (chunk.ok()) return self->write_chunk({}, *std::move(chunk));
+          spdlog::warn("aborted a streamed response: {}",
+                       chunk.status().ToString());
+          // Ends JSON Lines with the cause, for clients that show a partial
+          // body.
+          std::string line = create_error_response(chunk.status()).body;
+          self->keeps_alive_ = false;
+          self->write_text(fmt::format("{:x}\r\n{}\r\n", line.size(), line), {},
+                           &Connection::finish_response);
+        });
   }
 
   void write_chunk(std::string prefix, std::string chunk) {

@@ -115,10 +115,12 @@ std::string list_changes(const Segment& segment, Time from, Time to,
       initial = &change.state.bytes;
       continue;
     }
-    append_record(changes, ChangeHeader{change.time, change.state.bytes.size()});
+    append_record(changes,
+                  ChangeHeader{change.time, change.state.bytes.size()});
     changes += change.state.bytes;
   }
-  return encode_record(ChangeHeader{from, initial->size()}) + *initial + changes;
+  return encode_record(ChangeHeader{from, initial->size()}) + *initial +
+         changes;
 }
 
 // Collects the distinct states of an object, one window at a time.

@@ -110,13 +110,13 @@ void query_plant(ApiContext& context, const TimeSelection& selection,
         context, selection.time.value_or(context.clock.get_wall_time()),
         std::move(query), std::move(done));
   }
-  confirm_time(context, selection.time, "at",
-               [&context, query = std::move(query), done = std::move(done)](
-                   const absl::StatusOr<Time>& time) mutable {
-                 if (!time.ok()) return done(time.status());
-                 query_committed(context, *time, std::move(query),
-                                 std::move(done));
-               });
+  confirm_time(
+      context, selection.time, "at",
+      [&context, query = std::move(query),
+       done = std::move(done)](const absl::StatusOr<Time>& time) mutable {
+        if (!time.ok()) return done(time.status());
+        query_committed(context, *time, std::move(query), std::move(done));
+      });
 }
 
 void answer_plant_query(
@@ -147,16 +147,15 @@ absl::Status confirm_interval(ApiContext& context, const HttpRequest& request,
         "from={} is after to={}", format_time(*from), format_time(*to)));
   }
   const Time start_time = context.service.get_genesis().start_time();
-  confirm_time(
-      context, to, "to", responder.on_result<Time>([=](Time end_time) {
-        if (from > end_time) {
-          return responder.send_error(absl::FailedPreconditionError(
-              fmt::format("from={} is after commit_point={}",
-                          format_time(*from), format_time(end_time))));
-        }
-        const Time begin_time = from.value_or(end_time - default_length);
-        on_success({std::max(begin_time, start_time), end_time});
-      }));
+  confirm_time(context, to, "to", responder.on_result<Time>([=](Time end_time) {
+    if (from > end_time) {
+      return responder.send_error(absl::FailedPreconditionError(
+          fmt::format("from={} is after commit_point={}", format_time(*from),
+                      format_time(end_time))));
+    }
+    const Time begin_time = from.value_or(end_time - default_length);
+    on_success({std::max(begin_time, start_time), end_time});
+  }));
   return absl::OkStatus();
 }
 

@@ -51,7 +51,8 @@ nlohmann::json RefusalLog::export_log(const std::optional<std::string>& source,
                         {"code", get_refusal_name(entry.refusal.code)},
                         {"message", entry.refusal.message}});
   }
-  return {{"counts", std::move(counts_json)}, {"refusals", std::move(refusals)}};
+  return {{"counts", std::move(counts_json)},
+          {"refusals", std::move(refusals)}};
 }
 
 void RefusalLog::write_metrics(MetricWriter& writer) const {

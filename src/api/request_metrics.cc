@@ -30,8 +30,9 @@ void RequestMetrics::write_metrics(MetricWriter& writer) const {
   writer.add_families(latencies_.Collect());
   for (const auto& [route, metrics] : routes_) {
     for (const auto& [status, count] : metrics.status_counts) {
-      writer.add_counter("http_responses_total", "HTTP responses.", count,
-                         {{"route", route}, {"status", std::to_string(status)}});
+      writer.add_counter(
+          "http_responses_total", "HTTP responses.", count,
+          {{"route", route}, {"status", std::to_string(status)}});
     }
   }
 }

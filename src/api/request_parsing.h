@@ -23,8 +23,8 @@ template <typename Result>
 absl::StatusOr<Result> add_field_name(absl::StatusOr<Result> result,
                                       std::string_view field) {
   if (result.ok()) return result;
-  return absl::InvalidArgumentError(
-      fmt::format("{}: {:.300}", field, std::string(result.status().message())));
+  return absl::InvalidArgumentError(fmt::format(
+      "{}: {:.300}", field, std::string(result.status().message())));
 }
 
 // Sets request.path and request.query from the target of the request line.

@@ -92,8 +92,9 @@ json describe_twin(const ApiContext& context, const ClusterMonitor& monitor) {
   json failed_objects = json::array();
   for (const FailedObject& failure : monitor.get_failed_objects()) {
     if (failed_objects.size() == kMaxFailedObjectCount) break;
-    failed_objects.push_back({{"name", context.plant.objects[failure.object].name},
-                              {"code", failure.code}});
+    failed_objects.push_back(
+        {{"name", context.plant.objects[failure.object].name},
+         {"code", failure.code}});
   }
   const auto checked_time = monitor.get_checked_time();
   return {{"node", context.service.get_node_index()},

@@ -1,4 +1,6 @@
 twinwarp_add_layer(client DEPENDS
+  Boost::headers
+  OpenSSL::SSL
   nlohmann_json::nlohmann_json
   simdjson::simdjson
   twinwarp_kernel

@@ -213,10 +213,10 @@ class AsyncHttpClient::Connection
         error.category() == asio::error::get_ssl_category() &&
         ERR_GET_REASON(error.value()) == SSL_R_CERTIFICATE_VERIFY_FAILED;
     if (is_untrusted) {
-      return fail_request(absl::InvalidArgumentError(fmt::format(
-          "the certificate of {} is not valid for host=\"{}\" and "
-          "ca_file=\"{}\"",
-          options_.url, endpoint_.host, options_.ca_file)));
+      return fail_request(absl::InvalidArgumentError(
+          fmt::format("the certificate of {} is not valid for host=\"{}\" and "
+                      "ca_file=\"{}\"",
+                      options_.url, endpoint_.host, options_.ca_file)));
     }
     fail_request(absl::UnavailableError(fmt::format(
         "request to {} failed: {}", options_.url, error.message())));

@@ -19,13 +19,6 @@ using simdjson::dom::element_type;
 
 constexpr std::size_t kMaxQuotedSize = 80;
 
-// Returns JSON text for an error message, or its size if it is long.
-std::string describe_element(simdjson::dom::element element) {
-  std::string text = simdjson::minify(element);
-  if (text.size() <= kMaxQuotedSize) return text;
-  return fmt::format("<{} bytes of JSON>", text.size());
-}
-
 bool is_exact_as_double(std::uint64_t magnitude) {
   return magnitude == 0 ||
          std::bit_width(magnitude >> std::countr_zero(magnitude)) <=
@@ -55,6 +48,12 @@ absl::StatusOr<std::uint32_t> parse_sequence(simdjson::dom::element element) {
 }
 
 }  // namespace
+
+std::string describe_element(simdjson::dom::element element) {
+  std::string text = simdjson::minify(element);
+  if (text.size() <= kMaxQuotedSize) return text;
+  return fmt::format("<{} bytes of JSON>", text.size());
+}
 
 absl::StatusOr<Value> convert_string_to_value(std::string_view text) {
   if (text.size() > Value::kMaxStringSize) {

@@ -21,6 +21,9 @@ struct NamedReading {
   Value value;
 };
 
+// Returns JSON text for an error message, or its size if it is long.
+std::string describe_element(simdjson::dom::element element);
+
 // Returns an error if `text` exceeds Value::kMaxStringSize or is not UTF-8.
 absl::StatusOr<Value> convert_string_to_value(std::string_view text);
 
