@@ -10,20 +10,19 @@ namespace {
 constexpr std::size_t kChunkSize = 8192;
 constexpr std::size_t kMaxSpareChunkCount = 256;
 
-absl::InlinedVector<StateChange*, 16> list_changes(ExecutionRecord& record) {
-  absl::InlinedVector<StateChange*, 16> changes;
+absl::InlinedVector<UndoEntry*, 16> list_changes(ExecutionRecord& record) {
+  absl::InlinedVector<UndoEntry*, 16> changes;
   for (std::size_t offset = 0; offset < record.change_size;) {
-    auto* change =
-        reinterpret_cast<StateChange*>(record.get_changes() + offset);
+    auto* change = reinterpret_cast<UndoEntry*>(record.get_changes() + offset);
     changes.push_back(change);
-    offset += StateChange::get_entry_size(
-        change->offset == StateChange::kResizeOffset ? 0 : change->size);
+    offset += UndoEntry::get_entry_size(
+        change->offset == UndoEntry::kResizeOffset ? 0 : change->size);
   }
   return changes;
 }
 
-void exchange_versions(StateChange& change, StateBuffer& state) {
-  if (change.offset == StateChange::kResizeOffset) {
+void exchange_versions(UndoEntry& change, StateBuffer& state) {
+  if (change.offset == UndoEntry::kResizeOffset) {
     state.resize_bytes(std::exchange(change.size, state.get_size()));
     return;
   }
@@ -50,7 +49,7 @@ void undo_changes(ExecutionRecord& record, StateBuffer& state) {
 }
 
 void redo_changes(ExecutionRecord& record, StateBuffer& state) {
-  for (StateChange* change : list_changes(record)) {
+  for (UndoEntry* change : list_changes(record)) {
     exchange_versions(*change, state);
   }
 }
@@ -59,8 +58,8 @@ void ExecutionLog::save_size(const StateBuffer& state, std::size_t new_size) {
   if (new_size < state.get_size()) {
     save_bytes(state, new_size, state.get_size() - new_size);
   }
-  new (extend_record(sizeof(StateChange))) StateChange{
-      StateChange::kResizeOffset, static_cast<std::uint32_t>(state.get_size())};
+  new (extend_record(sizeof(UndoEntry))) UndoEntry{
+      UndoEntry::kResizeOffset, static_cast<std::uint32_t>(state.get_size())};
 }
 
 void ExecutionLog::move_record_to_new_chunk(std::size_t extra_size) {

@@ -27,7 +27,7 @@ struct RecordLink {
 };
 
 // Everything needed to undo one execution. Followed in memory by `change_size`
-// bytes of StateChange entries, and then by the outputs.
+// bytes of UndoEntry entries, and then by the outputs.
 struct ExecutionRecord {
   char* get_changes() { return reinterpret_cast<char*>(this + 1); }
   std::span<Transmission> get_outputs() {
@@ -53,11 +53,11 @@ inline bool RecordLink::is_after(const Event& event) const {
 
 // A write to a state, followed in memory by the other version of the `size`
 // bytes at `offset`; or a resize, with the other size in `size`.
-struct StateChange {
+struct UndoEntry {
   static constexpr std::uint32_t kResizeOffset = ~std::uint32_t{0};
 
   static constexpr std::size_t get_entry_size(std::size_t byte_count) {
-    return sizeof(StateChange) + (byte_count + 7) / 8 * 8;
+    return sizeof(UndoEntry) + (byte_count + 7) / 8 * 8;
   }
 
   std::uint32_t offset;
@@ -85,10 +85,10 @@ class ExecutionLog {
   // Saves the `size` bytes at `offset` of `state`, before they are overwritten.
   void save_bytes(const StateBuffer& state, std::size_t offset,
                   std::size_t size) {
-    char* entry = extend_record(StateChange::get_entry_size(size));
-    new (entry) StateChange{static_cast<std::uint32_t>(offset),
-                            static_cast<std::uint32_t>(size)};
-    std::memcpy(entry + sizeof(StateChange), state.get_data() + offset, size);
+    char* entry = extend_record(UndoEntry::get_entry_size(size));
+    new (entry) UndoEntry{static_cast<std::uint32_t>(offset),
+                          static_cast<std::uint32_t>(size)};
+    std::memcpy(entry + sizeof(UndoEntry), state.get_data() + offset, size);
   }
 
   // Saves what resizing `state` to `new_size` would lose.
