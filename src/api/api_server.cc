@@ -31,6 +31,10 @@ struct Attachment {
     add_summary_routes(context);
     add_export_routes(context);
     add_catalog_routes(context);
+    add_kpi_routes(context);
+    add_part_routes(context);
+    add_diagnostics_routes(context);
+    add_refusal_routes(context);
   }
 
   // Running work refers to the other members.

@@ -66,12 +66,6 @@ void send_object(const Responder& responder, const PlantAnswer& answer) {
   responder.send_json(body);
 }
 
-PlantQuery create_object_query(const ApiContext& context, ObjectIndex object) {
-  return {"object",
-          encode_record(object),
-          {context.service.get_model().object_lps[object]}};
-}
-
 absl::Status get_object(ApiContext& context, HttpRequest& request,
                         const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(const ObjectIndex object,
@@ -79,7 +73,8 @@ absl::Status get_object(ApiContext& context, HttpRequest& request,
   TWINWARP_ASSIGN_OR_RETURN(const TimeSelection selection,
                             parse_time_selection(request));
   if (selection.time || !selection.is_speculative) {
-    query_plant(context, selection, create_object_query(context, object),
+    query_plant(context, selection,
+                create_object_query(context, "object", object),
                 responder.on_result<PlantAnswer>(
                     std::bind_front(send_object, responder)));
     return absl::OkStatus();
@@ -132,8 +127,11 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
     const Time from = std::exchange(
         read_through, std::min(interval.to, read_through + kHistoryWindow));
     context.service.query_history(
-        {"object_changes", encode_record(object), from, read_through,
-         create_object_query(context, object).lps},
+        {"object_changes",
+         encode_record(object),
+         from,
+         read_through,
+         {context.service.get_model().object_lps[object]}},
         responder.on_result<HistoryResult>(
             [self = shared_from_this()](HistoryResult lps) {
               self->context.workers.run_task(

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "api/api_context.h"
+#include "api/plain_codec.h"
 #include "api/request_parsing.h"
 
 namespace twinwarp {
@@ -55,6 +56,13 @@ void register_snapshot_function(ApiContext& context, const std::string& name,
                        std::string_view argument) {
         return function(restore_lp(segment, time).snapshot, argument);
       });
+}
+
+PlantQuery create_object_query(const ApiContext& context, std::string function,
+                               ObjectIndex object) {
+  return {std::move(function),
+          encode_record(object),
+          {context.service.get_model().object_lps[object]}};
 }
 
 absl::StatusOr<TimeSelection> parse_time_selection(const HttpRequest& request) {
@@ -119,20 +127,34 @@ void query_plant(ApiContext& context, const TimeSelection& selection,
       });
 }
 
-void answer_plant_query(
-    ApiContext& context, const TimeSelection& selection, PlantQuery query,
-    const Responder& responder,
-    std::function<nlohmann::json(const PlantAnswer& answer)> reduce) {
-  query_plant(context, selection, std::move(query),
-              responder.on_result<PlantAnswer>(
-                  [&context, responder, reduce](PlantAnswer answer) {
-                    context.workers.respond_from_worker(
-                        responder, [answer = std::move(answer), reduce] {
-                          nlohmann::json body = reduce(answer);
-                          body.update(label_answer(answer));
-                          return create_json_response(body);
-                        });
-                  }));
+void add_reduction_route(
+    ApiContext& context, const std::string& name,
+    const SnapshotFunction& function,
+    const std::function<nlohmann::json(const PlantAnswer& answer)>& reduce) {
+  register_snapshot_function(context, name, function);
+  const auto send_answer = [&context, reduce](const Responder& responder,
+                                              PlantAnswer answer) {
+    context.workers.respond_from_worker(responder,
+                                        [answer = std::move(answer), reduce] {
+                                          nlohmann::json body = reduce(answer);
+                                          body.update(label_answer(answer));
+                                          return create_json_response(body);
+                                        });
+  };
+  context.router.add_route(
+      {.method = "GET",
+       .pattern = "/v1/" + name,
+       .role = Role::kRead,
+       .query_parameters = {"at", "consistency"},
+       .handler = [&context, name, send_answer](HttpRequest& request,
+                                                const Responder& responder) {
+         TWINWARP_ASSIGN_OR_RETURN(const TimeSelection selection,
+                                   parse_time_selection(request));
+         query_plant(context, selection, {.function = name},
+                     responder.on_result<PlantAnswer>(
+                         std::bind_front(send_answer, responder)));
+         return absl::OkStatus();
+       }});
 }
 
 absl::Status confirm_interval(ApiContext& context, const HttpRequest& request,

@@ -30,6 +30,10 @@ struct PlantQuery {
   std::vector<LpIndex> lps;
 };
 
+// Returns a query of the LP of `object`, with `object` as the argument.
+PlantQuery create_object_query(const ApiContext& context, std::string function,
+                               ObjectIndex object);
+
 // The query parameters "at" and "consistency".
 struct TimeSelection {
   // Absent means the commit point, or wall-clock if speculative.
@@ -57,12 +61,12 @@ void confirm_time(ApiContext& context, std::optional<Time> time,
 void query_plant(ApiContext& context, const TimeSelection& selection,
                  PlantQuery query, Callback<PlantAnswer> done);
 
-// Answers with label_answer and the fields that `reduce` returns. It runs on a
-// worker thread.
-void answer_plant_query(
-    ApiContext& context, const TimeSelection& selection, PlantQuery query,
-    const Responder& responder,
-    std::function<nlohmann::json(const PlantAnswer& answer)> reduce);
+// Adds GET /v1/NAME, which evaluates `function` on all LPs and answers with
+// label_answer and the fields that `reduce` returns on a worker thread.
+void add_reduction_route(
+    ApiContext& context, const std::string& name,
+    const SnapshotFunction& function,
+    const std::function<nlohmann::json(const PlantAnswer& answer)>& reduce);
 
 // The query parameters "from" and "to": the committed interval (from, to].
 struct Interval {

@@ -32,11 +32,11 @@ void RefusalLog::record_refusals(Time now, std::string_view source,
   if (entries_.size() > kMaxEntryCount) entries_.resize(kMaxEntryCount);
 }
 
-nlohmann::json RefusalLog::export_log(const std::optional<std::string>& source,
+nlohmann::json RefusalLog::export_log(std::string_view source,
                                       std::size_t limit) const {
   auto counts_json = nlohmann::json::object();
   for (const auto& [name, counts] : source_counts_) {
-    if (source && name != *source) continue;
+    if (!source.empty() && name != source) continue;
     for (const auto& [code, count] : counts) {
       counts_json[name][std::string(get_refusal_name(code))] = count;
     }
@@ -44,7 +44,7 @@ nlohmann::json RefusalLog::export_log(const std::optional<std::string>& source,
   auto refusals = nlohmann::json::array();
   for (const Entry& entry : entries_) {
     if (refusals.size() == limit) break;
-    if (source && entry.source != *source) continue;
+    if (!source.empty() && entry.source != source) continue;
     refusals.push_back({{"refused_at", format_time(entry.time)},
                         {"source", entry.source},
                         {"index", entry.refusal.index},

@@ -5,7 +5,6 @@
 #include <deque>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -50,9 +49,8 @@ class RefusalLog {
                        std::span<const Refusal> refusals);
 
   // Returns {"counts": {SOURCE: {CODE: COUNT}}, "refusals": [...]} with the
-  // `limit` newest entries, of all sources or of one.
-  nlohmann::json export_log(const std::optional<std::string>& source,
-                            std::size_t limit) const;
+  // `limit` newest entries, of `source` or, if it is empty, of all sources.
+  nlohmann::json export_log(std::string_view source, std::size_t limit) const;
 
   void write_metrics(MetricWriter& writer) const;
 

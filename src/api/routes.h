@@ -6,9 +6,13 @@
 namespace twinwarp {
 
 void add_catalog_routes(ApiContext& context);
+void add_diagnostics_routes(ApiContext& context);
 void add_export_routes(ApiContext& context);
 void add_ingest_routes(ApiContext& context);
+void add_kpi_routes(ApiContext& context);
 void add_object_routes(ApiContext& context);
+void add_part_routes(ApiContext& context);
+void add_refusal_routes(ApiContext& context);
 void add_status_routes(ApiContext& context);
 void add_summary_routes(ApiContext& context);
 

@@ -55,26 +55,6 @@ json reduce_map(const PlantAnswer& answer) {
   return {{"statuses", std::move(letters)}};
 }
 
-// Adds GET /v1/NAME, which reduces the results of `function` on all LPs.
-void add_reduction_route(ApiContext& context, const std::string& name,
-                         const SnapshotFunction& function,
-                         json (*reduce)(const PlantAnswer&)) {
-  register_snapshot_function(context, name, function);
-  context.router.add_route(
-      {.method = "GET",
-       .pattern = "/v1/" + name,
-       .role = Role::kRead,
-       .query_parameters = {"at", "consistency"},
-       .handler = [&context, name, reduce](HttpRequest& request,
-                                           const Responder& responder) {
-         TWINWARP_ASSIGN_OR_RETURN(const TimeSelection selection,
-                                   parse_time_selection(request));
-         answer_plant_query(context, selection, {.function = name}, responder,
-                            reduce);
-         return absl::OkStatus();
-       }});
-}
-
 }  // namespace
 
 void add_summary_routes(ApiContext& context) {

@@ -2,6 +2,7 @@ twinwarp_add_layer(cli DEPENDS
   CLI11::CLI11
   nlohmann_json::nlohmann_json
   twinwarp_base
+  twinwarp_connectors
 )
 add_executable(twinwarp twinwarp_main.cc)
 target_link_libraries(twinwarp PRIVATE twinwarp_cli)

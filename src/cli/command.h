@@ -29,5 +29,8 @@ Result get_or_throw(absl::StatusOr<Result> result) {
 
 // Each function adds subcommands to `app` and is defined in the file named
 // after them.
+void add_query_command(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_verify_command(CLI::App& app);
 
 }  // namespace twinwarp

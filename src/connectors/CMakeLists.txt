@@ -1,1 +1,1 @@
-twinwarp_add_layer(connectors DEPENDS twinwarp_client)
+twinwarp_add_layer(connectors DEPENDS twinwarp_client twinwarp_history twinwarp_plant)

@@ -1,0 +1,190 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "api/plain_codec.h"
+#include "api/request_parsing.h"
+#include "api/routes.h"
+#include "plant/parts.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::uint64_t kDefaultLocationCount = 100;
+constexpr std::uint64_t kMaxLocationCount = 2000;
+// A part that has left is looked for at times this far back, doubling.
+constexpr Duration kFirstLookback = 15 * kSecond;
+constexpr Duration kMaxLookback = 36 * kHour;
+// Then the last time at which it was present is narrowed down to this.
+constexpr Duration kLastSeenPrecision = kSecond;
+
+// Precedes the JSON of a location.
+struct LocationHeader {
+  Time arrival_time = 0;
+  std::uint64_t previous_object = plant::kNoObject;
+};
+
+// Returns nothing if the part is not in `snapshot`.
+std::string locate_part(const plant::PlantDefinition& plant,
+                        const Snapshot& snapshot, std::string_view id) {
+  const auto location = plant::find_part(plant, snapshot, id);
+  if (!location) return "";
+  return encode_record(LocationHeader{location->arrival_time,
+                                      location->previous_object}) +
+         serialize_json(plant::convert_to_json(plant, *location));
+}
+
+// Finds a part in the whole plant, then follows its previous locations, each of
+// which is on one known LP.
+class PartTracer : public std::enable_shared_from_this<PartTracer> {
+ public:
+  PartTracer(ApiContext& context, Responder responder, std::string id,
+             std::uint64_t limit)
+      : context_(context),
+        responder_(std::move(responder)),
+        id_(std::move(id)),
+        limit_(limit) {}
+
+  void start_trace(const TimeSelection& selection) {
+    query_location(selection, {}, &PartTracer::handle_first_location);
+  }
+
+ private:
+  // `location` is the result of locate_part.
+  using Step = void (PartTracer::*)(const PlantAnswer& answer,
+                                    std::string location);
+
+  void query_location(const TimeSelection& selection, std::vector<LpIndex> lps,
+                      Step next) {
+    query_plant(context_, selection, {"part", id_, std::move(lps)},
+                [self = shared_from_this(),
+                 next](const absl::StatusOr<PlantAnswer>& answer) {
+                  if (!answer.ok()) return self->handle_error(answer.status());
+                  // At most one result is not empty.
+                  ((*self).*next)(*answer,
+                                  *std::max_element(answer->results.begin(),
+                                                    answer->results.end()));
+                });
+  }
+
+  void handle_error(const absl::Status& error) {
+    // The search or the trail ends where the retained history does.
+    if (!absl::IsOutOfRange(error) || body_.is_null()) {
+      return responder_.send_error(error);
+    }
+    if (trail_.empty()) return send_not_found();
+    send_trail(/*is_truncated=*/true);
+  }
+
+  void handle_first_location(const PlantAnswer& answer, std::string location) {
+    body_ = label_answer(answer);
+    body_["id"] = id_;
+    body_["present"] = !location.empty();
+    time_ = absent_time_ = answer.time;
+    if (answer.commit_point) limit_ = 1;
+    if (!location.empty()) return extend_trail(answer, std::move(location));
+    if (answer.commit_point) return send_not_found();
+    continue_search();
+  }
+
+  void continue_search() {
+    const Time start_time = context_.service.get_genesis().start_time();
+    Time time = 0;
+    if (present_time_) {
+      if (absent_time_ - *present_time_ <= kLastSeenPrecision) {
+        body_["last_seen"] = format_time(*present_time_);
+        return extend_trail({}, last_location_);
+      }
+      time = *present_time_ + (absent_time_ - *present_time_) / 2;
+    } else {
+      const Duration lookback =
+          std::max(kFirstLookback, 2 * (time_ - absent_time_));
+      if (absent_time_ == start_time || lookback > kMaxLookback) {
+        return send_not_found();
+      }
+      time = std::max(start_time, time_ - lookback);
+    }
+    query_location({.time = time}, {}, &PartTracer::handle_probe);
+  }
+
+  void handle_probe(const PlantAnswer& answer, std::string location) {
+    if (location.empty()) {
+      absent_time_ = answer.time;
+    } else {
+      present_time_ = answer.time;
+      last_location_ = std::move(location);
+    }
+    continue_search();
+  }
+
+  void extend_trail(const PlantAnswer& /*answer*/, std::string location) {
+    if (location.empty()) return send_trail(/*is_truncated=*/true);
+    std::string_view bytes = location;
+    const auto header = consume_record<LocationHeader>(bytes);
+    trail_.push_back(json::parse(bytes));
+    const bool has_previous = header.previous_object != plant::kNoObject;
+    if (!has_previous || trail_.size() == limit_) {
+      return send_trail(has_previous);
+    }
+    query_location(
+        {.time = header.arrival_time - 1},
+        {context_.service.get_model().object_lps.at(header.previous_object)},
+        &PartTracer::extend_trail);
+  }
+
+  void send_trail(bool is_truncated) {
+    body_["locations"] = std::move(trail_);
+    body_["truncated"] = is_truncated;
+    responder_.send_json(body_);
+  }
+
+  void send_not_found() {
+    responder_.send_error(absl::NotFoundError(fmt::format(
+        "part={} is not in the plant at time={}, and was not found at sampled "
+        "times back to {}; set at to a time when it was present",
+        quote_text(id_), format_time(time_), format_time(absent_time_))));
+  }
+
+  ApiContext& context_;
+  const Responder responder_;
+  const std::string id_;
+  std::uint64_t limit_;
+  json body_;
+  // Newest first.
+  json trail_ = json::array();
+  Time time_ = 0;
+  // The part left after present_time_ and at or before absent_time_.
+  std::optional<Time> present_time_;
+  Time absent_time_ = 0;
+  std::string last_location_;
+};
+
+absl::Status get_part(ApiContext& context, HttpRequest& request,
+                      const Responder& responder) {
+  TWINWARP_ASSIGN_OR_RETURN(const TimeSelection selection,
+                            parse_time_selection(request));
+  TWINWARP_ASSIGN_OR_RETURN(
+      const auto limit,
+      parse_integer_parameter(request, "limit", 1, kMaxLocationCount));
+  std::make_shared<PartTracer>(context, responder, request.path_parameter,
+                               limit.value_or(kDefaultLocationCount))
+      ->start_trace(selection);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_part_routes(ApiContext& context) {
+  register_snapshot_function(
+      context, "part", std::bind_front(locate_part, std::cref(context.plant)));
+  context.router.add_route({.method = "GET",
+                            .pattern = "/v1/parts/{id}",
+                            .role = Role::kRead,
+                            .query_parameters = {"at", "consistency", "limit"},
+                            .handler = bind_context(context, get_part)});
+}
+
+}  // namespace twinwarp

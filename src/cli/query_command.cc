@@ -1,0 +1,101 @@
+#include <fmt/format.h>
+
+#include <iostream>
+#include <map>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "cli/client_options.h"
+
+namespace twinwarp {
+namespace {
+
+struct QueryOptions {
+  ClientOptions client;
+  // Empty for the state of an object or of the plant.
+  std::string report;
+  std::string part;
+  // Passed on as query parameters; the server refuses those that do not apply.
+  std::map<std::string, std::string> parameters;
+  bool prints_json = false;
+};
+
+std::string create_path(QueryOptions& options) {
+  if (!options.part.empty()) {
+    return "/v1/parts/" + encode_url_component(options.part);
+  }
+  if (!options.report.empty() && options.report != "history") {
+    return "/v1/" + options.report;
+  }
+  const auto object = options.parameters.extract("object");
+  if (object.empty()) return "/v1/summary";
+  return "/v1/objects/" + encode_url_component(object.mapped()) +
+         (options.report.empty() ? "" : "/history");
+}
+
+void run_query(QueryOptions options) {
+  std::string target = create_path(options);
+  char separator = '?';
+  for (const auto& [name, value] : options.parameters) {
+    target += fmt::format("{}{}={}", std::exchange(separator, '&'), name,
+                          encode_url_component(value));
+  }
+  HttpClient client(options.client);
+  if (options.report == "readings") {
+    return throw_if_error(client.stream_body(target, [](std::string_view text) {
+      return std::cout << text << std::flush
+                 ? absl::OkStatus()
+                 : absl::DataLossError("cannot write to standard output");
+    }));
+  }
+  const nlohmann::json answer =
+      get_or_throw(client.request_json("GET", target));
+  fmt::print("{}\n", answer.dump(options.prints_json ? -1 : 2));
+}
+
+}  // namespace
+
+void add_query_command(CLI::App& app) {
+  const auto options = std::make_shared<QueryOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "query", "Read the twin; without options, the whole plant's summary");
+  add_client_options(command, options->client);
+  const auto add_parameter = [&](const std::string& name, const char* help) {
+    return command.add_option_function<std::string>(
+        "--" + name,
+        [options, name](const std::string& value) {
+          options->parameters[name] = value;
+        },
+        help);
+  };
+  CLI::Option* const object = add_parameter("object", "One object, by name");
+  add_parameter("at", "The instant to read; default: the commit point");
+  command.add_flag_callback(
+      "--speculative",
+      [options] { options->parameters["consistency"] = "speculative"; },
+      "Read the current estimate, or with --at the forecast");
+  add_parameter("from", "Exclusive start of the interval");
+  add_parameter("to", "Inclusive end of the interval");
+  add_parameter("step",
+                "With --kpis: also report each interval of this length");
+  add_parameter("sensor", "With --readings: only this sensor");
+  add_parameter("source", "With --refusals: only this source");
+  add_parameter("limit", "The most states, locations or refusals to list");
+
+  CLI::App& reports =
+      *command.add_option_group("Reports")->require_option(0, 1);
+  const auto add_report = [&](const std::string& name, const char* help) {
+    return reports.add_flag_callback(
+        "--" + name, [options, name] { options->report = name; }, help);
+  };
+  reports.add_option("--part", options->part, "Where a body is and has been");
+  add_report("history", "The states of --object over time")->needs(object);
+  add_report("kpis", "KPIs of a committed interval");
+  add_report("readings", "Committed readings as JSON Lines");
+  add_report("diagnostics", "Deadlocks, discrepancies and failed objects");
+  add_report("refusals", "Refused readings");
+  command.add_flag("--json", options->prints_json, "Print one line of JSON");
+  command.callback([options] { run_query(*options); });
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,85 @@
+#include <fmt/format.h>
+
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "cli/client_options.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+struct StatusOptions {
+  ClientOptions client;
+  bool prints_json = false;
+};
+
+std::string get_text(const json& object, const char* field) {
+  return object.at(field).get<std::string>();
+}
+
+void print_nodes(const json& status) {
+  constexpr std::string_view kRow = "{:>5}  {:<9} {:<12} {:>9} {:>9}  {}\n";
+  fmt::print(kRow, "NODE", "STATE", "ROLE", "PRIMARIES", "REPLICAS", "URL");
+  for (const json& node : status.at("nodes")) {
+    const char* role = node.at("voter") == true ? "voter" : "-";
+    if (node.at("index") == status.at("coordinator")) role = "coordinator";
+    fmt::print(kRow, node.at("index").dump(), get_text(node, "state"), role,
+               node.at("primary_count").dump(), node.at("replica_count").dump(),
+               get_text(node, "url"));
+  }
+}
+
+void print_sources(const json& sources) {
+  constexpr std::string_view kRow = "{:<24} {:<12} {:<8} {:>10}\n";
+  fmt::print(kRow, "SOURCE", "STATE", "HOLDING", "LAG");
+  for (const json& source : sources) {
+    fmt::print(kRow, get_text(source, "name"), get_text(source, "state"),
+               source.at("holding") == true ? "yes" : "no",
+               fmt::format("{:.3f}s", source.at("lag_seconds").get<double>()));
+  }
+}
+
+void print_status(const json& status) {
+  fmt::print("{}, commit lag {:.3f}s: {}\n",
+             status.at("healthy") == true ? "healthy" : "UNHEALTHY",
+             status.at("commit_lag_seconds").get<double>(),
+             get_text(status, "holding_commit"));
+  fmt::print("commit point {}, epoch {}, {} objects in {} LPs\n",
+             get_text(status, "commit_point"), status.at("epoch").dump(),
+             status.at("object_count").dump(), status.at("lps").size());
+  if (status.at("confirmed") == false) {
+    fmt::print("warning: the coordinator did not confirm this node's view\n");
+  }
+  for (const json& warning : status.at("warnings")) {
+    fmt::print("warning: {}\n", warning.get<std::string>());
+  }
+  for (const json& failure : status.at("failed_objects")) {
+    fmt::print("warning: object {} failed with code {}\n",
+               failure.at("name").dump(), failure.at("code").dump());
+  }
+  fmt::print("\n");
+  print_nodes(status);
+  if (status.at("sources").empty()) return;
+  fmt::print("\n");
+  print_sources(status.at("sources"));
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  const auto options = std::make_shared<StatusOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "status", "Show the cluster's health and what holds the commit point");
+  add_client_options(command, options->client);
+  command.add_flag("--json", options->prints_json, "Print GET /v1/status");
+  command.callback([options] {
+    const json status = get_or_throw(
+        HttpClient(options->client).request_json("GET", "/v1/status"));
+    if (!options->prints_json) return print_status(status);
+    fmt::print("{}\n", status.dump());
+  });
+}
+
+}  // namespace twinwarp

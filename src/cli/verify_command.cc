@@ -1,0 +1,67 @@
+#include <fmt/format.h>
+
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "cli/client_options.h"
+#include "connectors/replay.h"
+
+namespace twinwarp {
+namespace {
+
+struct VerifyOptions {
+  ClientOptions client;
+  ReplayInterval interval;
+  bool prints_json = false;
+};
+
+void run_verify(const VerifyOptions& options) {
+  HttpClient client(options.client);
+  const ReplayResult result =
+      get_or_throw(replay_history(client, options.interval));
+  const bool is_equal = result.cluster_digest == result.replay_digest;
+  if (options.prints_json) {
+    const nlohmann::json report = {{"time", format_time(result.time)},
+                                   {"cluster_digest", result.cluster_digest},
+                                   {"replay_digest", result.replay_digest},
+                                   {"reading_count", result.reading_count},
+                                   {"event_count", result.event_count}};
+    fmt::print("{}\n", report.dump());
+  } else if (is_equal) {
+    fmt::print(
+        "verified: digest {} at {} equals the sequential replay of {} readings "
+        "and {} events\n",
+        result.cluster_digest, format_time(result.time), result.reading_count,
+        result.event_count);
+  }
+  if (is_equal) return;
+  throw CommandError(fmt::format(
+      "cluster_digest={} differs from replay_digest={} at time={}",
+      result.cluster_digest, result.replay_digest, format_time(result.time)));
+}
+
+}  // namespace
+
+void add_verify_command(CLI::App& app) {
+  const auto options = std::make_shared<VerifyOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "verify", "Compare committed state with a sequential replay");
+  add_client_options(command, options->client);
+  const auto add_time = [&](const char* name, std::optional<Time>& time,
+                            const char* help) {
+    command.add_option_function<std::string>(
+        name,
+        [&time](const std::string& text) {
+          time = get_or_throw(parse_time(text));
+        },
+        help);
+  };
+  add_time("--from", options->interval.from,
+           "Start from the committed state at this time; default: the start");
+  add_time("--at", options->interval.to,
+           "Compare at this time; default: the commit point");
+  command.add_flag("--json", options->prints_json, "Print one JSON object");
+  command.callback([options] { run_verify(*options); });
+}
+
+}  // namespace twinwarp
