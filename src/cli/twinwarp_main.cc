@@ -9,7 +9,6 @@ int main(int argc, char** argv) {
     app.require_subcommand(1);
     twinwarp::add_status_command(app);
     twinwarp::add_query_command(app);
-    twinwarp::add_verify_command(app);
     CLI11_PARSE(app, argc, argv);
     return 0;
   } catch (const std::exception& error) {
