@@ -7,6 +7,7 @@ int main(int argc, char** argv) {
   try {
     CLI::App app("A fault-tolerant Time Warp digital twin", "twinwarp");
     app.require_subcommand(1);
+    twinwarp::add_bench_commands(app);
     twinwarp::add_status_command(app);
     twinwarp::add_query_command(app);
     CLI11_PARSE(app, argc, argv);

@@ -1,0 +1,1 @@
+twinwarp_add_layer(phold DEPENDS twinwarp_kernel)
