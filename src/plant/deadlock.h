@@ -17,7 +17,7 @@ struct Wait {
     kLoan,
     // `object` is a pool and `target` holds something that it has lent.
     kReturn,
-    // `object` is a pool that is about to lend again. No `target`.
+    // An event that is on its way will let `object` proceed. No `target`.
     kNone,
   };
 

@@ -14,6 +14,13 @@ std::string_view get_kind_name(SensorKind kind) {
   return kSensorKindNames[static_cast<std::size_t>(kind)];
 }
 
+std::uint32_t ObjectDefinition::count_initial_credits(std::size_t input) const {
+  const CreditMode mode = inputs[input].credit_mode;
+  if (mode == CreditMode::kComponent) return 1;
+  if (mode == CreditMode::kOnRequest || reserves_exit) return 0;
+  return std::min(parameters.capacity - initial_part_count, kMaxGrantSize);
+}
+
 std::optional<ObjectIndex> PlantDefinition::find_object(
     std::string_view name) const {
   const auto entry = object_indexes.find(convert_to_absl(name));
@@ -24,6 +31,15 @@ std::optional<ObjectIndex> PlantDefinition::find_object(
 std::optional<AreaIndex> PlantDefinition::find_area(
     std::string_view name) const {
   return find_name<AreaIndex>(areas, name);
+}
+
+std::optional<std::uint16_t> PlantDefinition::find_calendar(
+    std::string_view name) const {
+  if (name == "none") return kNoIndex;
+  for (std::size_t index = 0; index < calendars.size(); ++index) {
+    if (calendars[index].name == name) return index;
+  }
+  return std::nullopt;
 }
 
 std::vector<std::uint32_t> PlantDefinition::list_object_lps() const {

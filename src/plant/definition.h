@@ -74,6 +74,24 @@ constexpr bool is_pool(ObjectType type) {
   return type >= ObjectType::kAgvFleet;
 }
 
+// Whether objects of `type` may have sampled failures.
+constexpr bool can_fail(ObjectType type) {
+  return is_station(type) || type == ObjectType::kConveyor ||
+         type == ObjectType::kOven || type == ObjectType::kAgv;
+}
+
+// For an object without an MTTR.
+inline constexpr Distribution kDefaultRepairTime = {
+    Distribution::Kind::kExponential, 5 * kMinute};
+
+// The most parts that may enter an object in one instant.
+inline constexpr std::uint32_t kMaxInstantCapacity = 100000;
+inline constexpr std::uint32_t kMaxVehicleCount = 1000;
+// The most inputs or outputs of an object.
+inline constexpr std::size_t kMaxLinkCount = 10000;
+// The most credits in one grant.
+inline constexpr std::uint32_t kMaxGrantSize = 4096;
+
 // How the receiver of a link grants credits, each of which admits one part.
 enum class CreditMode : std::uint8_t {
   // For all free slots, when the sender has none left.
@@ -101,7 +119,7 @@ struct Link {
 struct Parameters {
   auto operator<=>(const Parameters&) const = default;
 
-  // The cycle time, interval, travel time, dwell time or return time.
+  // The cycle time, interval, travel time or dwell time.
   Distribution process_time;
   // A mean of 0 means no failures.
   Distribution mtbf;
@@ -124,6 +142,9 @@ struct Changeover {
 struct ObjectDefinition {
   // Whether this is a robot that holds no parts and serves `station`.
   bool is_device() const { return station != kNoObject; }
+  bool can_hold_parts() const { return !is_device() && !is_pool(type); }
+  // The credits that the sender on inputs[input] has at the start.
+  std::uint32_t count_initial_credits(std::size_t input) const;
 
   std::string name;
   ObjectType type = ObjectType::kStation;
@@ -135,6 +156,13 @@ struct ObjectDefinition {
   Parameters parameters;
   std::uint32_t initial_part_count = 0;
   std::vector<SensorIndex> sensors;
+  // In Mode::kLive, readings then replace sampled failures, predicted
+  // completions and, at a source, the creation of parts.
+  bool has_fault_sensor = false;
+  bool has_completion_sensor = false;
+  bool has_body_id_sensor = false;
+  // How long a station waits for a completion reading after the predicted time.
+  Duration completion_timeout = 0;
 
   std::vector<Link> outputs;
   // In descending priority if `has_merge_priority`.
@@ -172,6 +200,7 @@ struct ObjectDefinition {
   std::uint16_t pool_index = kNoIndex;
   std::uint32_t initial_loan_count = 0;
   Duration approach_time = 0;
+  Duration return_time = 0;
   // The driving time on one charge. 0 means no charging.
   Duration battery_time = 0;
   Duration charge_time = 0;
@@ -190,16 +219,24 @@ struct SensorDefinition {
   // A counter wraps to 0 after `max`.
   std::optional<double> min;
   std::optional<double> max;
-  // The debounce time of an occupancy sensor, or how long a station waits for
-  // a completion reading after the predicted completion.
-  Duration tolerance = 0;
+  // How long an occupancy value must be stable before it takes effect.
+  Duration debounce_time = 0;
   std::string name;
+};
+
+// What the KPIs of an area are based on.
+struct AreaProfile {
+  bool has_station = false;
+  // Whether an object that is not a feeder holds parts.
+  bool has_main_flow = false;
 };
 
 // A validated and partitioned plant. Immutable once parse_plant returns it.
 struct PlantDefinition {
   std::optional<ObjectIndex> find_object(std::string_view name) const;
   std::optional<AreaIndex> find_area(std::string_view name) const;
+  // Returns kNoIndex for "none".
+  std::optional<std::uint16_t> find_calendar(std::string_view name) const;
   std::vector<std::uint32_t> list_object_lps() const;
 
   std::vector<ObjectDefinition> objects;
@@ -207,9 +244,13 @@ struct PlantDefinition {
   std::vector<SensorDefinition> sensors;
   // Not empty: an object without an area is in the area "plant".
   std::vector<std::string> areas;
+  std::vector<AreaProfile> area_profiles;
   // Not empty.
   std::vector<std::string> variants;
   std::vector<std::string> colors;
+  // The default mix.
+  std::vector<double> variant_weights;
+  std::vector<double> color_weights;
   std::vector<Calendar> calendars;
   std::vector<ObjectIndex> pools;
   // Every LP below lp_count has an object.

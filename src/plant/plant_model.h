@@ -20,7 +20,7 @@ enum class Mode : std::uint8_t {
 };
 
 // The behavior of a plant. Construction takes constant time.
-class PlantModel final : public Model {
+class PlantModel : public Model {
  public:
   PlantModel(std::shared_ptr<const PlantDefinition> definition,
              std::uint64_t seed, Mode mode);

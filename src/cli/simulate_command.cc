@@ -1,0 +1,205 @@
+#include <fmt/format.h>
+
+#include <chrono>
+#include <iostream>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "base/files.h"
+#include "cli/command.h"
+#include "connectors/readings_file.h"
+#include "plant/changes.h"
+#include "plant/deadlock.h"
+#include "plant/kpi.h"
+#include "plant/parts.h"
+#include "plant/plant_file.h"
+#include "plant/sensors.h"
+#include "plant/simulation.h"
+
+namespace twinwarp {
+namespace {
+
+using Json = nlohmann::json;
+
+struct SimulateArguments {
+  std::string plant_path;
+  std::string duration;
+  // A Monday.
+  std::string start = "2027-01-04T06:00:00Z";
+  std::uint64_t seed = 1;
+  std::size_t thread_count = 0;
+  std::string readings_path;
+  std::string changes_path;
+  bool prints_json = false;
+};
+
+template <typename Result>
+Result get_option(std::string_view option, absl::StatusOr<Result> result) {
+  if (result.ok()) return *std::move(result);
+  throw CommandError(
+      fmt::format("{}: {}", option, std::string(result.status().message())));
+}
+
+std::vector<Reading> load_valid_readings(
+    const plant::PlantDefinition& definition,
+    const SimulateArguments& arguments, Time start_time) {
+  std::vector<Reading> readings = get_or_throw(
+      load_readings(arguments.readings_path, [&](std::string_view name) {
+        return plant::find_sensor(definition, name);
+      }));
+  for (const Reading& reading : readings) {
+    const absl::Status status =
+        plant::validate_value(definition, reading.sensor, reading.value);
+    if (status.ok() && reading.time > start_time) continue;
+    throw CommandError(fmt::format(
+        "{}: reading at {}: {}", arguments.readings_path,
+        format_time(reading.time),
+        status.ok()
+            ? fmt::format("sensor \"{}\": time must be after --start {}",
+                          plant::get_sensor_name(definition, reading.sensor),
+                          format_time(start_time))
+            : std::string(status.message())));
+  }
+  return readings;
+}
+
+std::vector<Reading> load_inputs(const plant::PlantDefinition& definition,
+                                 const SimulateArguments& arguments,
+                                 Time start_time) {
+  if (!arguments.readings_path.empty()) {
+    return load_valid_readings(definition, arguments, start_time);
+  }
+  if (arguments.changes_path.empty()) return {};
+  const Json changes =
+      Json::parse(get_or_throw(read_file(arguments.changes_path)));
+  return get_option(arguments.changes_path,
+                    plant::convert_changes(definition, changes, start_time));
+}
+
+Json list_deadlocks(const plant::PlantDefinition& definition,
+                    const Snapshot& snapshot) {
+  Json deadlocks = Json::array();
+  for (const auto& cycle : plant::find_deadlocks(
+           definition, plant::list_waits(definition, snapshot))) {
+    Json& names = deadlocks.emplace_back();
+    for (const ObjectIndex object : cycle)
+      names.push_back(definition.objects[object].name);
+  }
+  return deadlocks;
+}
+
+Json describe_result(const plant::PlantDefinition& definition,
+                     const plant::KpiTotals& initial_kpis,
+                     const plant::SimulationResult& result) {
+  const Snapshot& snapshot = result.snapshot;
+  const plant::PartTotals parts = plant::count_parts(definition, snapshot);
+  Json departures = Json::array();
+  for (const plant::Departure& departure :
+       plant::list_departures(definition, snapshot)) {
+    departures.push_back({{"id", departure.id},
+                          {"object", definition.objects[departure.object].name},
+                          {"time", format_time(departure.time)}});
+  }
+  return {
+      {"digest", format_digest(compute_digest(snapshot))},
+      {"time", format_time(snapshot.time)},
+      {"event_count", result.event_count},
+      {"rolled_back_count", result.rolled_back_count},
+      {"handoff_count", parts.handoff_count},
+      {"discrepancy_count", parts.discrepancy_count},
+      {"failed_object_count", parts.failed_object_count},
+      {"parts", convert_to_json(parts)},
+      {"kpis", convert_to_json(
+                   definition,
+                   derive_kpi_report(definition, initial_kpis,
+                                     plant::count_kpis(definition, snapshot)))},
+      {"departures", departures},
+      {"deadlocks", list_deadlocks(definition, snapshot)}};
+}
+
+void print_fields(const Json& fields) {
+  for (const auto& item : fields.items()) {
+    const Json& value = item.value();
+    if (value.is_number_float()) {
+      fmt::print("{:<20} {:.3f}\n", item.key(), value.get<double>());
+    } else if (!value.is_object() && !value.empty()) {
+      fmt::print("{:<20} {}\n", item.key(),
+                 value.is_string() ? value.get<std::string>() : value.dump());
+    }
+  }
+}
+
+void run_simulate(const SimulateArguments& arguments) {
+  const Time start_time = get_option("--start", parse_time(arguments.start));
+  const Duration duration =
+      get_option("--duration", parse_duration(arguments.duration));
+  if (start_time < 0 || start_time > kMaxTime / 2) {
+    throw CommandError(fmt::format(
+        "--start: \"{}\" is not in the years 1970 to 2115", arguments.start));
+  }
+  const auto definition = get_option(
+      arguments.plant_path,
+      plant::parse_plant(get_or_throw(read_file(arguments.plant_path))));
+  const std::vector<Reading> inputs =
+      load_inputs(*definition, arguments, start_time);
+  const plant::PlantModel model(definition, arguments.seed,
+                                arguments.readings_path.empty()
+                                    ? plant::Mode::kForecast
+                                    : plant::Mode::kLive);
+  Snapshot initial = create_initial_snapshot(model, start_time);
+  const plant::KpiTotals initial_kpis = plant::count_kpis(*definition, initial);
+
+  const auto begin = std::chrono::steady_clock::now();
+  const plant::SimulationResult result =
+      plant::simulate_plant(model, std::move(initial), inputs,
+                            start_time + duration, arguments.thread_count);
+  const std::chrono::duration<double> wall_time =
+      std::chrono::steady_clock::now() - begin;
+
+  Json report = describe_result(*definition, initial_kpis, result);
+  report["wall_seconds"] = wall_time.count();
+  if (arguments.prints_json) {
+    std::cout << report << '\n';
+    return;
+  }
+  print_fields(report);
+  print_fields(report["parts"]);
+  print_fields(report["kpis"]["plant"]);
+}
+
+}  // namespace
+
+void add_simulate_command(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("simulate", "Run a plant file in this process");
+  const auto arguments = std::make_shared<SimulateArguments>();
+  command.add_option("plant", arguments->plant_path, "Plant file")->required();
+  command
+      .add_option("--duration", arguments->duration,
+                  "Simulated time, such as 8h")
+      ->required();
+  command.add_option("--seed", arguments->seed, "Seed of the random streams")
+      ->capture_default_str();
+  command
+      .add_option(
+          "--threads", arguments->thread_count,
+          "Use Time Warp on this many threads, not the sequential engine")
+      ->check(CLI::Range(1, 256));
+  CLI::Option* const start =
+      command
+          .add_option("--start", arguments->start, "Start time of the plant")
+          ->capture_default_str();
+  CLI::Option* const readings =
+      command
+          .add_option("--readings", arguments->readings_path,
+                      "Replay these readings, as the live twin would")
+          ->needs(start);
+  command
+      .add_option("--changes", arguments->changes_path,
+                  "JSON file with an array of what-if changes")
+      ->excludes(readings);
+  command.add_flag("--json", arguments->prints_json, "Print one JSON object");
+  command.callback([arguments] { run_simulate(*arguments); });
+}
+
+}  // namespace twinwarp
