@@ -31,6 +31,9 @@ Result get_or_throw(absl::StatusOr<Result> result) {
 // after them.
 void add_bench_commands(CLI::App& app);
 void add_query_command(CLI::App& app);
+void add_generate_command(CLI::App& app);
+void add_simulate_command(CLI::App& app);
+void add_validate_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 

@@ -8,6 +8,9 @@ int main(int argc, char** argv) {
     CLI::App app("A fault-tolerant Time Warp digital twin", "twinwarp");
     app.require_subcommand(1);
     twinwarp::add_bench_commands(app);
+    twinwarp::add_generate_command(app);
+    twinwarp::add_validate_command(app);
+    twinwarp::add_simulate_command(app);
     twinwarp::add_status_command(app);
     twinwarp::add_query_command(app);
     CLI11_PARSE(app, argc, argv);
