@@ -4,6 +4,7 @@
 
 #include "api/routes.h"
 #include "client/reading_json.h"
+#include "history/codec.h"
 
 // The descriptions of the plant, which do not change. They are written as text
 // because a document tree for 750,000 objects would exceed the memory budget.
@@ -84,7 +85,8 @@ void add_catalog_routes(ApiContext& context) {
                      [&plant] { return format_layout(plant); });
   add_document_route(context, "/v1/plant", Role::kAny,
                      [&genesis = context.service.get_genesis()] {
-                       return genesis.definition();
+                       // Loading the model has decompressed it before.
+                       return decompress_bytes(genesis.definition()).value();
                      });
 }
 

@@ -79,6 +79,11 @@ absl::Status rename_durably(const std::filesystem::path& source,
   return sync_parent_directory(target);
 }
 
+absl::Status remove_file_durably(const std::filesystem::path& path) {
+  if (unlink(path.c_str()) != 0) return get_file_error("remove", path);
+  return sync_parent_directory(path);
+}
+
 absl::Status create_directories_durably(const std::filesystem::path& path) {
   std::filesystem::path prefix;
   for (const std::filesystem::path& component : path) {

@@ -45,6 +45,7 @@ absl::Status write_file_durably(const std::filesystem::path& path,
                                 std::string_view contents, mode_t mode = 0644);
 absl::Status rename_durably(const std::filesystem::path& source,
                             const std::filesystem::path& target);
+absl::Status remove_file_durably(const std::filesystem::path& path);
 absl::Status create_directories_durably(const std::filesystem::path& path);
 
 // Locks `directory` until the result is destroyed. Fails with kAlreadyExists if

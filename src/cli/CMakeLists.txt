@@ -6,6 +6,7 @@ twinwarp_add_layer(cli DEPENDS
   twinwarp_phold
   twinwarp_scenario
   twinwarp_transport
+  twinwarp_node
 )
 add_executable(twinwarp twinwarp_main.cc)
 target_link_libraries(twinwarp PRIVATE twinwarp_cli)

@@ -36,5 +36,8 @@ void add_simulate_command(CLI::App& app);
 void add_validate_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
+void add_cluster_command(CLI::App& app);
+void add_credentials_command(CLI::App& app);
+void add_node_command(CLI::App& app);
 
 }  // namespace twinwarp

@@ -1,0 +1,5 @@
+twinwarp_add_layer(node DEPENDS
+  twinwarp_api twinwarp_client twinwarp_plant twinwarp_scenario twinwarp_twin
+  nlohmann_json::nlohmann_json OpenSSL::Crypto)
+target_compile_definitions(twinwarp_node
+  PUBLIC TWINWARP_VERSION="${PROJECT_VERSION}")

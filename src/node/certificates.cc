@@ -1,0 +1,149 @@
+#include "node/certificates.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <boost/asio/ip/address.hpp>
+#include <memory>
+
+#include "node/secrets.h"
+
+namespace twinwarp {
+namespace {
+
+template <auto Free>
+struct Deleter {
+  void operator()(auto* object) const { Free(object); }
+};
+using Buffer = std::unique_ptr<BIO, Deleter<BIO_free>>;
+using Certificate = std::unique_ptr<X509, Deleter<X509_free>>;
+using Extension = std::unique_ptr<X509_EXTENSION, Deleter<X509_EXTENSION_free>>;
+using Key = std::unique_ptr<EVP_PKEY, Deleter<EVP_PKEY_free>>;
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+// Validity starts in the past, so that a machine with a wrong clock connects.
+constexpr int kBackdatedDays = 365;
+constexpr int kValidDays = 3650;
+
+absl::Status get_openssl_error(std::string_view operation) {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  return absl::InvalidArgumentError(
+      fmt::format("cannot {}: {}", operation,
+                  reason != nullptr ? reason : "unknown cause"));
+}
+
+Buffer open_buffer(const std::string& text) {
+  return Buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+}
+
+Certificate parse_certificate(const std::string& text) {
+  return Certificate(
+      PEM_read_bio_X509(open_buffer(text).get(), nullptr, nullptr, nullptr));
+}
+
+std::string get_contents(const Buffer& buffer) {
+  BUF_MEM* memory = nullptr;
+  BIO_get_mem_ptr(buffer.get(), &memory);
+  return {memory->data, memory->length};
+}
+
+bool is_ip_address(const std::string& host) {
+  boost::system::error_code error;
+  boost::asio::ip::make_address(host, error);
+  return !error;
+}
+
+// Self-signed if `issuer` and `issuer_key` are null.
+absl::StatusOr<CertifiedKey> create_certified_key(const std::string& name,
+                                                  Extensions extensions,
+                                                  X509* issuer,
+                                                  EVP_PKEY* issuer_key) {
+  const Key key(EVP_EC_gen("P-256"));
+  const Certificate owner(X509_new());
+  X509* const certificate = owner.get();
+  if (issuer == nullptr) {
+    issuer = certificate;
+    issuer_key = key.get();
+  }
+  bool is_ok =
+      key && X509_set_version(certificate, X509_VERSION_3) &&
+      ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate),
+                              generate_random_id()) &&
+      X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdatedDays, 0,
+                       nullptr) &&
+      X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0,
+                       nullptr) &&
+      X509_NAME_add_entry_by_txt(
+          X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
+          reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) &&
+      X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) &&
+      X509_set_pubkey(certificate, key.get());
+
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  extensions.emplace_back(NID_subject_key_identifier, "hash");
+  extensions.emplace_back(NID_authority_key_identifier, "keyid:always");
+  for (const auto& [identifier, value] : extensions) {
+    const Extension extension(
+        X509V3_EXT_conf_nid(nullptr, &context, identifier, value.c_str()));
+    is_ok =
+        is_ok && extension && X509_add_ext(certificate, extension.get(), -1);
+  }
+
+  const Buffer certificate_text(BIO_new(BIO_s_mem()));
+  const Buffer key_text(BIO_new(BIO_s_mem()));
+  if (!is_ok || !X509_sign(certificate, issuer_key, EVP_sha256()) ||
+      !PEM_write_bio_X509(certificate_text.get(), certificate) ||
+      !PEM_write_bio_PrivateKey(key_text.get(), key.get(), nullptr, nullptr, 0,
+                                nullptr, nullptr)) {
+    return get_openssl_error("create the certificate of " + name);
+  }
+  return CertifiedKey{get_contents(certificate_text), get_contents(key_text)};
+}
+
+}  // namespace
+
+absl::StatusOr<CertifiedKey> create_authority() {
+  return create_certified_key(
+      fmt::format("twinwarp authority {:016x}", generate_random_id()),
+      {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+       {NID_key_usage, "critical,keyCertSign"}},
+      nullptr, nullptr);
+}
+
+absl::StatusOr<CertifiedKey> issue_certificate(
+    const CertifiedKey& authority, const std::string& name,
+    const std::vector<std::string>& hosts) {
+  const Certificate issuer = parse_certificate(authority.certificate);
+  const Key issuer_key(PEM_read_bio_PrivateKey(
+      open_buffer(authority.private_key).get(), nullptr, nullptr, nullptr));
+  if (!issuer || !issuer_key ||
+      !X509_check_private_key(issuer.get(), issuer_key.get())) {
+    return get_openssl_error("load the authority's certificate and key");
+  }
+  std::vector<std::string> names;
+  names.reserve(hosts.size());
+  for (const std::string& host : hosts) {
+    names.push_back((is_ip_address(host) ? "IP:" : "DNS:") + host);
+  }
+  return create_certified_key(
+      name,
+      {{NID_basic_constraints, "critical,CA:FALSE"},
+       {NID_key_usage, "critical,digitalSignature"},
+       {NID_ext_key_usage, "serverAuth,clientAuth"},
+       {NID_subject_alt_name, fmt::format("{}", fmt::join(names, ","))}},
+      issuer.get(), issuer_key.get());
+}
+
+bool is_certificate_valid_for(const std::string& certificate,
+                              const std::string& host) {
+  const Certificate parsed = parse_certificate(certificate);
+  if (!parsed) return false;
+  return (is_ip_address(host) ? X509_check_ip_asc(parsed.get(), host.c_str(), 0)
+                              : X509_check_host(parsed.get(), host.c_str(), 0,
+                                                0, nullptr)) == 1;
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,274 @@
+#include "node/cluster_config.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <regex>
+#include <set>
+#include <thread>
+
+#include "absl/strings/str_replace.h"
+#include "base/files.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+// Reads the fields of one JSON object, and collects the first error.
+class FieldReader {
+ public:
+  FieldReader(const json& object, std::string prefix, absl::Status& status)
+      : object_(object), prefix_(std::move(prefix)), status_(status) {
+    if (!object.is_object()) {
+      status_.Update(absl::InvalidArgumentError(fmt::format(
+          "{} must be a JSON object", prefix_.empty() ? "the file" : prefix_)));
+    }
+  }
+
+  void reject_field(const std::string& name, std::string_view reason) {
+    const std::string value =
+        object_.contains(name) ? "=" + object_[name].dump().substr(0, 80) : "";
+    status_.Update(absl::InvalidArgumentError(
+        fmt::format("{}{}{}{}: {}", prefix_, prefix_.empty() ? "" : ".", name,
+                    value, reason)));
+  }
+
+  const json* find_field(const std::string& name) {
+    known_names_.insert(name);
+    return object_.contains(name) ? &object_[name] : nullptr;
+  }
+
+  std::optional<std::string> read_string(const std::string& name) {
+    const json* value = find_field(name);
+    if (value == nullptr) return std::nullopt;
+    if (value->is_string() && *value != "") return value->get<std::string>();
+    reject_field(name, "must be a non-empty string");
+    return std::nullopt;
+  }
+
+  std::uint64_t read_integer(const std::string& name, std::uint64_t fallback,
+                             std::uint64_t minimum, std::uint64_t maximum) {
+    const json* value = find_field(name);
+    if (value == nullptr) return fallback;
+    if (value->is_number_unsigned() && value->get<std::uint64_t>() >= minimum &&
+        value->get<std::uint64_t>() <= maximum) {
+      return value->get<std::uint64_t>();
+    }
+    reject_field(name, fmt::format("must be an integer from {} to {}", minimum,
+                                   maximum));
+    return fallback;
+  }
+
+  Duration read_duration(const std::string& name, Duration fallback,
+                         Duration minimum, Duration maximum) {
+    const auto text = read_string(name);
+    if (!text) return fallback;
+    const auto duration = parse_duration(*text);
+    if (duration.ok() && *duration >= minimum && *duration <= maximum) {
+      return *duration;
+    }
+    reject_field(
+        name, fmt::format("must be a duration from {} to {}",
+                          format_duration(minimum), format_duration(maximum)));
+    return fallback;
+  }
+
+  void reject_unknown_fields() {
+    if (!object_.is_object()) return;
+    for (const auto& entry : object_.items()) {
+      if (known_names_.contains(entry.key())) continue;
+      reject_field(entry.key(), fmt::format("unknown field; expected one of {}",
+                                            fmt::join(known_names_, ", ")));
+    }
+  }
+
+ private:
+  const json& object_;
+  const std::string prefix_;
+  absl::Status& status_;
+  std::set<std::string> known_names_;
+};
+
+const google::protobuf::FieldDescriptor* get_descriptor(
+    const SettingField& field) {
+  return pb::Settings::descriptor()->FindFieldByName(field.name);
+}
+
+void read_settings(FieldReader reader, pb::Settings& settings) {
+  // Keeps sums of times and settings far from overflow.
+  constexpr Duration kMaxSetting = 50 * 365 * 24 * kHour;
+  for (const SettingField& field : kSettingFields) {
+    pb::Settings::GetReflection()->SetInt64(
+        &settings, get_descriptor(field),
+        reader.read_duration(field.name, get_setting(settings, field),
+                             field.minimum, kMaxSetting));
+  }
+  reader.reject_unknown_fields();
+}
+
+void read_memory_budget(FieldReader& reader, std::size_t& budget_bytes) {
+  const auto text = reader.read_string("memory_budget");
+  if (!text) return;
+  std::smatch match;
+  if (std::regex_match(*text, match, std::regex("([0-9]{1,7}) ?([MG])iB"))) {
+    budget_bytes = std::stoull(match[1]) << (match[2] == "G" ? 30 : 20);
+  }
+  if (match.empty() || budget_bytes < (std::size_t{64} << 20)) {
+    reader.reject_field(
+        "memory_budget",
+        "must be a size such as 512MiB or 2GiB, at least 64MiB");
+  }
+}
+
+std::string get_default_listen_host(const std::string& host) {
+  if (host == "localhost") return "127.0.0.1";
+  if (is_loopback_host(host)) return host;
+  return host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+}
+
+NodeConfig read_node(FieldReader reader, const std::string& data_directory,
+                     bool has_credentials) {
+  NodeConfig node;
+  const auto address =
+      parse_host_port(reader.read_string("address").value_or(""));
+  if (!address.ok()) reader.reject_field("address", "must be host:port");
+  node.address = address.value_or(HostPort{});
+
+  node.url = reader.read_string("url").value_or("");
+  if (node.url.ends_with('/')) node.url.pop_back();
+  const std::size_t scheme_size = node.url.find("://") + 3;
+  const auto http_address =
+      parse_host_port(node.url.substr(std::min(scheme_size, node.url.size())));
+  node.http_address = http_address.value_or(node.address);
+
+  const auto listen_host = reader.read_string("listen");
+  node.listen_host =
+      listen_host.value_or(get_default_listen_host(node.address.host));
+  node.http_listen_host =
+      listen_host.value_or(get_default_listen_host(node.http_address.host));
+  if (!has_credentials && !(is_loopback_host(node.listen_host) &&
+                            is_loopback_host(node.http_listen_host))) {
+    reader.reject_field(
+        listen_host                          ? "listen"
+        : is_loopback_host(node.listen_host) ? "url"
+                                             : "address",
+        "a node that listens beyond loopback requires credentials; set "
+        "\"credentials\" to a directory and run `twinwarp credentials create`");
+  }
+  if (!http_address.ok() ||
+      !node.url.starts_with(has_credentials ? "https://" : "http://")) {
+    reader.reject_field("url", has_credentials
+                                   ? "must be https://host:port"
+                                   : "must be http://host:port, because "
+                                     "\"credentials\" is not set");
+  }
+
+  node.data_directory = reader.read_string("data_dir").value_or(data_directory);
+  reader.reject_unknown_fields();
+  return node;
+}
+
+absl::Status check_distinct_addresses(const std::vector<NodeConfig>& nodes) {
+  std::set<std::string> used;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    for (const HostPort& address :
+         {nodes[index].address, nodes[index].http_address}) {
+      if (used.insert(format_host_port(address)).second) continue;
+      return absl::InvalidArgumentError(fmt::format(
+          "nodes[{}]: {} is listed twice", index, format_host_port(address)));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+Duration get_setting(const pb::Settings& settings, const SettingField& field) {
+  return pb::Settings::GetReflection()->GetInt64(settings,
+                                                 get_descriptor(field));
+}
+
+absl::StatusOr<ClusterConfig> parse_cluster_config(
+    const json& document, const std::filesystem::path& base_directory) {
+  absl::Status status;
+  FieldReader reader(document, "", status);
+  const json* format = reader.find_field("format");
+  if (format == nullptr || *format != kConfigFormat) {
+    reader.reject_field(
+        "format", fmt::format("this release supports configuration format {}",
+                              kConfigFormat));
+  }
+  ClusterConfig config;
+  if (const auto path = reader.read_string("plant")) {
+    config.plant_file = base_directory / *path;
+  }
+  if (const auto path = reader.read_string("credentials")) {
+    config.credentials_directory = base_directory / *path;
+  }
+  config.seed = reader.read_integer("seed", config.seed, 0, UINT64_MAX);
+  config.cluster_token = reader.read_string("cluster_token").value_or("");
+  if (config.cluster_token.size() > 1024) {
+    reader.reject_field("cluster_token", "must be at most 1024 bytes");
+  }
+  read_memory_budget(reader, config.memory_budget_bytes);
+  config.scenario_thread_count = reader.read_integer(
+      "scenario_threads",
+      std::clamp(std::thread::hardware_concurrency(), 1U, 4U), 1, 256);
+  config.forecast_horizon = reader.read_duration(
+      "forecast_horizon", config.forecast_horizon, 0, 24 * kHour);
+  if (const json* settings = reader.find_field("settings")) {
+    read_settings(FieldReader(*settings, "settings", status), config.settings);
+  }
+
+  const std::string data_directory =
+      reader.read_string("data_dir").value_or("/var/lib/twinwarp/node-{index}");
+  const json* nodes = reader.find_field("nodes");
+  if (nodes == nullptr || !nodes->is_array() ||
+      (nodes->size() != 1 && nodes->size() < 5)) {
+    reader.reject_field("nodes", "must list 1 node, or at least 5");
+    return status;
+  }
+  for (const json& entry : *nodes) {
+    const std::string index = std::to_string(config.nodes.size());
+    NodeConfig& node = config.nodes.emplace_back(
+        read_node(FieldReader(entry, "nodes[" + index + "]", status),
+                  data_directory, config.credentials_directory.has_value()));
+    node.data_directory =
+        base_directory /
+        absl::StrReplaceAll(node.data_directory.string(), {{"{index}", index}});
+  }
+  reader.reject_unknown_fields();
+  TWINWARP_RETURN_IF_ERROR(status);
+  TWINWARP_RETURN_IF_ERROR(check_distinct_addresses(config.nodes));
+  return config;
+}
+
+absl::StatusOr<json> read_json_file(const std::filesystem::path& path) {
+  TWINWARP_ASSIGN_OR_RETURN(const std::string text, read_file(path));
+  try {
+    return json::parse(text, nullptr, true, /*ignore_comments=*/true);
+  } catch (const json::exception& error) {
+    return absl::InvalidArgumentError(
+        fmt::format("{}: {}", path.string(), error.what()));
+  }
+}
+
+absl::StatusOr<ClusterConfig> load_cluster_config(
+    const std::filesystem::path& path) {
+  TWINWARP_ASSIGN_OR_RETURN(const json document, read_json_file(path));
+  auto config = parse_cluster_config(
+      document, std::filesystem::absolute(path).parent_path());
+  if (config.ok()) return config;
+  return absl::InvalidArgumentError(fmt::format(
+      "{}: {}", path.string(), std::string(config.status().message())));
+}
+
+absl::Status check_node_index(const ClusterConfig& config, std::size_t index) {
+  if (index < config.nodes.size()) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "--node={} must be from 0 to {}", index, config.nodes.size() - 1));
+}
+
+}  // namespace twinwarp

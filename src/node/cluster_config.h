@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "cluster/settings.h"
+#include "transport/address.h"
+
+// The one configuration file of all nodes; see docs/configuration.md.
+namespace twinwarp {
+
+inline constexpr int kConfigFormat = 1;
+
+// One field of pb::Settings, under its name in the configuration file.
+struct SettingField {
+  const char* name;
+  const char* description;
+  Duration minimum;
+};
+
+inline constexpr std::array<SettingField, 8> kSettingFields = {{
+    {"lateness", "How late a writer that sends no watermarks may be", 0},
+    {"max_hold", "How long a lagging source holds the commit point", 0},
+    {"max_ahead", "How far ahead of wall-clock a reading may be", kSecond},
+    {"failure_timeout", "The silence after which a node is suspected",
+     50 * kMillisecond},
+    {"grace_period", "How long recovery waits for absent disks", 0},
+    {"segment_duration", "The length of a history segment", 100 * kMillisecond},
+    {"retention", "The age at which history is deleted; 0s keeps it", 0},
+    {"round_interval", "The minimum time between commit rounds", kMillisecond},
+}};
+
+Duration get_setting(const pb::Settings& settings, const SettingField& field);
+
+struct NodeConfig {
+  // Where other nodes connect.
+  HostPort address;
+  std::string url;
+  // The host and port of `url`.
+  HostPort http_address;
+  // The IP addresses to listen on, for nodes and for clients.
+  std::string listen_host;
+  std::string http_listen_host;
+  std::filesystem::path data_directory;
+};
+
+struct ClusterConfig {
+  // Read only by `cluster init`, which stores them in the genesis.
+  std::filesystem::path plant_file;
+  std::uint64_t seed = 1;
+  pb::Settings settings = get_default_settings();
+
+  std::vector<NodeConfig> nodes;
+  // Set unless every node is on loopback.
+  std::optional<std::filesystem::path> credentials_directory;
+  std::string cluster_token;
+  std::size_t memory_budget_bytes = std::size_t{512} << 20;
+  std::size_t scenario_thread_count = 1;
+  Duration forecast_horizon = 8 * kHour;
+};
+
+// Resolves relative paths against `base_directory`. An error names the field.
+absl::StatusOr<ClusterConfig> parse_cluster_config(
+    const nlohmann::json& document,
+    const std::filesystem::path& base_directory);
+
+absl::StatusOr<nlohmann::json> read_json_file(
+    const std::filesystem::path& path);
+
+absl::StatusOr<ClusterConfig> load_cluster_config(
+    const std::filesystem::path& path);
+
+// Fails unless `index` is one of the configured nodes.
+absl::Status check_node_index(const ClusterConfig& config, std::size_t index);
+
+}  // namespace twinwarp

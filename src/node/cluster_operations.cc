@@ -1,0 +1,219 @@
+#include "node/cluster_operations.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/files.h"
+#include "base/system_clock.h"
+#include "node/credentials.h"
+#include "node/genesis.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+absl::Status name_node(const ClusterConfig& config, NodeIndex node,
+                       const absl::Status& status) {
+  return {status.code(),
+          fmt::format("node {} at {}: {}", node, config.nodes[node].url,
+                      std::string(status.message()))};
+}
+
+// Returns kUnavailable unless the coordinator answers and no copy is missing.
+absl::StatusOr<json> fetch_repaired_status(HttpClient& client) {
+  TWINWARP_ASSIGN_OR_RETURN(json status,
+                            client.request_json("GET", "/v1/status"));
+  if (status.at("confirmed") != true) {
+    return absl::UnavailableError("the coordinator does not answer");
+  }
+  if (status.at("missing_segment_count") != 0) {
+    return absl::UnavailableError(fmt::format(
+        "missing_segment_count={}", status.at("missing_segment_count").dump()));
+  }
+  return status;
+}
+
+absl::Status check_full_redundancy(HttpClient& client) {
+  TWINWARP_ASSIGN_OR_RETURN(const json status, fetch_repaired_status(client));
+  for (const json& node : status.at("nodes")) {
+    if (node.at("state") == "evicted") {
+      return absl::UnavailableError(
+          fmt::format("node {} is evicted", node.at("index").dump()));
+    }
+  }
+  if (status.at("voters").size() < get_voter_count(status.at("nodes").size())) {
+    return absl::UnavailableError(
+        fmt::format("only the nodes {} vote", status.at("voters").dump()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_node_has_no_lp(HttpClient& client, NodeIndex node) {
+  TWINWARP_ASSIGN_OR_RETURN(const json status, fetch_repaired_status(client));
+  for (const json& lp : status.at("lps")) {
+    const json& replicas = lp.at("replicas");
+    if (std::find(replicas.begin(), replicas.end(), node) != replicas.end()) {
+      return absl::UnavailableError(fmt::format("node {} still holds LP {}",
+                                                node, lp.at("index").dump()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Waits until `check` has held for longer than the coordinator needs to notice
+// a change, because a status may still describe the previous epoch.
+absl::Status wait_until_stable(const std::function<absl::Status()>& check,
+                               Duration timeout) {
+  constexpr Duration kStableDuration = kSecond;
+  const SystemClock clock;
+  Time last_failure_time = clock.get_monotonic_time();
+  return retry_until_available(
+      [&] {
+        absl::Status status = check();
+        const Time now = clock.get_monotonic_time();
+        if (!status.ok()) last_failure_time = now;
+        if (now - last_failure_time < kStableDuration) {
+          status.Update(absl::UnavailableError("the placement is changing"));
+        }
+        return status;
+      },
+      timeout + kStableDuration);
+}
+
+}  // namespace
+
+absl::Status retry_until_available(const std::function<absl::Status()>& attempt,
+                                   Duration timeout) {
+  constexpr std::chrono::milliseconds kRetryInterval(25);
+  const SystemClock clock;
+  const Time start_time = clock.get_monotonic_time();
+  while (true) {
+    absl::Status status = attempt();
+    if (!absl::IsUnavailable(status)) return status;
+    if (clock.get_monotonic_time() - start_time > timeout) {
+      return absl::DeadlineExceededError(
+          fmt::format("timed out after {}: {}", format_duration(timeout),
+                      std::string(status.message())));
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+absl::StatusOr<json> fetch_node_state(const ClusterConfig& config,
+                                      NodeIndex node) {
+  TWINWARP_ASSIGN_OR_RETURN(ClientOptions options,
+                            get_admin_client_options(config, node));
+  options.timeout = 5 * kSecond;
+  auto state = HttpClient(options).request_json("GET", "/v1/node");
+  if (!state.ok()) return name_node(config, node, state.status());
+  if (state->at("index") != node) {
+    return name_node(config, node,
+                     absl::FailedPreconditionError("it runs with --node " +
+                                                   state->at("index").dump()));
+  }
+  return state;
+}
+
+absl::Status check_nodes_are_empty(const ClusterConfig& config,
+                                   Duration timeout) {
+  NodeIndex node = 0;
+  return retry_until_available(
+      [&]() -> absl::Status {
+        for (; node < config.nodes.size(); ++node) {
+          TWINWARP_ASSIGN_OR_RETURN(const json state,
+                                    fetch_node_state(config, node));
+          if (state.at("cluster_id").is_null()) continue;
+          return name_node(
+              config, node,
+              absl::AlreadyExistsError("it already belongs to cluster " +
+                                       state.at("cluster_id").dump()));
+        }
+        return absl::OkStatus();
+      },
+      timeout);
+}
+
+// In index order, so that node 0 decides between concurrent attempts.
+absl::Status send_genesis(const ClusterConfig& config,
+                          const pb::Genesis& genesis, Duration timeout) {
+  const std::string body = genesis.SerializeAsString();
+  const auto send_to_node = [&](NodeIndex node) -> absl::Status {
+    TWINWARP_ASSIGN_OR_RETURN(ClientOptions options,
+                              get_admin_client_options(config, node));
+    options.timeout = timeout;
+    TWINWARP_ASSIGN_OR_RETURN(
+        const ClientResponse response,
+        HttpClient(options).send_request("POST", "/v1/cluster", body,
+                                         "application/octet-stream"));
+    return convert_to_status(response);
+  };
+  for (NodeIndex node = 0; node < get_voter_count(genesis.node_count());
+       ++node) {
+    TWINWARP_RETURN_IF_ERROR(retry_until_available(
+        [&] { return name_node(config, node, send_to_node(node)); }, timeout));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status initialize_cluster(const ClusterConfig& config, Duration timeout) {
+  if (config.plant_file.empty()) {
+    return absl::InvalidArgumentError("the configuration lacks \"plant\"");
+  }
+  TWINWARP_ASSIGN_OR_RETURN(const std::string plant_text,
+                            read_file(config.plant_file));
+  TWINWARP_RETURN_IF_ERROR(check_nodes_are_empty(config, timeout));
+  TWINWARP_ASSIGN_OR_RETURN(const pb::Genesis genesis,
+                            create_genesis(config, plant_text));
+  TWINWARP_RETURN_IF_ERROR(send_genesis(config, genesis, timeout));
+  TWINWARP_ASSIGN_OR_RETURN(const ClientOptions options,
+                            get_admin_client_options(config, 0));
+  HttpClient client(options);
+  return wait_for_commit_advance(client, timeout);
+}
+
+absl::Status wait_for_commit_advance(HttpClient& client, Duration timeout) {
+  json first_answer;
+  absl::Status status = retry_until_available(
+      [&]() -> absl::Status {
+        TWINWARP_ASSIGN_OR_RETURN(const json answer,
+                                  client.request_json("GET", "/v1/commit"));
+        if (first_answer.is_null()) first_answer = answer.at("commit_point");
+        return answer.at("commit_point") != first_answer
+                   ? absl::OkStatus()
+                   : absl::UnavailableError(
+                         "the commit point does not advance");
+      },
+      timeout);
+  if (!absl::IsDeadlineExceeded(status)) return status;
+  const auto cluster_status = client.request_json("GET", "/v1/status");
+  if (!cluster_status.ok()) return status;
+  return absl::DeadlineExceededError(
+      fmt::format("{}; {}; warnings: {}", std::string(status.message()),
+                  cluster_status->at("holding_commit").get<std::string>(),
+                  cluster_status->at("warnings").dump()));
+}
+
+absl::Status wait_for_full_redundancy(HttpClient& client, Duration timeout) {
+  return wait_until_stable([&] { return check_full_redundancy(client); },
+                           timeout);
+}
+
+absl::Status set_node_drained(HttpClient& client, NodeIndex node,
+                              bool is_drained, Duration timeout) {
+  TWINWARP_RETURN_IF_ERROR(retry_until_available(
+      [&] {
+        return client
+            .request_json(is_drained ? "PUT" : "DELETE",
+                          fmt::format("/v1/nodes/{}/drain", node))
+            .status();
+      },
+      timeout));
+  if (!is_drained) return absl::OkStatus();
+  return wait_until_stable([&] { return check_node_has_no_lp(client, node); },
+                           timeout);
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+
+#include "client/http_client.h"
+#include "node/cluster_config.h"
+#include "transport/network.h"
+
+// What operators do to a cluster over HTTP. Every call blocks.
+namespace twinwarp {
+
+// Repeats `attempt` while it returns kUnavailable. After `timeout`, fails with
+// kDeadlineExceeded and the last message.
+absl::Status retry_until_available(const std::function<absl::Status()>& attempt,
+                                   Duration timeout);
+
+// Returns the response to GET /v1/node.
+absl::StatusOr<nlohmann::json> fetch_node_state(const ClusterConfig& config,
+                                                NodeIndex node);
+
+// Waits for every configured node, and fails if one belongs to a cluster.
+absl::Status check_nodes_are_empty(const ClusterConfig& config,
+                                   Duration timeout);
+
+// Sends `genesis` to the control nodes. May be repeated with the same genesis.
+absl::Status send_genesis(const ClusterConfig& config,
+                          const pb::Genesis& genesis, Duration timeout);
+
+// Creates a cluster on running, empty nodes, and waits until it commits.
+absl::Status initialize_cluster(const ClusterConfig& config, Duration timeout);
+
+absl::Status wait_for_commit_advance(HttpClient& client, Duration timeout);
+
+// Waits until one more node may be stopped: no node is evicted, every control
+// node votes, and all history has its copies.
+absl::Status wait_for_full_redundancy(HttpClient& client, Duration timeout);
+
+// Drains `node` and waits until it holds no LP, or lets it take LPs again.
+absl::Status set_node_drained(HttpClient& client, NodeIndex node,
+                              bool is_drained, Duration timeout);
+
+}  // namespace twinwarp

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "api/router.h"
+#include "client/http_client.h"
+#include "node/cluster_config.h"
+#include "transport/tcp_network.h"
+
+// The credentials directory; docs/security.md lists its files.
+namespace twinwarp {
+
+// Creates whatever `config` needs and its credentials directory lacks: the
+// authority, a certificate for each node, and at first a token for each role.
+absl::Status create_credentials(const ClusterConfig& config);
+
+// Writes a new token to tokens/NAME.token and records its hash.
+absl::Status add_token(const std::filesystem::path& directory,
+                       const std::string& name, const std::string& role);
+absl::Status revoke_token(const std::filesystem::path& directory,
+                          const std::string& name);
+
+// Returns the role of each token, by the compute_sha256 of the token.
+absl::StatusOr<std::map<std::string, Role>> load_token_roles(
+    const std::filesystem::path& directory);
+
+TlsFiles get_tls_files(const std::filesystem::path& directory, NodeIndex node);
+
+// Returns the options of an admin client of `node`.
+absl::StatusOr<ClientOptions> get_admin_client_options(
+    const ClusterConfig& config, NodeIndex node);
+
+}  // namespace twinwarp

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string_view>
+
+#include "cluster/partitioned_model.h"
+#include "node/cluster_config.h"
+
+// A genesis's definition is the compressed result of plant::pin_plant.
+namespace twinwarp {
+
+// Returns the genesis of a new cluster that starts now.
+absl::StatusOr<pb::Genesis> create_genesis(const ClusterConfig& config,
+                                           std::string_view plant_text);
+
+absl::StatusOr<PartitionedModel> load_genesis_model(const pb::Genesis& genesis);
+
+}  // namespace twinwarp

@@ -1,0 +1,210 @@
+#include "node/local_cluster.h"
+
+#include <fmt/format.h>
+
+#include "node/cluster_operations.h"
+#include "node/credentials.h"
+#include "node/genesis.h"
+#include "node/secrets.h"
+
+namespace twinwarp {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr const char* kPlantHashFile = "plant.sha256";
+// Exists from the creation of the directory until every control node has the
+// genesis. Nothing else makes `cluster up` create a cluster.
+constexpr const char* kPendingGenesisFile = "pending-genesis";
+// How long `cluster up` waits for the remaining nodes once commit advances.
+constexpr Duration kJoinTimeout = 10 * kSecond;
+
+absl::Status prepare_new_cluster(LocalNodes& nodes,
+                                 const LocalClusterOptions& options) {
+  const fs::path& directory = nodes.get_directory();
+  if (fs::exists(directory / "data") ||
+      fs::exists(directory / "cluster.json")) {
+    return absl::FailedPreconditionError(
+        fmt::format("--data-dir=\"{}\" has node data or a cluster.json, but no "
+                    "node-config.json",
+                    directory.string()));
+  }
+  if (options.plant_file.empty()) {
+    return absl::InvalidArgumentError("a new cluster needs --plant");
+  }
+  json document = {{"format", kConfigFormat},
+                   {"data_dir", "data/node-{index}"},
+                   {"scenario_threads", 1U}};
+  document.merge_patch(options.config_changes);
+  TWINWARP_RETURN_IF_ERROR(
+      nodes.set_config(std::move(document), options.node_count.value_or(5)));
+  TWINWARP_ASSIGN_OR_RETURN(const std::string plant_text,
+                            read_file(options.plant_file));
+  TWINWARP_ASSIGN_OR_RETURN(const pb::Genesis genesis,
+                            create_genesis(nodes.get_config(), plant_text));
+  TWINWARP_RETURN_IF_ERROR(write_file_durably(directory / kPlantHashFile,
+                                              compute_sha256(plant_text)));
+  return write_file_durably(directory / kPendingGenesisFile,
+                            genesis.SerializeAsString());
+}
+
+absl::Status prepare_restart(LocalNodes& nodes,
+                             const LocalClusterOptions& options) {
+  const ClusterConfig stored = nodes.get_config();
+  const auto reject_option = [&](std::string_view option,
+                                 std::string_view stored_value) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} differs from the existing cluster in \"{}\", which has {}", option,
+        nodes.get_directory().string(), stored_value));
+  };
+  if (!options.plant_file.empty()) {
+    TWINWARP_ASSIGN_OR_RETURN(const std::string plant_text,
+                              read_file(options.plant_file));
+    TWINWARP_ASSIGN_OR_RETURN(
+        const std::string hash,
+        read_file(nodes.get_directory() / kPlantHashFile));
+    if (compute_sha256(plant_text) != hash) {
+      return reject_option("--plant=" + options.plant_file.string(),
+                           "a plant file with SHA-256 " + hash);
+    }
+  }
+  if (options.node_count.value_or(stored.nodes.size()) != stored.nodes.size()) {
+    return reject_option(fmt::format("--nodes={}", *options.node_count),
+                         fmt::format("{} nodes", stored.nodes.size()));
+  }
+  json document = nodes.get_document();
+  document.merge_patch(options.config_changes);
+  TWINWARP_RETURN_IF_ERROR(nodes.set_config(std::move(document), 0));
+  const ClusterConfig& requested = nodes.get_config();
+  if (requested.seed != stored.seed) {
+    return reject_option(fmt::format("--seed={}", requested.seed),
+                         fmt::format("seed {}", stored.seed));
+  }
+  for (const SettingField& field : kSettingFields) {
+    const Duration value = get_setting(requested.settings, field);
+    const Duration stored_value = get_setting(stored.settings, field);
+    if (value == stored_value) continue;
+    return reject_option(
+        fmt::format("{}={}", field.name, format_duration(value)),
+        format_duration(stored_value));
+  }
+  return absl::OkStatus();
+}
+
+// Keeps the nodes apart from those of a copy of the directory, which know the
+// same addresses.
+absl::Status renew_token_if_stopped(LocalNodes& nodes) {
+  for (const NodeIndex node : nodes.list_nodes()) {
+    if (nodes.is_running(node)) return absl::OkStatus();
+  }
+  json document = nodes.get_document();
+  document["cluster_token"] = generate_token();
+  return nodes.set_config(std::move(document), 0);
+}
+
+absl::Status send_pending_genesis(const LocalNodes& nodes, Duration timeout) {
+  const fs::path path = nodes.get_directory() / kPendingGenesisFile;
+  if (!fs::exists(path)) return absl::OkStatus();
+  TWINWARP_ASSIGN_OR_RETURN(const std::string bytes, read_file(path));
+  pb::Genesis genesis;
+  if (!genesis.ParseFromString(bytes)) {
+    return absl::DataLossError(path.string() + " is damaged");
+  }
+  TWINWARP_RETURN_IF_ERROR(send_genesis(nodes.get_config(), genesis, timeout));
+  return remove_file_durably(path);
+}
+
+absl::Status wait_until_ready(const ClusterConfig& config,
+                              std::span<const NodeIndex> nodes,
+                              Duration timeout) {
+  return retry_until_available(
+      [&]() -> absl::Status {
+        for (; !nodes.empty(); nodes = nodes.subspan(1)) {
+          TWINWARP_ASSIGN_OR_RETURN(const json state,
+                                    fetch_node_state(config, nodes.front()));
+          if (state.at("ready") == true) continue;
+          return absl::UnavailableError(
+              fmt::format("node {} has not joined", nodes.front()));
+        }
+        return absl::OkStatus();
+      },
+      timeout);
+}
+
+// Returns a client of the first node that has its database open.
+absl::StatusOr<HttpClient> create_client(const ClusterConfig& config) {
+  NodeIndex node = 0;
+  while (node + 1 < config.nodes.size() &&
+         !fetch_node_state(config, node).ok()) {
+    ++node;
+  }
+  TWINWARP_ASSIGN_OR_RETURN(ClientOptions options,
+                            get_admin_client_options(config, node));
+  return HttpClient(std::move(options));
+}
+
+absl::Status start_and_join(LocalNodes& nodes, NodeIndex node,
+                            Duration timeout) {
+  TWINWARP_RETURN_IF_ERROR(nodes.start_nodes({&node, 1}, timeout));
+  TWINWARP_RETURN_IF_ERROR(
+      wait_until_ready(nodes.get_config(), {&node, 1}, timeout));
+  TWINWARP_ASSIGN_OR_RETURN(HttpClient client,
+                            create_client(nodes.get_config()));
+  return wait_for_full_redundancy(client, timeout);
+}
+
+}  // namespace
+
+absl::Status start_local_cluster(LocalNodes& nodes,
+                                 const LocalClusterOptions& options,
+                                 Duration timeout) {
+  TWINWARP_RETURN_IF_ERROR(nodes.has_config()
+                               ? prepare_restart(nodes, options)
+                               : prepare_new_cluster(nodes, options));
+  TWINWARP_RETURN_IF_ERROR(renew_token_if_stopped(nodes));
+  const std::vector<NodeIndex> indexes = nodes.list_nodes();
+  TWINWARP_RETURN_IF_ERROR(nodes.start_nodes(indexes, timeout));
+  absl::Status status = send_pending_genesis(nodes, timeout);
+  if (status.ok() && check_nodes_are_empty(nodes.get_config(), 0).ok()) {
+    status = absl::FailedPreconditionError(
+        "the data_dir of every node is empty; restore them, or use another "
+        "--data-dir for a new cluster");
+  }
+  if (!status.ok()) {
+    nodes.stop_nodes(indexes).IgnoreError();
+    return status;
+  }
+  TWINWARP_ASSIGN_OR_RETURN(HttpClient client,
+                            create_client(nodes.get_config()));
+  status = wait_for_commit_advance(client, timeout);
+  if (!status.ok()) {
+    return {status.code(), std::string(status.message()) +
+                               "; the nodes keep running until `cluster down`"};
+  }
+  wait_until_ready(nodes.get_config(), indexes, kJoinTimeout).IgnoreError();
+  return absl::OkStatus();
+}
+
+absl::Status add_local_node(LocalNodes& nodes, Duration timeout) {
+  const NodeIndex node = nodes.get_config().nodes.size();
+  if (node == 1) {
+    return absl::FailedPreconditionError("a one-node cluster cannot grow");
+  }
+  TWINWARP_RETURN_IF_ERROR(nodes.set_config(nodes.get_document(), node + 1));
+  return start_and_join(nodes, node, timeout);
+}
+
+absl::Status restart_local_nodes(LocalNodes& nodes, Duration timeout) {
+  TWINWARP_ASSIGN_OR_RETURN(HttpClient client,
+                            create_client(nodes.get_config()));
+  TWINWARP_RETURN_IF_ERROR(wait_for_full_redundancy(client, timeout));
+  for (const NodeIndex node : nodes.list_nodes()) {
+    fmt::print(stderr, "restarting node {}\n", node);
+    TWINWARP_RETURN_IF_ERROR(nodes.stop_nodes({&node, 1}));
+    TWINWARP_RETURN_IF_ERROR(start_and_join(nodes, node, timeout));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace twinwarp

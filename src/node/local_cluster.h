@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "node/local_nodes.h"
+
+// The commands that manage a loopback cluster. Every call blocks.
+namespace twinwarp {
+
+struct LocalClusterOptions {
+  // Needed for a new cluster. Otherwise they must match it, if set.
+  std::filesystem::path plant_file;
+  std::optional<std::size_t> node_count;
+  // A JSON merge patch for the configuration file.
+  nlohmann::json config_changes = nlohmann::json::object();
+};
+
+// Creates or restarts the cluster, and waits until its commit point advances.
+absl::Status start_local_cluster(LocalNodes& nodes,
+                                 const LocalClusterOptions& options,
+                                 Duration timeout);
+
+// Starts a node with the next index and an empty disk.
+absl::Status add_local_node(LocalNodes& nodes, Duration timeout);
+
+// Restarts the nodes one by one, each time from full redundancy.
+absl::Status restart_local_nodes(LocalNodes& nodes, Duration timeout);
+
+}  // namespace twinwarp

@@ -1,0 +1,131 @@
+#include "node/node_incarnation.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+
+#include "node/credentials.h"
+#include "node/genesis.h"
+#include "node/secrets.h"
+
+namespace twinwarp {
+
+NodeIncarnation::NodeIncarnation(const ClusterConfig& config, NodeIndex index,
+                                 boost::asio::io_context& io_context,
+                                 const Clock& clock, ApiServer& api_server)
+    : config_(config),
+      index_(index),
+      io_context_(io_context),
+      clock_(clock),
+      api_server_(api_server),
+      incarnation_(generate_random_id()),
+      executor_(config.scenario_thread_count),
+      completion_descriptor_(io_context,
+                             dup(executor_.get_completion_descriptor())),
+      tick_timer_(io_context) {}
+
+NodeIncarnation::~NodeIncarnation() { api_server_.detach_service(); }
+
+TcpNetworkOptions NodeIncarnation::get_network_options() const {
+  TcpNetworkOptions options{
+      .index = index_,
+      .listen_host = config_.nodes[index_].listen_host,
+      .format_version = kFormatVersion,
+      .token = config_.cluster_token,
+      .queue_limit_bytes = config_.memory_budget_bytes / 4};
+  for (const NodeConfig& node : config_.nodes) {
+    options.addresses.push_back(format_host_port(node.address));
+  }
+  if (config_.credentials_directory) {
+    options.tls = get_tls_files(*config_.credentials_directory, index_);
+  }
+  return options;
+}
+
+absl::Status NodeIncarnation::start(
+    const std::filesystem::path& database_directory) {
+  TWINWARP_ASSIGN_OR_RETURN(
+      storage_, DiskStorage::open(database_directory, [this](auto function) {
+        boost::asio::post(io_context_, std::move(function));
+      }));
+  TWINWARP_ASSIGN_OR_RETURN(
+      network_, TcpNetwork::create(io_context_, get_network_options()));
+  network_->set_handler(*this);
+  twin_.emplace(
+      TwinNodeOptions{
+          .index = index_,
+          .node_count = static_cast<std::uint32_t>(config_.nodes.size()),
+          .incarnation = incarnation_,
+          .address = format_host_port(config_.nodes[index_].address),
+          .url = config_.nodes[index_].url,
+          .memory_budget_bytes = config_.memory_budget_bytes,
+          .load_model = load_genesis_model,
+          .on_service_created =
+              [this](TwinService& service) { attach_service(service); }},
+      clock_, *network_, *storage_);
+  try {
+    TWINWARP_RETURN_IF_ERROR(twin_->start());
+  } catch (const StorageError& error) {
+    TWINWARP_RETURN_IF_ERROR(get_storage_failure());
+    return absl::DataLossError(error.what());
+  }
+  schedule_tick();
+  await_completions();
+  spdlog::info("started: incarnation={:016x} url={}", incarnation_,
+               config_.nodes[index_].url);
+  return absl::OkStatus();
+}
+
+void NodeIncarnation::attach_service(TwinService& service) {
+  scenarios_.emplace(
+      ScenarioOptions{.incarnation = incarnation_,
+                      .memory_budget_bytes = config_.memory_budget_bytes / 2,
+                      .forecast_horizon = config_.forecast_horizon},
+      service, clock_, *network_, *storage_, executor_);
+  api_server_.attach_service(service);
+}
+
+void NodeIncarnation::schedule_tick() {
+  tick_timer_.expires_after(std::chrono::nanoseconds(TwinNode::kTickInterval));
+  tick_timer_.async_wait([this, lifetime = std::weak_ptr(lifetime_)](auto) {
+    if (lifetime.expired()) return;
+    schedule_tick();
+    twin_->tick();
+    if (scenarios_) scenarios_->tick();
+  });
+}
+
+void NodeIncarnation::await_completions() {
+  completion_descriptor_.async_wait(
+      boost::asio::posix::descriptor_base::wait_read,
+      [this, lifetime = std::weak_ptr(lifetime_)](auto) {
+        if (lifetime.expired()) return;
+        executor_.run_completions();
+        await_completions();
+      });
+}
+
+NetworkHandler* NodeIncarnation::find_lane_handler(Lane lane) {
+  if (lane != Lane::kScenario) return &*twin_;
+  return scenarios_ ? &*scenarios_ : nullptr;
+}
+
+void NodeIncarnation::handle_message(NodeIndex sender, Lane lane,
+                                     std::string_view message) {
+  if (NetworkHandler* handler = find_lane_handler(lane)) {
+    handler->handle_message(sender, lane, message);
+  }
+}
+
+void NodeIncarnation::handle_link_failure(NodeIndex peer, Lane lane) {
+  if (NetworkHandler* handler = find_lane_handler(lane)) {
+    handler->handle_link_failure(peer, lane);
+  }
+}
+
+void NodeIncarnation::add_metrics(MetricWriter& writer) {
+  writer.add_gauge("peer_connections", "Open connections with other nodes.",
+                   network_->get_connection_count());
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <memory>
+#include <optional>
+
+#include "api/api_server.h"
+#include "node/cluster_config.h"
+#include "scenario/scenario_service.h"
+#include "scenario/thread_executor.h"
+#include "storage/disk_storage.h"
+#include "transport/tcp_network.h"
+#include "twin/twin_node.h"
+
+namespace twinwarp {
+
+// Everything of a node that a storage failure discards: the open database, the
+// connections to other nodes and all protocol state. To the cluster, replacing
+// it is the same as restarting the process.
+class NodeIncarnation : public NetworkHandler {
+ public:
+  // The arguments must outlive this object.
+  NodeIncarnation(const ClusterConfig& config, NodeIndex index,
+                  boost::asio::io_context& io_context, const Clock& clock,
+                  ApiServer& api_server);
+  ~NodeIncarnation() override;
+
+  // Fails with kDataLoss if the database is damaged, with kUnavailable if a
+  // later attempt may succeed, and with another code if an operator must act.
+  absl::Status start(const std::filesystem::path& database_directory);
+
+  // These require a successful start.
+  TwinNode& get_twin() { return *twin_; }
+  const absl::Status& get_storage_failure() const {
+    return storage_->get_failure();
+  }
+  void add_metrics(MetricWriter& writer);
+
+  void handle_message(NodeIndex sender, Lane lane,
+                      std::string_view message) override;
+  void handle_link_failure(NodeIndex peer, Lane lane) override;
+
+ private:
+  TcpNetworkOptions get_network_options() const;
+  NetworkHandler* find_lane_handler(Lane lane);
+  void attach_service(TwinService& service);
+  void schedule_tick();
+  void await_completions();
+
+  const ClusterConfig& config_;
+  const NodeIndex index_;
+  boost::asio::io_context& io_context_;
+  const Clock& clock_;
+  ApiServer& api_server_;
+  const std::uint64_t incarnation_;
+  // Expires with this object, which cancels its queued Asio handlers.
+  const std::shared_ptr<void> lifetime_ = std::make_shared<char>();
+
+  // Each member uses those before it, except that the executor's threads must
+  // stop first.
+  std::unique_ptr<DiskStorage> storage_;
+  std::unique_ptr<TcpNetwork> network_;
+  std::optional<TwinNode> twin_;
+  std::optional<ScenarioService> scenarios_;
+  ThreadExecutor executor_;
+  boost::asio::posix::stream_descriptor completion_descriptor_;
+  boost::asio::steady_timer tick_timer_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,183 @@
+#include "node/node_process.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <boost/asio/signal_set.hpp>
+
+#include "base/files.h"
+#include "base/system_clock.h"
+#include "node/credentials.h"
+#include "node/json_log.h"
+#include "node/node_incarnation.h"
+#include "node/operator_routes.h"
+#include "node/secrets.h"
+
+namespace twinwarp {
+namespace {
+
+// How long I/O handlers run before the twin gets to flush and simulate.
+constexpr Duration kHandlerTimeSlice = kMillisecond;
+constexpr std::chrono::seconds kReopenDelay(1);
+// A killed predecessor holds the lock until the kernel has freed its memory.
+constexpr int kLockTimeoutMs = 3000;
+
+class NodeProcess {
+ public:
+  NodeProcess(const ClusterConfig& config, NodeIndex index)
+      : config_(config),
+        index_(index),
+        data_directory_(config.nodes[index].data_directory),
+        signals_(io_context_, SIGTERM, SIGINT, SIGHUP),
+        api_server_(get_api_options(), io_context_, clock_) {}
+
+  absl::Status run() {
+    TWINWARP_RETURN_IF_ERROR(load_tokens());
+    TWINWARP_RETURN_IF_ERROR(create_directories_durably(data_directory_));
+    TWINWARP_ASSIGN_OR_RETURN(const FileDescriptor lock,
+                              lock_directory(data_directory_, kLockTimeoutMs));
+    add_operator_routes(api_server_.get_router(), index_, [this] {
+      return incarnation_ ? &incarnation_->get_twin() : nullptr;
+    });
+    api_server_.add_metric_source(
+        [this](MetricWriter& writer) { add_metrics(writer); });
+    TWINWARP_RETURN_IF_ERROR(api_server_.start());
+    await_signal();
+    while (!is_stopping_) {
+      const absl::Status failure = run_incarnation();
+      incarnation_.reset();
+      if (!failure.ok()) TWINWARP_RETURN_IF_ERROR(recover_from(failure));
+    }
+    spdlog::info("stopped");
+    return absl::OkStatus();
+  }
+
+ private:
+  ApiServerOptions get_api_options() {
+    const NodeConfig& node = config_.nodes[index_];
+    ApiServerOptions options{.host = node.http_listen_host,
+                             .port = node.http_address.port};
+    if (!config_.credentials_directory) return options;
+    const TlsFiles files =
+        get_tls_files(*config_.credentials_directory, index_);
+    options.certificate_file = files.certificate;
+    options.private_key_file = files.private_key;
+    options.find_token_role = [this](std::string_view token) {
+      const auto found = token_roles_.find(compute_sha256(token));
+      return found == token_roles_.end() ? std::nullopt
+                                         : std::optional(found->second);
+    };
+    return options;
+  }
+
+  absl::Status load_tokens() {
+    if (const auto& directory = config_.credentials_directory) {
+      TWINWARP_ASSIGN_OR_RETURN(token_roles_, load_token_roles(*directory));
+    }
+    return absl::OkStatus();
+  }
+
+  void await_signal() {
+    signals_.async_wait([this](const boost::system::error_code&, int signal) {
+      if (signal != SIGHUP) {
+        is_stopping_ = true;
+        return io_context_.stop();
+      }
+      spdlog::info("reloading the token hashes: {}", load_tokens().ToString());
+      await_signal();
+    });
+  }
+
+  // Returns OK only when the process is stopping.
+  absl::Status run_incarnation() {
+    incarnation_.emplace(config_, index_, io_context_, clock_, api_server_);
+    TWINWARP_RETURN_IF_ERROR(incarnation_->start(data_directory_ / "database"));
+    const absl::Status& failure = incarnation_->get_storage_failure();
+    try {
+      bool has_work = true;
+      while (!is_stopping_ && failure.ok()) {
+        if (!has_work) io_context_.run_one();
+        const Time deadline = clock_.get_monotonic_time() + kHandlerTimeSlice;
+        while (failure.ok() && io_context_.poll_one() != 0 &&
+               clock_.get_monotonic_time() < deadline) {
+        }
+        has_work = failure.ok() && incarnation_->get_twin().run_pending_work();
+      }
+    } catch (const StorageError& error) {
+      // The protocol throws this itself for a record that it cannot decode.
+      if (failure.ok()) return absl::DataLossError(error.what());
+    }
+    return failure;
+  }
+
+  // Serves HTTP, with 503 for the twin, until the next attempt is due.
+  absl::Status recover_from(const absl::Status& failure) {
+    if (!absl::IsDataLoss(failure) && !absl::IsUnavailable(failure)) {
+      return failure;
+    }
+    ++storage_failure_count_;
+    spdlog::error("storage failed, reopening: {}",
+                  std::string(failure.message()));
+    if (absl::IsDataLoss(failure)) {
+      const std::filesystem::path target =
+          data_directory_ / fmt::format("damaged-{}", clock_.get_wall_time());
+      spdlog::error(
+          "moving the damaged database to {}: {}", target.string(),
+          rename_durably(data_directory_ / "database", target).ToString());
+    }
+    io_context_.run_for(kReopenDelay);
+    return absl::OkStatus();
+  }
+
+  void add_metrics(MetricWriter& writer) {
+    std::error_code error;
+    const auto space = std::filesystem::space(data_directory_, error);
+    if (!error) {
+      writer.add_gauge("disk_free_bytes", "Free space for the data directory.",
+                       space.available);
+      writer.add_gauge("disk_total_bytes",
+                       "Size of the data directory's file system.",
+                       space.capacity);
+    }
+    writer.add_gauge("memory_budget_bytes", "The configured memory_budget.",
+                     config_.memory_budget_bytes);
+    writer.add_counter("storage_failures_total",
+                       "Failed reads, writes and openings of the database.",
+                       storage_failure_count_);
+    if (incarnation_) incarnation_->add_metrics(writer);
+  }
+
+  const ClusterConfig& config_;
+  const NodeIndex index_;
+  const std::filesystem::path data_directory_;
+  const SystemClock clock_;
+  boost::asio::io_context io_context_{1};
+  boost::asio::signal_set signals_;
+  std::map<std::string, Role> token_roles_;
+  ApiServer api_server_;
+  // Has started whenever a handler runs.
+  std::optional<NodeIncarnation> incarnation_;
+  std::uint64_t storage_failure_count_ = 0;
+  bool is_stopping_ = false;
+};
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+absl::Status run_node(const ClusterConfig& config, NodeIndex index) {
+  TWINWARP_RETURN_IF_ERROR(check_node_index(config, index));
+  start_json_log(index);
+  raise_open_file_limit();
+  // The failing system call reports these conditions.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  return NodeProcess(config, index).run();
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,96 @@
+#include "node/operator_routes.h"
+
+#include <fmt/format.h>
+
+#include "absl/strings/numbers.h"
+#include "api/request_parsing.h"
+#include "cluster/settings.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr std::size_t kMaxGenesisBytes = 64 << 20;
+
+StatusCallback respond_with_status(const Responder& responder) {
+  return [responder](const absl::Status& status) {
+    if (!status.ok()) return responder.send_error(status);
+    responder.send_response({.status = 204});
+  };
+}
+
+nlohmann::json describe_node(NodeIndex index, const TwinService* service) {
+  nlohmann::json node = {{"index", index},
+                         {"version", TWINWARP_VERSION},
+                         {"format_version", kFormatVersion},
+                         {"cluster_id", nullptr},
+                         {"ready", false}};
+  if (service != nullptr) {
+    node["cluster_id"] =
+        fmt::format("{:016x}", service->get_genesis().cluster_id());
+    node["ready"] = service->get_statistics().is_ready;
+  }
+  return node;
+}
+
+absl::Status create_cluster(TwinNode& twin, const HttpRequest& request,
+                            const Responder& responder) {
+  pb::Genesis genesis;
+  if (!genesis.ParseFromString(request.body) || genesis.cluster_id() == 0) {
+    return absl::InvalidArgumentError(
+        "the body must be a genesis; use `twinwarp cluster init`");
+  }
+  twin.create_cluster(genesis, respond_with_status(responder));
+  return absl::OkStatus();
+}
+
+absl::Status set_drained(TwinNode& twin, const HttpRequest& request,
+                         const Responder& responder) {
+  NodeIndex node = 0;
+  if (!absl::SimpleAtoi(request.path_parameter, &node)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "index={} must be a node index", quote_text(request.path_parameter)));
+  }
+  TwinService* service = twin.get_service();
+  if (service == nullptr) {
+    return absl::UnavailableError("this node has not joined a cluster");
+  }
+  service->set_drained(node, request.method == "PUT",
+                       respond_with_status(responder));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_operator_routes(Router& router, NodeIndex index,
+                         const std::function<TwinNode*()>& find_twin) {
+  const auto bind_twin = [&](auto handler) -> HttpHandler {
+    return
+        [find_twin, handler](HttpRequest& request, const Responder& responder) {
+          TwinNode* twin = find_twin();
+          return twin != nullptr
+                     ? handler(*twin, request, responder)
+                     : absl::UnavailableError(
+                           "this node cannot open its database; see its log");
+        };
+  };
+  router.add_route(
+      {.method = "GET",
+       .pattern = "/v1/node",
+       .role = Role::kAny,
+       .handler = bind_twin([index](TwinNode& twin, const HttpRequest&,
+                                    const Responder& responder) {
+         responder.send_json(describe_node(index, twin.get_service()));
+         return absl::OkStatus();
+       })});
+  router.add_route({.method = "POST",
+                    .pattern = "/v1/cluster",
+                    .max_body_bytes = kMaxGenesisBytes,
+                    .handler = bind_twin(create_cluster)});
+  for (const char* method : {"PUT", "DELETE"}) {
+    router.add_route({.method = method,
+                      .pattern = "/v1/nodes/{index}/drain",
+                      .handler = bind_twin(set_drained)});
+  }
+}
+
+}  // namespace twinwarp

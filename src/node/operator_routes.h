@@ -1,0 +1,15 @@
+#pragma once
+
+#include <functional>
+
+#include "api/router.h"
+#include "twin/twin_node.h"
+
+namespace twinwarp {
+
+// Adds the routes behind `twinwarp cluster`. `find_twin` returns null while the
+// database is closed.
+void add_operator_routes(Router& router, NodeIndex index,
+                         const std::function<TwinNode*()>& find_twin);
+
+}  // namespace twinwarp
