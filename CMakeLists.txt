@@ -15,3 +15,5 @@ foreach(layer
     ingest twin scenario client connectors api node simulator cli)
   add_subdirectory(src/${layer})
 endforeach()
+
+include(cmake/package.cmake)

@@ -23,6 +23,9 @@ demo: build
 lint: test-packages build
 	JOBS=$(JOBS) tools/lint $(BUILD_DIR)
 
+package: build
+	cpack --config $(BUILD_DIR)/CPackConfig.cmake -B dist
+
 configure:
 	tools/install-packages tools/build-packages.txt
 	cmake -S . -B $(BUILD_DIR) -G Ninja $(CMAKE_OPTIONS)

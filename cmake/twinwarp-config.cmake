@@ -1,0 +1,7 @@
+# Defines twinwarp::kernel: the model interface and the simulation engines.
+include(CMakeFindDependencyMacro)
+find_dependency(Threads)
+find_dependency(absl)
+find_dependency(fmt)
+find_dependency(spdlog)
+include(${CMAKE_CURRENT_LIST_DIR}/twinwarp-targets.cmake)

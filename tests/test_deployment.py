@@ -1,0 +1,151 @@
+"""Nodes started from a configuration file, with TLS and tokens."""
+
+import contextlib
+import json
+import signal
+import socket
+import ssl
+import subprocess
+import urllib.error
+import urllib.request
+
+import pytest
+
+from local_cluster import BINARY, run_twinwarp, run_twinwarp_json, wait_until
+
+
+class Deployment:
+    def __init__(self, directory, plant, cleanup):
+        self.cleanup = cleanup
+        self.config_file = directory / "cluster.json"
+        self.credentials = directory / "credentials"
+        self.config = {
+            "format": 1,
+            "plant": str(plant),
+            "credentials": "credentials",
+            "data_dir": "node-{index}",
+            "nodes": [
+                {"address": self.reserve_address(), "url": self.reserve_url()}
+                for _ in range(5)
+            ],
+        }
+        self.urls = [node["url"] for node in self.config["nodes"]]
+        self.config_file.write_text(json.dumps(self.config))
+        self.run_command("credentials", "create")
+        self.processes = [self.start_node(i, self.config_file) for i in range(5)]
+
+    def reserve_address(self):
+        reservation = self.cleanup.enter_context(socket.socket())
+        reservation.bind(("127.0.0.1", 0))
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        return f"127.0.0.1:{reservation.getsockname()[1]}"
+
+    def reserve_url(self):
+        return "https://" + self.reserve_address()
+
+    def start_node(self, index, config_file):
+        log = self.cleanup.enter_context(open(f"{config_file}.{index}.log", "w"))
+        command = [BINARY, "node", "--config", config_file, "--node", str(index)]
+        process = self.cleanup.enter_context(subprocess.Popen(command, stderr=log))
+        self.cleanup.callback(process.kill)
+        return process
+
+    def run_command(self, *arguments, check=True):
+        return run_twinwarp(*arguments, "--config", self.config_file, check=check)
+
+    def read_token(self, name):
+        return (self.credentials / "tokens" / f"{name}.token").read_text().strip()
+
+    def get_status_code(self, token, method="GET", path="/v1/commit"):
+        request = urllib.request.Request(self.urls[0] + path, method=method)
+        request.add_header("Authorization", f"Bearer {token}")
+        context = ssl.create_default_context(cafile=self.credentials / "ca.pem")
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(0, context)
+        )
+        try:
+            return opener.open(request, timeout=60).status
+        except urllib.error.HTTPError as error:
+            return error.code
+
+
+@pytest.fixture(scope="module")
+def deployment(tmp_path_factory, generated_plant):
+    with contextlib.ExitStack() as cleanup:
+        result = Deployment(tmp_path_factory.mktemp("tls"), generated_plant, cleanup)
+        result.run_command("cluster", "init")
+        yield result
+
+
+def test_cluster_commits_over_tls_and_is_created_once(deployment):
+    result = run_twinwarp_json(
+        "verify",
+        *("--url", deployment.urls[3], "--token", deployment.read_token("read")),
+        *("--ca-file", deployment.credentials / "ca.pem"),
+    )
+    assert result["cluster_digest"] == result["replay_digest"]
+    repeated = deployment.run_command("cluster", "init", check=False)
+    assert repeated.returncode == 1
+    assert "already belongs to cluster" in repeated.stderr
+
+
+def test_tokens_are_stored_hashed_and_grant_only_their_role(deployment):
+    token = deployment.read_token("read")
+    assert token not in (deployment.credentials / "token-hashes.json").read_text()
+    assert (deployment.credentials / "node-0.key").stat().st_mode & 0o077 == 0
+    assert deployment.get_status_code("unknown") == 401
+    assert deployment.get_status_code(token, "PUT", "/v1/nodes/4/drain") == 403
+    wait_until(lambda: deployment.get_status_code(token) == 200)
+
+
+def test_tokens_are_added_and_revoked_without_a_restart(deployment):
+    deployment.run_command("credentials", "add-token", "--name=erp", "--role=read")
+    token = deployment.read_token("erp")
+    deployment.processes[0].send_signal(signal.SIGHUP)
+    wait_until(lambda: deployment.get_status_code(token) == 200)
+    deployment.run_command("credentials", "revoke-token", "--name=erp")
+    deployment.processes[0].send_signal(signal.SIGHUP)
+    wait_until(lambda: deployment.get_status_code(token) == 401)
+
+
+def test_repeated_creation_keeps_the_credentials(deployment):
+    def read_credentials():
+        return {path: path.read_bytes() for path in deployment.credentials.rglob("*.*")}
+
+    before = read_credentials()
+    deployment.run_command("credentials", "create")
+    assert read_credentials() == before
+
+
+def test_peer_port_requires_a_client_certificate(deployment):
+    host, port = deployment.config["nodes"][0]["address"].split(":")
+    context = ssl.create_default_context(cafile=deployment.credentials / "ca.pem")
+    with socket.create_connection((host, int(port))) as connection:
+        with pytest.raises((ssl.SSLError, ConnectionResetError)):
+            with context.wrap_socket(connection, server_hostname=host) as stream:
+                stream.sendall(bytes(4))  # An empty hello, which has a reply.
+                stream.recv(1)
+
+
+@pytest.mark.parametrize(
+    "changes, node_changes, expected",
+    [
+        ({}, {"listen": "0.0.0.0"}, "beyond loopback requires credentials"),
+        ({}, {"address": "twin0.example:7400"}, "requires credentials"),
+        ({}, {"address": "127.0.0.1"}, 'nodes[0].address="127.0.0.1"'),
+        ({"credentials": "missing"}, {}, "must be https://host:port"),
+        ({"format": 2}, {}, "format=2"),
+        ({"setings": {}}, {}, "setings={}: unknown field"),
+        ({"settings": {"lateness": "-1s"}}, {}, 'settings.lateness="-1s"'),
+        ({"nodes": [{}, {}]}, {}, "1 node, or at least 5"),
+    ],
+)
+def test_invalid_configuration_is_refused(tmp_path, changes, node_changes, expected):
+    node = {"address": "127.0.0.1:7400", "url": "http://127.0.0.1:7480"}
+    config = {"format": 1, "data_dir": "data", "nodes": [node | node_changes]}
+    path = tmp_path / "cluster.json"
+    path.write_text(json.dumps(config | changes))
+    result = run_twinwarp("node", "--config", path, "--node", 0, check=False)
+    assert result.returncode == 1
+    assert expected in result.stderr
+    assert not (tmp_path / "data").exists()

@@ -1,0 +1,45 @@
+"""Adding, draining, replacing and restarting nodes while a feed runs."""
+
+import json
+import signal
+import subprocess
+
+from local_cluster import BINARY, parse_time, run_twinwarp, run_twinwarp_json
+
+
+def list_replica_holders(cluster):
+    lps = cluster.get_json("/v1/status")["lps"]
+    return {node for lp in lps for node in lp["replicas"]}
+
+
+def test_node_changes_under_load_lose_no_reading(start_cluster):
+    cluster = start_cluster("--segment-duration", "2s")
+    command = [BINARY, "feed", "--url", cluster.url, "--rate", "1000", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as feed:
+        try:
+            early = f"/v1/summary?at={cluster.get_commit_point()}"
+            expected = cluster.get_json(early)
+
+            cluster.run_command("add-node")
+            run_twinwarp("cluster", "drain", "--url", cluster.url, "--node", 1)
+            assert 1 not in list_replica_holders(cluster)
+            assert 5 in list_replica_holders(cluster)
+
+            cluster.kill_node(1)
+            cluster.erase_node_disk(1)
+            cluster.start_node(1)
+            run_twinwarp("cluster", "undrain", "--url", cluster.url, "--node", 1)
+
+            before = {node["process_group"] for node in cluster.nodes}
+            cluster.run_command("restart")
+            assert before.isdisjoint(node["process_group"] for node in cluster.nodes)
+        finally:
+            feed.send_signal(signal.SIGINT)
+        report = json.load(feed.stdout)
+
+    now = parse_time(cluster.get_json("/v1/status")["now"])
+    cluster.wait_for_commit(now + 10**9)
+    result = run_twinwarp_json("verify", "--url", cluster.urls[5])
+    assert result["cluster_digest"] == result["replay_digest"]
+    assert result["reading_count"] == report["acknowledged"] > 0
+    assert cluster.get_json(early, 5) == expected

@@ -1,0 +1,45 @@
+"""The Debian packages, unpacked and used outside the checkout."""
+
+import shutil
+import subprocess
+
+import pytest
+
+import local_cluster
+from local_cluster import BINARY, REPOSITORY
+
+
+def run_tool(*arguments):
+    return subprocess.run(
+        list(map(str, arguments)), check=True, stdout=subprocess.PIPE, text=True
+    ).stdout
+
+
+@pytest.fixture(scope="module")
+def package_root(tmp_path_factory):
+    root = tmp_path_factory.mktemp("packages")
+    run_tool("cpack", "--config", BINARY.parents[1] / "CPackConfig.cmake", "-B", root)
+    for package in root.glob("*.deb"):
+        run_tool("dpkg-deb", "--extract", package, root)
+    yield root
+    shutil.rmtree(root)
+
+
+def test_packaged_program_runs_a_cluster(package_root, start_cluster, monkeypatch):
+    (package,) = package_root.glob("twinwarp_*.deb")
+    assert "librocksdb" in run_tool("dpkg-deb", "--field", package, "Depends")
+    assert (package_root / "usr/lib/systemd/system/twinwarp@.service").exists()
+    monkeypatch.setattr(local_cluster, "BINARY", package_root / "usr/bin/twinwarp")
+    cluster = start_cluster()
+    result = local_cluster.run_twinwarp_json("verify", "--url", cluster.url)
+    cluster.stop()
+    assert result["cluster_digest"] == result["replay_digest"]
+
+
+def test_example_model_builds_against_the_package(package_root, tmp_path):
+    source = shutil.copytree(REPOSITORY / "examples/custom_model", tmp_path / "source")
+    prefix = f"-DCMAKE_PREFIX_PATH={package_root}/usr"
+    run_tool("cmake", "-S", source, "-B", tmp_path, "-G", "Ninja", prefix)
+    run_tool("cmake", "--build", tmp_path)
+    digests = dict(map(str.split, run_tool(tmp_path / "token_ring").splitlines()))
+    assert digests["sequential"] == digests["time_warp"]
