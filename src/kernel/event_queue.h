@@ -75,8 +75,9 @@ class EventQueue {
 
   // Prefetches the items, objects and states of the next events. `objects` is
   // indexed by QueueEntry::object, and its elements have a StateBuffer `state`.
+  // GCC 12 deletes a call of a function that only prefetches, unless inlined.
   template <typename Object>
-  void prefetch_next(const Object* objects) const {
+  [[gnu::always_inline]] void prefetch_next(const Object* objects) const {
     const std::size_t remaining_count = run_.size() - run_index_;
     if (remaining_count > kItemPrefetchDistance) {
       prefetch_entry(run_[run_index_ + kItemPrefetchDistance], objects);
@@ -111,7 +112,8 @@ class EventQueue {
   }
 
   template <typename Object>
-  void prefetch_entry(const QueueEntry& entry, const Object* objects) const {
+  [[gnu::always_inline]] void prefetch_entry(const QueueEntry& entry,
+                                             const Object* objects) const {
     const char* item = reinterpret_cast<const char*>(&get_item(entry));
     __builtin_prefetch(item);
     if constexpr (sizeof(Item) > kCacheLineSize) {

@@ -37,7 +37,7 @@ class StateBuffer {
   // Truncates the state or extends it with zero bytes.
   void resize_bytes(std::size_t size);
 
-  void prefetch_bytes() const {
+  [[gnu::always_inline]] void prefetch_bytes() const {
     __builtin_prefetch(data_);
     if (size_ > kCacheLineSize) __builtin_prefetch(data_ + kCacheLineSize);
   }
