@@ -4,52 +4,19 @@
 
 #include <algorithm>
 
+#include "base/files.h"
 #include "base/status.h"
 #include "client/reading_json.h"
+#include "connectors/reading_collector.h"
+#include "plant/sensors.h"
 
 namespace twinwarp {
 namespace {
 
-struct LocatedReading {
-  Reading reading;
-  std::size_t line_number = 0;
-};
-
-absl::Status create_line_error(std::size_t line_number,
-                               const std::string& message) {
-  return absl::InvalidArgumentError(
-      fmt::format("line {}: {}", line_number, message));
-}
-
-absl::StatusOr<std::vector<Reading>> sort_and_deduplicate(
-    std::vector<LocatedReading> entries) {
-  std::stable_sort(entries.begin(), entries.end(),
-                   [](const LocatedReading& left, const LocatedReading& right) {
-                     return ReadingOrder()(left.reading, right.reading);
-                   });
-  std::vector<Reading> readings;
-  readings.reserve(entries.size());
-  const LocatedReading* previous = nullptr;
-  for (const LocatedReading& entry : entries) {
-    if (previous == nullptr ||
-        ReadingOrder()(previous->reading, entry.reading)) {
-      readings.push_back(entry.reading);
-      previous = &entry;
-    } else if (previous->reading.value != entry.reading.value) {
-      return create_line_error(
-          entry.line_number,
-          fmt::format("line {} has another value for the same sensor, time={} "
-                      "and sequence={}",
-                      previous->line_number, format_time(entry.reading.time),
-                      entry.reading.sequence));
-    }
-  }
-  return readings;
-}
-
-absl::StatusOr<Reading> parse_line(simdjson::dom::parser& parser,
-                                   std::string_view line,
-                                   const SensorResolver& resolve_sensor) {
+// Returns nothing for a tag that is to be ignored.
+absl::StatusOr<std::optional<Reading>> parse_line(
+    simdjson::dom::parser& parser, std::string_view line,
+    const SensorResolver& resolve_sensor, const ReadingsFileOptions& options) {
   simdjson::dom::element element;
   if (const auto error = parser.parse(line.data(), line.size()).get(element)) {
     return absl::InvalidArgumentError(
@@ -57,10 +24,15 @@ absl::StatusOr<Reading> parse_line(simdjson::dom::parser& parser,
   }
   TWINWARP_ASSIGN_OR_RETURN(const NamedReading named,
                             parse_reading_json(element));
-  const std::optional<SensorIndex> sensor = resolve_sensor(named.sensor);
+  const std::string_view name = options.tag_map.get_sensor(named.sensor);
+  if (name.empty() && !named.sensor.empty()) return std::nullopt;
+  const std::optional<SensorIndex> sensor = resolve_sensor(name);
   if (!sensor) {
     return absl::InvalidArgumentError(
-        fmt::format("sensor=\"{}\" is not in the plant", named.sensor));
+        fmt::format("sensor=\"{:.200}\" is not in the plant", name));
+  }
+  if (options.validate_value) {
+    TWINWARP_RETURN_IF_ERROR(options.validate_value(*sensor, named.value));
   }
   return Reading{named.time, *sensor, named.sequence, named.value};
 }
@@ -68,32 +40,40 @@ absl::StatusOr<Reading> parse_line(simdjson::dom::parser& parser,
 }  // namespace
 
 absl::StatusOr<std::vector<Reading>> parse_readings_json_lines(
-    std::string_view text, const SensorResolver& resolve_sensor) {
+    std::string_view text, const SensorResolver& resolve_sensor,
+    const ReadingsFileOptions& options) {
   simdjson::dom::parser parser;
-  std::vector<LocatedReading> entries;
+  ReadingCollector collector("line", options);
   for (std::size_t line_number = 1; !text.empty(); ++line_number) {
     const std::string_view line = text.substr(0, text.find('\n'));
     text.remove_prefix(std::min(text.size(), line.size() + 1));
     if (line.find_first_not_of(" \t\r") == std::string_view::npos) continue;
-    const auto reading = parse_line(parser, line, resolve_sensor);
+    const auto reading = parse_line(parser, line, resolve_sensor, options);
     if (!reading.ok()) {
-      return create_line_error(line_number,
-                               std::string(reading.status().message()));
+      collector.add_error(fmt::format("line {}", line_number), reading.status());
+    } else if (*reading) {
+      collector.add_reading(**reading, line_number);
     }
-    entries.push_back({*reading, line_number});
   }
-  return sort_and_deduplicate(std::move(entries));
+  return collector.take_readings();
 }
 
-absl::StatusOr<std::vector<Reading>> load_readings(
-    const std::filesystem::path& path, const SensorResolver& resolve_sensor) {
-  simdjson::padded_string text;
-  if (simdjson::padded_string::load(path.string()).get(text) !=
-      simdjson::SUCCESS) {
-    return absl::NotFoundError(
-        fmt::format("cannot read the file \"{}\"", path.string()));
-  }
-  auto readings = parse_readings_json_lines(text, resolve_sensor);
+absl::StatusOr<std::vector<Reading>> load_plant_readings(
+    const std::filesystem::path& path, const plant::PlantDefinition& definition,
+    ReadingsFileOptions options) {
+  TWINWARP_ASSIGN_OR_RETURN(const std::string contents, read_file(path));
+  std::string_view text = contents;
+  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
+  const SensorResolver resolve_sensor = [&](std::string_view name) {
+    return plant::find_sensor(definition, name);
+  };
+  options.validate_value = [&](SensorIndex sensor, const Value& value) {
+    return plant::validate_value(definition, sensor, value);
+  };
+  const std::size_t first = text.find_first_not_of(" \t\r\n");
+  auto readings = first == std::string_view::npos || text[first] == '{'
+                      ? parse_readings_json_lines(text, resolve_sensor, options)
+                      : parse_readings_csv(text, resolve_sensor, options);
   if (readings.ok()) return readings;
   return absl::InvalidArgumentError(fmt::format(
       "{}: {}", path.string(), std::string(readings.status().message())));

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "cli/command.h"
+#include "client/cluster_client.h"
+#include "connectors/readings_file.h"
+
+// Options that the commands with a connector share.
+namespace twinwarp {
+
+// Adds the options of add_client_options, with a repeatable --url.
+void add_cluster_client_options(CLI::App& command,
+                                ClusterClientOptions& options);
+
+// Adds --tag-map.
+void add_tag_map_option(CLI::App& command, TagMap& tag_map);
+
+// Adds the options that say how to read a historian's CSV file.
+void add_readings_file_options(CLI::App& command, ReadingsFileOptions& options);
+
+}  // namespace twinwarp

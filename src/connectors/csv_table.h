@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+
+// CSV as spreadsheets and historians save it.
+namespace twinwarp {
+
+struct CsvRow {
+  // Returns an empty cell past the end of the row.
+  std::string_view get_cell(std::size_t column) const {
+    return column < cells.size() ? cells[column] : std::string_view();
+  }
+
+  // From 1, as a spreadsheet shows it.
+  std::size_t number = 0;
+  // Without surrounding spaces. The last cell is not empty.
+  std::vector<std::string> cells;
+};
+
+struct CsvHeader {
+  // Returns the first column whose normalized name is one of `names`, which are
+  // in order of preference.
+  std::optional<std::size_t> find_column(
+      std::initializer_list<std::string_view> names) const;
+
+  // Returns text such as `row 7, column C (capacity)`.
+  std::string describe_cell(std::size_t row_number, std::size_t column) const;
+
+  CsvRow row;
+  // For each cell: lower case, with underscores between words.
+  std::vector<std::string> names;
+  // For each cell: the text in brackets after the name, such as "s".
+  std::vector<std::string> units;
+  char separator = ',';
+};
+
+// Returns lower-case `text` with one underscore between words.
+std::string normalize_name(std::string_view text);
+
+// Returns the first of the leading rows for which `is_header` is true, with a
+// comma, semicolon, tab or bar as the separator. Rows above it are a title.
+// `text` is UTF-8. `expectation` describes the header in the error.
+absl::StatusOr<CsvHeader> find_csv_header(
+    std::string_view text,
+    const std::function<bool(const CsvHeader&)>& is_header,
+    std::string_view expectation);
+
+// Passes each row below `header` to `handle_row`, except for empty rows and
+// repeats of the header. Fails for invalid quoting or UTF-8.
+absl::Status read_csv_rows(std::string_view text, const CsvHeader& header,
+                           const std::function<void(CsvRow&)>& handle_row);
+
+// Converts numbers with a decimal point or comma, thousands separators, or a
+// minus sign as spreadsheets print it.
+class NumberFormat {
+ public:
+  // `decimal_separator` is ".", "," or empty, in which case add_sample must see
+  // the numbers of the file first.
+  explicit NumberFormat(std::string_view decimal_separator = {});
+
+  void add_sample(std::string_view cell);
+
+  // Returns `cell` in the syntax of std::from_chars, or nothing if it is not a
+  // number. Fails if it has two meanings, as "1,234" may.
+  absl::StatusOr<std::optional<std::string>> normalize_number(
+      std::string_view cell) const;
+
+  // Says that the file is from a locale that may use a decimal comma.
+  void set_separator(char separator) { is_semicolon_file_ = separator == ';'; }
+
+ private:
+  bool is_declared_;
+  bool has_decimal_point_;
+  bool has_decimal_comma_;
+  bool is_semicolon_file_ = false;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "absl/time/time.h"
+#include "base/time.h"
+
+namespace twinwarp {
+
+// What a file's times do not say themselves.
+struct TimeFormat {
+  // For times without an offset.
+  std::optional<absl::TimeZone> zone;
+  // For numbers: "s", "ms", "us" or "ns" since the Unix epoch, or "excel" for
+  // local days since 1899-12-30.
+  std::string unit;
+  // "dmy" or "mdy", for dates with slashes or hyphens that end with the year.
+  std::string date_order;
+};
+
+// Sets format.date_order, if it is empty and `cell` allows only one.
+void infer_date_order(std::string_view cell, TimeFormat& format);
+
+// Parses a timestamp without rounding; only Excel serials are rounded, to their
+// resolution of 1 ms. The error is kFailedPrecondition if `format` lacks what
+// `cell` needs, and kInvalidArgument otherwise.
+absl::StatusOr<Time> parse_csv_time(std::string_view cell,
+                                    const TimeFormat& format);
+
+}  // namespace twinwarp
