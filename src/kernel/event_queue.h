@@ -23,7 +23,10 @@ class EventQueue {
   std::size_t get_memory_bytes() const {
     return get_size() * (sizeof(Item) + sizeof(QueueEntry));
   }
-  void reserve_items(std::size_t count) { pool_.reserve(count); }
+  void reserve_items(std::size_t count) {
+    pool_.reserve(count);
+    buckets_.reserve_entries(count);
+  }
 
   void push_item(const Item& item, std::uint32_t object) {
     QueueEntry entry{item.time, 0, object};
@@ -97,6 +100,7 @@ class EventQueue {
   }
 
  private:
+  static constexpr std::size_t kMinRunSize = 32;
   static constexpr std::size_t kItemPrefetchDistance = 12;
   static constexpr std::size_t kStatePrefetchDistance = 5;
 
@@ -123,7 +127,10 @@ class EventQueue {
   }
 
   [[gnu::noinline]] void load_run() {
-    buckets_.extract_run(run_);
+    // The larger the run's share of the queue, the more events go to the heap.
+    buckets_.extract_run(
+        std::clamp(get_size() / 8, kMinRunSize, TimeBuckets::kMaxRunSize),
+        run_);
     run_index_ = 0;
     const auto have_equal_times = [](const auto& left, const auto& right) {
       return left.time == right.time;

@@ -7,8 +7,6 @@
 namespace twinwarp {
 namespace {
 
-// A longer run makes more new events fall into the span already drained.
-constexpr std::size_t kMaxRunSize = 1024;
 constexpr std::size_t kMaxInsertionSortBinSize = 16;
 
 void sort_by_insertion(std::vector<QueueEntry>& run) {
@@ -97,7 +95,8 @@ void TimeBuckets::sort_bucket(Bucket bucket, int span_bits,
             });
 }
 
-void TimeBuckets::extract_run(std::vector<QueueEntry>& run) {
+void TimeBuckets::extract_run(std::size_t size_limit,
+                              std::vector<QueueEntry>& run) {
   for (std::size_t level = 0; level < kLevelCount;) {
     if (occupied_[level] == 0) {
       ++level;
@@ -110,7 +109,7 @@ void TimeBuckets::extract_run(std::vector<QueueEntry>& run) {
     const int span_bits = static_cast<int>(level) * kDigitBits;
     base_ = ((base_ >> span_bits) / kDigitCount * kDigitCount + digit)
             << span_bits;
-    if (bucket.count <= kMaxRunSize || level == 0) {
+    if (bucket.count <= size_limit || level == 0) {
       sort_bucket(bucket, span_bits, run);
       // Later entries of the same span go to the lower levels.
       drained_time_ = run.back().time;

@@ -24,6 +24,10 @@ struct QueueEntry {
 // run, so the resolution adapts to the density of events without tuning.
 class TimeBuckets {
  public:
+  static constexpr std::size_t kMaxRunSize = 1024;
+
+  void reserve_entries(std::size_t count) { entries_.reserve(2 * count); }
+
   // Every stored entry is later than this time.
   Time get_drained_time() const { return drained_time_; }
 
@@ -44,8 +48,9 @@ class TimeBuckets {
   }
 
   // Replaces `run` with the earliest entries, sorted by time, and removes them.
-  // Equal times are never split. `run` is empty only if no entry is left.
-  void extract_run(std::vector<QueueEntry>& run);
+  // It exceeds `size_limit`, at most kMaxRunSize, only to keep equal times
+  // together. It is empty only if no entry is left.
+  void extract_run(std::size_t size_limit, std::vector<QueueEntry>& run);
 
   // Appends every entry to `entries`.
   void list_entries(std::vector<QueueEntry>& entries) const;

@@ -65,7 +65,9 @@ inline void TimeWarpEngine::Implementation::execute_in_order(
   ExecutionRecord& record =
       execute_handler(event, index, objects_[index].latest);
   Transmission* output = record.get_outputs().data();
-  for (const Event& sent : context_.get_outputs()) send_output(sent, *output++);
+  for (const Event& sent : context_.get_outputs()) {
+    send_output(sent, index, *output++);
+  }
 }
 
 std::size_t TimeWarpEngine::Implementation::run_events(

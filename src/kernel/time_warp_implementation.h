@@ -51,7 +51,8 @@ class TimeWarpEngine::Implementation {
   void execute_in_order(const Transmission& event, std::uint32_t index);
   ExecutionRecord& execute_handler(const Transmission& event,
                                    std::uint32_t index, RecordLink& link);
-  void send_output(const Event& event, Transmission& output);
+  void send_output(const Event& event, std::uint32_t sender_index,
+                   Transmission& output);
   std::size_t get_memory_bytes() const;
 
   // time_warp_rollback.cc
@@ -123,10 +124,12 @@ inline ExecutionRecord& TimeWarpEngine::Implementation::execute_handler(
 }
 
 // Sends `event` as a new transmission, and stores that in `output`.
-inline void TimeWarpEngine::Implementation::send_output(const Event& event,
-                                                        Transmission& output) {
+inline void TimeWarpEngine::Implementation::send_output(
+    const Event& event, std::uint32_t sender_index, Transmission& output) {
   output = {event, next_serial_++};
-  const std::uint32_t index = local_indexes_.find_index(event.receiver);
+  const std::uint32_t index = event.receiver == event.sender
+                                  ? sender_index
+                                  : local_indexes_.find_index(event.receiver);
   if (index != LocalIndexMap::kRemote) {
     enqueue_transmission(output, index);
   } else {

@@ -68,7 +68,7 @@ void TimeWarpEngine::Implementation::execute_with_rollback(
   for (const Event& sent : context_.get_outputs()) {
     auto* held = std::find(held_outputs.begin(), held_outputs.end(), sent);
     if (held == held_outputs.end()) {
-      send_output(sent, *output++);
+      send_output(sent, index, *output++);
     } else {
       *output++ = std::exchange(*held, held_outputs.back());
       held_outputs.pop_back();

@@ -1,0 +1,246 @@
+#include "kernel/time_warp_engine.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "kernel/sequential_engine.h"
+
+namespace twinwarp {
+namespace {
+
+// Two objects whose state is one integer. Sensor n belongs to object n.
+class FunctionModel : public Model {
+ public:
+  using Handler = std::function<void(const Event&, EventContext&)>;
+
+  explicit FunctionModel(Handler handler) : handler_(std::move(handler)) {}
+
+  ObjectIndex get_object_count() const override { return 2; }
+  ObjectIndex get_reading_receiver(SensorIndex sensor) const override {
+    return sensor;
+  }
+  void initialize_object(EventContext& context) const override {
+    context.resize_state(sizeof(std::int64_t));
+  }
+  void handle_event(const Event& event, EventContext& context) const override {
+    handler_(event, context);
+  }
+
+ private:
+  Handler handler_;
+};
+
+// A reading's sequence selects what forward_state does with it.
+enum Action : std::uint32_t { kIgnore, kIncrement, kSendState, kSendConstant };
+
+void forward_state(const Event& event, EventContext& context) {
+  if (!event.is_reading()) {
+    context.modify_state<std::int64_t>() = event.payload.decode<std::int64_t>();
+    context.send_event(0, kHour, event.payload);
+  } else if (event.index == kIncrement) {
+    ++context.modify_state<std::int64_t>();
+  } else if (event.index == kSendState) {
+    context.send_event(1, 100,
+                       Payload::encode(context.read_state<std::int64_t>()));
+  } else if (event.index == kSendConstant) {
+    context.send_event(1, 100, Payload::encode(std::int64_t{7}));
+  }
+}
+
+TimeWarpEngine create_engine(const Model& model,
+                             std::vector<WorkerIndex> owners, WorkerIndex self,
+                             const TimeWarpOptions& options = {}) {
+  Snapshot part =
+      split_snapshot(create_initial_snapshot(model, 0), owners, 2)[self];
+  return {model, std::move(part),
+          std::make_shared<std::vector<WorkerIndex>>(owners), self, options};
+}
+
+std::int64_t get_value(const TimeWarpEngine& engine, ObjectIndex object,
+                       Time time) {
+  std::int64_t value = 0;
+  std::memcpy(&value, get_model_bytes(engine.copy_state(object, time)).data(),
+              sizeof(value));
+  return value;
+}
+
+void deliver_batches(TimeWarpEngine& sender, TimeWarpEngine& receiver) {
+  sender.flush_batches([&](WorkerIndex worker, const std::string& batch) {
+    receiver.receive_batch(1 - worker, batch);
+  });
+}
+
+class TwoWorkerTest : public testing::Test {
+ protected:
+  void execute_reading(Time time, Action action) {
+    first_.add_reading({.time = time, .sequence = action});
+    first_.run_events(1000, 1000);
+  }
+
+  FunctionModel model_{forward_state};
+  TimeWarpEngine first_ = create_engine(model_, {0, 1}, 0);
+  TimeWarpEngine second_ = create_engine(model_, {0, 1}, 1);
+};
+
+TEST_F(TwoWorkerTest, StragglerWithoutEffectUndoesNothing) {
+  execute_reading(20, kIncrement);
+  execute_reading(10, kIgnore);
+
+  EXPECT_EQ(first_.get_statistics().rolled_back_count, 0);
+  EXPECT_EQ(get_value(first_, 0, 19), 0);
+  EXPECT_EQ(get_value(first_, 0, 20), 1);
+}
+
+TEST_F(TwoWorkerTest, RepeatedOutputIsNeitherCancelledNorSentAgain) {
+  execute_reading(20, kSendConstant);
+  execute_reading(10, kIncrement);
+
+  EXPECT_EQ(first_.get_statistics().rolled_back_count, 1);
+  EXPECT_EQ(first_.get_statistics().remote_event_count, 1);
+  EXPECT_EQ(first_.get_statistics().remote_anti_message_count, 0);
+}
+
+TEST_F(TwoWorkerTest, AntiMessageSparesReplacementWithEqualKey) {
+  execute_reading(20, kSendState);
+  execute_reading(10, kIncrement);
+  deliver_batches(first_, second_);
+
+  EXPECT_EQ(second_.run_events(1000, 1000), 1);
+  EXPECT_EQ(get_value(second_, 1, 1000), 1);
+}
+
+TEST_F(TwoWorkerTest, CancellingCauseCancelsHeldOutputsWithoutExecution) {
+  execute_reading(20, kSendState);
+  deliver_batches(first_, second_);
+  second_.run_events(1000, 1000);
+  execute_reading(10, kIncrement);
+  deliver_batches(first_, second_);
+
+  EXPECT_EQ(second_.get_statistics().remote_anti_message_count, 1);
+}
+
+TEST_F(TwoWorkerTest, GvtCountsMessageInFlightAtItsSendTime) {
+  const auto run_wave = [&](std::uint64_t wave) {
+    GvtReport report = first_.report_gvt(wave);
+    report.merge(second_.report_gvt(wave));
+    return report.get_gvt();
+  };
+  execute_reading(20, kSendConstant);
+  std::string in_flight;
+  first_.flush_batches(
+      [&](WorkerIndex, std::string batch) { in_flight = std::move(batch); });
+
+  EXPECT_EQ(run_wave(1), 20);
+  EXPECT_EQ(run_wave(2), std::nullopt);
+  second_.receive_batch(0, in_flight);
+  EXPECT_EQ(run_wave(3), 120);
+}
+
+TEST(TimeWarpEngineTest, StalledGvtKeepsMemoryWithinBudget) {
+  constexpr std::size_t kBudget = 1 << 20;
+  const FunctionModel model([](const Event& event, EventContext& context) {
+    ++context.modify_state<std::int64_t>();
+    if (!event.is_reading() || event.index == 1) context.send_event(1, 1, {});
+  });
+  TimeWarpEngine engine =
+      create_engine(model, {0, 0}, 0, {.memory_budget_bytes = kBudget});
+  engine.add_reading({.time = 10'000, .sensor = 1, .sequence = 1});
+  EXPECT_LT(engine.run_events(kMaxTime, 1'000'000), 10'000);
+
+  // A burst of stragglers runs without any commit, displacing later work.
+  for (Time time = 2; time < 5002; ++time) {
+    engine.add_reading({.time = time});
+    ASSERT_EQ(engine.run_events(time, 1), 1);
+    ASSERT_LE(engine.get_statistics().memory_bytes, kBudget + kBudget / 100);
+  }
+  EXPECT_GT(engine.get_statistics().rolled_back_count, 0);
+}
+
+TEST(TimeWarpEngineTest, CancelledFutureEventsDoNotAccumulate) {
+  const FunctionModel model([](const Event& event, EventContext& context) {
+    context.send_event(
+        1, kHour,
+        Payload::encode(++context.modify_state<std::int64_t>() + event.time));
+  });
+  TimeWarpEngine engine = create_engine(model, {0, 0}, 0);
+  // 500 stragglers cancel about 125,000 events.
+  for (Time time = 500; time > 0; --time) {
+    engine.add_reading({.time = time});
+    engine.run_events(500, 1000);
+  }
+  engine.commit_through(500, nullptr);
+
+  EXPECT_EQ(engine.take_snapshot().pending_events.size(), 500);
+  EXPECT_LT(engine.get_statistics().memory_bytes, 500'000);
+}
+
+TEST(TimeWarpEngineTest, RollbackUndoesFailure) {
+  const FunctionModel model([](const Event& event, EventContext& context) {
+    if (event.index == kIncrement) {
+      ++context.modify_state<std::int64_t>();
+    } else if (context.read_state<std::int64_t>() == 0) {
+      context.fail_object(5);
+    }
+  });
+  TimeWarpEngine engine = create_engine(model, {0, 0}, 0);
+  engine.add_reading({.time = 20});
+  engine.run_events(100, 100);
+  EXPECT_EQ(get_failure_code(engine.copy_state(0, 100)), 5);
+
+  engine.add_reading({.time = 10, .sequence = kIncrement});
+  engine.run_events(100, 100);
+  EXPECT_EQ(get_failure_code(engine.copy_state(0, 100)), 0);
+}
+
+TEST(TimeWarpEngineTest, HandlerErrorsFailObjectEquallyInBothEngines) {
+  const std::pair<std::function<void(EventContext&)>, std::uint32_t> cases[] = {
+      {[](auto& context) { context.send_event(0, -1, {}); },
+       kInvalidSendFailure},
+      {[](auto& context) { context.send_event(0, kMaxTime, {}); },
+       kInvalidSendFailure},
+      {[](auto& context) { context.send_event(2, 1, {}); },
+       kInvalidSendFailure},
+      {[](auto& context) { context.send_event(0, 0, {}); }, kZeroDelayFailure},
+      {[](auto& context) {
+         context.send_event(0, 0, {});
+         context.send_event(0, 0, {});
+       },
+       kZeroDelayFailure},
+      {[](EventContext& context) { context.modify_state<char>(8); },
+       kHandlerFailure},
+      {[](auto& context) { context.resize_state(kMaxStateSize + 1); },
+       kHandlerFailure}};
+  for (const auto& test_case : cases) {
+    const FunctionModel model(
+        [&](const Event& /*event*/, EventContext& context) {
+          test_case.first(context);
+        });
+    SequentialEngine expected(model, create_initial_snapshot(model, 0));
+    TimeWarpEngine actual = create_engine(model, {0, 0}, 0);
+    expected.add_reading({.time = 1});
+    actual.add_reading({.time = 1});
+    expected.run_until(1);
+    actual.run_events(1, 10'000'000);
+    actual.commit_through(1, nullptr);
+
+    EXPECT_EQ(get_failure_code(expected.get_state(0)), test_case.second);
+    EXPECT_EQ(actual.take_snapshot().objects, expected.take_snapshot().objects);
+    EXPECT_EQ(actual.get_statistics().committed_count,
+              expected.get_event_count());
+  }
+}
+
+TEST(TimeWarpEngineDeathTest, VerificationDetectsWriteThatBypassesLog) {
+  const FunctionModel model([](const Event& /*event*/, EventContext& context) {
+    ++const_cast<std::int64_t&>(context.read_state<std::int64_t>());
+  });
+  TimeWarpEngine engine =
+      create_engine(model, {0, 0}, 0, {.verifies_rollback = true});
+  engine.add_reading({.time = 1});
+
+  EXPECT_DEATH(engine.run_events(1, 1), "undo_restored_state");
+}
+
+}  // namespace
+}  // namespace twinwarp
