@@ -8,28 +8,34 @@
 
 namespace twinwarp {
 
-// Adds --url, --token, --token-file and --ca-file, which store into `options`.
-inline void add_client_options(CLI::App& command, ClientOptions& options) {
-  command.add_option("--url", options.url, "Base URL of any node")
-      ->envname("TWINWARP_URL")
-      ->required();
-  command.add_option("--token", options.token, "Bearer token")
+// Adds --token, --token-file and --ca-file.
+inline void add_credential_options(CLI::App& command, std::string& token,
+                                   std::string& ca_file) {
+  command.add_option("--token", token, "Bearer token")
       ->envname("TWINWARP_TOKEN");
   command
       .add_option_function<std::string>(
           "--token-file",
-          [&options](const std::string& path) {
-            if (!(std::ifstream(path) >> options.token)) {
+          [&token](const std::string& path) {
+            if (!(std::ifstream(path) >> token)) {
               throw CommandError("--token-file=" + path + " holds no token");
             }
           },
           "File that holds the bearer token")
       ->check(CLI::ExistingFile);
   command
-      .add_option("--ca-file", options.ca_file,
+      .add_option("--ca-file", ca_file,
                   "PEM file of the cluster's certificate authority")
       ->envname("TWINWARP_CA_FILE")
       ->check(CLI::ExistingFile);
+}
+
+// Adds --url and the credential options, which store into `options`.
+inline void add_client_options(CLI::App& command, ClientOptions& options) {
+  command.add_option("--url", options.url, "Base URL of any node")
+      ->envname("TWINWARP_URL")
+      ->required();
+  add_credential_options(command, options.token, options.ca_file);
 }
 
 }  // namespace twinwarp

@@ -1,7 +1,5 @@
 #include "cli/connector_options.h"
 
-#include <map>
-
 #include "cli/client_options.h"
 
 namespace twinwarp {
@@ -14,6 +12,22 @@ void add_cluster_client_options(CLI::App& command,
       ->envname("TWINWARP_URL")
       ->required();
   add_credential_options(command, options.token, options.ca_file);
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
+                                 Duration& duration,
+                                 const std::string& description) {
+  const auto store_duration = [name, &duration](const std::string& text) {
+    const absl::StatusOr<Duration> parsed = parse_duration(text);
+    if (!parsed.ok()) {
+      throw CommandError(name + ": " + std::string(parsed.status().message()));
+    }
+    duration = *parsed;
+  };
+  return command
+      .add_option_function<std::string>(name, store_duration, description)
+      ->type_name("DURATION")
+      ->default_str(format_duration(duration));
 }
 
 void add_tag_map_option(CLI::App& command, TagMap& tag_map) {

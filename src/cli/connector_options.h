@@ -13,6 +13,11 @@ namespace twinwarp {
 void add_cluster_client_options(CLI::App& command,
                                 ClusterClientOptions& options);
 
+// Adds an option such as "--delay 10ms", whose default is `duration`.
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
+                                 Duration& duration,
+                                 const std::string& description);
+
 // Adds --tag-map.
 void add_tag_map_option(CLI::App& command, TagMap& tag_map);
 

@@ -106,12 +106,8 @@ void add_feed_command(CLI::App& app) {
   add_cluster_client_options(command, options->cluster);
   add_sensor_options(command, *options);
   add_gateway_options(command, options->gateways);
-  command.add_option_function<std::string>(
-      "--duration",
-      [options](const std::string& text) {
-        options->duration = parse_duration_option("--duration", text);
-      },
-      "Stop after this long [at SIGINT or SIGTERM]");
+  add_duration_option(command, "--duration", options->duration,
+                      "Stop after this long; 0s for at SIGINT or SIGTERM");
   add_duration_option(command, "--drain-timeout", options->drain_timeout,
                       "How long to retry at the start and the end");
   add_duration_option(command, "--lag-interval", options->lag_interval,
@@ -138,7 +134,8 @@ void add_feed_command(CLI::App& app) {
                 "Shift the file's times, so that its first reading is now")
       ->needs(replay);
   add_readings_file_options(command, options->replay_format);
-  CLI::Option* const json = command.add_flag("--json", "Print a JSON object");
+  CLI::Option* const json =
+      command.add_flag("--json")->description("Print one JSON object");
 
   command.callback([options, json, &command] {
     if (!options->replay_path.empty() && command.count("--delay") == 0) {

@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "cli/command.h"
+#include "cli/connector_options.h"
 #include "connectors/readings_file.h"
 #include "plant/changes.h"
 #include "plant/deadlock.h"
@@ -29,6 +30,7 @@ struct SimulateArguments {
   std::uint64_t seed = 1;
   std::size_t thread_count = 0;
   std::string readings_path;
+  ReadingsFileOptions readings_format;
   std::string changes_path;
   bool prints_json = false;
 };
@@ -43,22 +45,14 @@ Result get_option(std::string_view option, absl::StatusOr<Result> result) {
 std::vector<Reading> load_valid_readings(
     const plant::PlantDefinition& definition,
     const SimulateArguments& arguments, Time start_time) {
-  std::vector<Reading> readings = get_or_throw(
-      load_readings(arguments.readings_path, [&](std::string_view name) {
-        return plant::find_sensor(definition, name);
-      }));
-  for (const Reading& reading : readings) {
-    const absl::Status status =
-        plant::validate_value(definition, reading.sensor, reading.value);
-    if (status.ok() && reading.time > start_time) continue;
+  std::vector<Reading> readings = get_or_throw(load_plant_readings(
+      arguments.readings_path, definition, arguments.readings_format));
+  if (!readings.empty() && readings.front().time <= start_time) {
     throw CommandError(fmt::format(
-        "{}: reading at {}: {}", arguments.readings_path,
-        format_time(reading.time),
-        status.ok()
-            ? fmt::format("sensor \"{}\": time must be after --start {}",
-                          plant::get_sensor_name(definition, reading.sensor),
-                          format_time(start_time))
-            : std::string(status.message())));
+        "{}: reading at {}: sensor \"{}\": time must be after --start {}",
+        arguments.readings_path, format_time(readings.front().time),
+        plant::get_sensor_name(definition, readings.front().sensor),
+        format_time(start_time)));
   }
   return readings;
 }
@@ -194,6 +188,7 @@ void add_simulate_command(CLI::App& app) {
           .add_option("--readings", arguments->readings_path,
                       "Replay these readings, as the live twin would")
           ->needs(start);
+  add_readings_file_options(command, arguments->readings_format);
   command
       .add_option("--changes", arguments->changes_path,
                   "JSON file with an array of what-if changes")

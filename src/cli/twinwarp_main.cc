@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
     twinwarp::add_generate_command(app);
     twinwarp::add_validate_command(app);
     twinwarp::add_simulate_command(app);
+    twinwarp::add_feed_command(app);
     twinwarp::add_status_command(app);
     twinwarp::add_query_command(app);
     CLI11_PARSE(app, argc, argv);

@@ -155,9 +155,9 @@ class Feed {
     if (recording_ && options_.is_shifted_to_now) {
       recording_->shift_times(recording_start_time_, start_time_ + 1);
     }
-    if (options_.duration) {
-      if (sensors_) sensors_->stop_at(start_time_ + *options_.duration);
-      duration_timer_.expires_after(nanoseconds(*options_.duration));
+    if (options_.duration > 0) {
+      if (sensors_) sensors_->stop_at(start_time_ + options_.duration);
+      duration_timer_.expires_after(nanoseconds(options_.duration));
       duration_timer_.async_wait([this](boost::system::error_code error) {
         if (!error) stop_feed();
       });

@@ -21,8 +21,8 @@ struct FeedOptions {
   std::optional<std::uint32_t> gateway_count;
   std::uint32_t shard_index = 0;
   std::uint32_t shard_count = 1;
-  // The default is until a signal, or the end of the replayed file.
-  std::optional<Duration> duration;
+  // 0 means until a signal, or the end of the replayed file.
+  Duration duration = 0;
   // How long to retry undecided requests after the end.
   Duration drain_timeout = 30 * kSecond;
   // 0 disables the sampling of commit lag.
