@@ -43,7 +43,9 @@ class FieldReader {
   std::optional<std::string> read_string(const std::string& name) {
     const json* value = find_field(name);
     if (value == nullptr) return std::nullopt;
-    if (value->is_string() && *value != "") return value->get<std::string>();
+    if (value->is_string() && !value->get<std::string>().empty()) {
+      return value->get<std::string>();
+    }
     reject_field(name, "must be a non-empty string");
     return std::nullopt;
   }
