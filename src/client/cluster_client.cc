@@ -1,10 +1,7 @@
 #include "client/cluster_client.h"
 
-#include <simdjson.h>
-
 #include <algorithm>
 #include <list>
-#include <thread>
 #include <utility>
 
 namespace twinwarp {
@@ -14,7 +11,12 @@ using std::chrono::nanoseconds;
 
 constexpr Duration kAttemptTimeout = 10 * kSecond;
 constexpr Duration kSuspicionDuration = 2 * kSecond;
-constexpr Duration kRoutingInterval = kSecond;
+// Routing is fetched at the short interval while the placement is likely to
+// change, which is for kFailoverDuration after a failed attempt.
+constexpr Duration kShortRoutingInterval = 500 * kMillisecond;
+constexpr Duration kLongRoutingInterval = 10 * kSecond;
+constexpr Duration kFailoverDuration = 3 * kSecond;
+constexpr Duration kIdleConnectionTimeout = 30 * kSecond;
 constexpr Duration kMinRetryDelay = 5 * kMillisecond;
 constexpr Duration kMaxRetryDelay = 100 * kMillisecond;
 constexpr Duration kMaxHedgeDelay = 2 * kSecond;
@@ -126,14 +128,13 @@ ClusterClient::ClusterClient(boost::asio::io_context& io_context,
                              ClusterClientOptions options)
     : io_context_(io_context),
       options_(std::move(options)),
-      routing_timer_(io_context) {
+      maintenance_timer_(io_context) {
   for (const std::string& url : options_.urls) add_endpoint(url);
 }
 
-void ClusterClient::start_routing(
-    absl::flat_hash_map<std::string, std::uint32_t> sensor_lps) {
+void ClusterClient::start_routing(SensorLps sensor_lps) {
   sensor_lps_ = std::move(sensor_lps);
-  refresh_routing();
+  handle_maintenance_tick();
 }
 
 ClusterClient::Endpoint ClusterClient::find_primary(
@@ -181,8 +182,9 @@ bool ClusterClient::is_usable(Endpoint endpoint) const {
 }
 
 void ClusterClient::suspect_endpoint(Endpoint endpoint) {
+  last_failure_time_ = SteadyClock::now();
   endpoints_[endpoint].suspected_until =
-      SteadyClock::now() + nanoseconds(kSuspicionDuration);
+      last_failure_time_ + nanoseconds(kSuspicionDuration);
 }
 
 std::unique_ptr<AsyncHttpClient> ClusterClient::acquire_connection(
@@ -193,7 +195,7 @@ std::unique_ptr<AsyncHttpClient> ClusterClient::acquire_connection(
         io_context_, ClientOptions{endpoints_[endpoint].url, options_.token,
                                    options_.ca_file, kAttemptTimeout});
   }
-  auto connection = std::move(idle_connections.back());
+  auto connection = std::move(idle_connections.back().connection);
   idle_connections.pop_back();
   return connection;
 }
@@ -202,85 +204,54 @@ void ClusterClient::release_connection(
     Endpoint endpoint, std::unique_ptr<AsyncHttpClient> connection) {
   auto& idle_connections = endpoints_[endpoint].idle_connections;
   if (idle_connections.size() < kMaxIdleConnectionCount) {
-    idle_connections.push_back(std::move(connection));
+    idle_connections.push_back({std::move(connection), SteadyClock::now()});
   }
+}
+
+void ClusterClient::handle_maintenance_tick() {
+  const SteadyClock::time_point now = SteadyClock::now();
+  for (EndpointState& endpoint : endpoints_) {
+    std::erase_if(endpoint.idle_connections, [&](const IdleConnection& idle) {
+      return now > idle.release_time + nanoseconds(kIdleConnectionTimeout);
+    });
+  }
+  const bool is_routing_due =
+      routing_epoch_ == 0 ||
+      now < last_failure_time_ + nanoseconds(kFailoverDuration) ||
+      now > routing_time_ + nanoseconds(kLongRoutingInterval);
+  if (is_routing_due && !routing_request_) refresh_routing();
+  maintenance_timer_.expires_after(nanoseconds(kShortRoutingInterval));
+  maintenance_timer_.async_wait([this](boost::system::error_code error) {
+    if (!error) handle_maintenance_tick();
+  });
 }
 
 void ClusterClient::refresh_routing() {
+  routing_time_ = SteadyClock::now();
   routing_request_ = send_until_decided(
       choose_endpoint(), {.target = "/v1/routing"},
       [this](const absl::StatusOr<ClientResponse>& response) {
+        routing_request_.reset();
         // Without routing every node still forwards, so errors are not fatal.
-        if (response.ok() && response->status == 200) {
-          apply_routing(response->body);
-        }
-        routing_timer_.expires_after(nanoseconds(kRoutingInterval));
-        routing_timer_.async_wait([this](boost::system::error_code error) {
-          if (!error) refresh_routing();
-        });
+        if (!response.ok()) return;
+        const absl::StatusOr<Routing> routing = parse_routing(response->body);
+        if (routing.ok()) apply_routing(*routing);
       });
 }
 
-void ClusterClient::apply_routing(const std::string& body) try {
-  simdjson::dom::parser parser;
-  const simdjson::dom::element routing = parser.parse(body);
-  const std::uint64_t epoch = routing["epoch"];
-  if (epoch <= routing_epoch_) return;
-  absl::flat_hash_map<std::uint64_t, Endpoint> node_endpoints;
-  for (const simdjson::dom::element node : routing["nodes"]) {
-    const std::string url{std::string_view(node["url"])};
-    if (url.empty()) continue;
-    const Endpoint endpoint = add_endpoint(url);
-    endpoints_[endpoint].is_active =
-        std::string_view(node["state"]) != "evicted";
-    node_endpoints[std::uint64_t(node["index"])] = endpoint;
+void ClusterClient::apply_routing(const Routing& routing) {
+  if (routing.epoch < routing_epoch_) return;
+  routing_epoch_ = routing.epoch;
+  std::vector<Endpoint> node_endpoints;
+  for (const Routing::Node& node : routing.nodes) {
+    const Endpoint endpoint = add_endpoint(node.url);
+    endpoints_[endpoint].is_active = !node.is_evicted;
+    node_endpoints.push_back(endpoint);
   }
   lp_primaries_.clear();
-  for (const std::uint64_t primary : routing["lp_primaries"]) {
+  for (const std::size_t primary : routing.lp_primaries) {
     lp_primaries_.push_back(node_endpoints[primary]);
   }
-  routing_epoch_ = epoch;
-} catch (const simdjson::simdjson_error& error) {
-  last_error_ = absl::InternalError(
-      std::string("invalid response to GET /v1/routing: ") + error.what());
-}
-
-absl::StatusOr<std::string> fetch_from_any_node(
-    const ClusterClientOptions& options, std::string_view target,
-    Duration timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + nanoseconds(timeout);
-  while (true) {
-    absl::Status error;
-    bool is_any_node_running = false;
-    for (const std::string& url : options.urls) {
-      auto response = HttpClient({url, options.token, options.ca_file})
-                          .send_request("GET", target);
-      error = response.ok() ? convert_to_status(*response) : response.status();
-      if (error.ok()) return std::move(response->body);
-      if (!absl::IsUnavailable(error)) return error;
-      is_any_node_running |= response.ok();
-    }
-    if (!is_any_node_running || std::chrono::steady_clock::now() > deadline) {
-      return error;
-    }
-    std::this_thread::sleep_for(nanoseconds(kMaxRetryDelay));
-  }
-}
-
-absl::StatusOr<absl::flat_hash_map<std::string, std::uint32_t>>
-fetch_sensor_lps(const ClusterClientOptions& options) try {
-  TWINWARP_ASSIGN_OR_RETURN(const std::string body,
-                            fetch_from_any_node(options, "/v1/sensors"));
-  simdjson::dom::parser parser;
-  absl::flat_hash_map<std::string, std::uint32_t> sensor_lps;
-  for (const simdjson::dom::element sensor : parser.parse(body)["sensors"]) {
-    sensor_lps.emplace(std::string(std::string_view(sensor["name"])),
-                       std::uint64_t(sensor["lp"]));
-  }
-  return sensor_lps;
-} catch (const simdjson::simdjson_error& error) {
-  return absl::InternalError(
-      std::string("invalid response to GET /v1/sensors: ") + error.what());
 }
 
 }  // namespace twinwarp

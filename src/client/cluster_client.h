@@ -12,6 +12,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "client/async_http_client.h"
+#include "client/routing.h"
 
 namespace twinwarp {
 
@@ -43,9 +44,8 @@ class ClusterClient {
   ClusterClient(boost::asio::io_context& io_context,
                 ClusterClientOptions options);
 
-  // Starts to follow the placement of LPs. `sensor_lps` maps names to LPs.
-  void start_routing(
-      absl::flat_hash_map<std::string, std::uint32_t> sensor_lps);
+  // Starts to follow the membership and the placement of LPs.
+  void start_routing(SensorLps sensor_lps);
 
   // Returns the last known primary of `sensor`, or else the first URL.
   Endpoint find_primary(std::string_view sensor) const;
@@ -68,12 +68,17 @@ class ClusterClient {
   class HedgedRequest;
   using SteadyClock = std::chrono::steady_clock;
 
+  struct IdleConnection {
+    std::unique_ptr<AsyncHttpClient> connection;
+    SteadyClock::time_point release_time;
+  };
+
   struct EndpointState {
     std::string url;
     // False for a node that the cluster has evicted.
     bool is_active = true;
     SteadyClock::time_point suspected_until;
-    std::vector<std::unique_ptr<AsyncHttpClient>> idle_connections;
+    std::vector<IdleConnection> idle_connections;
   };
 
   Endpoint add_endpoint(const std::string& url);
@@ -82,32 +87,25 @@ class ClusterClient {
   std::unique_ptr<AsyncHttpClient> acquire_connection(Endpoint endpoint);
   void release_connection(Endpoint endpoint,
                           std::unique_ptr<AsyncHttpClient> connection);
+  void handle_maintenance_tick();
   void refresh_routing();
-  void apply_routing(const std::string& body);
+  void apply_routing(const Routing& routing);
 
   boost::asio::io_context& io_context_;
   ClusterClientOptions options_;
   std::vector<EndpointState> endpoints_;
   absl::flat_hash_map<std::string, Endpoint> endpoints_by_url_;
-  absl::flat_hash_map<std::string, std::uint32_t> sensor_lps_;
+  SensorLps sensor_lps_;
   std::vector<Endpoint> lp_primaries_;
   std::uint64_t routing_epoch_ = 0;
   std::minstd_rand random_{std::random_device()()};
   Duration smoothed_latency_ = 0;
   std::uint64_t retry_count_ = 0;
   absl::Status last_error_;
-  boost::asio::steady_timer routing_timer_;
+  SteadyClock::time_point last_failure_time_ = SteadyClock::time_point::min();
+  SteadyClock::time_point routing_time_;
+  boost::asio::steady_timer maintenance_timer_;
   std::unique_ptr<PendingRequest> routing_request_;
 };
-
-// Sends one GET request to each URL in turn, and returns the first 2xx body.
-// Repeats this for up to `timeout` while a node answers 503. Blocks.
-absl::StatusOr<std::string> fetch_from_any_node(
-    const ClusterClientOptions& options, std::string_view target,
-    Duration timeout = 30 * kSecond);
-
-// Returns the LP of each sensor, for start_routing. Blocks.
-absl::StatusOr<absl::flat_hash_map<std::string, std::uint32_t>>
-fetch_sensor_lps(const ClusterClientOptions& options);
 
 }  // namespace twinwarp

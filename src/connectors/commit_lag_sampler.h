@@ -19,8 +19,6 @@ class CommitLagSampler {
   CommitLagSampler(boost::asio::io_context& io_context, ClusterClient& client,
                    const Clock& clock, Duration interval);
 
-  const DurationHistogram& get_histogram() const { return histogram_; }
-
   // Returns the histogram's fields and "longest_stall", the longest time in
   // which the commit point did not advance.
   nlohmann::json convert_to_json() const;

@@ -88,11 +88,12 @@ CsvHeader create_header(const CsvRow& row, char separator) {
     const std::size_t open = text.find_first_of("([");
     const bool has_unit = open != std::string::npos && open > 0 &&
                           (text.ends_with(')') || text.ends_with(']'));
-    header.names.push_back(normalize_name(has_unit ? text.substr(0, open) : text));
-    header.units.emplace_back(
-        has_unit ? trim_spaces(std::string_view(text).substr(
-                       open + 1, text.size() - open - 2))
-                 : "");
+    header.names.push_back(
+        normalize_name(has_unit ? text.substr(0, open) : text));
+    header.units.emplace_back(has_unit
+                                  ? trim_spaces(std::string_view(text).substr(
+                                        open + 1, text.size() - open - 2))
+                                  : "");
   }
   return header;
 }
@@ -102,7 +103,8 @@ CsvHeader create_header(const CsvRow& row, char separator) {
 std::optional<std::string> convert_number(std::string text, char decimal) {
   const std::string separators{decimal == '.' ? ',' : '.', ' ', '\''};
   const std::size_t first_digit = text.starts_with('-') ? 1 : 0;
-  std::size_t end = std::min(text.find_first_of({decimal, 'e', 'E'}), text.size());
+  std::size_t end =
+      std::min(text.find_first_of({decimal, 'e', 'E'}), text.size());
   if (text.find_first_of(separators) < end) {
     while (end > first_digit + 4 &&
            separators.find(text[end - 4]) != std::string::npos &&

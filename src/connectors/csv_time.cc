@@ -80,7 +80,8 @@ absl::StatusOr<absl::CivilSecond> convert_to_civil(const TimeFields& fields,
       fields.first.size() == 4 && absl::ascii_isdigit(fields.first[0]);
   if (needs_date_order(fields) && format.date_order.empty() &&
       parse_digits(fields.first) != parse_digits(fields.second)) {
-    return create_option_error(cell, "is ambiguous; give --date-order dmy or mdy");
+    return create_option_error(cell,
+                               "is ambiguous; give --date-order dmy or mdy");
   }
   const bool is_month_first =
       absl::ascii_isalpha(fields.first[0]) ||
@@ -91,9 +92,11 @@ absl::StatusOr<absl::CivilSecond> convert_to_civil(const TimeFields& fields,
   const std::string& day_text = is_month_first ? fields.second : fields.first;
   const int day = parse_digits(is_year_first ? fields.third : day_text);
   int hour = parse_digits(fields.hour);
-  const bool is_valid_hour = fields.meridiem.empty() || (hour >= 1 && hour <= 12);
+  const bool is_valid_hour =
+      fields.meridiem.empty() || (hour >= 1 && hour <= 12);
   if (!fields.meridiem.empty()) {
-    hour = hour % 12 + (absl::ascii_toupper(fields.meridiem[0]) == 'P' ? 12 : 0);
+    hour =
+        hour % 12 + (absl::ascii_toupper(fields.meridiem[0]) == 'P' ? 12 : 0);
   }
   const int minute = parse_digits(fields.minute);
   const absl::CivilSecond civil(year, month, day, hour, minute,
@@ -128,8 +131,8 @@ absl::StatusOr<absl::Time> parse_calendar_time(const TimeFields& fields,
                                                const TimeFormat& format) {
   TWINWARP_ASSIGN_OR_RETURN(const absl::CivilSecond civil,
                             convert_to_civil(fields, cell, format));
-  const absl::Duration fraction = absl::Nanoseconds(
-      parse_digits(fmt::format("{:0<9}", fields.fraction)));
+  const absl::Duration fraction =
+      absl::Nanoseconds(parse_digits(fmt::format("{:0<9}", fields.fraction)));
   if (fields.zone.empty() && fields.offset_sign.empty()) {
     TWINWARP_ASSIGN_OR_RETURN(const absl::Time time,
                               convert_local_time(civil, cell, format));

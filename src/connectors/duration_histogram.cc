@@ -30,7 +30,9 @@ double DurationHistogram::get_quantile_milliseconds(double quantile) const {
 nlohmann::json DurationHistogram::convert_to_json() const {
   return {{"count", sample_count_},
           {"p50", get_quantile_milliseconds(0.5)},
+          {"p90", get_quantile_milliseconds(0.9)},
           {"p99", get_quantile_milliseconds(0.99)},
+          {"p999", get_quantile_milliseconds(0.999)},
           {"max", get_quantile_milliseconds(1)}};
 }
 

@@ -16,7 +16,7 @@ class DurationHistogram {
   // Returns the nearest-rank quantile, or 0 if there is no sample.
   double get_quantile_milliseconds(double quantile) const;
 
-  // Returns {"count", "p50", "p99", "max"} in milliseconds.
+  // Returns {"count", "p50", "p90", "p99", "p999", "max"} in milliseconds.
   nlohmann::json convert_to_json() const;
 
  private:

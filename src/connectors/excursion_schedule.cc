@@ -63,7 +63,8 @@ ExcursionSchedule::ExcursionSchedule(const plant::PlantDefinition& definition,
 
 ExcursionSchedule::Excursion ExcursionSchedule::get_excursion(
     std::int64_t index) const {
-  const XXH128_hash_t bits = XXH3_128bits_withSeed(&index, sizeof(index), seed_);
+  const XXH128_hash_t bits =
+      XXH3_128bits_withSeed(&index, sizeof(index), seed_);
   const Time begin = start_time_ + index * spacing_ + 1 +
                      static_cast<Duration>(bits.low64 % (spacing_ / 2));
   const Duration duration =

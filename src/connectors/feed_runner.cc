@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/system_clock.h"
+#include "client/cluster_fetch.h"
 #include "connectors/commit_lag_sampler.h"
 #include "plant/plant_file.h"
 #include "plant/sensors.h"
@@ -57,8 +58,12 @@ class Feed {
       record_file_.open(options_.record_path);
       if (!record_file_) return create_record_error();
     }
-    TWINWARP_ASSIGN_OR_RETURN(auto lps, fetch_sensor_lps(options_.cluster));
-    client_.start_routing(std::move(lps));
+    SensorLps sensor_lps;
+    for (const plant::SensorDefinition& sensor : definition_->sensors) {
+      if (!shard_.contains_object(sensor.object)) continue;
+      sensor_lps.emplace(sensor.name, definition_->objects[sensor.object].lp);
+    }
+    client_.start_routing(std::move(sensor_lps));
     return absl::OkStatus();
   }
 
@@ -117,7 +122,8 @@ class Feed {
     for (const plant::SensorDefinition& sensor : definition_->sensors) {
       is_in_shard.push_back(shard_.contains_object(sensor.object));
     }
-    sensors_.emplace(definition_, synthetic, std::move(is_in_shard), start_time);
+    sensors_.emplace(definition_, synthetic, std::move(is_in_shard),
+                     start_time);
     fmt::print(stderr, "feed: simulating the plant since {}\n",
                format_time(start_time));
     sensors_->skip_until(clock_.get_wall_time());
@@ -261,7 +267,7 @@ absl::Status run_feed(const FeedOptions& options, nlohmann::json& report) {
   {
     TWINWARP_ASSIGN_OR_RETURN(
         const std::string text,
-        fetch_from_any_node(options.cluster, "/v1/plant"));
+        fetch_from_random_node(options.cluster, "/v1/plant"));
     TWINWARP_ASSIGN_OR_RETURN(definition, plant::parse_plant(text));
   }
   TWINWARP_ASSIGN_OR_RETURN(GatewayShard shard,

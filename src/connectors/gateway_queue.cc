@@ -22,9 +22,9 @@ std::uint32_t get_default_gateway_count(
     const plant::PlantDefinition& definition) {
   constexpr std::uint32_t kObjectsPerGateway = 750;
   constexpr std::uint32_t kSmallPlantGatewayCount = 4;
-  return std::max(
-      static_cast<std::uint32_t>(definition.objects.size()) / kObjectsPerGateway,
-      std::min(kSmallPlantGatewayCount, definition.lp_count));
+  return std::max(static_cast<std::uint32_t>(definition.objects.size()) /
+                      kObjectsPerGateway,
+                  std::min(kSmallPlantGatewayCount, definition.lp_count));
 }
 
 std::vector<std::uint32_t> assign_gateways(

@@ -16,11 +16,11 @@ namespace {
 
 // What historians and spreadsheets print in place of a value, normalized.
 constexpr std::array<std::string_view, 27> kBadValueNames = {
-    "bad",         "bad_input",  "i/o_timeout", "comm_fail",    "no_data",
-    "no_result",   "shutdown",   "pt_created",  "scan_off",     "calc_failed",
-    "intf_shut",   "configure",  "not_connect", "out_of_serv",  "over_range",
-    "under_range", "unavailable", "null",       "(null)",       "nan",
-    "n/a",         "na",         "#n/a",        "#value!",      "#div/0!",
+    "bad",         "bad_input",   "i/o_timeout", "comm_fail",   "no_data",
+    "no_result",   "shutdown",    "pt_created",  "scan_off",    "calc_failed",
+    "intf_shut",   "configure",   "not_connect", "out_of_serv", "over_range",
+    "under_range", "unavailable", "null",        "(null)",      "nan",
+    "n/a",         "na",          "#n/a",        "#value!",     "#div/0!",
     "#num!",       "#ref!"};
 
 struct Layout {
@@ -146,7 +146,8 @@ class HistorianReader {
 
   // Returns nothing for an ignored tag, and for an unknown one, which it
   // reports.
-  std::optional<SensorIndex> resolve_tag(const CsvRow& row, std::size_t column) {
+  std::optional<SensorIndex> resolve_tag(const CsvRow& row,
+                                         std::size_t column) {
     const std::string_view tag = row.get_cell(column);
     const std::string_view name = options_.tag_map.get_sensor(tag);
     if (name.empty() && !tag.empty()) return std::nullopt;
@@ -182,7 +183,8 @@ class HistorianReader {
     const std::optional<SensorIndex> sensor = resolve_tag(row, *layout_.tag);
     if (!sensor) return;
     Reading reading{.time = time, .sensor = *sensor};
-    const std::string sequence(row.get_cell(layout_.sequence.value_or(SIZE_MAX)));
+    const std::string sequence(
+        row.get_cell(layout_.sequence.value_or(SIZE_MAX)));
     if (!sequence.empty() && !absl::SimpleAtoi(sequence, &reading.sequence)) {
       return add_error(
           row, *layout_.sequence,
@@ -192,7 +194,8 @@ class HistorianReader {
     }
     const absl::StatusOr<bool> is_good =
         parse_is_good(row.get_cell(layout_.quality.value_or(SIZE_MAX)));
-    if (!is_good.ok()) return add_error(row, *layout_.quality, is_good.status());
+    if (!is_good.ok())
+      return add_error(row, *layout_.quality, is_good.status());
     if (*is_good && !row.get_cell(*layout_.value).empty()) {
       return read_value(row, *layout_.value, reading);
     }
@@ -276,7 +279,8 @@ absl::StatusOr<std::vector<Reading>> parse_readings_csv(
       "a time column and either tag and value columns or one column for each "
       "tag";
   auto header = find_csv_header(text, is_long_header, kExpectation);
-  if (!header.ok()) header = find_csv_header(text, is_wide_header, kExpectation);
+  if (!header.ok())
+    header = find_csv_header(text, is_wide_header, kExpectation);
   TWINWARP_RETURN_IF_ERROR(header.status());
 
   HistorianReader reader(*header, resolve_sensor, options);

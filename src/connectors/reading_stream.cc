@@ -6,7 +6,8 @@ namespace twinwarp {
 
 void RecordedStream::shift_times(Time from, Time to) {
   // Unsigned arithmetic: a file that spans centuries must not overflow.
-  const std::uint64_t offset = static_cast<std::uint64_t>(to) - static_cast<std::uint64_t>(from);
+  const std::uint64_t offset =
+      static_cast<std::uint64_t>(to) - static_cast<std::uint64_t>(from);
   for (Reading& reading : readings_) {
     reading.time =
         static_cast<Time>(static_cast<std::uint64_t>(reading.time) + offset);

@@ -50,7 +50,8 @@ absl::StatusOr<std::vector<Reading>> parse_readings_json_lines(
     if (line.find_first_not_of(" \t\r") == std::string_view::npos) continue;
     const auto reading = parse_line(parser, line, resolve_sensor, options);
     if (!reading.ok()) {
-      collector.add_error(fmt::format("line {}", line_number), reading.status());
+      collector.add_error(fmt::format("line {}", line_number),
+                          reading.status());
     } else if (*reading) {
       collector.add_reading(**reading, line_number);
     }

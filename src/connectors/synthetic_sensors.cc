@@ -92,9 +92,9 @@ void SyntheticSensors::run_scan(Scan& scan, Time end_time,
                                 std::vector<Reading>& readings) {
   if (scan.sensors.empty()) return;
   // Less than a sensor's period, which keeps its timestamps distinct.
-  const double max_jitter = std::min(
-      kMaxJitter,
-      scan.slot_duration * static_cast<double>(scan.sensors.size()) / 2);
+  const double max_jitter =
+      std::min(kMaxJitter, scan.slot_duration *
+                               static_cast<double>(scan.sensors.size()) / 2);
   std::uniform_real_distribution<double> draw_unit;
   const auto step = static_cast<double>(end_time - time_);
   for (; scan.next_slot_offset < step;
@@ -116,8 +116,9 @@ void SyntheticSensors::run_scan(Scan& scan, Time end_time,
     const plant::SensorDefinition& sensor = definition_->sensors[index];
     readings.push_back(
         {time, index, 0,
-         Value::from_number(is_out_of_range ? get_alarm_value(sensor, noise)
-                                            : get_normal_value(sensor, noise))});
+         Value::from_number(is_out_of_range
+                                ? get_alarm_value(sensor, noise)
+                                : get_normal_value(sensor, noise))});
   }
   scan.next_slot_offset -= step;
 }

@@ -42,7 +42,9 @@ class SyntheticSensors final : public ReadingStream {
 
   // Ends the stream after `time` and the excursions in progress then, so that
   // no object is left stopped by an analog value.
-  void stop_at(Time time) { stop_time_ = std::min(stop_time_, std::max(time, time_ + 1)); }
+  void stop_at(Time time) {
+    stop_time_ = std::min(stop_time_, std::max(time, time_ + 1));
+  }
 
   Time generate_readings(Time end_time,
                          std::vector<Reading>& readings) override;

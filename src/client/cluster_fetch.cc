@@ -1,0 +1,75 @@
+#include "client/cluster_fetch.h"
+
+#include <simdjson.h>
+
+#include <chrono>
+#include <random>
+#include <thread>
+
+namespace twinwarp {
+namespace {
+
+using std::chrono::nanoseconds;
+
+constexpr Duration kRetryDelay = 100 * kMillisecond;
+
+}  // namespace
+
+absl::StatusOr<std::string> fetch_from_any_node(
+    const ClusterClientOptions& options, std::string_view target,
+    Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + nanoseconds(timeout);
+  while (true) {
+    absl::Status error;
+    bool is_any_node_running = false;
+    for (const std::string& url : options.urls) {
+      auto response = HttpClient({url, options.token, options.ca_file})
+                          .send_request("GET", target);
+      error = response.ok() ? convert_to_status(*response) : response.status();
+      if (error.ok()) return std::move(response->body);
+      if (!absl::IsUnavailable(error)) return error;
+      is_any_node_running |= response.ok();
+    }
+    if (!is_any_node_running || std::chrono::steady_clock::now() > deadline) {
+      return error;
+    }
+    std::this_thread::sleep_for(nanoseconds(kRetryDelay));
+  }
+}
+
+absl::StatusOr<std::string> fetch_from_random_node(
+    const ClusterClientOptions& options, std::string_view target) {
+  TWINWARP_ASSIGN_OR_RETURN(const std::string body,
+                            fetch_from_any_node(options, "/v1/routing"));
+  TWINWARP_ASSIGN_OR_RETURN(const Routing routing, parse_routing(body));
+  const Routing::Node& node =
+      routing.nodes[std::random_device()() % routing.nodes.size()];
+  if (!node.is_evicted) {
+    constexpr Duration kTimeout = 10 * kSecond;
+    auto response =
+        HttpClient({node.url, options.token, options.ca_file, kTimeout})
+            .send_request("GET", target);
+    if (response.ok() && response->status == 200) {
+      return std::move(response->body);
+    }
+  }
+  return fetch_from_any_node(options, target);
+}
+
+absl::StatusOr<SensorLps> fetch_sensor_lps(
+    const ClusterClientOptions& options) try {
+  TWINWARP_ASSIGN_OR_RETURN(const std::string body,
+                            fetch_from_random_node(options, "/v1/sensors"));
+  simdjson::dom::parser parser;
+  SensorLps sensor_lps;
+  for (const simdjson::dom::element sensor : parser.parse(body)["sensors"]) {
+    sensor_lps.emplace(std::string(std::string_view(sensor["name"])),
+                       std::uint64_t(sensor["lp"]));
+  }
+  return sensor_lps;
+} catch (const simdjson::simdjson_error& error) {
+  return absl::InternalError(
+      std::string("invalid response to GET /v1/sensors: ") + error.what());
+}
+
+}  // namespace twinwarp
