@@ -23,6 +23,11 @@ constexpr std::size_t kRetainedBufferBytes = 128 * 1024;
 // How long sent data may stay unacknowledged. Without it, TCP's exponential
 // backoff would keep a link silent long after a partition has healed.
 constexpr int kAcknowledgementTimeoutMs = 5000;
+// Short, because a new attempt is quicker than TCP's backoff.
+constexpr Duration kConnectTimeout = 2 * kSecond;
+// For the TLS and hello exchanges. Long, because a control node may have to
+// serve one for every node at once.
+constexpr Duration kHandshakeTimeout = 15 * kSecond;
 
 }  // namespace
 
@@ -48,10 +53,12 @@ auto Connection::bind_handler(Function on_success) {
 }
 
 void Connection::start_as_client(const HostPort& address) {
+  set_timeout(kHandshakeTimeout);
   resolver_.async_resolve(
       address.host, std::to_string(address.port),
       asio::ip::tcp::resolver::numeric_service,
       bind_handler([this](const asio::ip::tcp::resolver::results_type& found) {
+        set_timeout(kConnectTimeout);
         asio::async_connect(
             socket_, found,
             bind_handler([this](const asio::ip::tcp::endpoint&) {
@@ -65,6 +72,7 @@ void Connection::start_as_server() {
 }
 
 void Connection::start_session(asio::ssl::stream_base::handshake_type role) {
+  set_timeout(kHandshakeTimeout);
   // An error here recurs in the first read.
   ErrorCode ignored;
   socket_.set_option(asio::ip::tcp::no_delay(true), ignored);

@@ -34,7 +34,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Connection(Socket socket, boost::asio::ssl::context* tls_context,
              std::size_t& queued_byte_total, Callbacks callbacks);
 
-  // Call one of these once. Frames sent meanwhile are queued.
+  // Call one of these once. Frames sent meanwhile are queued. Both set a
+  // timeout, which the owner clears once it has accepted the peer.
   void start_as_client(const HostPort& address);
   void start_as_server();
 

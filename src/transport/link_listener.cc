@@ -90,7 +90,6 @@ void LinkListener::add_link(Connection::Socket socket) {
               },
           .on_failure = [this,
                          link](const std::string&) { remove_link(link); }});
-  link->connection->set_timeout(kHandshakeTimeout);
   link->connection->start_as_server();
 }
 

@@ -20,9 +20,6 @@ inline constexpr std::string_view kCloseTag = "C";
 inline constexpr std::string_view kWelcomeTag = "W";
 inline constexpr std::string_view kRefusalTag = "R";
 
-// For the TCP, TLS and hello exchanges together, and for a close.
-inline constexpr Duration kHandshakeTimeout = 3 * kSecond;
-
 // The state that all links of one TcpNetwork share.
 struct LinkContext {
   boost::asio::ssl::context* get_tls_context() {

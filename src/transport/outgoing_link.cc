@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kMinBackoff = 5 * kMillisecond;
 constexpr Duration kMaxBackoff = 200 * kMillisecond;
+constexpr Duration kCloseTimeout = 3 * kSecond;
 
 }  // namespace
 
@@ -62,7 +63,6 @@ void OutgoingLink::schedule_connect() {
       [this, link = weak_from_this()](const boost::system::error_code& error) {
         if (error || link.expired() || !is_connect_pending_) return;
         is_connect_pending_ = false;
-        connection_->set_timeout(kHandshakeTimeout);
         connection_->start_as_client(
             addresses_[address_index_ % addresses_.size()]);
       });
@@ -121,7 +121,7 @@ void OutgoingLink::close_if_idle() {
   closing_connection_ = std::exchange(connection_, nullptr);
   is_established_ = false;
   closing_connection_->send_frame(kCloseTag);
-  closing_connection_->set_timeout(kHandshakeTimeout);
+  closing_connection_->set_timeout(kCloseTimeout);
 }
 
 std::size_t OutgoingLink::get_queued_bytes() const {

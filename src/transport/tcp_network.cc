@@ -30,6 +30,8 @@ absl::StatusOr<asio::ssl::context> create_tls_context(const TlsFiles& files) {
   context.set_verify_mode(asio::ssl::verify_peer |
                           asio::ssl::verify_fail_if_no_peer_cert);
   SSL_CTX_set_num_tickets(context.native_handle(), 0);
+  // The peer has the authority's certificate, and parsing it is expensive.
+  SSL_CTX_set_mode(context.native_handle(), SSL_MODE_NO_AUTO_CHAIN);
   return context;
 }
 
