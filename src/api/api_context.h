@@ -32,6 +32,8 @@ struct ApiContext {
   std::function<void(Time time, const PlantQuery& query,
                      Callback<PlantAnswer> done)>
       query_forecast;
+  // The committed queries of all LPs that are in progress.
+  std::size_t plant_query_count = 0;
 };
 
 }  // namespace twinwarp

@@ -1,76 +1,114 @@
 #include <fmt/format.h>
+#include <zstd.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "api/routes.h"
 #include "client/reading_json.h"
-#include "history/codec.h"
 
-// The descriptions of the plant, which do not change. They are written as text
-// because a document tree for 750,000 objects would exceed the memory budget.
+// The descriptions of the plant, which do not change. They are streamed, since
+// for 750,000 objects a few whole documents would exceed the memory budget.
 namespace twinwarp {
 namespace {
 
-template <typename Entries, typename Function>
-void append_array(std::string& text, const Entries& entries,
-                  Function append_entry) {
-  text += '[';
-  for (const auto& entry : entries) {
-    if (&entry != entries.data()) text += ',';
-    append_entry(entry);
+constexpr std::size_t kChunkBytes = 256 << 10;
+
+// Returns the next chunk of one response, or "" at its end.
+using ChunkGenerator = std::function<std::string()>;
+
+// Generates an object that starts with `prefix` and ends with an array.
+template <typename Entry, typename Function>
+ChunkGenerator generate_document(std::string prefix,
+                                 const std::vector<Entry>& entries,
+                                 Function append_entry) {
+  return [prefix = std::move(prefix) + '[', &entries, append_entry,
+          index = std::size_t{0}]() mutable {
+    std::string chunk = std::exchange(prefix, {});
+    for (; index < entries.size() && chunk.size() < kChunkBytes; ++index) {
+      if (index > 0) chunk += ',';
+      append_entry(entries[index], chunk);
+    }
+    if (index == entries.size() && !chunk.empty()) chunk += "]}\n";
+    return chunk;
+  };
+}
+
+void append_sensor(const plant::PlantDefinition& plant,
+                   const plant::SensorDefinition& sensor, std::string& text) {
+  const plant::ObjectDefinition& object = plant.objects[sensor.object];
+  text += R"({"name":)";
+  append_json_string(text, sensor.name);
+  text += R"(,"object":)";
+  append_json_string(text, object.name);
+  text += fmt::format(R"(,"kind":"{}","lp":{})",
+                      plant::get_kind_name(sensor.kind), object.lp);
+  if (sensor.min) text += fmt::format(R"(,"min":{})", *sensor.min);
+  if (sensor.max) text += fmt::format(R"(,"max":{})", *sensor.max);
+  text += '}';
+}
+
+void append_object(const plant::ObjectDefinition& object, std::string& text) {
+  text += R"({"name":)";
+  append_json_string(text, object.name);
+  text += fmt::format(R"(,"type":"{}","area":{},"x":{},"y":{},"next":[)",
+                      plant::get_type_name(object.type), object.area, object.x,
+                      object.y);
+  for (const plant::Link& link : object.outputs) {
+    if (&link != object.outputs.data()) text += ',';
+    text += std::to_string(link.peer);
   }
-  text += ']';
+  text += "]}";
 }
 
-std::string format_sensors(const plant::PlantDefinition& plant) {
-  std::string text = R"({"sensors":)";
-  append_array(text, plant.sensors, [&](const plant::SensorDefinition& sensor) {
-    const plant::ObjectDefinition& object = plant.objects[sensor.object];
-    text += R"({"name":)";
-    append_json_string(text, sensor.name);
-    text += R"(,"object":)";
-    append_json_string(text, object.name);
-    text += fmt::format(R"(,"kind":"{}","lp":{})",
-                        plant::get_kind_name(sensor.kind), object.lp);
-    if (sensor.min) text += fmt::format(R"(,"min":{})", *sensor.min);
-    if (sensor.max) text += fmt::format(R"(,"max":{})", *sensor.max);
-    text += '}';
-  });
-  return text + "}\n";
+ChunkGenerator generate_sensors(const ApiContext& context) {
+  return generate_document(
+      R"({"sensors":)", context.plant.sensors,
+      std::bind_front(append_sensor, std::cref(context.plant)));
 }
 
-std::string format_layout(const plant::PlantDefinition& plant) {
-  std::string text =
+ChunkGenerator generate_layout(const ApiContext& context) {
+  const plant::PlantDefinition& plant = context.plant;
+  return generate_document(
       fmt::format(R"({{"areas":{},"variants":{},"colors":{},"objects":)",
                   serialize_json(plant.areas), serialize_json(plant.variants),
-                  serialize_json(plant.colors));
-  append_array(text, plant.objects, [&](const plant::ObjectDefinition& object) {
-    text += R"({"name":)";
-    append_json_string(text, object.name);
-    text += fmt::format(
-        R"(,"type":"{}","area":{},"x":{:.2f},"y":{:.2f},"next":)",
-        plant::get_type_name(object.type), object.area, object.x, object.y);
-    append_array(text, object.outputs, [&](const plant::Link& link) {
-      text += std::to_string(link.peer);
-    });
-    text += '}';
-  });
-  return text + "}\n";
+                  serialize_json(plant.colors)),
+      plant.objects, append_object);
 }
 
-// `format_body` runs on a worker thread.
+ChunkGenerator generate_plant_file(const ApiContext& context) {
+  const std::string& compressed = context.service.get_genesis().definition();
+  return
+      [decoder = std::shared_ptr<ZSTD_DCtx>(ZSTD_createDCtx(), ZSTD_freeDCtx),
+       input = ZSTD_inBuffer{compressed.data(), compressed.size()}]() mutable {
+        std::string chunk(kChunkBytes, '\0');
+        ZSTD_outBuffer output = {chunk.data(), chunk.size()};
+        // Loading the model has decompressed the same bytes.
+        TWINWARP_CHECK(!ZSTD_isError(
+            ZSTD_decompressStream(decoder.get(), &output, &input)));
+        chunk.resize(output.pos);
+        return chunk;
+      };
+}
+
+// The generator runs on a worker thread.
 void add_document_route(ApiContext& context, const std::string& pattern,
                         Role role,
-                        const std::function<std::string()>& format_body) {
+                        ChunkGenerator (*create_generator)(const ApiContext&)) {
   context.router.add_route(
       {.method = "GET",
        .pattern = pattern,
        .role = role,
-       .handler = [&context, format_body](HttpRequest& /*request*/,
-                                          const Responder& responder) {
-         context.workers.respond_from_worker(responder, [format_body] {
-           return HttpResponse{.body = format_body()};
-         });
+       .handler = [&context, create_generator](HttpRequest& /*request*/,
+                                               const Responder& responder) {
+         const auto generator =
+             std::make_shared<ChunkGenerator>(create_generator(context));
+         responder.send_response(
+             {.chunk_source = [&context,
+                               generator](Callback<std::string> done) {
+               context.workers.run_task([generator] { return (*generator)(); },
+                                        std::move(done));
+             }});
          return absl::OkStatus();
        }});
 }
@@ -78,16 +116,9 @@ void add_document_route(ApiContext& context, const std::string& pattern,
 }  // namespace
 
 void add_catalog_routes(ApiContext& context) {
-  const plant::PlantDefinition& plant = context.plant;
-  add_document_route(context, "/v1/sensors", Role::kAny,
-                     [&plant] { return format_sensors(plant); });
-  add_document_route(context, "/v1/layout", Role::kRead,
-                     [&plant] { return format_layout(plant); });
-  add_document_route(context, "/v1/plant", Role::kAny,
-                     [&genesis = context.service.get_genesis()] {
-                       // Loading the model has decompressed it before.
-                       return decompress_bytes(genesis.definition()).value();
-                     });
+  add_document_route(context, "/v1/sensors", Role::kAny, generate_sensors);
+  add_document_route(context, "/v1/layout", Role::kRead, generate_layout);
+  add_document_route(context, "/v1/plant", Role::kAny, generate_plant_file);
 }
 
 }  // namespace twinwarp

@@ -19,8 +19,8 @@ class ClusterMonitor {
  public:
   explicit ClusterMonitor(ApiContext& context);
 
-  // Refreshes the failed objects if they are stale, and then calls `done`,
-  // within kMaxRefreshWait.
+  // Copies the coordinator's list of failed objects if this node's is stale,
+  // and then calls `done`, within kMaxRefreshWait.
   void refresh_failed_objects(const std::function<void()>& done);
 
   // In committed state at get_checked_time().
@@ -36,6 +36,7 @@ class ClusterMonitor {
 
   bool is_coordinator() const;
   void poll_cluster();
+  void check_failed_objects();
   void write_cluster_metrics(MetricWriter& writer) const;
 
   ApiContext& context_;
@@ -43,7 +44,8 @@ class ClusterMonitor {
   std::vector<FailedObject> failed_objects_;
   std::optional<Time> checked_time_;
   // On the monotonic clock.
-  Time next_refresh_time_ = kMinTime;
+  Time next_check_time_ = kMinTime;
+  Time next_copy_time_ = kMinTime;
 };
 
 // Returns "active", "evicted", "relieved" or "drained".

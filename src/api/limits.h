@@ -16,6 +16,11 @@ inline constexpr std::size_t kMaxReadingsPerRequest = 200'000;
 inline constexpr std::size_t kMaxSourceNameBytes = 128;
 inline constexpr int kMaxJsonDepth = 32;
 inline constexpr std::size_t kMaxConnectionCount = 2048;
+// The results of a whole-plant query take memory for each object. This many
+// objects may be in the queries in progress, or else kMinPlantQueryCount
+// plants.
+inline constexpr std::size_t kMaxQueriedObjectCount = 8'000'000;
+inline constexpr std::size_t kMinPlantQueryCount = 8;
 // For a request's header, including the idle time before it.
 inline constexpr Duration kIdleTimeout = 2 * kMinute;
 // For a request's body, and for each write of a response.

@@ -133,12 +133,7 @@ absl::Status get_commit(ApiContext& context, HttpRequest& /*request*/,
   return absl::OkStatus();
 }
 
-absl::Status get_routing(ApiContext& context, HttpRequest& /*request*/,
-                         const Responder& responder) {
-  const pb::Configuration& configuration = context.service.get_configuration();
-  if (configuration.epoch() == 0) {
-    return absl::UnavailableError("this node knows no placement yet");
-  }
+json describe_routing(const pb::Configuration& configuration) {
   json nodes = json::array();
   for (const pb::Member& member : configuration.members()) {
     nodes.push_back(describe_member(member));
@@ -147,11 +142,30 @@ absl::Status get_routing(ApiContext& context, HttpRequest& /*request*/,
   for (const pb::LpPlacement& lp : configuration.lps()) {
     primaries.push_back(lp.replicas(0));
   }
-  responder.send_json({{"epoch", configuration.epoch()},
-                       {"nodes", std::move(nodes)},
-                       {"lp_primaries", std::move(primaries)}});
-  return absl::OkStatus();
+  return {{"epoch", configuration.epoch()},
+          {"nodes", std::move(nodes)},
+          {"lp_primaries", std::move(primaries)}};
 }
+
+// Every gateway polls the routing, so it is serialized once for each epoch.
+struct RoutingHandler {
+  absl::Status operator()(HttpRequest& /*request*/,
+                          const Responder& responder) {
+    const pb::Configuration& configuration = service.get_configuration();
+    if (configuration.epoch() == 0) {
+      return absl::UnavailableError("this node knows no placement yet");
+    }
+    if (std::exchange(epoch, configuration.epoch()) != configuration.epoch()) {
+      response = create_json_response(describe_routing(configuration));
+    }
+    responder.send_response(response);
+    return absl::OkStatus();
+  }
+
+  const TwinService& service;
+  std::uint64_t epoch = 0;
+  HttpResponse response;
+};
 
 }  // namespace
 
@@ -177,7 +191,7 @@ void add_status_routes(ApiContext& context) {
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/routing",
                             .role = Role::kAny,
-                            .handler = bind_context(context, get_routing)});
+                            .handler = RoutingHandler{context.service}});
 }
 
 }  // namespace twinwarp
