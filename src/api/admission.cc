@@ -106,6 +106,11 @@ void add_named_reading(const plant::PlantDefinition& plant,
     request.refusals.push_back(
         {index, RefusalCode::kUnknownSensor,
          fmt::format("sensor={} is not in the plant", quote_text(sensor))});
+  } else if (plant::is_parameter_sensor(*sensor_index)) {
+    // A gateway's token must not be able to reconfigure the plant.
+    request.add_invalid(
+        index, fmt::format("sensor={} is a parameter; use POST /v1/changes",
+                           quote_text(sensor)));
   } else if (const absl::Status status =
                  plant::validate_value(plant, *sensor_index, value);
              !status.ok()) {
