@@ -2,13 +2,15 @@
 #
 # Builds the current directory's *.cc and *.proto files into the library
 # twinwarp_NAME, and its *_test.cc files into the executable NAME_test. Files
-# named *_main.cc are left to the caller.
+# named *_main.cc are left to the caller. Each *_fuzzer.cc is a libFuzzer target
+# that is linked only under TWINWARP_FUZZ; see tools/fuzz.
 function(twinwarp_add_layer name)
   cmake_parse_arguments(LAYER "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
   file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB fuzzers CONFIGURE_DEPENDS *_fuzzer.cc)
   file(GLOB protos CONFIGURE_DEPENDS *.proto)
-  list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
+  list(FILTER sources EXCLUDE REGEX "_(test|main|fuzzer)\\.cc$")
 
   set(generated_root ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_root})
@@ -33,6 +35,17 @@ function(twinwarp_add_layer name)
   if(protos)
     target_link_libraries(twinwarp_${name} PUBLIC protobuf::libprotobuf)
   endif()
+
+  foreach(source ${fuzzers})
+    cmake_path(GET source STEM fuzzer)
+    if(TWINWARP_FUZZ)
+      add_executable(${fuzzer} ${source})
+      target_link_options(${fuzzer} PRIVATE -fsanitize=fuzzer)
+    else()
+      add_library(${fuzzer} OBJECT ${source})
+    endif()
+    target_link_libraries(${fuzzer} PRIVATE twinwarp_${name})
+  endforeach()
 
   if(TWINWARP_BUILD_TESTS AND tests)
     add_executable(${name}_test ${tests})

@@ -1,0 +1,143 @@
+#include "api/http_server.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+#include <thread>
+
+#include "api/limits.h"
+#include "client/http_client.h"
+
+namespace twinwarp {
+namespace {
+
+namespace asio = boost::asio;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr std::size_t kBodyLimit = 1000;
+
+// Returns "b" once, and then `last`.
+ChunkSource create_chunk_source(absl::StatusOr<std::string> last) {
+  return [last, is_first = true](const Callback<std::string>& done) mutable {
+    done(std::exchange(is_first, false) ? "b" : last);
+  };
+}
+
+// Echoes the request body, except on the paths below.
+class HttpServerTest : public testing::Test, public RequestDispatcher {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(server_.start_listening("127.0.0.1", 0, true).ok());
+    port_ = server_.get_port();
+    thread_ = std::thread([this] { io_context_.run(); });
+  }
+
+  void TearDown() override {
+    io_context_.stop();
+    thread_.join();
+  }
+
+  std::variant<std::size_t, HttpResponse> screen_request(
+      HttpRequest& /*request*/) override {
+    return kBodyLimit;
+  }
+
+  void dispatch_request(HttpRequest& request,
+                        std::function<void(HttpResponse)> deliver) override {
+    const Responder responder(std::move(deliver));
+    if (request.path == "/dropped") return;
+    HttpResponse response{.body = request.body};
+    if (request.path == "/stream") {
+      response = {.body = "a", .chunk_source = create_chunk_source("")};
+    } else if (request.path == "/aborted") {
+      response.chunk_source = create_chunk_source(absl::UnavailableError("x"));
+    }
+    responder.send_response(std::move(response));
+  }
+
+  HttpClient create_client() const {
+    return HttpClient({.url = "http://127.0.0.1:" + std::to_string(port_)});
+  }
+
+  // Sends `text` and returns all that arrives until the connection closes.
+  std::string exchange_text(const std::string& text) const {
+    asio::io_context client_context;
+    asio::ip::tcp::socket socket(client_context);
+    socket.connect({asio::ip::address_v4::loopback(), port_});
+    asio::write(socket, asio::buffer(text));
+    socket.shutdown(asio::ip::tcp::socket::shutdown_send);
+    std::string response;
+    boost::system::error_code end_of_stream;
+    asio::read(socket, asio::dynamic_buffer(response), end_of_stream);
+    return response;
+  }
+
+ private:
+  asio::io_context io_context_;
+  HttpServer server_{io_context_, *this};
+  std::uint16_t port_ = 0;
+  std::thread thread_;
+};
+
+TEST_F(HttpServerTest, AnswersPipelinedRequestsInOrder) {
+  const std::string response = exchange_text(
+      "POST / HTTP/1.1\r\nContent-Length: 5\r\n\r\nfirst"
+      "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+      "3\r\nsec\r\n3\r\nond\r\n0\r\n\r\n");
+
+  EXPECT_THAT(response, HasSubstr("firstHTTP/1.1 200"));
+  EXPECT_THAT(response, EndsWith("\r\n\r\nsecond"));
+}
+
+TEST_F(HttpServerTest, RefusesOversizedBodyBeforeItIsSent) {
+  EXPECT_THAT(exchange_text("POST / HTTP/1.1\r\nExpect: 100-continue\r\n"
+                            "Content-Length: 1001\r\n\r\n"),
+              StartsWith("HTTP/1.1 413"));
+}
+
+TEST_F(HttpServerTest, RefusesOversizedChunkedBody) {
+  EXPECT_THAT(exchange_text("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n"
+                            "\r\nffffffff\r\n" +
+                            std::string(kBodyLimit + 1, 'x')),
+              StartsWith("HTTP/1.1 413"));
+}
+
+TEST_F(HttpServerTest, ClientThatSendsOversizedBodyReceivesTheRefusal) {
+  HttpClient client = create_client();
+
+  EXPECT_EQ(client.send_request("POST", "/", std::string(8 << 20, 'x'))->status,
+            413);
+  EXPECT_EQ(client.send_request("POST", "/", "next")->body, "next");
+}
+
+TEST_F(HttpServerTest, RefusesOversizedHeaderAndMalformedRequest) {
+  EXPECT_THAT(exchange_text("GET / HTTP/1.1\r\nA: " +
+                            std::string(2 * kMaxHeaderBytes, 'x') + "\r\n\r\n"),
+              StartsWith("HTTP/1.1 431"));
+  EXPECT_THAT(exchange_text("hello\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_F(HttpServerTest, OmitsTheBodyForHead) {
+  EXPECT_THAT(exchange_text("HEAD /stream HTTP/1.1\r\n\r\n"),
+              EndsWith("chunked\r\n\r\n"));
+}
+
+TEST_F(HttpServerTest, DroppedResponderAnswers503) {
+  EXPECT_EQ(create_client().send_request("GET", "/dropped")->status, 503);
+}
+
+TEST_F(HttpServerTest, ClientDetectsAnAbortedStream) {
+  HttpClient client = create_client();
+
+  EXPECT_EQ(client.send_request("GET", "/stream")->body, "ab");
+  EXPECT_TRUE(absl::IsUnavailable(client.stream_body(
+      "/aborted", [](std::string_view) { return absl::OkStatus(); })));
+}
+
+}  // namespace
+}  // namespace twinwarp
