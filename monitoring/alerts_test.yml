@@ -1,0 +1,47 @@
+# Run by tools/check-alerts.
+rule_files: [alerts.yml]
+tests:
+  - name: A healthy cluster raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="twinwarp", instance="a"}', values: 1x30}
+      - {series: 'twinwarp_ready{job="twinwarp", instance="a"}', values: 1x30}
+      - {series: 'twinwarp_coordinator{job="twinwarp", instance="a"}', values: 1x30}
+      - {series: 'twinwarp_coordinator{job="twinwarp", instance="b"}', values: 0x30}
+      - {series: 'twinwarp_commit_lag_seconds{job="twinwarp", instance="a"}', values: 1.1x30}
+      - {series: 'twinwarp_cluster_voters{job="twinwarp"}', values: 5x30}
+      - {series: 'twinwarp_missing_segments{job="twinwarp"}', values: 900-10x30}
+      - {series: 'twinwarp_cluster_evictions_total{job="twinwarp"}', values: 7x30}
+      - {series: 'twinwarp_disk_free_bytes{job="twinwarp"}', values: 20x30}
+      - {series: 'twinwarp_disk_total_bytes{job="twinwarp"}', values: 100x30}
+      - {series: 'twinwarp_storage_failures_total{job="twinwarp"}', values: 1x30}
+      - {series: 'twinwarp_accepted_readings_total{job="twinwarp"}', values: 0+1000x30}
+      - {series: 'twinwarp_refused_readings_total{job="twinwarp"}', values: 0+1x30}
+      - {series: 'twinwarp_source_lag_seconds{job="twinwarp", source="s"}', values: 0.2x30}
+      - {series: 'twinwarp_committed_events_total{job="twinwarp"}', values: 0+100000x30}
+      - {series: 'twinwarp_rolled_back_events_total{job="twinwarp"}', values: 0+100000x30}
+      - {series: 'twinwarp_cluster_failed_objects{job="twinwarp"}', values: 0x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 30m, exp_samples: []}
+  - name: Each fault raises its alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="twinwarp", instance="a"}', values: 0x30}
+      - {series: 'twinwarp_coordinator{job="twinwarp"}', values: 0x30}
+      - {series: 'twinwarp_commit_lag_seconds{job="twinwarp"}', values: 3x30}
+      - {series: 'twinwarp_cluster_voters{job="twinwarp"}', values: 4x30}
+      - {series: 'twinwarp_missing_segments{job="twinwarp"}', values: 900x30}
+      - {series: 'twinwarp_cluster_evictions_total{job="twinwarp"}', values: 0+1x30}
+      - {series: 'twinwarp_disk_free_bytes{job="twinwarp"}', values: 10x30}
+      - {series: 'twinwarp_disk_total_bytes{job="twinwarp"}', values: 100x30}
+      - {series: 'twinwarp_storage_failures_total{job="twinwarp"}', values: 0+1x30}
+      - {series: 'twinwarp_accepted_readings_total{job="twinwarp"}', values: 0+1000x30}
+      - {series: 'twinwarp_refused_readings_total{job="twinwarp"}', values: 0+3x30}
+      - {series: 'twinwarp_source_lag_seconds{job="twinwarp", source="s"}', values: 3x30}
+      - {series: 'twinwarp_committed_events_total{job="twinwarp"}', values: 0+100000x30}
+      - {series: 'twinwarp_rolled_back_events_total{job="twinwarp"}', values: 0+300000x30}
+      - {series: 'twinwarp_cluster_failed_objects{job="twinwarp"}', values: 1x30}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 30m
+        exp_samples: [{labels: "{}", value: 12}]
