@@ -6,3 +6,14 @@ twinwarp_add_layer(api DEPENDS
   twinwarp_scenario
   twinwarp_twin
 )
+
+set(embedded_files
+  ${PROJECT_SOURCE_DIR}/docs/openapi.json
+  ${PROJECT_SOURCE_DIR}/web/index.html
+  ${PROJECT_BINARY_DIR}/web/dashboard.css
+  ${PROJECT_BINARY_DIR}/web/dashboard.js)
+set_property(SOURCE static_routes.cc PROPERTY OBJECT_DEPENDS ${embedded_files})
+set_property(SOURCE static_routes.cc PROPERTY COMPILE_DEFINITIONS
+  TWINWARP_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
+  TWINWARP_BINARY_DIR="${PROJECT_BINARY_DIR}")
+add_dependencies(twinwarp_api dashboard)

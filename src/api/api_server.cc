@@ -88,6 +88,7 @@ class ApiServer::Implementation : public RequestDispatcher {
         io_context(protocol_context),
         clock(protocol_clock),
         server(protocol_context, *this) {
+    add_static_routes(router);
     add_process_route("/healthz", Role::kPublic, [] {
       return create_json_response({{"alive", true}});
     });

@@ -1,0 +1,120 @@
+// The fields of docs/openapi.json that the dashboard reads.
+
+export interface ClusterStatus {
+  healthy: boolean;
+  epoch: number;
+  coordinator: number;
+  now: string;
+  start_time: string;
+  commit_point: string;
+  commit_lag_seconds: number;
+  holding_commit: string;
+  warnings: string[];
+  committed_event_count: number;
+  rolled_back_count: number;
+  missing_segment_count: number;
+  nodes: {
+    index: number;
+    url: string;
+    state: string;
+    voter: boolean;
+    primary_count: number;
+    replica_count: number;
+  }[];
+  sources: {
+    name: string;
+    state: string;
+    holding: boolean;
+    lag_seconds: number;
+  }[];
+}
+
+export interface LayoutObject {
+  name: string;
+  type: string;
+  area: number;
+  x: number;
+  y: number;
+  next: number[];
+}
+
+export interface Layout {
+  areas: string[];
+  objects: LayoutObject[];
+}
+
+export interface Answer {
+  consistency: "committed" | "speculative";
+  time: string;
+  commit_point?: string;
+}
+
+export interface MapAnswer extends Answer {
+  statuses: string;
+}
+
+export interface PartLocation {
+  id: string;
+  object: string;
+  arrival_time: string;
+  variant: string;
+  color: string;
+}
+
+export interface ObjectState {
+  type: string;
+  area: string;
+  status: string;
+  parts?: PartLocation[];
+  departed_count?: number;
+  failure_count?: number;
+  parameters?: Record<string, string | number>;
+  sensors: Record<
+    string,
+    { time: string; value: number | boolean | string | null }
+  >;
+}
+
+export interface ObjectAnswer extends Answer {
+  state: ObjectState;
+}
+
+export interface ObjectHistory {
+  states: { time: string; state: ObjectState }[];
+}
+
+export interface PartAnswer extends Answer {
+  present: boolean;
+  last_seen?: string;
+  locations: PartLocation[];
+}
+
+export type Kpis = Record<string, number | null> & {
+  bottleneck: string | null;
+};
+
+export interface KpiReport {
+  from: string;
+  to: string;
+  plant: Kpis;
+  areas: Record<string, Kpis>;
+}
+
+export interface Refusals {
+  refusals: {
+    refused_at: string;
+    source: string;
+    code: string;
+    message: string;
+  }[];
+}
+
+export interface Diagnostics {
+  deadlocks: string[][];
+  failed_objects: { name: string; code: number }[];
+  discrepancy_objects: { name: string; count: number }[];
+}
+
+export interface Forecast {
+  end_time: string;
+}
