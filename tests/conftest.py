@@ -35,6 +35,7 @@ def create_cluster_factory(tmp_path_factory, default_plant):
             cleanup.callback(
                 shutil.rmtree, cluster.directory / "data", ignore_errors=True
             )
+            cleanup.callback(cluster.check_for_crashes)
             cleanup.callback(cluster.stop)
             cluster.start()
             return cluster

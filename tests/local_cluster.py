@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -16,6 +17,9 @@ from urllib.parse import urlsplit
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 BINARY = Path(os.environ.get("TWINWARP_BINARY", REPOSITORY / "build/bin/twinwarp"))
+CRASH_PATTERN = re.compile(
+    "^.*(invariant violated|terminate called|Sanitizer|runtime error:)", re.MULTILINE
+)
 
 Result = TypeVar("Result")
 
@@ -157,6 +161,13 @@ class LocalCluster:
 
     def read_node_log(self, index: int) -> str:
         return (self.directory / "logs" / f"node-{index}.log").read_text()
+
+    def check_for_crashes(self) -> None:
+        """Fails if a node aborted, which the other nodes would conceal."""
+        for path in self.directory.glob("logs/*.log"):
+            text = path.read_text(errors="replace")
+            if match := CRASH_PATTERN.search(text):
+                raise RuntimeError(f"{path}: {text[match.start():][:4000]}")
 
     def send_request(
         self, method: str, path: str, body: Any = None, node: int = 0, **options: Any

@@ -51,6 +51,13 @@ struct NodeConfig {
   std::filesystem::path data_directory;
 };
 
+// Fault injection: each live event of `lp` takes `event_time` longer. It only
+// costs time, so it is off except in the rollback cascade benchmark.
+struct SlowLp {
+  std::uint32_t lp = 0;
+  Duration event_time = 0;
+};
+
 struct ClusterConfig {
   // Read only by `cluster init`, which stores them in the genesis.
   std::filesystem::path plant_file;
@@ -64,6 +71,7 @@ struct ClusterConfig {
   std::size_t memory_budget_bytes = std::size_t{512} << 20;
   std::size_t scenario_thread_count = 1;
   Duration forecast_horizon = 8 * kHour;
+  SlowLp slow_lp;
 };
 
 // Resolves relative paths against `base_directory`. An error names the field.

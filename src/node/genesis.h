@@ -12,6 +12,7 @@ namespace twinwarp {
 absl::StatusOr<pb::Genesis> create_genesis(const ClusterConfig& config,
                                            std::string_view plant_text);
 
-absl::StatusOr<PartitionedModel> load_genesis_model(const pb::Genesis& genesis);
+absl::StatusOr<PartitionedModel> load_genesis_model(const pb::Genesis& genesis,
+                                                    SlowLp slow_lp = {});
 
 }  // namespace twinwarp

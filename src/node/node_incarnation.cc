@@ -59,7 +59,10 @@ absl::Status NodeIncarnation::start(
           .address = format_host_port(config_.nodes[index_].address),
           .url = config_.nodes[index_].url,
           .memory_budget_bytes = config_.memory_budget_bytes,
-          .load_model = load_genesis_model,
+          .load_model =
+              [this](const pb::Genesis& genesis) {
+                return load_genesis_model(genesis, config_.slow_lp);
+              },
           .on_service_created =
               [this](TwinService& service) { attach_service(service); }},
       clock_, *network_, *storage_);

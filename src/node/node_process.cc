@@ -11,6 +11,7 @@
 #include "node/json_log.h"
 #include "node/node_incarnation.h"
 #include "node/operator_routes.h"
+#include "node/resource_metrics.h"
 #include "node/secrets.h"
 
 namespace twinwarp {
@@ -130,15 +131,7 @@ class NodeProcess {
   }
 
   void add_metrics(MetricWriter& writer) {
-    std::error_code error;
-    const auto space = std::filesystem::space(data_directory_, error);
-    if (!error) {
-      writer.add_gauge("disk_free_bytes", "Free space for the data directory.",
-                       space.available);
-      writer.add_gauge("disk_total_bytes",
-                       "Size of the data directory's file system.",
-                       space.capacity);
-    }
+    write_resource_metrics(data_directory_, writer);
     writer.add_gauge("memory_budget_bytes", "The configured memory_budget.",
                      config_.memory_budget_bytes);
     writer.add_counter("storage_failures_total",

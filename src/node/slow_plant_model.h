@@ -1,0 +1,29 @@
+#pragma once
+
+#include "base/system_clock.h"
+#include "node/cluster_config.h"
+#include "plant/plant_model.h"
+
+namespace twinwarp {
+
+// Spins for each event of one LP, and changes no result.
+class SlowPlantModel : public plant::PlantModel {
+ public:
+  SlowPlantModel(const plant::PlantModel& model, SlowLp slow)
+      : PlantModel(model), slow_(slow) {}
+
+  void handle_event(const Event& event, EventContext& context) const override {
+    if (get_definition().objects[context.get_object()].lp == slow_.lp) {
+      const SystemClock clock;
+      const Time end = clock.get_monotonic_time() + slow_.event_time;
+      while (clock.get_monotonic_time() < end) {
+      }
+    }
+    PlantModel::handle_event(event, context);
+  }
+
+ private:
+  SlowLp slow_;
+};
+
+}  // namespace twinwarp
