@@ -5,7 +5,7 @@ from typing import Any
 from experiment import Experiment
 from harness import faults
 from harness.client import Client
-from samplers import Planners
+from planners import Planners
 
 FAULT_DURATION = 60
 
@@ -13,7 +13,8 @@ FAULT_DURATION = 60
 def _count_events(experiment: Experiment) -> list[float]:
     client = Client(experiment.cluster.endpoints)
     names = ["twinwarp_committed_events_total", "twinwarp_rolled_back_events_total"]
-    return [sum(client.list_metric_values(name)) for name in names]
+    nodes = [client.get_metrics(node) for node in experiment.cluster.indices]
+    return [sum(metrics[name] for metrics in nodes) for name in names]
 
 
 def _observe_cascade(experiment: Experiment) -> dict[str, Any]:

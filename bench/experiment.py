@@ -5,10 +5,10 @@ import time
 from dataclasses import dataclass
 
 from checker.workload import Workload
+from commit_sampler import CommitSampler
 from harness.client import SECOND, get_time
 from harness.faulty_cluster import FaultyCluster
 from local_cluster import wait_until
-from samplers import CommitSampler
 
 MAX_HEALTHY_LAG = 2 * SECOND
 
@@ -33,7 +33,7 @@ class Experiment:
         recovery = self.sampler.measure_recovery(start, end, MAX_HEALTHY_LAG)
         return {
             "observed_s": convert_to_seconds(end - start),
-            "stall_s": convert_to_seconds(self.sampler.measure_stall(start, end)),
+            "stall_s": convert_to_seconds(self.sampler.list_stalls(start, end)[0][0]),
             "max_lag_s": convert_to_seconds(max_lag),
             "lag_under_2s_after_s": convert_to_seconds(recovery),
         }

@@ -7,7 +7,6 @@ import argparse
 import json
 import os
 import sys
-import time
 from typing import Any, Callable
 
 import cascade
@@ -15,10 +14,12 @@ import late_burst
 import recovery
 from checker.promises import check_record
 from checker.workload import Workload
+from commit_sampler import CommitSampler
 from experiment import Experiment
 from harness.deployment import Deployment, add_deployment_options, open_deployment
 from harness.workers import Workers
-from samplers import CommitSampler, NodeSampler, Planners
+from node_sampler import NodeSampler
+from planners import Planners
 
 SCENARIOS: dict[str, Callable[[Experiment], Any]] = {
     "slow-lp": cascade.slow_one_lp,
@@ -46,31 +47,33 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def run_scenario(deployment: Deployment, options: argparse.Namespace) -> Any:
+def run_scenario(
+    deployment: Deployment, workload: Workload, options: argparse.Namespace
+) -> dict[str, Any]:
     assert deployment.cluster
     endpoints = deployment.endpoints
-    workload = Workload(deployment, options.seed)
     planners = Planners(endpoints, options.horizon, options.seed)
     with workload.run_feed(options.rate) as feed, workload.run_clients(rate=300):
-        with Workers() as workers:
-            sampler = CommitSampler(endpoints, workers)
+        with CommitSampler(endpoints) as sampler, Workers() as workers:
             node_sampler = NodeSampler(endpoints, workers)
             planners.start_planners(workers, options.planners)
             experiment = Experiment(deployment.cluster, workload, sampler, options)
             report: dict[str, Any] = {"before": experiment.observe_commit(10)}
             report |= SCENARIOS[options.scenario](experiment)
         report |= node_sampler.get_report()
-        report |= {"what_ifs": planners.cancel_scenarios(), "load": os.getloadavg()[0]}
-    report |= {"feed": feed}
-    print(f"{time.strftime('%T')} before audit: {json.dumps(report)}", file=sys.stderr)
-    workload.run_audit()
-    return report | check_record(deployment.directory, checks_lag=False)
+        report["what_ifs"] = planners.cancel_scenarios()
+        report["load_average"] = round(os.getloadavg()[0], 1)
+    return report | {"feed": feed}
 
 
 def main() -> int:
     options = parse_options()
     with open_deployment(options, options.disk_mib << 20) as deployment:
-        report = run_scenario(deployment, options)
+        with Workload(deployment, options.seed) as workload:
+            report = run_scenario(deployment, workload, options)
+            print(f"before audit: {json.dumps(report)}", file=sys.stderr)
+            workload.run_audit()
+        report |= check_record(deployment.directory, checks_lag=False)
     print(json.dumps(report))
     return 1 if report["violations"] else 0
 

@@ -11,17 +11,17 @@ import sys
 import time
 from typing import Any
 
+from commit_sampler import CommitSampler
 from harness.client import MILLISECOND, Client, Endpoints, get_time
 from harness.deployment import add_deployment_options, open_deployment
 from harness.feed import run_feed
-from harness.workers import Workers
-from samplers import CommitSampler, compute_percentiles
+from percentiles import compute_percentiles
 
 # The options of `twinwarp feed` for each traffic pattern.
 SKEWS: dict[str, list[str]] = {
-    "uniform": ["--hot-share=0"],
+    "uniform": ["--skew=0"],
     "reference": [],
-    "dozen": ["--hot-share=0.5", "--hot-sensors=12"],
+    "dozen": ["--skew=0.5", "--hot-sensors=12"],
 }
 
 
@@ -29,11 +29,12 @@ def measure_rate(
     endpoints: Endpoints, rate: int, skew: str, duration: float
 ) -> dict[str, Any]:
     Client(endpoints).wait_for_commit(get_time())
-    with run_feed(endpoints, rate, *SKEWS[skew]) as feed, Workers() as workers:
-        sampler = CommitSampler(endpoints, workers)
-        start = get_time()
-        time.sleep(duration)
-        lag = compute_percentiles(sampler.list_lags(start, get_time()), MILLISECOND)
+    with run_feed(endpoints, rate, *SKEWS[skew]) as feed:
+        with CommitSampler(endpoints) as sampler:
+            start = get_time()
+            time.sleep(duration)
+            lags = sampler.list_lags(start, get_time())
+    lag = compute_percentiles(lags, MILLISECOND)
     step = {
         "rate": rate,
         "is_sustained": lag["p99"] < 2000

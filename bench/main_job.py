@@ -13,85 +13,102 @@ import time
 from typing import Any
 
 from checker.audit import run_verify
-from harness.client import MILLISECOND, SECOND, Client, get_time
+from commit_sampler import CommitSampler
+from harness.client import MILLISECOND, SECOND, Client, Endpoints, get_time
 from harness.deployment import Deployment, add_deployment_options, open_deployment
 from harness.feed import run_feed
 from harness.workers import Workers
 from local_cluster import wait_until
-from samplers import CommitSampler, NodeSampler, Planners, compute_percentiles
-
-COPY_COUNT = 3
+from node_sampler import NodeSampler
+from percentiles import compute_percentiles
+from planners import Planners
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_deployment_options(parser, remote=True)
     parser.add_argument("--duration", type=float, default=600, help="in seconds")
-    parser.add_argument("--rate", type=int, default=30000, help="readings/s")
+    parser.add_argument("--warm-up", type=float, default=5, help="in seconds")
+    parser.add_argument(
+        "--rate", type=int, default=30000, help="readings/s; 0 starts no feed"
+    )
     parser.add_argument("--feed-options", default="", help="for `twinwarp feed`")
+    parser.add_argument(
+        "--input-delay-ms",
+        type=int,
+        default=155,
+        help="the gateways' flush interval plus their watermark allowance",
+    )
     parser.add_argument("--planners", type=int, default=20)
     parser.add_argument("--horizon", default="8h", help="of each what-if")
     parser.add_argument(
         "--solo-what-ifs", type=int, default=1, help="timed alone, before the planners"
     )
+    parser.add_argument("--stalls", type=int, default=5, help="how many to list")
     parser.add_argument(
-        "--verify-seconds", type=int, help="verifies only the end; default: the run"
+        "--verify-seconds",
+        type=int,
+        help="verifies only the end, or with 0 nothing; default: the whole run",
     )
     return parser.parse_args()
 
 
-def time_solo_scenarios(deployment: Deployment, options: argparse.Namespace) -> Any:
-    planners = Planners(deployment.endpoints, options.horizon, options.seed)
-    for _ in range(options.solo_what_ifs):
+def time_solo_scenarios(planners: Planners, count: int) -> Any:
+    for _ in range(count):
         planners.submit_scenario()
         with contextlib.suppress(TimeoutError):
             wait_until(planners.poll_scenarios, 120)
     return planners.cancel_scenarios()
 
 
-def measure_load(deployment: Deployment, options: argparse.Namespace) -> dict[str, Any]:
-    endpoints = deployment.endpoints
-    planners = Planners(endpoints, options.horizon, options.seed + 1)
-    with Workers() as workers:
-        commit_sampler = CommitSampler(endpoints, workers)
+def measure_load(endpoints: Endpoints, options: argparse.Namespace) -> dict[str, Any]:
+    planners = Planners(endpoints, options.horizon, options.seed)
+    time.sleep(options.warm_up)
+    solo_report = time_solo_scenarios(planners, options.solo_what_ifs)
+    with CommitSampler(endpoints) as commit_sampler, Workers() as workers:
         node_sampler = NodeSampler(endpoints, workers)
         planners.start_planners(workers, options.planners)
+        print(f"{time.strftime('%T')} measuring", file=sys.stderr)
         start = get_time()
         time.sleep(options.duration)
-        lags = commit_sampler.list_lags(start, get_time())
+        end = get_time()
+    lags = commit_sampler.list_lags(start, end)
+    # The last watermark that an instant needs is sent this long after it.
+    own_shares = (lag - options.input_delay_ms * MILLISECOND for lag in lags)
     return {
+        "node_count": len(endpoints.urls),
+        "start_unix_time": start // SECOND,
         "commit_lag_ms": compute_percentiles(lags, MILLISECOND),
+        "own_share_ms": compute_percentiles(own_shares, MILLISECOND),
+        "longest_stalls": commit_sampler.describe_stalls(start, end, options.stalls),
+        "solo_what_ifs": solo_report,
         "what_ifs": planners.cancel_scenarios(),
         **node_sampler.get_report(),
-        "client_load_average": os.getloadavg()[0],
+        "client_load_average": round(os.getloadavg()[0], 1),
     }
 
 
 def run_benchmark(deployment: Deployment, options: argparse.Namespace) -> Any:
     client = Client(deployment.endpoints)
     start = client.get_commit_point()
-    initial_bytes = sum(client.list_metric_values("twinwarp_storage_bytes"))
-    feed_options = shlex.split(options.feed_options)
-    with run_feed(deployment.endpoints, options.rate, *feed_options) as feed:
-        report = {"solo_what_ifs": time_solo_scenarios(deployment, options)}
-        report |= measure_load(deployment, options)
-    end = client.get_commit_point()
-    added_bytes = (
-        sum(client.list_metric_values("twinwarp_storage_bytes")) - initial_bytes
-    )
-    parts = client.get_json(f"/v1/summary?at={end}")["parts"]
-    report |= {
-        "feed": feed,
-        "refused_share": feed["refused"] / feed["sent"],
-        "bytes_per_reading_per_copy": added_bytes / feed["acknowledged"] / COPY_COUNT,
-        "parts": parts,
-        "parts_conserved": parts["entered"]
-        == parts["present"] + parts["shipped"] + parts["scrapped"],
-    }
+    report: dict[str, Any] = {}
+    with contextlib.ExitStack() as stack:
+        if options.rate:
+            feed_options = shlex.split(options.feed_options)
+            feed = run_feed(deployment.endpoints, options.rate, *feed_options)
+            report["feed"] = stack.enter_context(feed)
+        report |= measure_load(deployment.endpoints, options)
     print(f"before verify: {json.dumps(report)}", file=sys.stderr)
+    end = client.get_commit_point()
+    parts = report["parts"] = client.get_json(f"/v1/summary?at={end}")["parts"]
+    part_count = parts["present"] + parts["shipped"] + parts["scrapped"]
+    report["is_correct"] = parts["entered"] == part_count
     if options.verify_seconds:
         start = max(start, end - options.verify_seconds * SECOND)
-    return report | {"verify": run_verify(deployment, start, end)}
+    if options.verify_seconds != 0:
+        report["verify"] = run_verify(deployment, start, end)
+        report["is_correct"] &= report["verify"]["exit_status"] == 0
+    return report
 
 
 def main() -> int:
@@ -99,7 +116,7 @@ def main() -> int:
     with open_deployment(options) as deployment:
         report = run_benchmark(deployment, options)
     print(json.dumps(report))
-    return 0 if report["parts_conserved"] and not report["verify"]["exit_status"] else 1
+    return 0 if report["is_correct"] else 1
 
 
 if __name__ == "__main__":

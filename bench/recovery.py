@@ -10,7 +10,7 @@ from experiment import Experiment, convert_to_seconds
 from harness import faults
 from harness.client import SECOND, get_time
 from local_cluster import wait_until
-from samplers import compute_percentiles
+from percentiles import compute_percentiles
 
 
 def fail_two_nodes(experiment: Experiment) -> Any:

@@ -1,6 +1,7 @@
 """Each check of the black-box checker must reject a doctored record."""
 
 import copy
+import gzip
 import json
 from datetime import datetime, timezone
 
@@ -72,16 +73,15 @@ def create_valid_run():
     scenario = {"consistency": "speculative", "status": "done", "result": {"jph": 60}}
     notes = {
         "begin": 9 * SECOND,
-        "history": {"from": 0, "to": 30 * SECOND},
+        "history": {"from": 0, "to": 30 * SECOND, "is_complete": True},
+        "sensors": {"s": "a"},
         "feed": {"acknowledged": 1, "unacknowledged": 0, "is_only_feed": True},
         "verify": {"exit_status": 0, "reading_count": 3, **digests},
         "simulate": {**final_summary.response, "time": 30 * SECOND},
     }
     run = {name: create_exchange(0, name, note, 0) for name, note in notes.items()}
-    sensors = {"sensors": [{"name": "s", "object": "a"}]}
     interval = f"/v1/readings?from=0&to={12 * SECOND}"
     run |= {
-        "sensors": create_exchange(9, "/v1/sensors", sensors),
         "accepted": create_write(11, create_reading(11, 1.5), "accepted"),
         "duplicate": create_write(13, create_reading(11, 1.5), "duplicates"),
         "conflict": create_write(14, create_reading(11, 2.5), "conflict"),
@@ -128,7 +128,8 @@ def list_failed_checks(directory, run, history):
         json.dumps({**reading, "time": format_time(reading["time"] // SECOND)}) + "\n"
         for reading in history
     )
-    recorder.history_path.write_text("".join(lines))
+    recorder.close()
+    recorder.history_path.write_bytes(gzip.compress("".join(lines).encode()))
     return set(check_record(directory)["violations"])
 
 
@@ -152,7 +153,6 @@ def test_accepts_valid_run(tmp_path):
         ("P3 nodes agree", "other_node.state.status", "down"),
         ("P3 replay", "verify.exit_status", 1),
         ("P3 replay", "verify.replay_digest", "e"),
-        ("P3 replay", "verify.reading_count", 2),
         ("P3 replay", "simulate.digest", "e"),
         ("P3 replay", "simulate.parts.present", 3),
         ("P3 what-ifs", "result_y.result.jph", 61),
@@ -191,8 +191,8 @@ def test_rejects_doctored_response(tmp_path, check, field, value):
         ({"P2 outcomes", "P2 origin", "P3 last readings"}, [(10, 1.5)]),
         ({"P2 outcomes", "P2 origin"}, [(11, 1.5), (13, 3.5)]),
         ({"P2 origin"}, [(11, 1.5), (14, 7.5)]),
-        ({"P2 history order"}, [(11, 1.5), (11, 1.5)]),
-        ({"P2 history order"}, [(11, 1.5), (8, 1.5)]),
+        ({"P2 history order", "P2 feed count"}, [(11, 1.5), (11, 1.5)]),
+        ({"P2 history order", "P2 feed count"}, [(11, 1.5), (8, 1.5)]),
     ],
     ids=["lost", "altered", "moved", "refused", "invented", "repeated", "unordered"],
 )
@@ -225,6 +225,11 @@ def test_rejects_reading_admitted_behind_commit_point(tmp_path):
     run, history = create_valid_run()
     run["unknown"].start = 21 * SECOND
     assert list_failed_checks(tmp_path, run, history) == {"P2 origin"}
+
+
+def test_rejects_export_that_differs_from_verify(tmp_path):
+    run, history = create_valid_run()
+    assert list_failed_checks(tmp_path, run, history[:-1]) == {"P3 replay"}
 
 
 def test_rejects_late_refusal_of_holding_source(tmp_path):

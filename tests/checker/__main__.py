@@ -16,7 +16,7 @@ from typing import Any
 from checker.fault_schedule import inject_faults
 from checker.promises import check_record
 from checker.workload import Workload
-from harness.deployment import add_deployment_options, open_deployment
+from harness.deployment import Deployment, add_deployment_options, open_deployment
 from harness.faults import DEVICE_FAULTS, FAULTS, PROCESS_FAULTS
 
 _DISK_SIZE_BYTES = 4 << 30
@@ -37,26 +37,34 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--rate", type=int, default=1000, help="recorded readings/s")
     parser.add_argument("--feed-rate", type=int, default=0, help="added readings/s")
     parser.add_argument("--ignore-lag", action="store_true", help="for a busy machine")
+    parser.add_argument("--skip-verify", action="store_true", help="at a high rate")
     parser.add_argument("--check", type=Path, help="only checks this earlier --output")
     return parser.parse_args()
+
+
+def record_run(
+    deployment: Deployment, workload: Workload, options: argparse.Namespace
+) -> None:
+    with contextlib.ExitStack() as stack:
+        if options.feed_rate:
+            stack.enter_context(workload.run_feed(options.feed_rate))
+        stack.enter_context(workload.run_clients(options.rate))
+        print("recording", file=sys.stderr)
+        if deployment.cluster and options.faults:
+            schedule = (options.faults, options.duration, options.seed)
+            inject_faults(deployment.cluster, workload.recorder, *schedule)
+        else:
+            time.sleep(options.duration)
 
 
 def record_and_check(options: argparse.Namespace) -> dict[str, Any]:
     needs_devices = any(name in DEVICE_FAULTS for name in options.faults)
     disk_size_bytes = _DISK_SIZE_BYTES if needs_devices else None
     with open_deployment(options, disk_size_bytes) as deployment:
-        workload = Workload(deployment, options.seed)
-        with contextlib.ExitStack() as stack:
-            if options.feed_rate:
-                stack.enter_context(workload.run_feed(options.feed_rate))
-            stack.enter_context(workload.run_clients(options.rate))
-            print("recording", file=sys.stderr)
-            if deployment.cluster and options.faults:
-                schedule = (options.faults, options.duration, options.seed)
-                inject_faults(deployment.cluster, workload.recorder, *schedule)
-            else:
-                time.sleep(options.duration)
-        workload.run_audit()
+        with Workload(deployment, options.seed) as workload:
+            record_run(deployment, workload, options)
+            print("auditing", file=sys.stderr)
+            workload.run_audit(verifies=not options.skip_verify)
         return check_record(deployment.directory, not options.ignore_lag)
 
 

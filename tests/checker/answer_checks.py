@@ -9,7 +9,7 @@ from urllib.parse import unquote
 
 from checker.commit_reports import list_committed_answers
 from checker.history import History
-from checker.record import Exchange, Record
+from checker.record import Exchange, Record, is_interval_query
 from local_cluster import parse_time
 
 
@@ -18,7 +18,8 @@ def _list_differing_answers(record: Record) -> Iterator[tuple[Exchange, Exchange
         (f"{exchange.path.partition('?')[0]}?at={time}", exchange)
         for exchange, time in list_committed_answers(record)
     ]
-    intervals = record.select_exchanges("GET", "/v1/readings?", 200)
+    answers = record.select_exchanges("GET", "/v1/", 200)
+    intervals = [x for x in answers if is_interval_query(x.path)]
     first_answers: dict[str, Exchange] = {}
     for question, exchange in questions + [(x.path, x) for x in intervals]:
         first = first_answers.setdefault(question, exchange)
@@ -48,9 +49,9 @@ def list_object_answers(record: Record) -> Iterator[tuple[str, int, Exchange]]:
 def map_queried_sensors(record: Record) -> dict[str, list[str]]:
     """Returns the sensors of each object that has a committed answer."""
     sensors: dict[str, list[str]] = {x[0]: [] for x in list_object_answers(record)}
-    for exchange in record.select_exchanges("GET", "/v1/sensors", 200):
-        for sensor in exchange.response["sensors"]:
-            sensors.get(sensor["object"], []).append(sensor["name"])
+    (object_names,) = record.get_notes("sensors")
+    for sensor, object_name in object_names.items():
+        sensors.get(object_name, []).append(sensor)
     return sensors
 
 
@@ -77,16 +78,13 @@ def _map_summaries(record: Record) -> dict[int, Any]:
 
 def check_replays(record: Record, history: History) -> Iterator[str]:
     summaries = _map_summaries(record)
-    (report,) = record.get_notes("verify")
     digest = summaries[history.end_time]["digest"]
-    expected = {
-        "exit_status": 0,
-        "cluster_digest": digest,
-        "replay_digest": digest,
-        "reading_count": history.reading_count,
-    }
-    if not expected.items() <= report.items():
-        yield f"verify reported {report}, expected {expected}"
+    expected = {"exit_status": 0, "cluster_digest": digest, "replay_digest": digest}
+    if history.is_complete:
+        expected["reading_count"] = history.reading_count
+    for report in record.get_notes("verify"):
+        if not expected.items() <= report.items():
+            yield f"verify reported {report}, expected {expected}"
     for result in record.get_notes("simulate"):
         summary = summaries[result["time"]]
         if any(result[key] != summary[key] for key in ("digest", "parts")):

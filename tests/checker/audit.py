@@ -1,9 +1,13 @@
 """After the faults: asks every question again and exports the history."""
 
+import gzip
+import heapq
 import json
 import random
+import shutil
+import tempfile
 from pathlib import Path
-from typing import Any
+from typing import Any, Iterable, Iterator, Optional
 from urllib.parse import quote
 
 from checker.record import Recorder, RecordingClient
@@ -13,71 +17,99 @@ from harness.deployment import Deployment
 from local_cluster import parse_time, run_twinwarp, run_twinwarp_json, wait_until
 
 _EXPORT_INTERVAL = 5 * SECOND
-# A census reads every object, so larger plants get none.
-_MAX_CENSUS_OBJECT_COUNT = 2000
 _COMMAND_TIMEOUT = 1800
 
 
-def audit_cluster(
-    deployment: Deployment,
-    recorder: Recorder,
-    client: RecordingClient,
-    earliest_time: int,
-    asked_paths: list[str],
-    scenario_paths: list[str],
-) -> None:
-    """Without a plant file, covers only the history after `earliest_time`."""
-    end_time = get_time() + MAX_LEAD
-    client.wait_for_commit(end_time)
-    for path in dict.fromkeys(asked_paths):
-        client.select_next_node()
-        client.send_until_decided("GET", path)
-    for path in scenario_paths:
-        _wait_for_scenario(deployment, client, path)
+class Audit:
+    """Covers the history after `earliest_time`, or all if the plant is given."""
 
-    status = client.get_json("/v1/status")
-    start_time = parse_time(status["start_time"])
-    history_start = start_time if deployment.plant else earliest_time
-    _export_history(deployment, recorder.history_path, history_start, end_time)
-    recorder.add_note("history", {"from": history_start, "to": end_time})
-    recorder.add_note("verify", run_verify(deployment, history_start, end_time))
-    for time in (random.Random(end_time).randint(earliest_time, end_time), end_time):
-        client.get_json(f"/v1/summary?at={time}")
+    def __init__(
+        self, deployment: Deployment, recorder: Recorder, earliest_time: int
+    ) -> None:
+        self._deployment = deployment
+        self._recorder = recorder
+        self._client = RecordingClient("audit", recorder, deployment.endpoints)
+        self._unrecorded_client = Client(deployment.endpoints)
+        self._status = self._client.get_json("/v1/status")
+        self._earliest_time = earliest_time
+        self._start_time = earliest_time
         if deployment.plant:
-            result = run_twinwarp_json(
-                "simulate",
-                deployment.plant,
-                f"--readings={recorder.history_path}",
-                f"--start={start_time}",
-                f"--seed={status['seed']}",
-                f"--duration={time - start_time}ns",
-                timeout=_COMMAND_TIMEOUT,
-            )
-            recorder.add_note("simulate", {**result, "time": time})
-            _take_census(deployment.plant, client, time)
+            self._start_time = parse_time(self._status["start_time"])
+        self._end_time = get_time() + MAX_LEAD
+        self._client.wait_for_commit(self._end_time)
+        self._client.get_json(f"/v1/summary?at={self._end_time}")
 
+    def repeat_queries(self, paths: list[str]) -> None:
+        for path in dict.fromkeys(paths):
+            self._client.select_next_node()
+            self._client.send_until_decided("GET", path)
 
-def _wait_for_scenario(
-    deployment: Deployment, client: RecordingClient, path: str
-) -> None:
-    poller = Client(deployment.endpoints)
+    def collect_scenarios(self, paths: list[str]) -> None:
+        def has_ended() -> bool:
+            reply = self._unrecorded_client.send_until_decided("GET", path)
+            return reply.json.get("status") not in ("queued", "running")
 
-    def has_ended() -> bool:
-        status = poller.send_until_decided("GET", path).json.get("status")
-        return status not in ("queued", "running")
+        for path in paths:
+            wait_until(has_ended, 600)
+            self.repeat_queries([path])
 
-    wait_until(has_ended, 600)
-    client.select_next_node()
-    client.send_until_decided("GET", path)
+    def export_history(self, objects: list[str]) -> None:
+        """Exports the readings of `objects`, or all readings if it is empty."""
+        start, end = self._start_time, self._end_time
+        lines: Iterable[bytes]
+        if objects:
+            exports = [self._fetch_readings(start, end, name) for name in objects]
+            lines = heapq.merge(*exports, key=lambda line: json.loads(line)["time"])
+        else:
+            lines = self._stream_readings()
+        with gzip.open(self._recorder.history_path, "wb", compresslevel=3) as file:
+            file.writelines(lines)
+        note = {"from": start, "to": end, "is_complete": not objects}
+        self._recorder.add_note("history", note)
 
+    def verify_history(self) -> None:
+        report = run_verify(self._deployment, self._start_time, self._end_time)
+        self._recorder.add_note("verify", report)
 
-def _export_history(deployment: Deployment, path: Path, start: int, end: int) -> None:
-    client = Client(deployment.endpoints)
-    with path.open("wb") as file:
-        for after in range(start, end, _EXPORT_INTERVAL):
-            through = min(after + _EXPORT_INTERVAL, end)
-            client.select_next_node()
-            file.write(client.get_body(f"/v1/readings?from={after}&to={through}"))
+    def simulate_history(self, plant: Path) -> None:
+        """Requires: export_history exported all readings."""
+        end = self._end_time
+        with tempfile.NamedTemporaryFile(suffix=".jsonl") as readings:
+            with gzip.open(self._recorder.history_path) as file:
+                shutil.copyfileobj(file, readings)
+            readings.flush()
+            for time in (random.Random(end).randint(self._earliest_time, end), end):
+                result = run_twinwarp_json(
+                    "simulate",
+                    plant,
+                    f"--readings={readings.name}",
+                    f"--start={self._start_time}",
+                    f"--seed={self._status['seed']}",
+                    f"--duration={time - self._start_time}ns",
+                    timeout=_COMMAND_TIMEOUT,
+                )
+                self._recorder.add_note("simulate", {**result, "time": time})
+                self._read_all_objects(plant, time)
+
+    def _read_all_objects(self, plant: Path, time: int) -> None:
+        objects = json.loads(plant.read_text())["objects"]
+        names = (quote(item["name"], safe="") for item in objects)
+        paths = [f"/v1/objects/{name}?at={time}" for name in names]
+        self.repeat_queries([f"/v1/summary?at={time}", *paths])
+
+    def _stream_readings(self) -> Iterator[bytes]:
+        for after in range(self._start_time, self._end_time, _EXPORT_INTERVAL):
+            through = min(after + _EXPORT_INTERVAL, self._end_time)
+            yield from self._fetch_readings(after, through, None)
+
+    def _fetch_readings(
+        self, after: int, through: int, object_name: Optional[str]
+    ) -> list[bytes]:
+        path = f"/v1/readings?from={after}&to={through}"
+        if object_name:
+            path += "&object=" + quote(object_name, safe="")
+        self._unrecorded_client.select_next_node()
+        return self._unrecorded_client.get_body(path).splitlines(keepends=True)
 
 
 def run_verify(deployment: Deployment, start: int, end: int) -> dict[str, Any]:
@@ -93,11 +125,3 @@ def run_verify(deployment: Deployment, start: int, end: int) -> dict[str, Any]:
     )
     report = json.loads(result.stdout or "{}")
     return {**report, "exit_status": result.returncode, "stderr": result.stderr[-500:]}
-
-
-def _take_census(plant: Path, client: RecordingClient, time: int) -> None:
-    objects = json.loads(plant.read_text())["objects"]
-    if len(objects) <= _MAX_CENSUS_OBJECT_COUNT:
-        for name in (quote(item["name"], safe="") for item in objects):
-            client.select_next_node()
-            client.get_json(f"/v1/objects/{name}?at={time}")

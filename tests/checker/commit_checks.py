@@ -5,7 +5,7 @@ from typing import Iterator, Optional
 from urllib.parse import parse_qs, urlsplit
 
 from checker.commit_reports import CommitReports, list_committed_answers
-from checker.record import Exchange, Record
+from checker.record import Exchange, Record, is_interval_query
 from harness.client import NO_RESPONSE, SECOND
 from local_cluster import parse_time
 
@@ -21,6 +21,8 @@ def _get_requested_time(exchange: Exchange) -> Optional[int]:
 def check_labels(record: Record) -> Iterator[str]:
     for prefix in ("/v1/objects/", "/v1/summary", "/v1/scenarios/"):
         for exchange in record.select_exchanges("GET", prefix, 200):
+            if is_interval_query(exchange.path):
+                continue
             is_speculative = "speculative" in exchange.path or "scenarios" in prefix
             expected = "speculative" if is_speculative else "committed"
             if exchange.response.get("consistency") != expected:

@@ -4,7 +4,7 @@ import bisect
 import itertools
 from typing import Iterator
 
-from checker.record import Exchange, Record
+from checker.record import Exchange, Record, is_interval_query
 from local_cluster import parse_time
 
 
@@ -12,7 +12,8 @@ def list_committed_answers(record: Record) -> Iterator[tuple[Exchange, int]]:
     """Yields each successful committed query, with the time that it describes."""
     for prefix in ("/v1/objects/", "/v1/summary"):
         for exchange in record.select_exchanges("GET", prefix, 200):
-            if "consistency=speculative" not in exchange.path:
+            path = exchange.path
+            if "consistency=speculative" not in path and not is_interval_query(path):
                 yield exchange, parse_time(exchange.response["time"])
 
 

@@ -12,10 +12,10 @@ class History:
         (begin_time,) = record.get_notes("begin")
         self.start_time: int = interval["from"]
         self.end_time: int = interval["to"]
+        # False if only the checked objects' readings were exported.
+        self.is_complete: bool = interval["is_complete"]
         # The checker's own readings, after `begin_time`.
         self.values: dict[Identity, Any] = {}
-        # Other writers' readings, after `begin_time`.
-        self.other_reading_count = 0
         self.reading_count = 0
         # (time, sequence, value) for each of `watched_sensors`, sorted.
         self.series: dict[str, list[tuple[int, int, Any]]] = defaultdict(list)
@@ -37,7 +37,5 @@ class History:
                 self.series[sensor].append((time, sequence, value))
             if time > begin_time and sequence >= FIRST_SEQUENCE:
                 self.values[identity] = value
-            elif time > begin_time:
-                self.other_reading_count += 1
         for series in self.series.values():
             series.sort(key=lambda entry: entry[:2])

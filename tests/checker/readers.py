@@ -28,13 +28,14 @@ class Reader:
         self._objects = objects
         self._asked_paths = asked_paths
         self._earliest_time = earliest_time
-        self._commit_point = earliest_time
+        self._commit_point = earliest_time + 1
 
     def read_commit_point(self) -> None:
         self._client.node = self._node
         reply = self._client.send_request("GET", "/v1/commit")
         if reply.status == 200:
-            self._commit_point = parse_time(reply.json["commit_point"])
+            commit_point = parse_time(reply.json["commit_point"])
+            self._commit_point = max(self._commit_point, commit_point)
 
     def send_query(self) -> None:
         self.read_commit_point()
@@ -48,11 +49,12 @@ class Reader:
 
     def _draw_path(self) -> str:
         generator, commit_point = self._generator, self._commit_point
-        past_time = generator.randint(self._earliest_time, commit_point)
-        time = generator.choice([past_time, commit_point])
+        past_time = generator.randrange(self._earliest_time, commit_point)
+        time = generator.choice([past_time + 1, commit_point])
         near_future = commit_point + generator.randint(1, 200 * MILLISECOND)
-        resource = "/v1/objects/" + quote(generator.choice(self._objects), safe="")
-        interval_start = max(self._earliest_time, time - 50 * MILLISECOND) - 1
+        name = quote(generator.choice(self._objects), safe="")
+        resource = f"/v1/objects/{name}"
+        interval_start = max(self._earliest_time, time - 50 * MILLISECOND)
         weighted_paths = [
             (4, resource),
             (8, f"{resource}?at={time}"),
@@ -61,6 +63,8 @@ class Reader:
             (0.5, "/v1/summary"),
             (0.5, f"/v1/summary?at={time}"),
             (1, f"/v1/readings?from={interval_start}&to={time}"),
+            (1, f"{resource}/history?from={past_time}&to={commit_point}"),
+            (1, f"/v1/kpis?from={past_time}&to={commit_point}&object={name}"),
             (20, generator.choice(self._asked_paths or [resource])),
         ]
         weights, paths = zip(*weighted_paths)

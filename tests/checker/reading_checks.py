@@ -124,10 +124,11 @@ def check_late_refusals(writes: Writes) -> Iterator[str]:
 
 
 def check_feed_count(record: Record, history: History) -> Iterator[str]:
-    """Compares what `twinwarp feed` reported with other writers' history."""
-    for report in record.get_notes("feed"):
-        lowest = report["acknowledged"]
-        highest = lowest + report["unacknowledged"]
-        count = history.other_reading_count
-        if count < lowest or (report["is_only_feed"] and count > highest):
+    """Compares what `twinwarp feed` reported with the readings that verify saw."""
+    reports = zip(record.get_notes("feed"), record.get_notes("verify"))
+    for feed, verification in reports:
+        lowest = feed["acknowledged"]
+        highest = lowest + feed["unacknowledged"]
+        count = verification.get("reading_count", 0) - len(history.values)
+        if count < lowest or (feed["is_only_feed"] and count > highest):
             yield f"history has {count} feed readings, outside [{lowest}, {highest}]"

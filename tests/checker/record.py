@@ -1,5 +1,6 @@
-"""The record of a run: record.jsonl, and the exported history.jsonl."""
+"""The record of a run: record.jsonl.gz, and the exported history.jsonl.gz."""
 
+import gzip
 import hashlib
 import json
 import threading
@@ -14,6 +15,9 @@ from local_cluster import parse_time
 FIRST_SEQUENCE = 1000
 # Starts the name of each client that holds the commit point.
 HOLDING_PREFIX = "checker-holding-"
+
+_RECORD_FILE = "record.jsonl.gz"
+_HISTORY_FILE = "history.jsonl.gz"
 
 # Sensor, time and sequence number.
 Identity = tuple[str, int, int]
@@ -44,9 +48,12 @@ class Recorder:
     """Appends exchanges to the record in `directory`. Thread-safe."""
 
     def __init__(self, directory: Path) -> None:
-        self.history_path = directory / "history.jsonl"
-        self._file = (directory / "record.jsonl").open("w", buffering=1)
+        self.history_path = directory / _HISTORY_FILE
+        self._file = gzip.open(directory / _RECORD_FILE, "wt", compresslevel=3)
         self._lock = threading.Lock()
+
+    def close(self) -> None:
+        self._file.close()
 
     def add_exchange(self, exchange: Exchange) -> None:
         line = json.dumps(vars(exchange)) + "\n"
@@ -78,14 +85,18 @@ class RecordingClient(Client):
         return reply
 
 
+def is_interval_query(path: str) -> bool:
+    return "?from=" in path
+
+
 def _decode_response(path: str, reply: Reply) -> Any:
     if reply.status in (NO_RESPONSE, 204):
         return reply.body.decode()
-    if reply.status == 200 and path.startswith("/v1/readings?"):
+    if reply.status == 200 and is_interval_query(path):
         return {"sha256": hashlib.sha256(reply.body).hexdigest()}
     response = reply.json
-    if path == "/v1/status":
-        response.pop("lps", None)
+    if reply.status == 200 and path == "/v1/status":
+        return {key: response[key] for key in ("epoch", "healthy", "holding_commit")}
     return response
 
 
@@ -93,8 +104,8 @@ class Record:
     """A finished record, read from `directory`."""
 
     def __init__(self, directory: Path) -> None:
-        self._history_path = directory / "history.jsonl"
-        with (directory / "record.jsonl").open() as file:
+        self._history_path = directory / _HISTORY_FILE
+        with gzip.open(directory / _RECORD_FILE) as file:
             self.exchanges = [Exchange(**json.loads(line)) for line in file]
 
     def select_exchanges(
@@ -114,7 +125,7 @@ class Record:
 
     def read_history(self) -> Iterator[tuple[Identity, Any]]:
         """Streams the committed readings that the audit exported."""
-        with self._history_path.open() as file:
+        with gzip.open(self._history_path) as file:
             for line in file:
                 reading = json.loads(line)
                 time = parse_time(reading["time"])

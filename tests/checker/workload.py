@@ -5,7 +5,7 @@ import random
 from functools import partial
 from typing import Any, Iterator, TypeVar
 
-from checker.audit import audit_cluster
+from checker.audit import Audit
 from checker.readers import Reader, submit_scenario_pair
 from checker.record import HOLDING_PREFIX, Recorder, RecordingClient
 from checker.writers import (
@@ -15,29 +15,45 @@ from checker.writers import (
     RepeatingWriter,
     Writer,
 )
+from harness.client import Client
 from harness.deployment import Deployment
 from harness.feed import run_feed
 from harness.workers import Workers
 
 _HOLDING_WRITER_COUNT = 3
 _MAX_READER_COUNT = 8
+_MAX_OBJECT_COUNT = 2000
 
 AnyWriter = TypeVar("AnyWriter", bound=Writer)
 
 
 class Workload:
+    """Writes to and checks all objects, or a sample of _MAX_OBJECT_COUNT."""
+
     def __init__(self, deployment: Deployment, seed: int) -> None:
         self.recorder = Recorder(deployment.directory)
         self._deployment = deployment
         self._generator = random.Random(seed)
         self._client = self.create_client("audit")
-        sensors = self._client.get_json("/v1/sensors")["sensors"]
+        sensors = Client(deployment.endpoints).get_json("/v1/sensors")["sensors"]
+        self._station = next(x["object"] for x in sensors if x["kind"] == "fault")
+        objects = sorted({sensor["object"] for sensor in sensors})
+        self._sampled_objects: set[str] = set()
+        if len(objects) > _MAX_OBJECT_COUNT:
+            self._sampled_objects = {*self._generator.sample(objects, _MAX_OBJECT_COUNT)}
+            sensors = [x for x in sensors if x["object"] in self._sampled_objects]
+        self.recorder.add_note("sensors", {x["name"]: x["object"] for x in sensors})
         self.factory = ReadingFactory(sensors, self._fork_generator())
         self._objects = sorted({x["object"] for x in self.factory.hot_sensors})
-        self._station = next(x["object"] for x in sensors if x["kind"] == "fault")
         self._earliest_time = self._client.get_commit_point()
         self._asked_paths: list[str] = []
         self._scenario_paths: list[str] = []
+
+    def __enter__(self) -> "Workload":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.recorder.close()
 
     def create_client(self, name: str, node: int = 0) -> RecordingClient:
         return RecordingClient(name, self.recorder, self._deployment.endpoints, node)
@@ -58,19 +74,18 @@ class Workload:
         """Adds load from `twinwarp feed`, whose readings are checked by count."""
         with run_feed(self._deployment.endpoints, rate) as report:
             yield report
-        is_only_feed = self._deployment.cluster is not None
-        self.recorder.add_note("feed", {**report, "is_only_feed": is_only_feed})
+        self.recorder.add_note("feed", report)
 
-    def run_audit(self) -> None:
+    def run_audit(self, verifies: bool = True) -> None:
         """Requires: the clients have stopped, and all faults have been removed."""
-        audit_cluster(
-            self._deployment,
-            self.recorder,
-            self._client,
-            self._earliest_time,
-            self._asked_paths,
-            self._scenario_paths,
-        )
+        audit = Audit(self._deployment, self.recorder, self._earliest_time)
+        audit.repeat_queries(self._asked_paths)
+        audit.collect_scenarios(self._scenario_paths)
+        audit.export_history(sorted(self._sampled_objects))
+        if verifies:
+            audit.verify_history()
+        if self._deployment.plant and not self._sampled_objects:
+            audit.simulate_history(self._deployment.plant)
 
     def _fork_generator(self) -> random.Random:
         return random.Random(self._generator.getrandbits(64))

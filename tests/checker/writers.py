@@ -20,7 +20,8 @@ class ReadingFactory:
     """Creates readings with distinct identities; half are on the hot sensors."""
 
     def __init__(self, sensors: list[Any], generator: random.Random) -> None:
-        self._sensors = [x for x in sensors if x["kind"] in ("analog", "fault")]
+        self._sensors = sensors
+        self._sensors_by_name = {sensor["name"]: sensor for sensor in sensors}
         self.hot_sensors = generator.sample(self._sensors, min(30, len(self._sensors)))
         self.created_readings: list[Reading] = []
         self._sequences = itertools.count(FIRST_SEQUENCE)
@@ -53,14 +54,25 @@ class ReadingFactory:
             )
         return readings
 
+    def redraw_value(self, generator: random.Random, reading: Reading) -> Reading:
+        sensor = self._sensors_by_name[reading["sensor"]]
+        return {**reading, "value": _draw_value(sensor, generator)}
 
-def _draw_value(sensor: Any, generator: random.Random) -> float:
-    """One value in ten is a fault or out of range, which changes behavior."""
+
+def _draw_value(sensor: Any, generator: random.Random) -> Any:
+    """One value in ten is abnormal. Few body IDs exist, so they jump around."""
     is_abnormal = generator.random() < 0.1
-    if sensor["kind"] == "fault":
-        return int(is_abnormal)
     low, high = sensor.get("min", 0), sensor.get("max", 1)
-    return generator.uniform(low, high) + is_abnormal * (high - low)
+    return {
+        "fault": int(is_abnormal),
+        "running": not is_abnormal,
+        "cycle_complete": generator.random() < 0.5,
+        "presence": generator.random() < 0.5,
+        "counter": generator.randrange(20),
+        "count": generator.randrange(5),
+        "body_id": f"VIN{generator.randrange(20)}",
+        "verdict": generator.choice(["rework", "scrap"]) if is_abnormal else "pass",
+    }.get(sensor["kind"], generator.uniform(low, high) + is_abnormal * (high - low))
 
 
 class Writer:
@@ -170,8 +182,10 @@ class RepeatingWriter(Writer):
         originals = self.generator.choices(created, k=10)
         originals += self.generator.choices(created[-50:], k=10)
         readings = [
-            {**x, "value": 1 - x["value"]} if self.generator.random() < 0.3 else x
-            for x in originals
+            self.factory.redraw_value(self.generator, reading)
+            if self.generator.random() < 0.3
+            else reading
+            for reading in originals
         ]
         self.client.select_next_node()
         self.send_batch({"readings": readings})

@@ -2,8 +2,10 @@
 
 import http.client
 import json
+import re
 import ssl
 import time
+from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Optional
@@ -31,6 +33,11 @@ class Endpoints:
     urls: list[str]
     token_file: Optional[Path] = None
     ca_file: Optional[Path] = None
+
+    def select_nodes(self, max_count: int) -> list[int]:
+        """Returns at most `max_count` evenly spaced node indices."""
+        count = min(len(self.urls), max_count)
+        return [index * len(self.urls) // count for index in range(count)]
 
     def get_credential_options(self) -> list[str]:
         """Returns the credentials as options of the twinwarp program."""
@@ -120,15 +127,15 @@ class Client:
     def wait_for_commit(self, time_ns: int, timeout: float = 120) -> None:
         wait_until(lambda: self.get_commit_point() >= time_ns, timeout)
 
-    def list_metric_values(self, name: str) -> list[float]:
-        """Returns each node's sum of a metric, or 0 for a node that is down."""
-        values = []
-        for self.node in range(len(self.urls)):
-            reply = self.send_request("GET", "/metrics", timeout=1)
-            lines = reply.body.decode().splitlines()
-            samples = [x for x in lines if x.startswith((name + " ", name + "{"))]
-            values.append(sum(float(sample.split()[-1]) for sample in samples))
-        return values
+    def get_metrics(self, node: int) -> dict[str, float]:
+        """Returns each metric's sum over its labels; nothing if `node` is down."""
+        self.node = node
+        reply = self.send_request("GET", "/metrics", timeout=1)
+        text = reply.body.decode() if reply.status == 200 else ""
+        metrics: dict[str, float] = defaultdict(float)
+        for name, value in re.findall(r"(?m)^(\w+).* (\d\S*)$", text):
+            metrics[name] += float(value)
+        return metrics
 
     def _get_connection(self, node: int, timeout: float) -> http.client.HTTPConnection:
         if node not in self._connections:

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Iterator, Optional
 
-from harness.client import Endpoints
+from harness.client import Client, Endpoints
 from harness.faulty_cluster import FaultyCluster
 from harness.network import enter_private_namespaces
 from local_cluster import run_twinwarp
@@ -40,7 +40,7 @@ def add_deployment_options(parser: argparse.ArgumentParser, remote: bool) -> Non
     parser.set_defaults(url=None)
     if remote:
         group = parser.add_argument_group("running cluster")
-        group.add_argument("--url", nargs="+", help="node URLs, in index order")
+        group.add_argument("--url", help="of any node; the others are discovered")
         group.add_argument("--token-file", type=Path, help="an admin token")
         group.add_argument("--ca-file", type=Path)
 
@@ -58,8 +58,7 @@ def open_deployment(
         )
         directory.mkdir(parents=True, exist_ok=True)
         if options.url:
-            endpoints = Endpoints(options.url, options.token_file, options.ca_file)
-            yield Deployment(endpoints, directory, options.plant, None)
+            yield Deployment(_discover_nodes(options), directory, options.plant, None)
             return
         if disk_size_bytes:
             enter_private_namespaces()
@@ -70,6 +69,12 @@ def open_deployment(
         if disk_size_bytes:
             cluster.virtualize_devices(disk_size_bytes)
         yield Deployment(cluster.endpoints, directory, cluster.plant, cluster)
+
+
+def _discover_nodes(options: argparse.Namespace) -> Endpoints:
+    credentials = (options.token_file, options.ca_file)
+    routing = Client(Endpoints([options.url], *credentials)).get_json("/v1/routing")
+    return Endpoints([node["url"] for node in routing["nodes"]], *credentials)
 
 
 def _create_cluster(options: argparse.Namespace, directory: Path) -> FaultyCluster:

@@ -1,5 +1,6 @@
 """Faults of a node's data directory."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -8,6 +9,7 @@ import shutil
 import struct
 import subprocess
 from pathlib import Path
+from typing import Iterator
 
 _EXT4_IOC_SHUTDOWN = 0x8004587D
 _EXT4_GOING_FLAGS_NOLOGFLUSH = 2
@@ -70,6 +72,15 @@ class LoopDisk:
         flags = struct.pack("I", _EXT4_GOING_FLAGS_NOLOGFLUSH)
         fcntl.ioctl(descriptor, _EXT4_IOC_SHUTDOWN, flags)
         os.close(descriptor)
+
+    @contextlib.contextmanager
+    def freeze_disk(self) -> Iterator[None]:
+        """Blocks every write, like a device that no longer responds."""
+        subprocess.run(["fsfreeze", "--freeze", self._directory], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["fsfreeze", "--unfreeze", self._directory], check=True)
 
     def fill_disk(self, free_bytes: int = 0) -> None:
         """Allocates all space except `free_bytes`."""

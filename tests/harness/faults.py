@@ -5,12 +5,14 @@ import random
 import shutil
 import signal
 import time
+from pathlib import Path
 from typing import Callable, Iterator
 
 from harness.disk import clear_directory, damage_files
 from harness.faulty_cluster import FaultyCluster
 from harness.network import Link
 from harness.workers import Workers
+from local_cluster import run_twinwarp
 
 Injection = contextlib.AbstractContextManager[None]
 Fault = Callable[[FaultyCluster, list[int]], Injection]
@@ -55,6 +57,47 @@ def throttle_nodes(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def step_clocks(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    """Restarts the nodes under libfaketime, then steps their wall clocks."""
+    paths = [cluster.directory / f"clock-offset-{node}" for node in nodes]
+    cluster.kill_nodes(nodes)
+    for node, path in zip(nodes, paths):
+        _set_clock_offset(path, "+0")
+        cluster.start_node(
+            node,
+            LD_PRELOAD="/usr/$LIB/faketime/libfaketimeMT.so.1",
+            FAKETIME_TIMESTAMP_FILE=str(path),
+            FAKETIME_CACHE_DURATION="1",
+            FAKETIME_DONT_FAKE_MONOTONIC="1",
+        )
+    time.sleep(1)
+    for node, path in zip(nodes, paths):
+        _set_clock_offset(path, ["+1h", "-1h", "+20", "-20"][node % 4])
+    time.sleep(1)
+    yield
+    for path in paths:
+        _set_clock_offset(path, "+0")
+
+
+def _set_clock_offset(path: Path, offset: str) -> None:
+    new_path = path.with_suffix(".new")
+    new_path.write_text(offset)
+    new_path.replace(path)
+
+
+@contextlib.contextmanager
+def drain_nodes(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    def run_command(name: str) -> None:
+        for node in nodes:
+            url = cluster.urls[node]
+            run_twinwarp("cluster", name, f"--url={url}", f"--node={node}")
+
+    run_command("drain")
+    yield
+    run_command("undrain")
+
+
+@contextlib.contextmanager
 def wipe_disks(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
     with kill_nodes(cluster, nodes):
         for node in nodes:
@@ -92,6 +135,14 @@ def fill_disks(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
     yield
     for node in nodes:
         cluster.disks[node].free_disk()
+
+
+@contextlib.contextmanager
+def freeze_disks(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            stack.enter_context(cluster.disks[node].freeze_disk())
+        yield
 
 
 @contextlib.contextmanager
@@ -137,6 +188,8 @@ PROCESS_FAULTS: dict[str, Fault] = {
     "kill": kill_nodes,
     "pause": pause_nodes,
     "throttle": throttle_nodes,
+    "clock-step": step_clocks,
+    "drain": drain_nodes,
     "wipe": wipe_disks,
     "old-disk": restore_old_disks,
     "damage": damage_disks,
@@ -149,6 +202,7 @@ DEVICE_FAULTS: dict[str, Fault] = {
     "drop-outbound": drop_outbound,
     "cut-link": cut_one_link,
     "full-disk": fill_disks,
+    "frozen-disk": freeze_disks,
     "power-cut": cut_power,
 }
 FAULTS = PROCESS_FAULTS | DEVICE_FAULTS

@@ -64,11 +64,12 @@ class FaultyCluster(LocalCluster):
             for disk in self.disks:
                 disk.unmount()
 
-    def start_node(self, index: int) -> None:
+    def start_node(self, index: int, **environment: str) -> None:
         command = [BINARY, "cluster", "start-node", "--data-dir", self.directory]
         subprocess.run(
             [*map(str, command), "--node", str(index)],
             group=get_group_id(index) if self._has_virtual_devices else None,
+            env={**os.environ, **environment},
             stdout=subprocess.DEVNULL,
             check=True,
         )

@@ -16,10 +16,9 @@ def run_feed(
 ) -> Iterator[dict[str, Any]]:
     """Yields, once the feed holds the commit point, a report filled on exit."""
     command = [str(BINARY), "feed", f"--rate={rate}", "--json", *options]
-    command += [f"--url={url}" for url in endpoints.urls]
+    command += [f"--url={url}" for url in endpoints.urls[:5]]
     command += endpoints.get_credential_options()
     client = Client(endpoints)
-    report: dict[str, Any] = {}
 
     def list_holding_sources() -> set[str]:
         sources = client.get_json("/v1/status")["sources"]
@@ -31,9 +30,10 @@ def run_feed(
         return bool(list_holding_sources() - other_sources)
 
     other_sources = list_holding_sources()
+    report: dict[str, Any] = {"is_only_feed": not other_sources}
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
-            wait_until(has_started)
+            wait_until(has_started, 300)
             yield report
             process.send_signal(signal.SIGINT)
             report.update(json.loads(process.communicate(timeout=180)[0]))

@@ -1,0 +1,119 @@
+"""An outside client that samples the commit point."""
+
+import bisect
+import itertools
+import multiprocessing
+import threading
+from functools import partial
+from multiprocessing.connection import Connection
+from typing import Any
+
+from harness.client import MILLISECOND, SECOND, Client, Endpoints, get_time
+from harness.workers import Workers
+from local_cluster import parse_time, wait_until
+
+SAMPLE_INTERVAL = 10 * MILLISECOND
+_MAX_SAMPLED_NODE_COUNT = 8
+
+
+def _send_samples(endpoints: Endpoints, connection: Connection) -> None:
+    """Sends samples until the other end of `connection` is closed."""
+    lock = threading.Lock()
+
+    def read_commit_point(client: Client, node: int) -> None:
+        client.node = node
+        reply = client.send_request("GET", "/v1/commit", timeout=3.5)
+        if reply.status == 200:
+            commit_point = parse_time(reply.json["commit_point"])
+            with lock:
+                connection.send((reply.end, commit_point, reply.start))
+
+    nodes = endpoints.select_nodes(_MAX_SAMPLED_NODE_COUNT)
+    interval = SAMPLE_INTERVAL / SECOND
+    workers = Workers()
+    for index, node in enumerate(nodes):
+        step = partial(read_commit_point, Client(endpoints), node)
+        workers.start_periodic(step, len(nodes) * interval, index * interval)
+    connection.poll(None)
+
+
+class CommitSampler:
+    """Reads the commit point every SAMPLE_INTERVAL, from several nodes in turn.
+
+    It reads in a child process, which the caller's threads cannot delay.
+    """
+
+    def __init__(self, endpoints: Endpoints) -> None:
+        # (response time, commit point, request time)
+        self._samples: list[tuple[int, int, int]] = []
+        context = multiprocessing.get_context("spawn")
+        self._connection, child_connection = context.Pipe()
+        arguments = (endpoints, child_connection)
+        self._process = context.Process(target=_send_samples, args=arguments)
+        self._workers = Workers()
+
+    def __enter__(self) -> "CommitSampler":
+        self._process.start()
+        self._workers.start_periodic(self._receive_samples, 0.02)
+        wait_until(lambda: self._samples)
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._workers.__exit__()
+        self._connection.close()
+        self._process.join()
+
+    def get_current_lag(self) -> int:
+        return get_time() - max(sample[1] for sample in self._samples[-20:])
+
+    def list_lags(self, start: int, end: int) -> list[int]:
+        """Returns one lag for each tick: response time minus commit point.
+
+        A tick without a response counts with the highest commit point known at
+        its end, so that stalls are not omitted.
+        """
+        lags = {
+            (request_time - start) // SAMPLE_INTERVAL: response_time - commit_point
+            for response_time, commit_point, request_time in list(self._samples)
+        }
+        known_lags = self.list_known_lags(start + SAMPLE_INTERVAL, end)
+        return [lags.get(index, lag) for index, (_, lag) in enumerate(known_lags)]
+
+    def list_known_lags(self, start: int, end: int) -> list[tuple[int, int]]:
+        """Returns (tick, lag of the highest commit point known at that tick)."""
+        times, commit_points = zip(*self._list_advances())
+        return [
+            (tick, tick - commit_points[max(0, bisect.bisect(times, tick) - 1)])
+            for tick in range(start, end, SAMPLE_INTERVAL)
+        ]
+
+    def list_stalls(self, start: int, end: int) -> list[tuple[int, int]]:
+        """Returns (duration, start time) of each wait for an advance, longest first."""
+        times = [time for time, _ in self._list_advances() if start < time < end]
+        pairs = itertools.pairwise([start, *times, end])
+        return sorted(((b - a, a) for a, b in pairs), reverse=True)
+
+    def describe_stalls(self, start: int, end: int, count: int) -> list[Any]:
+        """Returns the `count` longest stalls, in time order."""
+        return [
+            {"unix_time": round(time / SECOND, 2), "stall_ms": duration // MILLISECOND}
+            for duration, time in sorted(
+                self.list_stalls(start, end)[:count], key=lambda stall: stall[1]
+            )
+        ]
+
+    def measure_recovery(self, start: int, end: int, max_lag: int) -> int:
+        """Returns how long after `start` the lag last reached `max_lag`."""
+        lags = self.list_known_lags(start, end)
+        return max((tick - start for tick, lag in lags if lag >= max_lag), default=0)
+
+    def _list_advances(self) -> list[tuple[int, int]]:
+        advances = [(0, 0)]
+        for time, commit_point, _ in sorted(self._samples):
+            if commit_point > advances[-1][1]:
+                advances.append((time, commit_point))
+        return advances[1:]
+
+    def _receive_samples(self) -> None:
+        while self._connection.poll():
+            self._samples.append(self._connection.recv())

@@ -1,0 +1,95 @@
+"""An outside client that samples the nodes' metrics and the cluster's status."""
+
+import math
+import os
+import statistics
+import time
+from typing import Any, Callable
+
+from harness.client import MILLISECOND, SECOND, Client, Endpoints
+from harness.workers import Workers
+from local_cluster import parse_time
+
+_MAX_SAMPLED_NODE_COUNT = 16
+_MEMORY = "process_resident_memory_bytes"
+_CPU_TIME = "process_cpu_seconds_total"
+
+
+class NodeSampler:
+    """Samples the first coordinator and up to _MAX_SAMPLED_NODE_COUNT nodes."""
+
+    def __init__(self, endpoints: Endpoints, workers: Workers) -> None:
+        self._metrics_client, self._status_client = Client(endpoints), Client(endpoints)
+        self._coordinator = self._status_client.get_json("/v1/status")["coordinator"]
+        nodes = {self._coordinator, *endpoints.select_nodes(_MAX_SAMPLED_NODE_COUNT)}
+        self._nodes = sorted(nodes)
+        # For each round, the metrics of each node that answered.
+        self._rounds: list[dict[int, dict[str, float]]] = []
+        self._epochs: list[dict[str, Any]] = []
+        self._clock_offsets: list[int] = []
+        workers.start_periodic(self._sample_metrics, 5)
+        workers.start_periodic(self._sample_status, 1)
+
+    def get_report(self) -> dict[str, Any]:
+        cpu_shares = self._compute_rates(_CPU_TIME)
+        storage_rates = self._compute_rates("twinwarp_storage_bytes")
+        memory = self._list_maxima(lambda metrics: metrics[_MEMORY] / 2**20)
+        chunk_size = math.ceil(len(memory) / 10)
+        return {
+            "largest_node_memory_mib_over_time": [
+                round(max(memory[index : index + chunk_size]))
+                for index in range(0, len(memory), chunk_size)
+            ],
+            "coordinator_cpu_share": round(cpu_shares[self._coordinator], 3),
+            "median_cpu_share": round(statistics.median(cpu_shares.values()), 3),
+            "max_peer_connections": max(
+                self._list_maxima(lambda metrics: metrics["twinwarp_peer_connections"])
+            ),
+            "mean_storage_bytes_per_s": round(statistics.mean(storage_rates.values())),
+            "cluster_clock_offset_ms": statistics.median(self._clock_offsets)
+            // MILLISECOND,
+            "epochs": self._epochs,
+        }
+
+    def _list_maxima(self, measure: Callable[[Any], float]) -> list[float]:
+        return [max(map(measure, nodes.values())) for nodes in self._rounds if nodes]
+
+    def _compute_rates(self, name: str) -> dict[int, float]:
+        """Returns each node's growth of a metric per second."""
+        rates = dict.fromkeys(self._nodes, 0.0)
+        for node in self._nodes:
+            samples = [nodes[node] for nodes in self._rounds if node in nodes] or [{}]
+            first, last = samples[0], samples[-1]
+            if first is not last:
+                duration = last["time"] - first["time"]
+                rates[node] = (last[name] - first[name]) / duration
+        return rates
+
+    def _sample_metrics(self) -> None:
+        nodes = {}
+        for node in self._nodes:
+            if metrics := self._metrics_client.get_metrics(node):
+                metrics["time"] = time.monotonic()
+                nodes[node] = metrics
+        self._rounds.append(nodes)
+
+    def _sample_status(self) -> None:
+        reply = self._status_client.send_request("GET", "/v1/status")
+        if reply.status != 200:
+            return
+        status = reply.json
+        self._clock_offsets.append(parse_time(status["now"]) - reply.start)
+        if self._epochs and status["epoch"] <= self._epochs[-1]["epoch"]:
+            return
+        nodes = status["nodes"]
+        self._epochs.append(
+            {
+                "epoch": status["epoch"],
+                "unix_time": reply.end // SECOND,
+                "coordinator": status["coordinator"],
+                "inactive": {
+                    x["index"]: x["state"] for x in nodes if x["state"] != "active"
+                },
+                "load_average": round(os.getloadavg()[0], 1),
+            }
+        )
