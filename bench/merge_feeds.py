@@ -18,7 +18,7 @@ def main() -> None:
         **totals,
         "refused_share": totals["refused"] / totals["sent"],
         "rate": round(sum(x["acknowledged"] / x["wall_seconds"] for x in reports)),
-        "worst_shard_acknowledgement_latency_ms": max(latencies, key=lambda x: x["p99"]),
+        "worst_acknowledgement_latency_ms": max(latencies, key=lambda x: x["p99"]),
     }
     print(json.dumps(summary))
 

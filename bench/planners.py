@@ -1,5 +1,6 @@
 """Outside clients that submit what-ifs and time the wait for each result."""
 
+import itertools
 import random
 from typing import Any
 
@@ -24,13 +25,17 @@ class Planners:
 
     def start_planners(self, workers: Workers, planner_count: int) -> None:
         if planner_count:
-            workers.start_periodic(self.submit_scenario, 60 / planner_count)
+            indices = itertools.cycle(range(planner_count))
+            workers.start_periodic(
+                lambda: self.submit_scenario(next(indices)), 60 / planner_count
+            )
             workers.start_periodic(self.poll_scenarios, 0.05)
 
-    def submit_scenario(self) -> None:
+    def submit_scenario(self, planner_index: int = 0) -> None:
         change = {"object": self._generator.choice(self._stations), "stop_for": "30m"}
         seed = self._generator.getrandbits(31)
         request = {"horizon": self._horizon, "seed": seed, "changes": [change]}
+        request["planner"] = f"planner-{planner_index}"
         self._submitter.select_next_node()
         reply = self._submitter.send_request("POST", "/v1/scenarios", request)
         if reply.status == 202:

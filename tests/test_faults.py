@@ -1,22 +1,12 @@
 """Short seeded runs of the black-box checker against real processes."""
 
 import json
-import os
 import subprocess
 import sys
 
-import pytest
-
 from harness.faults import DEVICE_FAULTS, PROCESS_FAULTS
+from harness.markers import requires_virtual_devices
 from local_cluster import REPOSITORY
-
-
-def can_virtualize_devices():
-    command = ["unshare", "--net", "--mount", "nft", "add", "table", "ip", "probe"]
-    return (
-        os.access("/dev/loop-control", os.W_OK)
-        and subprocess.run(command, capture_output=True).returncode == 0
-    )
 
 
 def assert_promises_hold(directory, faults, *options):
@@ -37,8 +27,6 @@ def test_promises_hold_under_process_faults(tmp_path):
     assert_promises_hold(tmp_path, PROCESS_FAULTS, "--seed=1", "--feed-rate=1000")
 
 
-@pytest.mark.skipif(
-    not can_virtualize_devices(), reason="needs root, loop devices and nftables"
-)
+@requires_virtual_devices
 def test_promises_hold_under_network_and_disk_faults(tmp_path):
     assert_promises_hold(tmp_path, DEVICE_FAULTS, "--seed=2", "--nodes=6")

@@ -93,11 +93,17 @@ def _decode_response(path: str, reply: Reply) -> Any:
     if reply.status in (NO_RESPONSE, 204):
         return reply.body.decode()
     if reply.status == 200 and is_interval_query(path):
-        return {"sha256": hashlib.sha256(reply.body).hexdigest()}
+        return _compute_digest(reply.body)
     response = reply.json
     if reply.status == 200 and path == "/v1/status":
         return {key: response[key] for key in ("epoch", "healthy", "holding_commit")}
+    if path.startswith("/v1/scenarios/") and response.get("result"):
+        response["result"] = _compute_digest(json.dumps(response["result"]).encode())
     return response
+
+
+def _compute_digest(content: bytes) -> dict[str, str]:
+    return {"sha256": hashlib.sha256(content).hexdigest()}
 
 
 class Record:

@@ -40,7 +40,8 @@ class Workload:
         objects = sorted({sensor["object"] for sensor in sensors})
         self._sampled_objects: set[str] = set()
         if len(objects) > _MAX_OBJECT_COUNT:
-            self._sampled_objects = {*self._generator.sample(objects, _MAX_OBJECT_COUNT)}
+            sample = self._generator.sample(objects, _MAX_OBJECT_COUNT)
+            self._sampled_objects = set(sample)
             sensors = [x for x in sensors if x["object"] in self._sampled_objects]
         self.recorder.add_note("sensors", {x["name"]: x["object"] for x in sensors})
         self.factory = ReadingFactory(sensors, self._fork_generator())

@@ -1,0 +1,19 @@
+"""Conditions under which fault tests can run."""
+
+import os
+import subprocess
+
+import pytest
+
+
+def _can_virtualize_devices() -> bool:
+    command = ["unshare", "--net", "--mount", "nft", "add", "table", "ip", "probe"]
+    return (
+        os.access("/dev/loop-control", os.W_OK)
+        and subprocess.run(command, capture_output=True).returncode == 0
+    )
+
+
+requires_virtual_devices = pytest.mark.skipif(
+    not _can_virtualize_devices(), reason="needs root, loop devices and nftables"
+)
