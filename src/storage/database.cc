@@ -82,6 +82,8 @@ std::vector<rocksdb::ColumnFamilyDescriptor> get_family_descriptors() {
   rocksdb::ColumnFamilyOptions segments = log;
   segments.target_file_size_base = 64 * kMebibyte;
   segments.max_bytes_for_level_base = 64 * kMebibyte;
+  // Most log records are erased before their first compaction.
+  log.level0_file_num_compaction_trigger = 16;
   return {{rocksdb::kDefaultColumnFamilyName, log}, {"segments", segments}};
 }
 
