@@ -1,6 +1,7 @@
 find_package(prometheus-cpp REQUIRED)
 twinwarp_add_layer(api DEPENDS
   prometheus-cpp::core
+  ZLIB::ZLIB
   twinwarp_connectors
   twinwarp_plant
   twinwarp_scenario

@@ -26,6 +26,7 @@ struct Attachment {
         admission(service, plant, clock, *workers),
         context{service, plant, clock, router, *workers, admission} {
     add_ingest_routes(context);
+    add_influx_routes(context);
     add_status_routes(context);
     add_object_routes(context);
     add_summary_routes(context);

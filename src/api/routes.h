@@ -8,6 +8,7 @@ namespace twinwarp {
 void add_catalog_routes(ApiContext& context);
 void add_diagnostics_routes(ApiContext& context);
 void add_export_routes(ApiContext& context);
+void add_influx_routes(ApiContext& context);
 void add_ingest_routes(ApiContext& context);
 void add_kpi_routes(ApiContext& context);
 void add_object_routes(ApiContext& context);
