@@ -39,30 +39,38 @@ void add_tag_map_option(CLI::App& command, TagMap& tag_map) {
       "CSV file with the columns tag and sensor");
 }
 
-void add_readings_file_options(CLI::App& command,
-                               ReadingsFileOptions& options) {
-  add_tag_map_option(command, options.tag_map);
+void add_time_format_options(CLI::App& command, TimeFormat& format) {
   command.add_option_function<std::string>(
       "--time-zone",
-      [&options](const std::string& name) {
-        if (!absl::LoadTimeZone(name, &options.time_format.zone.emplace())) {
+      [&format](const std::string& name) {
+        if (!absl::LoadTimeZone(name, &format.zone.emplace())) {
           throw CommandError("--time-zone=" + name +
                              " is not an IANA time zone such as Europe/Berlin");
         }
       },
-      "Zone of CSV times without an offset, such as Europe/Berlin or UTC");
+      "Zone of times without an offset, such as Europe/Berlin or UTC");
   command
-      .add_option("--time-unit", options.time_format.unit,
-                  "Unit of numeric CSV times")
+      .add_option("--time-unit", format.unit,
+                  "Unit of numeric times")
       ->check(CLI::IsMember({"s", "ms", "us", "ns", "excel"}));
   command
-      .add_option("--date-order", options.time_format.date_order,
-                  "Order of CSV dates such as 1/7/2027")
+      .add_option("--date-order", format.date_order,
+                  "Order of dates such as 1/7/2027")
       ->check(CLI::IsMember({"dmy", "mdy"}));
+}
+
+void add_decimal_separator_option(CLI::App& command, std::string& separator) {
   command
-      .add_option("--decimal-separator", options.decimal_separator,
+      .add_option("--decimal-separator", separator,
                   "Decimal separator of CSV numbers, if they are ambiguous")
       ->check(CLI::IsMember({".", ","}));
+}
+
+void add_readings_file_options(CLI::App& command,
+                               ReadingsFileOptions& options) {
+  add_tag_map_option(command, options.tag_map);
+  add_time_format_options(command, options.time_format);
+  add_decimal_separator_option(command, options.decimal_separator);
 }
 
 }  // namespace twinwarp

@@ -21,6 +21,12 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
 // Adds --tag-map.
 void add_tag_map_option(CLI::App& command, TagMap& tag_map);
 
+// Adds --time-zone, --time-unit and --date-order.
+void add_time_format_options(CLI::App& command, TimeFormat& format);
+
+// Adds --decimal-separator.
+void add_decimal_separator_option(CLI::App& command, std::string& separator);
+
 // Adds the options that say how to read a historian's CSV file.
 void add_readings_file_options(CLI::App& command, ReadingsFileOptions& options);
 

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/connector_options.h"
+#include "cli/write_report.h"
 #include "connectors/feed_runner.h"
 
 namespace twinwarp {
@@ -75,28 +76,6 @@ void check_gateway_options(const GatewayOptions& options) {
   }
 }
 
-void print_report(const nlohmann::json& report) {
-  const auto format_field = [&](const char* pointer) {
-    return report.at(nlohmann::json::json_pointer(pointer)).dump();
-  };
-  fmt::print("sent {}: {} accepted, {} duplicates, {} refused, {} undecided\n",
-             format_field("/sent"), format_field("/accepted"),
-             format_field("/duplicates"), format_field("/refused"),
-             format_field("/unacknowledged"));
-  for (const auto& entry : report.at("refused_by_code").items()) {
-    fmt::print("  {} {}, first: {}\n", entry.value().dump(), entry.key(),
-               report["first_refusal_by_code"][entry.key()].get<std::string>());
-  }
-  fmt::print("acknowledgement: p50 {} ms, p99 {} ms\n",
-             format_field("/acknowledgement_latency_ms/p50"),
-             format_field("/acknowledgement_latency_ms/p99"));
-  if (!report.contains("commit_lag_ms")) return;
-  fmt::print("commit lag: p50 {} ms, p99 {} ms, max {} ms\n",
-             format_field("/commit_lag_ms/p50"),
-             format_field("/commit_lag_ms/p99"),
-             format_field("/commit_lag_ms/max"));
-}
-
 }  // namespace
 
 void add_feed_command(CLI::App& app) {
@@ -144,10 +123,7 @@ void add_feed_command(CLI::App& app) {
     check_gateway_options(options->gateways);
     nlohmann::json report;
     const absl::Status status = run_feed(*options, report);
-    if (!report.is_null()) {
-      json->count() > 0 ? fmt::print("{}\n", report.dump())
-                        : print_report(report);
-    }
+    if (!report.is_null()) print_write_report(report, json->count() > 0);
     throw_if_error(status);
   });
 }

@@ -12,6 +12,7 @@ int main(int argc, char** argv) {
     twinwarp::add_validate_command(app);
     twinwarp::add_simulate_command(app);
     twinwarp::add_feed_command(app);
+    twinwarp::add_mqtt_bridge_command(app);
     twinwarp::add_status_command(app);
     twinwarp::add_query_command(app);
     CLI11_PARSE(app, argc, argv);

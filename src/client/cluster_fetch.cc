@@ -1,7 +1,5 @@
 #include "client/cluster_fetch.h"
 
-#include <simdjson.h>
-
 #include <chrono>
 #include <random>
 #include <thread>
@@ -54,22 +52,6 @@ absl::StatusOr<std::string> fetch_from_random_node(
     }
   }
   return fetch_from_any_node(options, target);
-}
-
-absl::StatusOr<SensorLps> fetch_sensor_lps(
-    const ClusterClientOptions& options) try {
-  TWINWARP_ASSIGN_OR_RETURN(const std::string body,
-                            fetch_from_random_node(options, "/v1/sensors"));
-  simdjson::dom::parser parser;
-  SensorLps sensor_lps;
-  for (const simdjson::dom::element sensor : parser.parse(body)["sensors"]) {
-    sensor_lps.emplace(std::string(std::string_view(sensor["name"])),
-                       std::uint64_t(sensor["lp"]));
-  }
-  return sensor_lps;
-} catch (const simdjson::simdjson_error& error) {
-  return absl::InternalError(
-      std::string("invalid response to GET /v1/sensors: ") + error.what());
 }
 
 }  // namespace twinwarp

@@ -19,6 +19,4 @@ absl::StatusOr<std::string> fetch_from_any_node(
 absl::StatusOr<std::string> fetch_from_random_node(
     const ClusterClientOptions& options, std::string_view target);
 
-absl::StatusOr<SensorLps> fetch_sensor_lps(const ClusterClientOptions& options);
-
 }  // namespace twinwarp

@@ -36,17 +36,6 @@ absl::StatusOr<Value> convert_integer(Integer integer,
   return Value::from_number(static_cast<double>(integer));
 }
 
-absl::StatusOr<std::uint32_t> parse_sequence(simdjson::dom::element element) {
-  std::uint64_t sequence = 0;
-  if (element.get(sequence) != simdjson::SUCCESS ||
-      sequence > std::numeric_limits<std::uint32_t>::max()) {
-    return absl::InvalidArgumentError(
-        fmt::format("sequence={} must be an integer from 0 to 4294967295",
-                    describe_element(element)));
-  }
-  return static_cast<std::uint32_t>(sequence);
-}
-
 }  // namespace
 
 std::string describe_element(simdjson::dom::element element) {
@@ -110,6 +99,17 @@ absl::StatusOr<Time> parse_time_json(simdjson::dom::element element) {
                   describe_element(element)));
 }
 
+absl::StatusOr<std::uint32_t> parse_sequence_json(simdjson::dom::element element) {
+  std::uint64_t sequence = 0;
+  if (element.get(sequence) != simdjson::SUCCESS ||
+      sequence > std::numeric_limits<std::uint32_t>::max()) {
+    return absl::InvalidArgumentError(
+        fmt::format("sequence={} must be an integer from 0 to 4294967295",
+                    describe_element(element)));
+  }
+  return static_cast<std::uint32_t>(sequence);
+}
+
 absl::StatusOr<NamedReading> parse_reading_json(
     simdjson::dom::element element) {
   simdjson::dom::object fields;
@@ -141,7 +141,7 @@ absl::StatusOr<NamedReading> parse_reading_json(
       TWINWARP_ASSIGN_OR_RETURN(reading.value, parse_value_json(field.value));
       has_value = true;
     } else if (field.key == "sequence") {
-      TWINWARP_ASSIGN_OR_RETURN(reading.sequence, parse_sequence(field.value));
+      TWINWARP_ASSIGN_OR_RETURN(reading.sequence, parse_sequence_json(field.value));
     } else {
       return absl::InvalidArgumentError(fmt::format(
           "unknown field \"{:.80}\"; a reading has the fields sensor, time, "

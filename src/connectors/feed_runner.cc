@@ -9,8 +9,8 @@
 
 #include "base/system_clock.h"
 #include "client/cluster_fetch.h"
+#include "connectors/cluster_plant.h"
 #include "connectors/commit_lag_sampler.h"
-#include "plant/plant_file.h"
 #include "plant/sensors.h"
 
 namespace twinwarp {
@@ -58,12 +58,7 @@ class Feed {
       record_file_.open(options_.record_path);
       if (!record_file_) return create_record_error();
     }
-    SensorLps sensor_lps;
-    for (const plant::SensorDefinition& sensor : definition_->sensors) {
-      if (!shard_.contains_object(sensor.object)) continue;
-      sensor_lps.emplace(sensor.name, definition_->objects[sensor.object].lp);
-    }
-    client_.start_routing(std::move(sensor_lps));
+    client_.start_routing(list_sensor_lps(*definition_));
     return absl::OkStatus();
   }
 
@@ -263,13 +258,7 @@ class Feed {
 }  // namespace
 
 absl::Status run_feed(const FeedOptions& options, nlohmann::json& report) {
-  Definition definition;
-  {
-    TWINWARP_ASSIGN_OR_RETURN(
-        const std::string text,
-        fetch_from_random_node(options.cluster, "/v1/plant"));
-    TWINWARP_ASSIGN_OR_RETURN(definition, plant::parse_plant(text));
-  }
+  TWINWARP_ASSIGN_OR_RETURN(Definition definition, fetch_plant(options.cluster));
   TWINWARP_ASSIGN_OR_RETURN(GatewayShard shard,
                             create_shard(options, *definition));
   Feed feed(options, std::move(definition), std::move(shard));

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "client/reading_json.h"
 #include "connectors/csv_table.h"
+#include "connectors/quality.h"
 #include "connectors/reading_collector.h"
 #include "connectors/readings_file.h"
 
@@ -49,27 +50,6 @@ Layout find_layout(const CsvHeader& header) {
     layout.date = header.find_column({"date"});
   }
   return layout;
-}
-
-// Follows OPC: 192 to 255 are good in DA. The code 0 is bad in DA and good in
-// UA, so it has no meaning without its name.
-absl::StatusOr<bool> parse_is_good(std::string_view cell) {
-  const std::string name = normalize_name(cell);
-  int code = 0;
-  if (absl::SimpleAtoi(name, &code) && code != 0) {
-    return code >= 192 && code <= 255;
-  }
-  if (name.empty() || name.starts_with("good") || name.starts_with("ok")) {
-    return true;
-  }
-  if (name.starts_with("bad") || name.starts_with("uncertain") ||
-      name.starts_with("stale") || name.starts_with("questionable")) {
-    return false;
-  }
-  return absl::InvalidArgumentError(fmt::format(
-      "quality=\"{:.60}\" must be Good, Bad, Uncertain or an OPC DA code from "
-      "1; 0 is bad in OPC DA and good in OPC UA",
-      cell));
 }
 
 class HistorianReader {
@@ -193,7 +173,7 @@ class HistorianReader {
               sequence)));
     }
     const absl::StatusOr<bool> is_good =
-        parse_is_good(row.get_cell(layout_.quality.value_or(SIZE_MAX)));
+        parse_is_good_quality(row.get_cell(layout_.quality.value_or(SIZE_MAX)));
     if (!is_good.ok())
       return add_error(row, *layout_.quality, is_good.status());
     if (*is_good && !row.get_cell(*layout_.value).empty()) {

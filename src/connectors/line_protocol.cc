@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "client/reading_json.h"
+#include "connectors/quality.h"
 #include "plant/sensors.h"
 
 namespace twinwarp {
@@ -53,12 +54,6 @@ absl::StatusOr<Value> parse_unquoted_value(std::string_view text) {
       "value={:.60} must be a finite number, an integer such as 1i, a boolean "
       "or a quoted string",
       text));
-}
-
-// Telegraf prints "OK (0x0)", or a sentence that ends "StatusGood (0x0)".
-bool is_good_quality(std::string_view text) {
-  return text.starts_with("OK") || text.starts_with("Good") ||
-         text.find("StatusGood") != std::string_view::npos;
 }
 
 class LineParser {
@@ -106,7 +101,7 @@ class LineParser {
       }
       TWINWARP_ASSIGN_OR_RETURN(const std::string text, read_string());
       if (key == "Quality") {
-        is_good = is_good_quality(text);
+        is_good = parse_is_good_quality(text).value_or(false);
       } else if (key != "DataType") {
         point.fields.push_back({std::move(key), convert_string_to_value(text)});
       }

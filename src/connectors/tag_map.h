@@ -19,6 +19,10 @@ class TagMap {
   // result means that the tag is to be ignored.
   std::string_view get_sensor(std::string_view tag) const;
 
+  bool contains_tag(const std::string& tag) const {
+    return sensors_.contains(tag);
+  }
+
  private:
   absl::flat_hash_map<std::string, std::string> sensors_;
   // Set by the row "*" with an empty sensor.

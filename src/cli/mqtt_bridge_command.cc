@@ -1,0 +1,61 @@
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "cli/connector_options.h"
+#include "cli/write_report.h"
+#include "connectors/mqtt_bridge.h"
+
+namespace twinwarp {
+namespace {
+
+void add_broker_options(CLI::App& command, MqttOptions& options) {
+  command.add_option("--broker", options.host, "Host of the MQTT 5 broker")
+      ->required();
+  command.add_option("--broker-port", options.port, "Port of the broker")
+      ->check(CLI::Range(1, 65535))
+      ->capture_default_str();
+  command
+      .add_option("--topic", options.topic_filters,
+                  "Topic filters, such as 'plant/#' or 'spBv1.0/#'")
+      ->required();
+  command.add_option("--broker-user", options.username, "User name");
+  command.add_option("--broker-password", options.password, "Password")
+      ->envname("TWINWARP_BROKER_PASSWORD");
+  command
+      .add_option("--broker-ca-file", options.ca_file,
+                  "Use TLS, and trust the certificates in this PEM file")
+      ->check(CLI::ExistingFile);
+}
+
+}  // namespace
+
+void add_mqtt_bridge_command(CLI::App& app) {
+  const auto options = std::make_shared<BridgeOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "mqtt-bridge", "Forward JSON and Sparkplug B messages from a broker");
+  add_cluster_client_options(command, options->cluster);
+  add_broker_options(command, options->broker);
+  command
+      .add_option("--source", options->source,
+                  "Name of this bridge; each bridge needs its own")
+      ->capture_default_str();
+  add_tag_map_option(command, options->tag_map);
+  add_time_format_options(command, options->time_format);
+  command.add_flag("--use-arrival-time", options->uses_arrival_time,
+                   "Accept values without a time; a redelivery repeats them");
+  add_duration_option(command, "--max-disorder", options->max_disorder,
+                      "Longest time from a timestamp to the broker");
+  add_duration_option(command, "--reconnect-grace", options->reconnect_grace,
+                      "Wait for publishers after an outage of the broker");
+  command.add_flag("!--no-hold", options->is_holding, "Send no watermarks");
+  CLI::Option* const json = command.add_flag("--json")->description(
+      "Print one JSON object at the end");
+
+  command.callback([options, json] {
+    WriteStatistics statistics;
+    throw_if_error(run_mqtt_bridge(*options, statistics));
+    print_write_report(statistics.convert_to_json(), json->count() > 0);
+  });
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,219 @@
+#include "connectors/mqtt_bridge.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "absl/strings/numbers.h"
+#include "base/system_clock.h"
+#include "connectors/cluster_plant.h"
+#include "connectors/mqtt_json.h"
+#include "connectors/sparkplug_decoder.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kMarkerInterval = 50 * kMillisecond;
+constexpr Duration kReconnectDelay = 200 * kMillisecond;
+constexpr Duration kLogInterval = 5 * kSecond;
+constexpr std::size_t kMaxRefusalsPerMessage = 500;
+
+// Works in rounds: receive a batch, make it durable, acknowledge it.
+//
+// The clock cannot tell how much the broker still queues for the bridge. So the
+// bridge publishes markers with its time to itself: once one returns, so have
+// the messages that reached the broker before it.
+class MqttBridge {
+ public:
+  MqttBridge(const BridgeOptions& options, const plant::PlantDefinition& plant,
+             WriteStatistics& statistics)
+      : options_(options),
+        statistics_(statistics),
+        topic_prefix_("twinwarp/" + options.source),
+        resolver_(plant, options.tag_map),
+        client_(io_context_, options.cluster),
+        writer_(client_, options.source,
+                [this](const WriteResult& result) { handle_result(result); }) {
+    client_.start_routing(list_sensor_lps(plant));
+    signals_.async_wait([this](auto... /*result*/) { is_stopping_ = true; });
+  }
+
+  absl::Status run_until_stopped() {
+    while (!is_stopping_) {
+      const absl::Status status = run_session();
+      if (!absl::IsUnavailable(status)) return status;
+      log_warning(std::string(status.message()));
+      has_lost_broker_ = true;
+      io_context_.run_for(std::chrono::nanoseconds(kReconnectDelay));
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  absl::Status run_session() {
+    MqttOptions broker = options_.broker;
+    broker.client_id = "twinwarp-" + options_.source;
+    broker.topic_filters.push_back(get_marker_topic());
+    TWINWARP_ASSIGN_OR_RETURN(session_, MqttSession::connect_to_broker(broker));
+    // Births may have been missed, so earlier aliases are not to be trusted.
+    sparkplug_.emplace(resolver_);
+    next_marker_time_ = clock_.get_monotonic_time() +
+                        (has_lost_broker_ ? options_.reconnect_grace : 0);
+    for (bool was_subscribed = false; !is_stopping_; io_context_.poll()) {
+      TWINWARP_ASSIGN_OR_RETURN(
+          messages_, session_->acknowledge_and_receive(kMarkerInterval));
+      if (!forward_messages()) return writer_.get_status();
+      if (!session_->is_subscribed()) continue;
+      if (!std::exchange(was_subscribed, true)) {
+        fmt::print(stderr, "mqtt-bridge: subscribed at {}:{}\n", broker.host,
+                   broker.port);
+      }
+      publish_marker();
+    }
+    session_->acknowledge_and_disconnect();
+    return absl::OkStatus();
+  }
+
+  // Returns false if a reading is undecided after a signal or an error.
+  bool forward_messages() {
+    for (std::size_t index = 0; index < messages_.size(); ++index) {
+      add_message(index);
+    }
+    writer_.flush_readings(std::exchange(unsent_watermark_, std::nullopt));
+    is_idle_ = false;
+    writer_.wait_until_idle([this](const absl::Status&) { is_idle_ = true; });
+    while (!is_idle_ && !is_stopping_) io_context_.run_one();
+    publish_refusals();
+    return is_idle_ && writer_.get_status().ok();
+  }
+
+  void add_message(std::size_t index) {
+    const MqttMessage& message = messages_[index];
+    if (message.topic == get_marker_topic()) return handle_marker(message);
+    if (message.topic.starts_with("twinwarp/") &&
+        (message.topic.ends_with("/marker") ||
+         message.topic.ends_with("/refusals"))) {
+      return;
+    }
+    DecodedMessage decoded = decode_message(message);
+    statistics_.sent_count += decoded.readings.size() + decoded.refusals.size();
+    for (NamedReading& reading : decoded.readings) {
+      writer_.add_reading({std::move(reading), index});
+    }
+    for (const DecodedMessage::Refusal& refusal : decoded.refusals) {
+      statistics_.add_refusal(refusal.code, refusal.message);
+      add_refusal(message, refusal.code, refusal.message);
+    }
+    if (decoded.command) publish_message(*decoded.command, 0);
+  }
+
+  DecodedMessage decode_message(const MqttMessage& message) {
+    // Strictly increasing, so that arrival times do not conflict.
+    arrival_time_ = std::max(arrival_time_ + 1, clock_.get_wall_time());
+    if (is_sparkplug_topic(message.topic)) {
+      return sparkplug_->decode_message(
+          message, watermark_ ? *watermark_ + 1 : arrival_time_, arrival_time_);
+    }
+    JsonDecoderOptions options{.time_format = options_.time_format};
+    if (options_.uses_arrival_time) options.default_time = arrival_time_;
+    return decode_json_message(message, resolver_, options);
+  }
+
+  void handle_marker(const MqttMessage& message) {
+    Time time = 0;
+    if (!options_.is_holding || !absl::SimpleAtoi(message.payload, &time) ||
+        time < 0 || time > clock_.get_wall_time()) {
+      return;
+    }
+    watermark_ = unsent_watermark_ = time - options_.max_disorder - 1;
+  }
+
+  void publish_marker() {
+    const Time now = clock_.get_monotonic_time();
+    if (!options_.is_holding || now < next_marker_time_) return;
+    next_marker_time_ = now + kMarkerInterval;
+    publish_message({get_marker_topic(), std::to_string(clock_.get_wall_time())},
+                    1);
+  }
+
+  void handle_result(const WriteResult& result) {
+    statistics_.add_result(result);
+    for (const WriteRefusal& refusal : result.refusals) {
+      add_refusal(messages_[result.readings[refusal.index].context],
+                  refusal.code, refusal.message);
+    }
+  }
+
+  void add_refusal(const MqttMessage& message, const std::string& code,
+                   const std::string& text) {
+    log_warning(fmt::format("{} refused so far; topic={}: {}: {}",
+                            statistics_.refused_count, message.topic, code, text));
+    refusals_.push_back(
+        {{"topic", message.topic}, {"code", code}, {"message", text}});
+    if (refusals_.size() == kMaxRefusalsPerMessage) publish_refusals();
+  }
+
+  void publish_refusals() {
+    if (refusals_.empty()) return;
+    const nlohmann::json body = {{"refused", std::exchange(refusals_, {})}};
+    publish_message(
+        {topic_prefix_ + "/refusals",
+         body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)},
+        1);
+  }
+
+  // A lost connection is handled when the next batch is received.
+  void publish_message(const MqttMessage& message, int qos) {
+    const absl::Status status = session_->publish_message(message, qos);
+    if (!status.ok()) log_warning(std::string(status.message()));
+  }
+
+  void log_warning(const std::string& text) {
+    const Time now = clock_.get_monotonic_time();
+    if (now < next_log_time_) return;
+    next_log_time_ = now + kLogInterval;
+    fmt::print(stderr, "mqtt-bridge: {}\n", text);
+  }
+
+  std::string get_marker_topic() const { return topic_prefix_ + "/marker"; }
+
+  const BridgeOptions& options_;
+  WriteStatistics& statistics_;
+  std::string topic_prefix_;
+  TagResolver resolver_;
+  SystemClock clock_;
+  boost::asio::io_context io_context_{1};
+  boost::asio::signal_set signals_{io_context_, SIGINT, SIGTERM};
+  ClusterClient client_;
+  ReadingWriter writer_;
+  std::unique_ptr<MqttSession> session_;
+  std::optional<SparkplugDecoder> sparkplug_;
+  // The current batch. A reading's context is an index into it.
+  std::vector<MqttMessage> messages_;
+  std::vector<nlohmann::json> refusals_;
+  std::optional<Time> watermark_;
+  std::optional<Time> unsent_watermark_;
+  Time arrival_time_ = 0;
+  Time next_marker_time_ = 0;
+  Time next_log_time_ = kMinTime;
+  bool has_lost_broker_ = false;
+  bool is_idle_ = true;
+  bool is_stopping_ = false;
+};
+
+}  // namespace
+
+absl::Status run_mqtt_bridge(const BridgeOptions& options,
+                             WriteStatistics& statistics) {
+  if (options.source.empty() ||
+      options.source.find_first_of("+#/") != std::string::npos) {
+    return absl::InvalidArgumentError(fmt::format(
+        "--source=\"{}\" must be one level of an MQTT topic", options.source));
+  }
+  TWINWARP_ASSIGN_OR_RETURN(const auto plant, fetch_plant(options.cluster));
+  return MqttBridge(options, *plant, statistics).run_until_stopped();
+}
+
+}  // namespace twinwarp

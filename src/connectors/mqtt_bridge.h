@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+
+#include "client/cluster_client.h"
+#include "connectors/csv_time.h"
+#include "connectors/mqtt_session.h"
+#include "connectors/write_statistics.h"
+
+namespace twinwarp {
+
+struct BridgeOptions {
+  ClusterClientOptions cluster;
+  // The client ID is derived from `source`.
+  MqttOptions broker;
+  // The bridge's own topics are under "twinwarp/SOURCE/".
+  std::string source = "mqtt";
+  TagMap tag_map;
+  TimeFormat time_format;
+  bool uses_arrival_time = false;
+  bool is_holding = true;
+  // The longest time from a reading's timestamp to its arrival at the broker.
+  Duration max_disorder = 500 * kMillisecond;
+  // How long the watermark waits after an outage of the broker, so that
+  // publishers can reconnect and send what they have buffered.
+  Duration reconnect_grace = 3 * kSecond;
+};
+
+// Forwards messages to the cluster until SIGINT, SIGTERM or an error that no
+// retry can change. A message is acknowledged to the broker once each of its
+// readings is durable or refused. The source stays open at the end, so that it
+// holds the commit point through a restart.
+absl::Status run_mqtt_bridge(const BridgeOptions& options,
+                             WriteStatistics& statistics);
+
+}  // namespace twinwarp
