@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from api_contract import LINE_PLANT, ApiClient
 from local_cluster import LocalCluster, run_twinwarp
 
 
@@ -61,3 +62,9 @@ def start_module_cluster(tmp_path_factory, generated_plant):
 def cluster(start_module_cluster):
     """Five nodes with the generated plant; tests must leave them running."""
     return start_module_cluster()
+
+
+@pytest.fixture(scope="module")
+def line_api(start_module_cluster):
+    """An ApiClient of five nodes with LINE_PLANT."""
+    return ApiClient(start_module_cluster(plant=LINE_PLANT))

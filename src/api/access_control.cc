@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <array>
 #include <boost/url/authority_view.hpp>
 #include <string>
 
@@ -11,12 +10,6 @@
 
 namespace twinwarp {
 namespace {
-
-std::string_view get_role_name(Role role) {
-  constexpr std::array<std::string_view, 6> kNames = {
-      "public", "ingest", "read", "plan", "admin", "any"};
-  return kNames.at(static_cast<std::size_t>(role));
-}
 
 bool grants_role(Role role, Role required_role) {
   return role == required_role || role == Role::kAdmin ||

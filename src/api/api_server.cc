@@ -60,6 +60,15 @@ absl::Status check_query_parameters(const HttpRequest& request,
   return absl::OkStatus();
 }
 
+void describe_routes(const Router& router, nlohmann::json& descriptions) {
+  for (const Route& route : router.get_routes()) {
+    descriptions.push_back({{"method", route.method},
+                            {"path", route.pattern},
+                            {"role", get_role_name(route.role)},
+                            {"query_parameters", route.query_parameters}});
+  }
+}
+
 absl::Status create_detached_error() {
   return absl::UnavailableError(
       "this node is not part of a cluster yet: it is starting, or waiting for "
@@ -97,6 +106,12 @@ class ApiServer::Implementation : public RequestDispatcher {
       return is_ready() ? create_json_response({{"ready", true}})
                         : create_error_response(absl::UnavailableError(
                               "this node takes part in no activated epoch"));
+    });
+    add_process_route("/v1/routes", Role::kAny, [this] {
+      nlohmann::json routes = nlohmann::json::array();
+      describe_routes(router, routes);
+      if (attachment) describe_routes(attachment->router, routes);
+      return create_json_response({{"routes", std::move(routes)}});
     });
     add_process_route("/metrics", Role::kRead, [this] {
       return HttpResponse{.content_type = "text/plain; version=0.0.4",

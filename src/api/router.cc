@@ -1,5 +1,6 @@
 #include "api/router.h"
 
+#include <array>
 #include <boost/url/pct_string_view.hpp>
 #include <optional>
 #include <utility>
@@ -24,6 +25,12 @@ std::optional<std::string_view> match_pattern(std::string_view pattern,
 }
 
 }  // namespace
+
+std::string_view get_role_name(Role role) {
+  constexpr std::array<std::string_view, 6> kNames = {
+      "public", "ingest", "read", "plan", "admin", "any"};
+  return kNames.at(static_cast<std::size_t>(role));
+}
 
 void Router::add_route(Route route) { routes_.push_back(std::move(route)); }
 

@@ -16,6 +16,8 @@ namespace twinwarp {
 // grants kRead. kAny is any token; kPublic routes need none.
 enum class Role : std::uint8_t { kPublic, kIngest, kRead, kPlan, kAdmin, kAny };
 
+std::string_view get_role_name(Role role);
+
 // Runs on the protocol thread and must return within about a millisecond. It
 // either returns an error, which becomes the response, or answers through
 // `responder`, now or later. It may move from `request`.

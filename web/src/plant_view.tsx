@@ -96,7 +96,7 @@ export function PlantView(props: {
           // Parsing rounds down to a millisecond, to before the history.
           startTime={Date.parse(status.start_time) + 1}
           commitPoint={commitPoint}
-          forecastEnd={forecast.data && Date.parse(forecast.data.end_time)}
+          forecastEnd={forecast.data && Date.parse(forecast.data.result.to)}
           time={selection.time ? Date.parse(selection.time) : undefined}
           onChange={(time) =>
             setSelection({

@@ -115,6 +115,55 @@ export interface Diagnostics {
   discrepancy_objects: { name: string; count: number }[];
 }
 
+/** A mean and its 95% confidence interval. */
+export interface Interval<T = number | null> {
+  mean: T;
+  low: T;
+  high: T;
+}
+
+export interface Estimate<T = number | null> extends Interval<T> {
+  baseline?: Interval<T>;
+  difference?: Interval<T>;
+}
+
+export interface Bottleneck {
+  object: string | null;
+  probability: number;
+}
+
+export type Scope = Record<string, Estimate> & {
+  bottleneck: Bottleneck & { baseline?: Bottleneck };
+  starved_from?: string | null;
+  blocked_from?: string | null;
+};
+
+export interface ScenarioResult {
+  from: string;
+  to: string;
+  replication_count: number;
+  plant: Scope;
+  areas: Record<string, Scope>;
+  series: Record<string, Estimate<(number | null)[]>> & { times: string[] };
+  target?: { probability: number; baseline?: { probability: number } };
+  departures: {
+    id: string;
+    probability: number;
+    time: Interval<string | null>;
+    baseline?: { time: Interval<string | null> };
+  }[];
+}
+
+export interface Scenario {
+  id: string;
+  status: "queued" | "running" | "done" | "failed" | "cancelled";
+  progress: number;
+  submitted_at: string;
+  error?: string;
+  request: { name?: string; replications: number; changes: object[] };
+  result?: ScenarioResult | null;
+}
+
 export interface Forecast {
-  end_time: string;
+  result: ScenarioResult;
 }
