@@ -51,10 +51,11 @@ def test_oversized_body_is_refused_from_the_header(node, path, limit):
     [
         (create_batch(b"0", 8_000_000), "200000 readings"),
         (create_batch(b"{}", 200_001), "200000 readings"),
-        (b"[" * (8 * MEBIBYTE) + b"]" * (8 * MEBIBYTE), "32 levels"),
-        (create_batch(b"[" * 25 + b"]" * 25, 300_000)[:-2] + b",1e999]}", ""),
+        (b"[" * MEBIBYTE + b"]" * MEBIBYTE, "32 levels"),
+        (create_batch(b"[" * 25 + b"]" * 25, 300_000), "more values"),
+        (create_batch(b"[[]]", 390_000)[:-2] + b",1e999]}", "1e999"),
     ],
-    ids=["values", "readings", "depth", "number"],
+    ids=["values", "readings", "depth", "arrays", "number"],
 )
 def test_body_past_a_limit_is_refused(node, body, expected):
     response = node.send_request("POST", "/v1/readings", body)

@@ -78,6 +78,7 @@ struct ReadingAdmission::Submission {
   Callback<IngestOutcome> done;
   IngestResult result;
   std::size_t decided_count = 0;
+  Quota::Reservation reservation;
 };
 
 ReadingAdmission::ReadingAdmission(TwinService& service,
@@ -133,6 +134,14 @@ void ReadingAdmission::submit_request(IngestRequest request,
   }
   if (!request.watermark) request.watermark = derive_watermark(request);
   const auto submission = std::make_shared<Submission>();
+  const std::size_t count = request.readings.size() + request.refusals.size();
+  submission->reservation =
+      pending_readings_.reserve_amount(count > kSliceReadingCount ? count : 0);
+  if (!submission->reservation) {
+    return done(absl::UnavailableError(fmt::format(
+        "the large requests in progress on this node exceed {} readings",
+        kMaxPendingReadingCount)));
+  }
   submission->result.admissions.resize(request.readings.size());
   submission->result.commit_point = start_time_;
   submission->request = std::move(request);
@@ -237,7 +246,8 @@ void ReadingAdmission::finish_submission(
 
 IngestOutcome ReadingAdmission::create_outcome(Submission& submission) const {
   IngestOutcome outcome{.refusals = std::move(submission.request.refusals),
-                        .commit_point = submission.result.commit_point};
+                        .commit_point = submission.result.commit_point,
+                        .reservation = submission.reservation};
   const std::size_t parser_refusal_count = outcome.refusals.size();
   const auto& admissions = submission.result.admissions;
   for (std::size_t position = 0; position < admissions.size(); ++position) {

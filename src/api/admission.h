@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "api/http.h"
+#include "api/limits.h"
 #include "api/metrics.h"
+#include "api/quota.h"
 #include "api/refusal_log.h"
 #include "api/worker_pool.h"
 #include "base/clock.h"
@@ -42,6 +44,8 @@ struct IngestOutcome {
   // Sorted by index.
   std::vector<Refusal> refusals;
   Time commit_point = kMinTime;
+  // Accounts for the refusals until the response exists.
+  Quota::Reservation reservation;
 };
 
 // Returns the 200 or 422 response of POST /v1/readings. Thread-safe.
@@ -97,6 +101,7 @@ class ReadingAdmission {
   WorkerPool& workers_;
   const Time start_time_;
   const Duration max_ahead_;
+  Quota pending_readings_{kMaxPendingReadingCount};
   RefusalLog refusal_log_;
   std::uint64_t accepted_count_ = 0;
   std::uint64_t duplicate_count_ = 0;

@@ -8,6 +8,7 @@
 #include "api/admission.h"
 #include "api/metrics.h"
 #include "api/plant_query.h"
+#include "api/quota.h"
 #include "api/router.h"
 #include "api/worker_pool.h"
 #include "base/clock.h"
@@ -32,8 +33,7 @@ struct ApiContext {
   std::function<void(Time time, const PlantQuery& query,
                      Callback<PlantAnswer> done)>
       query_forecast;
-  // The committed queries of all LPs that are in progress.
-  std::size_t plant_query_count = 0;
+  Quota queried_objects{kMaxQueriedObjectCount};
 };
 
 }  // namespace twinwarp

@@ -27,7 +27,7 @@ using beast::error_code;
 
 // Beast reads no more at once than the buffer's capacity.
 constexpr std::size_t kReadBufferBytes = 16 << 10;
-// Bodies up to this size are received whatever other requests have buffered.
+// Bodies up to this size are exempt from the quotas.
 constexpr std::size_t kUncountedBodyBytes = 16 << 10;
 // How long the rest of a refused request is discarded. Closing earlier would
 // reset the connection before the client has read the response.
@@ -38,6 +38,12 @@ HttpResponse create_too_large_response(std::string_view part, std::size_t limit,
   return create_error_response(
       status, "too_large",
       fmt::format("request {} exceeds the limit of {} bytes", part, limit));
+}
+
+HttpResponse create_overload_response(std::string_view part,
+                                      std::size_t limit) {
+  return create_error_response(absl::UnavailableError(
+      fmt::format("{} bodies in progress exceed {} bytes", part, limit)));
 }
 
 std::string serialize_header(const HttpResponse& response, bool keeps_alive) {
@@ -67,10 +73,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     buffer_.reserve(kReadBufferBytes);
   }
 
-  ~Connection() {
-    set_counted_bytes(0);
-    group_->sockets.erase(&stream_.socket());
-  }
+  ~Connection() { group_->sockets.erase(&stream_.socket()); }
 
   void start_session() {
     error_code ignored;
@@ -110,8 +113,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     operation(stream_);
   }
 
-  void set_counted_bytes(std::size_t size) {
-    group_->buffered_body_bytes += size - std::exchange(counted_bytes_, size);
+  // Replaces this connection's reservation. Returns whether `body` fits.
+  bool reserve_body(Quota& quota, const std::string& body) {
+    reservation_.reset();
+    if (body.size() <= kUncountedBodyBytes) return true;
+    reservation_ = quota.reserve_amount(body.size());
+    return reservation_ != nullptr;
   }
 
   void read_header() {
@@ -167,14 +174,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read_body() {
     std::string& body = parser_->get().body();
     if (body.size() > max_body_bytes_) return refuse_large_body();
-    if (body.size() > kUncountedBodyBytes) {
-      set_counted_bytes(body.size());
-      if (group_->buffered_body_bytes >
-          std::max(kMaxBufferedBodyBytes, max_body_bytes_)) {
-        return send_response(create_error_response(absl::UnavailableError(
-            fmt::format("request bodies in progress exceed {} bytes",
-                        kMaxBufferedBodyBytes))));
-      }
+    if (!reserve_body(group_->request_bytes, body)) {
+      return send_response(
+          create_overload_response("request", kMaxBufferedBodyBytes));
     }
     if (!parser_->is_done()) {
       return start_operation(kTransferTimeout, [this](auto& stream) {
@@ -204,12 +206,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void send_response(HttpResponse response) {
     if (group_->dispatcher == nullptr) return;
+    if (!reserve_body(group_->response_bytes, response.body)) {
+      response =
+          create_overload_response("response", kMaxBufferedResponseBytes);
+    }
     keeps_alive_ =
         !is_over_limit_ && parser_->is_done() && parser_->keep_alive();
     std::string header = serialize_header(response, keeps_alive_);
     const bool omits_body = parser_->get().method() == http::verb::head;
     parser_.reset();
-    set_counted_bytes(0);
     if (omits_body || !response.chunk_source) {
       return write_text(std::move(header),
                         omits_body ? "" : std::move(response.body),
@@ -257,6 +262,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void finish_response() {
     chunk_source_ = nullptr;
+    reservation_.reset();
     for (std::string& text : output_) std::string().swap(text);
     if (keeps_alive_) return read_header();
     error_code ignored;
@@ -281,8 +287,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<http::request_parser<http::string_body>> parser_;
   HttpRequest request_;
   std::size_t max_body_bytes_ = 0;
-  // This connection's share of ConnectionGroup::buffered_body_bytes.
-  std::size_t counted_bytes_ = 0;
+  // For the body of the request, and then for that of the response.
+  Quota::Reservation reservation_;
 
   bool keeps_alive_ = false;
   ChunkSource chunk_source_;

@@ -6,6 +6,8 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "api/http_server.h"
+#include "api/limits.h"
+#include "api/quota.h"
 
 namespace boost::asio::ssl {
 class context;
@@ -20,7 +22,8 @@ struct ConnectionGroup {
   // Null for plain HTTP.
   std::shared_ptr<boost::asio::ssl::context> tls_context;
   absl::flat_hash_set<boost::asio::ip::tcp::socket*> sockets;
-  std::size_t buffered_body_bytes = 0;
+  Quota request_bytes{kMaxBufferedBodyBytes};
+  Quota response_bytes{kMaxBufferedResponseBytes};
 };
 
 // Serves requests on `socket` until it closes.

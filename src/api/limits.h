@@ -13,14 +13,16 @@ inline constexpr std::size_t kMaxIngestBodyBytes = 16 << 20;
 // The bodies of all requests that are being received or handled.
 inline constexpr std::size_t kMaxBufferedBodyBytes = 48 << 20;
 inline constexpr std::size_t kMaxReadingsPerRequest = 200'000;
+// The readings, refused or not, of all large requests that are being handled.
+inline constexpr std::size_t kMaxPendingReadingCount = 400'000;
+// The responses that clients have yet to receive, except for streamed ones.
+inline constexpr std::size_t kMaxBufferedResponseBytes = 64 << 20;
 inline constexpr std::size_t kMaxSourceNameBytes = 128;
 inline constexpr int kMaxJsonDepth = 32;
 inline constexpr std::size_t kMaxConnectionCount = 2048;
 // The results of a whole-plant query take memory for each object. This many
-// objects may be in the queries in progress, or else kMinPlantQueryCount
-// plants.
+// objects may be in the queries in progress.
 inline constexpr std::size_t kMaxQueriedObjectCount = 8'000'000;
-inline constexpr std::size_t kMinPlantQueryCount = 8;
 // For a request's header, including the idle time before it.
 inline constexpr Duration kIdleTimeout = 2 * kMinute;
 // For a request's body, and for each write of a response.

@@ -15,22 +15,18 @@ namespace {
 
 void query_committed(ApiContext& context, Time time, PlantQuery query,
                      Callback<PlantAnswer> done) {
-  const bool is_whole_plant = query.lps.empty();
-  const std::size_t limit =
-      std::max(kMinPlantQueryCount,
-               kMaxQueriedObjectCount / context.plant.objects.size());
-  if (is_whole_plant && context.plant_query_count == limit) {
+  const auto reservation = context.queried_objects.reserve_amount(
+      query.lps.empty() ? context.plant.objects.size() : 0);
+  if (!reservation) {
     return done(absl::UnavailableError(fmt::format(
-        "this node has reached its limit of {} whole-plant queries in progress",
-        limit)));
+        "the whole-plant queries in progress on this node exceed {} objects",
+        kMaxQueriedObjectCount)));
   }
-  context.plant_query_count += is_whole_plant;
   context.service.query_history(
       {std::move(query.function), std::move(query.argument), time, time,
        std::move(query.lps)},
-      [&context, is_whole_plant, time,
+      [reservation, time,
        done = std::move(done)](absl::StatusOr<HistoryResult> lps) {
-        context.plant_query_count -= is_whole_plant;
         if (!lps.ok()) return done(lps.status());
         PlantAnswer answer{.time = time};
         for (std::vector<std::string>& segments : *lps) {

@@ -16,9 +16,16 @@ using simdjson::dom::element;
 
 // A parser keeps buffers of several times its largest document.
 constexpr std::size_t kMaxReusedParserBytes = 256 << 10;
-// A reading has at most four fields. Checking this first bounds the size of the
-// parsed document.
-constexpr std::size_t kMaxCommaCount = 5 * kMaxReadingsPerRequest;
+// A reading has a brace and at most four commas. Counting these first bounds
+// the size of the parsed document.
+constexpr std::ptrdiff_t kMaxDelimiterCount = 6 * kMaxReadingsPerRequest;
+
+bool has_too_many_values(const std::string& body) {
+  return std::ssize(body) > kMaxDelimiterCount &&
+         std::count_if(body.begin(), body.end(), [](char character) {
+           return character == ',' || character == '[' || character == '{';
+         }) > kMaxDelimiterCount;
+}
 
 absl::Status create_count_error() {
   return absl::InvalidArgumentError(
@@ -107,11 +114,7 @@ absl::Status parse_option(std::string_view name, element value,
 
 absl::StatusOr<IngestRequest> parse_readings_request(
     const std::string& body, const plant::PlantDefinition& plant) {
-  if (body.size() > kMaxCommaCount &&
-      static_cast<std::size_t>(std::count(body.begin(), body.end(), ',')) >
-          kMaxCommaCount) {
-    return create_count_error();
-  }
+  if (has_too_many_values(body)) return create_count_error();
   thread_local simdjson::dom::parser reused_parser;
   simdjson::dom::parser temporary_parser;
   TWINWARP_ASSIGN_OR_RETURN(

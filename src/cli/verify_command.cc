@@ -3,6 +3,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "api/request_parsing.h"
 #include "cli/client_options.h"
 #include "connectors/replay.h"
 
@@ -51,8 +52,8 @@ void add_verify_command(CLI::App& app) {
                             const char* help) {
     command.add_option_function<std::string>(
         name,
-        [&time](const std::string& text) {
-          time = get_or_throw(parse_time(text));
+        [&time, name](const std::string& text) {
+          time = get_or_throw(add_field_name(parse_time(text), name));
         },
         help);
   };

@@ -155,7 +155,7 @@ export function ResultCards(props: {
       <Card title="Result" class="speculative">
         <p class="consistency">
           <b class="badge speculative">speculative</b>
-          {formatDateTime(result.from)} to {formatDateTime(result.to)};
+          {formatDateTime(result.from)} to {formatDateTime(result.to)},
           replications: {result.replication_count}
         </p>
         <Tiles values={listAnswers(result)} />
