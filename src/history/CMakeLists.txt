@@ -1,1 +1,1 @@
-twinwarp_add_layer(history DEPENDS twinwarp_kernel twinwarp_storage PkgConfig::zstd)
+twinwarp_add_layer(history DEPENDS twinwarp_kernel twinwarp_storage)

@@ -1,13 +1,10 @@
 #include "history/codec.h"
 
-#include <zstd.h>
-
-#include <memory>
+#include "base/compression.h"
 
 namespace twinwarp {
 namespace {
 
-constexpr int kCompressionLevel = 1;
 constexpr std::uint64_t kTypeMask = 3;
 constexpr std::uint64_t kSequenceFlag = 4;
 constexpr int kSensorShift = 3;

@@ -1,0 +1,35 @@
+#include "base/task_queue.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace twinwarp {
+
+Time TaskQueue::get_running_time() {
+  // The clock is sampled at every tick, so a longer gap is a suspension.
+  constexpr Duration kMaxSampleGap = 100 * kMillisecond;
+  const Time sample = clock_.get_monotonic_time();
+  suspended_duration_ +=
+      std::max<Duration>(0, sample - last_sample_ - kMaxSampleGap);
+  last_sample_ = sample;
+  return sample - suspended_duration_;
+}
+
+void TaskQueue::schedule_timer(Duration delay, Task task) {
+  timers_.emplace(get_running_time() + delay, std::move(task));
+}
+
+void TaskQueue::run_due_timers() {
+  const Time now = get_running_time();
+  while (!timers_.empty() && timers_.begin()->first < now) {
+    timers_.extract(timers_.begin()).mapped()();
+  }
+}
+
+void TaskQueue::run_next_task() {
+  const Task task = std::move(tasks_.front());
+  tasks_.pop_front();
+  task();
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,62 @@
+#include "cluster/cluster_clock.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <utility>
+#include <vector>
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kMaxStep = 5 * kSecond;
+constexpr Duration kSampleLifetime = 10 * kSecond;
+
+}  // namespace
+
+Time ClusterClock::get_time() const {
+  return offset_ ? clock_.get_monotonic_time() + *offset_
+                 : clock_.get_wall_time();
+}
+
+void ClusterClock::set_time(Time time) {
+  // A delayed message carries an old time, which must not look like a step if
+  // this node becomes the coordinator, so the offset falls only gradually.
+  constexpr Duration kMaxDecrease = 10 * kMillisecond;
+  const Duration offset = time - clock_.get_monotonic_time();
+  offset_ = std::max(offset, offset_.value_or(offset) - kMaxDecrease);
+}
+
+void ClusterClock::record_sample(NodeIndex voter, Time wall_time) {
+  const Time now = clock_.get_monotonic_time();
+  samples_[voter] = {.monotonic_time = now, .offset = wall_time - now};
+}
+
+void ClusterClock::follow_median() {
+  const Time now = clock_.get_monotonic_time();
+  std::vector<Duration> offsets;
+  for (const auto& [voter, sample] : samples_) {
+    if (now - sample.monotonic_time < kSampleLifetime) {
+      offsets.push_back(sample.offset);
+    }
+  }
+  if (offsets.empty()) return;
+  std::sort(offsets.begin(), offsets.end());
+  const Duration median = offsets[(offsets.size() - 1) / 2];
+  if (offset_ && std::abs(median - *offset_) > kMaxStep) {
+    stepped_offset_ = median;
+    return;
+  }
+  stepped_offset_.reset();
+  offset_ = median;
+}
+
+std::optional<Time> ClusterClock::get_stepped_time() const {
+  if (!stepped_offset_) return std::nullopt;
+  return clock_.get_monotonic_time() + *stepped_offset_;
+}
+
+void ClusterClock::accept_step() {
+  if (stepped_offset_) offset_ = std::exchange(stepped_offset_, std::nullopt);
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/clock.h"
+#include "transport/network.h"
+
+namespace twinwarp {
+
+// Wall-clock as the cluster agrees on it: the median of the control nodes'
+// clocks, kept as an offset from this node's monotonic clock.
+class ClusterClock {
+ public:
+  explicit ClusterClock(const Clock& clock) : clock_(clock) {}
+
+  // This node's own wall-clock until an agreed time is known.
+  Time get_time() const;
+
+  // On any node: adopts the time that the coordinator sent.
+  void set_time(Time time);
+
+  // On the coordinator: records a control node's clock.
+  void record_sample(NodeIndex voter, Time wall_time);
+  // Follows the median of the recent samples, unless it has stepped.
+  void follow_median();
+  // The median while it is not followed because it stepped.
+  std::optional<Time> get_stepped_time() const;
+  // Follows the median after independent evidence that the step is real.
+  void accept_step();
+
+ private:
+  struct Sample {
+    Time monotonic_time = 0;
+    Duration offset = 0;
+  };
+
+  const Clock& clock_;
+  std::map<NodeIndex, Sample> samples_;
+  std::optional<Duration> offset_;
+  std::optional<Duration> stepped_offset_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,128 @@
+#include "cluster/genesis_store.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "base/compression.h"
+#include "cluster/settings.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr const char* kFormatKey = "gf";
+constexpr const char* kNodeKey = "gn";
+constexpr const char* kGenesisKey = "gg";
+
+constexpr Duration kProbeInterval = 50 * kMillisecond;
+constexpr Duration kProbeTimeout = 500 * kMillisecond;
+constexpr Duration kFetchTimeout = 20 * kSecond;
+// The definition can be large, so it spreads over a tree of the node indexes.
+constexpr NodeIndex kDistributionFanOut = 8;
+
+absl::StatusOr<pb::Genesis> decode_genesis(std::string_view compressed) {
+  TWINWARP_ASSIGN_OR_RETURN(const std::string bytes,
+                            decompress_bytes(compressed));
+  pb::Genesis genesis;
+  if (!genesis.ParseFromString(bytes)) {
+    return absl::DataLossError("the genesis is not a valid Protobuf message");
+  }
+  return genesis;
+}
+
+}  // namespace
+
+void write_genesis(const pb::Genesis& genesis, NodeIndex node,
+                   WriteBatch& batch) {
+  batch.put(kFormatKey, std::to_string(kFormatVersion));
+  batch.put(kNodeKey, std::to_string(node));
+  batch.put(kGenesisKey, compress_bytes(genesis.SerializeAsString()));
+}
+
+absl::StatusOr<std::optional<pb::Genesis>> read_genesis(Storage& storage,
+                                                        NodeIndex node) {
+  const std::optional<std::string> format = storage.read(kFormatKey);
+  if (!format) return std::nullopt;
+  if (*format != std::to_string(kFormatVersion)) {
+    return absl::FailedPreconditionError(
+        fmt::format("the data directory has format version {}; this release "
+                    "reads version {}",
+                    *format, kFormatVersion));
+  }
+  const std::string owner = storage.read(kNodeKey).value_or("");
+  if (owner != std::to_string(node)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the data directory belongs to node {}, not to node {}", owner, node));
+  }
+  absl::StatusOr<pb::Genesis> genesis =
+      decode_genesis(storage.read(kGenesisKey).value_or(""));
+  if (!genesis.ok()) throw StorageError(genesis.status().ToString());
+  return *std::move(genesis);
+}
+
+void serve_genesis(Messenger& messenger, Storage& storage,
+                   std::function<bool(NodeIndex)> may_serve) {
+  messenger.register_service<pb::GenesisRequest, pb::GenesisReply>(
+      [&storage, may_serve = std::move(may_serve)](
+          Peer peer, pb::GenesisRequest& request,
+          const Callback<pb::GenesisReply>& reply) {
+        if (!may_serve(peer.index)) {
+          return reply(absl::UnavailableError("the cluster has not started"));
+        }
+        pb::GenesisReply result;
+        if (!request.is_probe()) {
+          result.set_compressed_genesis(storage.read(kGenesisKey).value_or(""));
+        }
+        reply(std::move(result));
+      });
+}
+
+GenesisFetcher::GenesisFetcher(Messenger& messenger, TaskQueue& tasks,
+                               NodeIndex self, std::uint32_t node_count,
+                               std::function<void(pb::Genesis)> on_fetched)
+    : messenger_(messenger),
+      tasks_(tasks),
+      self_(self),
+      node_count_(node_count),
+      on_fetched_(std::move(on_fetched)) {
+  if (node_count > 1) probe_next_peer();
+}
+
+void GenesisFetcher::probe_next_peer() {
+  const std::uint32_t voter_count = get_voter_count(node_count_);
+  const std::uint32_t attempt = attempt_count_++;
+  // Deep nodes turn to the control nodes only rarely.
+  const std::uint32_t period = 1 + self_ / kDistributionFanOut;
+  const bool asks_parent = self_ >= voter_count && (attempt + 1) % period != 0;
+  const NodeIndex peer = asks_parent
+                             ? (self_ - voter_count) / kDistributionFanOut
+                             : (self_ + 1 + attempt / period) % voter_count;
+  pb::GenesisRequest request;
+  request.set_is_probe(true);
+  messenger_.call_peer<pb::GenesisReply>(
+      peer, Lane::kLive, request, kProbeTimeout,
+      lifetime_.guard_callback(
+          [this, peer](const absl::StatusOr<pb::GenesisReply>& reply) {
+            if (!reply.ok()) return schedule_retry();
+            fetch_genesis(peer);
+          }));
+}
+
+void GenesisFetcher::fetch_genesis(NodeIndex peer) {
+  messenger_.call_peer<pb::GenesisReply>(
+      peer, Lane::kBulk, pb::GenesisRequest(), kFetchTimeout,
+      lifetime_.guard_callback(
+          [this](const absl::StatusOr<pb::GenesisReply>& reply) {
+            if (!reply.ok()) return schedule_retry();
+            auto genesis = decode_genesis(reply->compressed_genesis());
+            if (!genesis.ok()) return schedule_retry();
+            on_fetched_(*std::move(genesis));
+          }));
+}
+
+void GenesisFetcher::schedule_retry() {
+  tasks_.schedule_timer(
+      kProbeInterval, lifetime_.guard_callback([this] { probe_next_peer(); }));
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/lifetime.h"
+#include "cluster/cluster.pb.h"
+#include "cluster/messenger.h"
+#include "storage/storage.h"
+
+namespace twinwarp {
+
+// Adds what identifies the disk of `node` in the cluster of `genesis` to
+// `batch`.
+void write_genesis(const pb::Genesis& genesis, NodeIndex node,
+                   WriteBatch& batch);
+
+// Returns the genesis on the disk of `node`, or nullopt if the disk is empty.
+absl::StatusOr<std::optional<pb::Genesis>> read_genesis(Storage& storage,
+                                                        NodeIndex node);
+
+// Serves the stored genesis to nodes with empty disks. `may_serve` decides for
+// each requesting node.
+void serve_genesis(Messenger& messenger, Storage& storage,
+                   std::function<bool(NodeIndex)> may_serve);
+
+// Asks peers for the genesis until one sends it.
+class GenesisFetcher {
+ public:
+  GenesisFetcher(Messenger& messenger, TaskQueue& tasks, NodeIndex self,
+                 std::uint32_t node_count,
+                 std::function<void(pb::Genesis)> on_fetched);
+
+ private:
+  void probe_next_peer();
+  void fetch_genesis(NodeIndex peer);
+  void schedule_retry();
+
+  Messenger& messenger_;
+  TaskQueue& tasks_;
+  const NodeIndex self_;
+  const std::uint32_t node_count_;
+  const std::function<void(pb::Genesis)> on_fetched_;
+  std::uint32_t attempt_count_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,378 @@
+#include "cluster/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/placement.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kInitialQuarantine = 500 * kMillisecond;
+constexpr Duration kSilenceQuarantineLimit = 8 * kSecond;
+// A probe cannot show that a link between two other nodes works again, so each
+// readmission may stall the cluster.
+constexpr Duration kLinkQuarantineLimit = 2 * kMinute;
+constexpr Duration kInitialRelief = 15 * kSecond;
+constexpr Duration kReliefLimit = 4 * kMinute;
+// A second complaint about a link within this time evicts one of its ends.
+constexpr Duration kLinkComplaintWindow = 3 * kSecond;
+constexpr std::size_t kMaxRelievedCount = 2;
+
+}  // namespace
+
+void Membership::Quarantine::start(Time now, Duration initial, Duration limit) {
+  const bool is_repeat = now - end_time < std::max(4 * duration, 20 * kSecond);
+  duration = is_repeat ? std::clamp(2 * duration, initial, limit) : initial;
+  end_time = now + duration;
+}
+
+Membership::Membership(const NodeContext& context) : context_(context) {
+  for (NodeIndex index = 0; index < context.genesis.node_count(); ++index) {
+    nodes_[index].member.set_index(index);
+  }
+  context.messenger.register_receiver<pb::Complaint>(
+      [this](Peer peer, pb::Complaint& complaint) {
+        record_complaint(peer.index, complaint);
+      });
+  context.messenger.register_service<pb::JoinRequest, pb::Empty>(
+      [this](Peer, pb::JoinRequest& request, const Callback<pb::Empty>& reply) {
+        record_join(request.member());
+        reply(pb::Empty());
+      });
+}
+
+void Membership::start_review(const pb::Configuration& activated) {
+  reviewed_nodes_ = {context_.get_index()};
+  if (adopted_epoch_ != activated.epoch() &&
+      !own_epochs_.contains(activated.epoch())) {
+    adopt_configuration(activated);
+    reviewed_nodes_.insert(activated.coordinator());
+  }
+  // After a restart this node has missed the complaints, so it probes everyone.
+  const bool has_restarted =
+      nodes_[context_.get_index()].member.incarnation() !=
+      context_.self.incarnation();
+  for (auto& [index, node] : nodes_) {
+    if (has_restarted && !node.is_evicted) reviewed_nodes_.insert(index);
+    node.next_probe_time = kLongAgo;
+  }
+  review_start_time_ = context_.get_running_time();
+  send_probes();
+}
+
+void Membership::send_probes() {
+  for (const auto& [index, node] : nodes_) {
+    if (review_start_time_ && !node.is_evicted &&
+        is_recent(node.complaint_time) && !node.complaint.suspects().empty()) {
+      reviewed_nodes_.insert(index);
+      reviewed_nodes_.insert(node.complaint.suspects().begin(),
+                             node.complaint.suspects().end());
+    }
+  }
+  const Time now = context_.get_running_time();
+  for (const auto& [index, node] : nodes_) {
+    const bool is_reviewed = review_start_time_ && !node.is_evicted &&
+                             reviewed_nodes_.contains(index) &&
+                             node.probe_time < *review_start_time_;
+    if ((is_reviewed || is_joining(node)) && !node.has_probe &&
+        now >= node.next_probe_time) {
+      send_probe(index);
+    }
+  }
+}
+
+bool Membership::is_review_finished() const {
+  const Time start_time = review_start_time_.value_or(0);
+  const bool waits_for_absent =
+      is_cold_start() && context_.get_running_time() - start_time <
+                             context_.get_settings().grace_period();
+  return std::all_of(reviewed_nodes_.begin(), reviewed_nodes_.end(),
+                     [&](NodeIndex index) {
+                       const auto node = nodes_.find(index);
+                       return node == nodes_.end() || node->second.is_evicted ||
+                              node->second.probe_time >= start_time ||
+                              (node->second.probe_failure_time >= start_time &&
+                               !waits_for_absent);
+                     });
+}
+
+std::vector<pb::Member> Membership::finish_review(
+    std::uint64_t epoch, const std::set<NodeIndex>& drained,
+    bool ignores_quarantine) {
+  const Time start_time = review_start_time_.value_or(0);
+  for (auto& [index, node] : nodes_) {
+    const bool is_self = index == context_.get_index();
+    if (is_self) node.probed = context_.self;
+    if (is_self || can_join(node, ignores_quarantine) ||
+        (!node.is_evicted && node.probe_time >= start_time)) {
+      node.member = node.probed;
+      node.is_evicted = false;
+    } else if (!node.is_evicted && reviewed_nodes_.contains(index)) {
+      evict_node(index, kSilenceQuarantineLimit);
+      node.absent_since = start_time;
+    }
+  }
+  evict_broken_links();
+  review_start_time_.reset();
+  own_epochs_.insert(epoch);
+
+  std::vector<pb::Member> members;
+  for (const auto& [index, state] : choose_states(drained)) {
+    members.push_back(nodes_[index].member);
+    members.back().set_state(state);
+    nodes_[index].complaint.clear_suspects();
+  }
+  return members;
+}
+
+bool Membership::needs_new_epoch(const pb::Configuration& current,
+                                 const std::set<NodeIndex>& drained,
+                                 bool ignores_quarantine) {
+  if (has_suspects(current.epoch())) return true;
+  for (const auto& [index, node] : nodes_) {
+    if (can_join(node, ignores_quarantine)) return true;
+  }
+  relieve_impaired_nodes();
+  const auto states = choose_states(drained);
+  return std::any_of(current.members().begin(), current.members().end(),
+                     [&states](const pb::Member& member) {
+                       return states.at(member.index()) != member.state();
+                     });
+}
+
+void Membership::relieve_node(NodeIndex node) {
+  const Time now = context_.get_running_time();
+  std::size_t relieved_count = 0;
+  for (const auto& [index, other] : nodes_) {
+    relieved_count += !other.is_evicted && other.relief.end_time > now ? 1 : 0;
+  }
+  Quarantine& relief = nodes_[node].relief;
+  if (relief.end_time > now || relieved_count >= kMaxRelievedCount) return;
+  relief.start(now, kInitialRelief, kReliefLimit);
+  spdlog::warn("node {} is slow or its disk is full: relieved for {}", node,
+               format_duration(relief.duration));
+}
+
+bool Membership::has_grace_expired() const {
+  const Time now = context_.get_running_time();
+  return std::none_of(nodes_.begin(), nodes_.end(), [&](const auto& entry) {
+    const Node& node = entry.second;
+    return node.is_evicted &&
+           (can_join(node, true) ||
+            now - node.absent_since < context_.get_settings().grace_period());
+  });
+}
+
+bool Membership::has_suspects(std::uint64_t epoch) const {
+  return std::any_of(nodes_.begin(), nodes_.end(), [epoch](const auto& entry) {
+    const pb::Complaint& complaint = entry.second.complaint;
+    return complaint.epoch() == epoch && !complaint.suspects().empty();
+  });
+}
+
+void Membership::record_complaint(NodeIndex sender,
+                                  const pb::Complaint& complaint) {
+  const auto found = nodes_.find(sender);
+  // A complaint about an epoch that this node has already ended is resolved.
+  if (found == nodes_.end() ||
+      (!own_epochs_.empty() && complaint.epoch() < *own_epochs_.rbegin())) {
+    return;
+  }
+  Node& node = found->second;
+  const Time now = context_.get_running_time();
+  if (!node.complaint.is_impaired() || !is_recent(node.complaint_time)) {
+    node.impaired_since = now;
+  }
+  node.complaint = complaint;
+  node.complaint_time = now;
+}
+
+void Membership::record_join(const pb::Member& member) {
+  context_.learn_address(member);
+  const auto [entry, is_new] = nodes_.try_emplace(member.index());
+  Node& node = entry->second;
+  if (is_new) {
+    node.member = member;
+    node.is_evicted = true;
+  }
+  if (node.joining_incarnation != member.incarnation()) {
+    node.next_probe_time = kLongAgo;
+  }
+  node.joining_incarnation = member.incarnation();
+  node.join_time = context_.get_running_time();
+}
+
+void Membership::adopt_configuration(const pb::Configuration& configuration) {
+  adopted_epoch_ = configuration.epoch();
+  own_epochs_.clear();
+  for (auto& [index, node] : nodes_) {
+    node.is_evicted = index >= context_.genesis.node_count();
+    node.absent_since = context_.get_running_time();
+  }
+  for (const pb::Member& member : configuration.members()) {
+    context_.learn_address(member);
+    Node& node = nodes_[member.index()];
+    node.member = member;
+    node.is_evicted = member.state() == pb::Member::EVICTED;
+    if (member.state() == pb::Member::RELIEVED) relieve_node(member.index());
+  }
+}
+
+void Membership::send_probe(NodeIndex index) {
+  nodes_[index].has_probe = true;
+  // Many new connections at once take longer than one.
+  const Duration timeout =
+      context_.get_failure_timeout() / 2 +
+      static_cast<Duration>(reviewed_nodes_.size()) * 2 * kMillisecond;
+  context_.messenger.call_peer<pb::ProbeReply>(
+      index, Lane::kLive, pb::ProbeRequest(), timeout,
+      [this, index](absl::StatusOr<pb::ProbeReply> reply) {
+        Node& node = nodes_[index];
+        const Time now = context_.get_running_time();
+        node.has_probe = false;
+        node.next_probe_time = now + context_.get_heartbeat_interval();
+        if (!reply.ok()) {
+          node.probe_failure_time = now;
+          return;
+        }
+        node.probed = reply->member();
+        node.probe_time = now;
+        highest_epoch_ = std::max(highest_epoch_, reply->epoch());
+      });
+}
+
+bool Membership::is_recent(Time time) const {
+  return context_.get_running_time() - time <=
+         2 * context_.get_failure_timeout();
+}
+
+bool Membership::is_joining(const Node& node) const {
+  return is_recent(node.join_time) &&
+         (node.is_evicted ||
+          node.joining_incarnation != node.member.incarnation());
+}
+
+bool Membership::can_join(const Node& node, bool ignores_quarantine) const {
+  if (!is_recent(node.probe_time) ||
+      node.probe_time <= node.probe_failure_time) {
+    return false;
+  }
+  if (!node.is_evicted) {
+    return node.probed.incarnation() != node.member.incarnation();
+  }
+  return node.probe_time > node.absent_since &&
+         (ignores_quarantine ||
+          context_.get_running_time() >= node.eviction.end_time);
+}
+
+bool Membership::is_cold_start() const {
+  std::size_t restarted_count = 0;
+  std::size_t running_count = 0;
+  for (const auto& [index, node] : nodes_) {
+    if (node.is_evicted || node.probe_time < review_start_time_) continue;
+    const bool has_restarted =
+        node.probed.incarnation() != node.member.incarnation();
+    ++(has_restarted ? restarted_count : running_count);
+  }
+  return running_count == 0 && restarted_count > 0;
+}
+
+void Membership::evict_node(NodeIndex index, Duration quarantine_limit) {
+  Node& node = nodes_[index];
+  node.is_evicted = true;
+  node.absent_since = context_.get_running_time();
+  node.eviction.start(node.absent_since, kInitialQuarantine, quarantine_limit);
+  ++eviction_count_;
+  spdlog::warn("node {} is evicted: quarantine={}", index,
+               format_duration(node.eviction.duration));
+}
+
+void Membership::evict_broken_links() {
+  const Time now = context_.get_running_time();
+  std::erase_if(link_complaint_times_, [now](const auto& entry) {
+    return now - entry.second > kLinkComplaintWindow;
+  });
+  std::set<std::pair<NodeIndex, NodeIndex>> links;
+  for (const auto& [index, node] : nodes_) {
+    if (node.is_evicted || !is_recent(node.complaint_time)) continue;
+    for (const NodeIndex suspect : node.complaint.suspects()) {
+      if (nodes_.contains(suspect) && !nodes_[suspect].is_evicted) {
+        links.insert(std::minmax(index, suspect));
+      }
+    }
+  }
+  std::erase_if(links, [&](const auto& link) {
+    return link_complaint_times_.insert_or_assign(link, now).second;
+  });
+  // Evicts a greedy vertex cover of the links that failed twice.
+  for (std::size_t count = 0; !links.empty() && count < 2; ++count) {
+    std::map<NodeIndex, int> degrees;
+    for (const auto& [first, second] : links) {
+      ++degrees[first];
+      ++degrees[second];
+    }
+    degrees.erase(context_.get_index());
+    const NodeIndex index =
+        std::max_element(degrees.rbegin(), degrees.rend(),
+                         [](const auto& left, const auto& right) {
+                           return left.second < right.second;
+                         })
+            ->first;
+    evict_node(index, kLinkQuarantineLimit);
+    std::erase_if(links, [index](const auto& link) {
+      return link.first == index || link.second == index;
+    });
+  }
+}
+
+void Membership::relieve_impaired_nodes() {
+  const Time now = context_.get_running_time();
+  std::vector<NodeIndex> impaired;
+  for (const auto& [index, node] : nodes_) {
+    if (!node.is_evicted && node.complaint.is_impaired() &&
+        now - node.complaint_time <= 2 * context_.get_heartbeat_interval()) {
+      impaired.push_back(index);
+    }
+  }
+  // Many impaired nodes have a common cause, which moving LPs would not remove.
+  if (impaired.size() > kMaxRelievedCount) return;
+  for (const NodeIndex index : impaired) {
+    if (now - nodes_[index].impaired_since >=
+        2 * context_.get_heartbeat_interval()) {
+      relieve_node(index);
+    }
+  }
+}
+
+std::map<NodeIndex, pb::Member::State> Membership::choose_states(
+    const std::set<NodeIndex>& drained) const {
+  const Time now = context_.get_running_time();
+  std::map<NodeIndex, pb::Member::State> states;
+  std::uint32_t active_count = 0;
+  for (const auto& [index, node] : nodes_) {
+    pb::Member::State& state = states[index];
+    if (node.is_evicted) {
+      state = pb::Member::EVICTED;
+    } else if (drained.contains(index)) {
+      state = pb::Member::DRAINED;
+    } else if (node.relief.end_time > now) {
+      state = pb::Member::RELIEVED;
+    } else {
+      state = pb::Member::ACTIVE;
+      ++active_count;
+    }
+  }
+  for (const auto reserve : {pb::Member::DRAINED, pb::Member::RELIEVED}) {
+    for (auto& [index, state] : states) {
+      if (state == reserve && active_count < context_.get_replica_count()) {
+        state = pb::Member::ACTIVE;
+        ++active_count;
+      }
+    }
+  }
+  return states;
+}
+
+}  // namespace twinwarp

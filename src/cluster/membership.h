@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/control.pb.h"
+#include "cluster/node_context.h"
+
+namespace twinwarp {
+
+// A control node's knowledge of which nodes are usable. Every control node
+// collects complaints and join requests, so a new coordinator starts informed.
+// These decisions affect only availability: safety rests on epochs.
+class Membership {
+ public:
+  explicit Membership(const NodeContext& context);
+
+  // Starts the review that precedes an epoch. `activated` is the register's
+  // configuration. Suspects are probed until is_review_finished().
+  void start_review(const pb::Configuration& activated);
+  // Probes suspects and nodes that ask to join. Only the coordinator calls it.
+  void send_probes();
+  bool is_review_finished() const;
+  // Evicts the nodes that failed the review and returns the next epoch's
+  // members. `ignores_quarantine`: the cluster cannot run without more nodes.
+  std::vector<pb::Member> finish_review(std::uint64_t epoch,
+                                        const std::set<NodeIndex>& drained,
+                                        bool ignores_quarantine);
+
+  // Whether `current` no longer matches the nodes that are usable.
+  bool needs_new_epoch(const pb::Configuration& current,
+                       const std::set<NodeIndex>& drained,
+                       bool ignores_quarantine);
+
+  // Moves the LPs off `node` for a while, unless too few nodes would remain.
+  void relieve_node(NodeIndex node);
+
+  // Whether every absent node has been absent for the grace period.
+  bool has_grace_expired() const;
+  // Whether some node has complained recently about `epoch`.
+  bool has_suspects(std::uint64_t epoch) const;
+  // The highest epoch that a probed node has acted in.
+  std::uint64_t get_highest_epoch() const { return highest_epoch_; }
+  std::uint64_t get_eviction_count() const { return eviction_count_; }
+
+ private:
+  // A delay that doubles with each recent use.
+  struct Quarantine {
+    void start(Time now, Duration initial, Duration limit);
+
+    Time end_time = kLongAgo;
+    Duration duration = 0;
+  };
+  struct Node {
+    // The identity under which the node last took part in an epoch.
+    pb::Member member;
+    bool is_evicted = false;
+    Time absent_since = 0;
+    Quarantine eviction;
+    Quarantine relief;
+
+    pb::Complaint complaint;
+    Time complaint_time = kLongAgo;
+    Time impaired_since = kLongAgo;
+    Time join_time = kLongAgo;
+    std::uint64_t joining_incarnation = 0;
+
+    bool has_probe = false;
+    Time next_probe_time = kLongAgo;
+    // The last successful probe.
+    pb::Member probed;
+    Time probe_time = kLongAgo;
+    Time probe_failure_time = kLongAgo;
+  };
+
+  void record_complaint(NodeIndex sender, const pb::Complaint& complaint);
+  void record_join(const pb::Member& member);
+  void adopt_configuration(const pb::Configuration& configuration);
+  void send_probe(NodeIndex index);
+  bool is_recent(Time time) const;
+  bool is_joining(const Node& node) const;
+  bool can_join(const Node& node, bool ignores_quarantine) const;
+  bool is_cold_start() const;
+  void evict_node(NodeIndex index, Duration quarantine_limit);
+  void evict_broken_links();
+  void relieve_impaired_nodes();
+  std::map<NodeIndex, pb::Member::State> choose_states(
+      const std::set<NodeIndex>& drained) const;
+
+  const NodeContext& context_;
+  std::map<NodeIndex, Node> nodes_;
+  // The epochs that finish_review has served since another node's epoch.
+  std::set<std::uint64_t> own_epochs_;
+  std::optional<std::uint64_t> adopted_epoch_;
+  std::optional<Time> review_start_time_;
+  std::set<NodeIndex> reviewed_nodes_;
+  // When each pair of responsive nodes last caused an epoch by a complaint.
+  std::map<std::pair<NodeIndex, NodeIndex>, Time> link_complaint_times_;
+  std::uint64_t highest_epoch_ = 0;
+  std::uint64_t eviction_count_ = 0;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/clock.h"
+#include "base/task_queue.h"
+#include "cluster/cluster.pb.h"
+#include "cluster/messenger.h"
+#include "cluster/partitioned_model.h"
+#include "cluster/settings.h"
+#include "storage/storage.h"
+
+namespace twinwarp {
+
+// The longest that a client's request may remain undecided. It leaves room for
+// the response within the 3 s that the API promises.
+inline constexpr Duration kRequestTimeout = 2800 * kMillisecond;
+// The pause before a failed internal call is repeated.
+inline constexpr Duration kRetryDelay = 10 * kMillisecond;
+// A running time that is older than any timeout.
+inline constexpr Time kLongAgo = kMinTime / 2;
+
+// What every protocol component of a node shares.
+struct NodeContext {
+  NodeIndex get_index() const { return self.index(); }
+  const pb::Settings& get_settings() const { return genesis.settings(); }
+  Duration get_failure_timeout() const {
+    return get_settings().failure_timeout();
+  }
+  Duration get_heartbeat_interval() const { return get_failure_timeout() / 5; }
+  std::uint32_t get_voter_count() const {
+    return twinwarp::get_voter_count(genesis.node_count());
+  }
+  std::uint32_t get_quorum_size() const { return get_voter_count() / 2 + 1; }
+  std::uint32_t get_replica_count() const {
+    return genesis.node_count() == 1 ? 1 : 3;
+  }
+  Time get_running_time() const { return tasks.get_running_time(); }
+
+  // Teaches the network the address of a node that was added after this node
+  // was configured.
+  void learn_address(const pb::Member& member) const {
+    if (member.index() >= configured_node_count && !member.address().empty()) {
+      network.set_address(member.index(), member.address());
+    }
+  }
+
+  const pb::Member self;
+  const std::uint32_t configured_node_count;
+  const std::size_t memory_budget_bytes;
+  const pb::Genesis& genesis;
+  const PartitionedModel& model;
+  const Clock& clock;
+  Network& network;
+  Storage& storage;
+  Messenger& messenger;
+  TaskQueue& tasks;
+};
+
+}  // namespace twinwarp

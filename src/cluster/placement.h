@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <vector>
+
+#include "cluster/cluster.pb.h"
+#include "history/segment.h"
+#include "transport/network.h"
+
+namespace twinwarp {
+
+// Returns null if `configuration` has no such member.
+const pb::Member* find_member(const pb::Configuration& configuration,
+                              NodeIndex node);
+
+// Returns whether `node` takes part in the epoch, with or without LPs.
+bool is_participant(const pb::Configuration& configuration, NodeIndex node);
+
+inline const auto& get_replicas(const pb::Configuration& configuration,
+                                LpIndex lp) {
+  return configuration.lps(static_cast<int>(lp)).replicas();
+}
+inline NodeIndex get_primary(const pb::Configuration& configuration,
+                             LpIndex lp) {
+  return get_replicas(configuration, lp)[0];
+}
+bool is_replica(const pb::Configuration& configuration, LpIndex lp,
+                NodeIndex node);
+
+// Fills next.lps, given next.members. An LP keeps its home node unless nodes
+// were added or drained. Its replicas are the first `replica_count` active
+// nodes from its home onward, so a node has few replica partners and a failure
+// moves only the LPs that it affects.
+// Requires: at least `replica_count` active members.
+void place_lps(const pb::Configuration& previous,
+               const std::set<NodeIndex>& drained_nodes, LpIndex lp_count,
+               std::uint32_t replica_count, pb::Configuration& next);
+
+// A node's neighbors in the tree that carries directives and reports.
+struct TreePosition {
+  // The root, which is the coordinator, is its own parent.
+  NodeIndex parent = 0;
+  std::vector<NodeIndex> children;
+};
+
+// Requires: `node` is a participant.
+TreePosition find_tree_position(const pb::Configuration& configuration,
+                                NodeIndex node);
+
+}  // namespace twinwarp

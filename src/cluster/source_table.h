@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "cluster/cluster.pb.h"
+
+namespace twinwarp {
+
+// A source is current while its watermark is within this of wall-clock.
+inline constexpr Duration kCurrentSourceLag = 2 * kSecond;
+
+// The coordinator's record of which sources hold the commit point, and where.
+// `now` is the cluster's wall-clock, and `running_time` is for timeouts.
+class SourceTable {
+ public:
+  struct Limit {
+    std::string source;
+    Time watermark = 0;
+  };
+
+  explicit SourceTable(Duration max_hold) : max_hold_(max_hold) {}
+
+  // Makes exactly `sources` the holders and starts max_hold afresh for each. A
+  // holder that has not been heard is at `commit_time`.
+  void reset_holders(const std::vector<std::string>& sources, Time commit_time,
+                     Time running_time);
+  // Starts max_hold afresh after a stall that was not the sources' fault.
+  void extend_holds(Time running_time);
+
+  // Returns false if `source` already holds.
+  bool add_holder(const std::string& source, Time commit_time,
+                  Time running_time);
+  // Returns false if `source` did not hold.
+  bool remove_source(const std::string& source);
+
+  void record_watermark(const std::string& source, Time watermark,
+                        Time running_time);
+
+  // Stops the holds that have expired or have a wrong clock. Returns whether
+  // there were any.
+  bool expire_holders(Time now, Time running_time);
+
+  std::vector<std::string> get_holders() const;
+  // The holder with the lowest watermark.
+  std::optional<Limit> get_limit() const;
+  std::vector<pb::SourceStatus> get_statuses(Time now) const;
+
+ private:
+  enum class State { kHolding, kExpired, kWrongClock };
+  struct Source {
+    State state = State::kHolding;
+    Time watermark = kMinTime;
+    // The end of the hold, or of the entry if it no longer holds.
+    Time deadline = 0;
+    // The highest lag since the source fell behind or, if is_extended, the lag
+    // at the last extension.
+    Duration reference_lag = 0;
+    bool is_extended = false;
+    // Whether `watermark` came from the source and not from the commit time.
+    bool is_heard = false;
+    // An unbroken series of watermarks below `watermark`.
+    int regression_count = 0;
+    std::optional<Time> first_regression_time;
+    Time last_regression = 0;
+    bool has_wrong_clock = false;
+  };
+
+  void start_hold(Source& source, Time running_time) const;
+  // Returns whether `source` may go on holding.
+  bool review_hold(Source& source, Time now, Time running_time) const;
+
+  const Duration max_hold_;
+  std::map<std::string, Source> sources_;
+};
+
+}  // namespace twinwarp
