@@ -42,42 +42,6 @@ void visit_readings(const pb::Readings& columns, Consumer consume) {
 
 }  // namespace
 
-std::string compress_bytes(std::string_view bytes) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>
-      context(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel,
-                         kCompressionLevel);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
-  std::string compressed(ZSTD_compressBound(bytes.size()), '\0');
-  const std::size_t size =
-      ZSTD_compress2(context.get(), compressed.data(), compressed.size(),
-                     bytes.data(), bytes.size());
-  TWINWARP_CHECK(!ZSTD_isError(size));
-  compressed.resize(size);
-  compressed.shrink_to_fit();
-  return compressed;
-}
-
-absl::StatusOr<std::string> decompress_bytes(std::string_view compressed) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)>
-      context(ZSTD_createDCtx(), ZSTD_freeDCtx);
-  const auto size =
-      ZSTD_getFrameContentSize(compressed.data(), compressed.size());
-  if (size > static_cast<unsigned>(std::numeric_limits<int>::max())) {
-    return absl::DataLossError("stored data has an invalid zstd frame header");
-  }
-  std::string bytes(size, '\0');
-  const std::size_t result =
-      ZSTD_decompressDCtx(context.get(), bytes.data(), bytes.size(),
-                          compressed.data(), compressed.size());
-  if (ZSTD_isError(result) != 0) {
-    return absl::DataLossError(
-        std::string("stored data cannot be decompressed: ") +
-        ZSTD_getErrorName(result));
-  }
-  return bytes;
-}
-
 void append_reading(const Reading& reading, pb::Readings& columns) {
   const Value::Type type = reading.value.get_type();
   columns.add_time_deltas(reading.time - columns.last_time());

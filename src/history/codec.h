@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,10 +10,6 @@
 
 // Conversions between history and its stored and wire form. Thread-safe.
 namespace twinwarp {
-
-// One checksummed zstd frame.
-std::string compress_bytes(std::string_view bytes);
-absl::StatusOr<std::string> decompress_bytes(std::string_view compressed);
 
 void append_reading(const Reading& reading, pb::Readings& columns);
 std::vector<Reading> unpack_readings(const pb::Readings& columns);
