@@ -9,6 +9,7 @@
 #include "cluster/messenger.h"
 #include "cluster/partitioned_model.h"
 #include "cluster/settings.h"
+#include "history/segment_layout.h"
 #include "storage/storage.h"
 
 namespace twinwarp {
@@ -35,6 +36,10 @@ struct NodeContext {
   std::uint32_t get_quorum_size() const { return get_voter_count() / 2 + 1; }
   std::uint32_t get_replica_count() const {
     return genesis.node_count() == 1 ? 1 : 3;
+  }
+  SegmentLayout get_layout() const {
+    return {genesis.start_time(), get_settings().segment_duration(),
+            model.lp_count};
   }
   Time get_running_time() const { return tasks.get_running_time(); }
 

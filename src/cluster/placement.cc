@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 namespace twinwarp {
 namespace {
@@ -60,6 +61,23 @@ bool is_replica(const pb::Configuration& configuration, LpIndex lp,
   if (configuration.lps().empty()) return false;
   const auto& replicas = get_replicas(configuration, lp);
   return std::find(replicas.begin(), replicas.end(), node) != replicas.end();
+}
+
+std::vector<LpIndex> list_primary_lps(const pb::Configuration& configuration,
+                                      NodeIndex node) {
+  std::vector<LpIndex> lps = list_replica_lps(configuration, node);
+  std::erase_if(
+      lps, [&](LpIndex lp) { return get_primary(configuration, lp) != node; });
+  return lps;
+}
+
+std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,
+                                      NodeIndex node) {
+  std::vector<LpIndex> lps;
+  for (LpIndex lp = 0; std::cmp_less(lp, configuration.lps_size()); ++lp) {
+    if (is_replica(configuration, lp, node)) lps.push_back(lp);
+  }
+  return lps;
 }
 
 void place_lps(const pb::Configuration& previous,

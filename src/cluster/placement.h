@@ -27,6 +27,10 @@ inline NodeIndex get_primary(const pb::Configuration& configuration,
 }
 bool is_replica(const pb::Configuration& configuration, LpIndex lp,
                 NodeIndex node);
+std::vector<LpIndex> list_primary_lps(const pb::Configuration& configuration,
+                                      NodeIndex node);
+std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,
+                                      NodeIndex node);
 
 // Fills next.lps, given next.members. An LP keeps its home node unless nodes
 // were added or drained. Its replicas are the first `replica_count` active

@@ -1,1 +1,2 @@
-twinwarp_add_layer(history DEPENDS twinwarp_kernel twinwarp_storage)
+twinwarp_add_layer(history DEPENDS
+  Boost::headers twinwarp_kernel twinwarp_storage)

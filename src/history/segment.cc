@@ -100,6 +100,12 @@ ReadingSet::const_iterator find_reading_after(const ReadingSet& readings,
       Reading{.time = time, .sensor = kMax, .sequence = kMax});
 }
 
+std::uint64_t hash_readings(ReadingRange readings) {
+  std::uint64_t digest = 0;
+  for (const Reading& reading : readings) digest += hash_reading(reading);
+  return digest;
+}
+
 LpState restore_lp(const Segment& segment, Time time) {
   LpState state;
   state.snapshot.time = time;

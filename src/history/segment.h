@@ -45,6 +45,22 @@ struct Segment {
 ReadingSet::const_iterator find_reading_after(const ReadingSet& readings,
                                               Time time);
 
+// A range of a ReadingSet.
+struct ReadingRange {
+  ReadingSet::const_iterator begin() const { return first; }
+  ReadingSet::const_iterator end() const { return last; }
+
+  ReadingSet::const_iterator first;
+  ReadingSet::const_iterator last;
+};
+
+inline ReadingRange get_readings_after(const ReadingSet& readings, Time time) {
+  return {find_reading_after(readings, time), readings.end()};
+}
+
+// Returns the wrapping sum of hash_reading.
+std::uint64_t hash_readings(ReadingRange readings);
+
 // Returns the state at `time`, which is within the segment and committed. Runs
 // no model code.
 LpState restore_lp(const Segment& segment, Time time);

@@ -1,1 +1,1 @@
-twinwarp_add_layer(ingest DEPENDS twinwarp_cluster)
+twinwarp_add_layer(ingest DEPENDS twinwarp_replication)

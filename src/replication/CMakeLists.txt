@@ -1,0 +1,1 @@
+twinwarp_add_layer(replication DEPENDS twinwarp_cluster)

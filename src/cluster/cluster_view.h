@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "cluster/control.pb.h"
+
+namespace twinwarp {
+
+// What one node has learned about the cluster. It may be stale, but is never
+// wrong: the configuration was activated and the commit point was committed.
+struct ClusterView {
+  ClusterView() { commit_point.set_time(kMinTime); }
+
+  void record_commit(std::uint64_t epoch, Time time) {
+    if (time <= commit_point.time()) return;
+    commit_point.set_epoch(epoch);
+    commit_point.set_time(time);
+  }
+
+  // History before this time may be deleted.
+  Time get_retention_floor(const pb::Settings& settings) const {
+    return settings.retention() == 0 || commit_point.time() == kMinTime
+               ? kMinTime
+               : commit_point.time() - settings.retention();
+  }
+
+  // Its epoch is 0 until this node has seen an activation.
+  pb::Configuration configuration;
+  pb::CommitPoint commit_point;
+  std::uint64_t source_version = 0;
+  // This node takes part in an activated epoch, and its peers respond.
+  bool is_connected = false;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,200 @@
+#include "ingest/reading_admission.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/placement.h"
+#include "history/codec.h"
+#include "replication/disk_health.h"
+
+namespace twinwarp {
+namespace {
+
+// A Reading and its share of a B-tree node.
+constexpr std::size_t kBytesPerReading = 64;
+// Readings this close to the commit point may use the last part of the budget,
+// because the commit point, which frees memory, may be waiting for them.
+constexpr Duration kUrgentWindow = 5 * kSecond;
+
+}  // namespace
+
+ReadingAdmission::ReadingAdmission(
+    const NodeContext& context, const ClusterView& view,
+    const ClusterClock& clock, const ReplicaStore& replicas,
+    SegmentLoader& loader, LogWriter& writer,
+    std::function<void(const Reading&)> on_admitted)
+    : context_(context),
+      view_(view),
+      clock_(clock),
+      replicas_(replicas),
+      loader_(loader),
+      writer_(writer),
+      on_admitted_(std::move(on_admitted)) {}
+
+void ReadingAdmission::admit_readings(const pb::AdmitRequest& message,
+                                      Callback<pb::AdmitReply> reply) {
+  const std::vector<Reading> readings = unpack_readings(message.readings());
+  if (absl::Status status = check_request(readings); !status.ok()) {
+    return reply(std::move(status));
+  }
+  const RequestId id = ++last_request_id_;
+  Request& request = requests_[id];
+  request = {std::move(reply), context_.get_running_time(),
+             std::vector(readings.size(), Admission::kExpired)};
+
+  const Time floor = view_.get_retention_floor(context_.get_settings());
+  ReadingSet admitted;
+  std::map<SegmentId, std::vector<Lookup>> lookups;
+  for (std::size_t position = 0; position < readings.size(); ++position) {
+    const Reading& reading = readings[position];
+    if (reading.time < floor) continue;
+    const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
+    const Segment& tail = replicas_.find_replica(lp)->tail;
+    if (reading.time > context_.genesis.start_time() &&
+        reading.time <= tail.checkpoint.snapshot.time) {
+      lookups[context_.get_layout().find_segment(lp, reading.time)].push_back(
+          {position, reading});
+    } else {
+      request.admissions[position] =
+          decide_reading(reading, tail.readings, admitted, request);
+    }
+  }
+  writer_.write_readings(admitted);
+  for (const Reading& reading : admitted) on_admitted_(reading);
+
+  request.awaited_count = lookups.size() + 1;
+  for (auto& [segment, entries] : lookups) {
+    search_segment(id, segment, std::move(entries));
+  }
+  // A duplicate or a conflict also waits: its original may not be durable yet.
+  writer_.await_durable(lifetime_.guard_callback(
+      [this, id](const absl::Status& status) { finish_step(id, status); }));
+}
+
+void ReadingAdmission::close_time(Time time) {
+  closed_time_ = std::max(closed_time_, time);
+}
+
+void ReadingAdmission::record_commit(Time time) {
+  if (time <= commit_time_) return;
+  commit_time_ = time;
+  close_time(time);
+  std::erase_if(requests_, [this](const auto& entry) {
+    if (!is_decided(entry.second)) return false;
+    send_reply(entry.second);
+    return true;
+  });
+}
+
+void ReadingAdmission::abort_requests(Time start_time) {
+  while (!requests_.empty() &&
+         requests_.begin()->second.start_time < start_time) {
+    finish_step(requests_.begin()->first,
+                absl::UnavailableError(fmt::format(
+                    "node {} could not decide the readings in epoch {}",
+                    context_.get_index(), view_.configuration.epoch())));
+  }
+}
+
+absl::Status ReadingAdmission::check_request(
+    const std::vector<Reading>& readings) const {
+  const auto refuse = [this](std::string_view reason) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} {}", context_.get_index(), reason));
+  };
+  Time latest_time = kMinTime;
+  for (const Reading& reading : readings) {
+    const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
+    if (get_primary(view_.configuration, lp) != context_.get_index()) {
+      return refuse(fmt::format("is not the primary of LP {}", lp));
+    }
+    latest_time = std::max(latest_time, reading.time);
+  }
+  if (!writer_.get_status().ok()) {
+    return absl::FailedPreconditionError(writer_.get_status().message());
+  }
+  if (is_disk_full(context_.storage.get_space())) {
+    return refuse("has a full disk");
+  }
+  // In eighths of the process's budget. The engine has one more.
+  const std::size_t share = latest_time <= closed_time_ + kUrgentWindow ? 3 : 2;
+  if (replicas_.get_reading_count() * kBytesPerReading >
+      context_.memory_budget_bytes / 8 * share) {
+    return refuse("has reached its memory budget for unsealed readings");
+  }
+  return absl::OkStatus();
+}
+
+Admission ReadingAdmission::decide_reading(const Reading& reading,
+                                           const ReadingSet& stored,
+                                           ReadingSet& admitted,
+                                           Request& request) const {
+  for (const ReadingSet* known : {&stored, &std::as_const(admitted)}) {
+    if (const auto original = known->find(reading); original != known->end()) {
+      return original->value == reading.value ? Admission::kDuplicate
+                                              : Admission::kConflict;
+    }
+  }
+  if (reading.time <= closed_time_) {
+    request.latest_refused_time =
+        std::max(request.latest_refused_time, reading.time);
+    return Admission::kTooLate;
+  }
+  if (reading.time > clock_.get_time() + context_.get_settings().max_ahead()) {
+    return Admission::kTooFarAhead;
+  }
+  admitted.insert(reading);
+  return Admission::kAccepted;
+}
+
+void ReadingAdmission::search_segment(RequestId id, SegmentId segment,
+                                      std::vector<Lookup> lookups) {
+  auto on_loaded = lifetime_.guard_callback(
+      [this, id, lookups = std::move(lookups)](
+          const absl::StatusOr<std::shared_ptr<const Segment>>& loaded) {
+        const auto found = requests_.find(id);
+        if (loaded.ok() && found != requests_.end()) {
+          // A sealed time is closed, so this stays empty.
+          ReadingSet admitted;
+          for (const auto& [position, reading] : lookups) {
+            found->second.admissions[position] = decide_reading(
+                reading, (*loaded)->readings, admitted, found->second);
+          }
+        }
+        finish_step(id, loaded.status());
+      });
+  context_.tasks.post_task(lifetime_.guard_callback(
+      [this, id, segment, on_loaded = std::move(on_loaded)] {
+        if (requests_.contains(id)) loader_.load_segment(segment, on_loaded);
+      }));
+}
+
+void ReadingAdmission::finish_step(RequestId id, const absl::Status& status) {
+  const auto found = requests_.find(id);
+  if (found == requests_.end()) return;
+  Request& request = found->second;
+  if (status.ok()) {
+    --request.awaited_count;
+    if (!is_decided(request)) return;
+    send_reply(request);
+  } else {
+    request.reply(status);
+  }
+  requests_.erase(found);
+}
+
+bool ReadingAdmission::is_decided(const Request& request) const {
+  return request.awaited_count == 0 &&
+         request.latest_refused_time <= commit_time_;
+}
+
+void ReadingAdmission::send_reply(const Request& request) const {
+  pb::AdmitReply reply;
+  reply.set_admissions(request.admissions.data(), request.admissions.size());
+  reply.set_commit_time(commit_time_);
+  request.reply(std::move(reply));
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "cluster/cluster_clock.h"
+#include "ingest/batch.h"
+#include "ingest/ingest.pb.h"
+#include "replication/log_writer.h"
+#include "replication/segment_loader.h"
+
+namespace twinwarp {
+
+// Decides the readings of a primary's LPs during one activated epoch.
+class ReadingAdmission {
+ public:
+  // view.configuration is the epoch's. `on_admitted` receives each new reading
+  // once it is in the tail of its replica.
+  ReadingAdmission(const NodeContext& context, const ClusterView& view,
+                   const ClusterClock& clock, const ReplicaStore& replicas,
+                   SegmentLoader& loader, LogWriter& writer,
+                   std::function<void(const Reading&)> on_admitted);
+
+  void admit_readings(const pb::AdmitRequest& message,
+                      Callback<pb::AdmitReply> reply);
+
+  // No new reading at or before `time` is admitted for the rest of the epoch.
+  void close_time(Time time);
+  // `time` is committed in this epoch.
+  void record_commit(Time time);
+
+  // Fails the requests that started before the running time `start_time`.
+  void abort_requests(Time start_time);
+
+ private:
+  using RequestId = std::uint64_t;
+  struct Request {
+    Callback<pb::AdmitReply> reply;
+    Time start_time = 0;
+    std::vector<Admission> admissions;
+    // The unfinished writes and lookups in sealed segments.
+    std::size_t awaited_count = 0;
+    // A refusal as late is final only once its time is committed; until then a
+    // new epoch would admit the reading.
+    Time latest_refused_time = kMinTime;
+  };
+  struct Lookup {
+    std::size_t position = 0;
+    Reading reading;
+  };
+
+  absl::Status check_request(const std::vector<Reading>& readings) const;
+  Admission decide_reading(const Reading& reading, const ReadingSet& stored,
+                           ReadingSet& admitted, Request& request) const;
+  void search_segment(RequestId id, SegmentId segment,
+                      std::vector<Lookup> lookups);
+  void finish_step(RequestId id, const absl::Status& status);
+  bool is_decided(const Request& request) const;
+  void send_reply(const Request& request) const;
+
+  const NodeContext& context_;
+  const ClusterView& view_;
+  const ClusterClock& clock_;
+  const ReplicaStore& replicas_;
+  SegmentLoader& loader_;
+  LogWriter& writer_;
+  const std::function<void(const Reading&)> on_admitted_;
+  Time closed_time_ = kMinTime;
+  Time commit_time_ = kMinTime;
+  RequestId last_request_id_ = 0;
+  std::map<RequestId, Request> requests_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,160 @@
+#include "ingest/reading_router.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "cluster/placement.h"
+#include "history/codec.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kMaxRetryDelay = 50 * kMillisecond;
+
+bool has_watermark(const IngestBatch& batch) {
+  return !batch.source.empty() && batch.watermark.has_value();
+}
+
+void call_once(Callback<IngestResult>& done,
+               absl::StatusOr<IngestResult> result) {
+  if (done) std::exchange(done, nullptr)(std::move(result));
+}
+
+}  // namespace
+
+void ReadingRouter::submit_readings(IngestBatch batch,
+                                    Callback<IngestResult> done) {
+  const std::size_t reading_count = batch.readings.size();
+  const auto submission = std::make_shared<Submission>(Submission{
+      .batch = std::move(batch),
+      .done = std::move(done),
+      .start_time = context_.get_running_time(),
+      .result = {std::vector<Admission>(reading_count),
+                 context_.genesis.start_time()},
+      .undecided_count = reading_count});
+  const auto start_routing = [this, submission](const absl::Status& status) {
+    if (!status.ok()) return call_once(submission->done, status);
+    if (submission->undecided_count == 0) return finish_submission(submission);
+    Part part{submission,
+              std::vector<std::uint32_t>(submission->undecided_count)};
+    std::iota(part.positions.begin(), part.positions.end(), 0);
+    route_part(std::move(part));
+  };
+  if (!has_watermark(submission->batch)) return start_routing(absl::OkStatus());
+  relay_.register_source(submission->batch.source,
+                         submission->batch.watermark.value_or(kMinTime),
+                         start_routing);
+}
+
+void ReadingRouter::start_epoch() {
+  std::vector<Part> orphans;
+  std::erase_if(sent_parts_, [&](const auto& entry) {
+    if (is_participant(view_.configuration, entry.second.primary)) return false;
+    orphans.push_back(entry.second);
+    return true;
+  });
+  for (Part& part : orphans) {
+    part.may_be_stored = true;
+    route_part(std::move(part));
+  }
+}
+
+void ReadingRouter::route_part(Part part) {
+  if (!part.submission->done) return;
+  if (view_.configuration.epoch() == 0) {
+    return schedule_retry(
+        part.submission,
+        fmt::format("node {} has not joined an epoch", context_.get_index()),
+        [this, part] { route_part(part); });
+  }
+  std::map<NodeIndex, std::vector<std::uint32_t>> positions;
+  for (const std::uint32_t position : part.positions) {
+    const LpIndex lp = context_.model.get_sensor_lp(
+        part.submission->batch.readings[position].sensor);
+    positions[get_primary(view_.configuration, lp)].push_back(position);
+  }
+  for (auto& [primary, subset] : positions) {
+    send_part({part.submission, std::move(subset), part.may_be_stored, primary});
+  }
+}
+
+void ReadingRouter::send_part(Part part) {
+  pb::AdmitRequest request;
+  for (const std::uint32_t position : part.positions) {
+    append_reading(part.submission->batch.readings[position],
+                   *request.mutable_readings());
+  }
+  const std::uint64_t id = ++last_part_id_;
+  context_.messenger.call_peer<pb::AdmitReply>(
+      part.primary, Lane::kLive, request, get_remaining_time(*part.submission),
+      [this, id](const absl::StatusOr<pb::AdmitReply>& reply) {
+        auto sent = sent_parts_.extract(id);
+        if (!sent.empty()) handle_reply(std::move(sent.mapped()), reply);
+      });
+  sent_parts_.emplace(id, std::move(part));
+}
+
+void ReadingRouter::handle_reply(Part part,
+                                 const absl::StatusOr<pb::AdmitReply>& reply) {
+  Submission& submission = *part.submission;
+  if (!reply.ok()) {
+    part.may_be_stored |= !absl::IsFailedPrecondition(reply.status());
+    return schedule_retry(part.submission,
+                          std::string(reply.status().message()),
+                          [this, part] { route_part(part); });
+  }
+  for (std::size_t index = 0; index < part.positions.size(); ++index) {
+    const auto admission = static_cast<Admission>(reply->admissions()[index]);
+    // Whether this request or an earlier one stored the reading is unknown.
+    if (admission == Admission::kDuplicate && part.may_be_stored) {
+      return call_once(
+          submission.done,
+          absl::UnavailableError("a failover interrupted the request"));
+    }
+    submission.result.admissions[part.positions[index]] = admission;
+  }
+  submission.result.commit_point =
+      std::max(submission.result.commit_point, reply->commit_time());
+  submission.undecided_count -= part.positions.size();
+  if (submission.undecided_count == 0) finish_submission(part.submission);
+}
+
+void ReadingRouter::finish_submission(
+    const std::shared_ptr<Submission>& submission) {
+  const IngestBatch& batch = submission->batch;
+  if (has_watermark(batch)) {
+    // A source that is answered by a node that is cut off would not turn to
+    // another node, and would lose its hold.
+    if (!view_.is_connected) {
+      return schedule_retry(
+          submission,
+          fmt::format("node {} cannot reach the cluster", context_.get_index()),
+          [this, submission] { finish_submission(submission); });
+    }
+    relay_.publish_watermark(batch.source, batch.watermark.value_or(kMinTime));
+  }
+  submission->result.commit_point =
+      std::max(submission->result.commit_point, view_.commit_point.time());
+  call_once(submission->done, std::move(submission->result));
+}
+
+void ReadingRouter::schedule_retry(
+    const std::shared_ptr<Submission>& submission, const std::string& obstacle,
+    TaskQueue::Task retry) {
+  const Duration remaining = get_remaining_time(*submission);
+  const Duration delay =
+      std::clamp((kRequestTimeout - remaining) / 8, kRetryDelay, kMaxRetryDelay);
+  if (remaining <= 2 * delay) {
+    return call_once(submission->done, absl::UnavailableError(obstacle));
+  }
+  context_.tasks.schedule_timer(delay, std::move(retry));
+}
+
+Duration ReadingRouter::get_remaining_time(const Submission& submission) const {
+  return submission.start_time + kRequestTimeout - context_.get_running_time();
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "ingest/batch.h"
+#include "ingest/ingest.pb.h"
+#include "ingest/watermark_relay.h"
+
+namespace twinwarp {
+
+// Takes a client's batch on any node, sends each reading to its primary, and
+// publishes the batch's watermark once all are decided.
+class ReadingRouter {
+ public:
+  ReadingRouter(const NodeContext& context, const ClusterView& view,
+                WatermarkRelay& relay)
+      : context_(context), view_(view), relay_(relay) {}
+
+  void submit_readings(IngestBatch batch, Callback<IngestResult> done);
+
+  // Resends what waits for a primary that the new epoch no longer has.
+  void start_epoch();
+
+ private:
+  struct Submission {
+    IngestBatch batch;
+    // Empty once it has been called.
+    Callback<IngestResult> done;
+    Time start_time = 0;
+    IngestResult result;
+    std::size_t undecided_count = 0;
+  };
+  // Some readings of a submission.
+  struct Part {
+    std::shared_ptr<Submission> submission;
+    std::vector<std::uint32_t> positions;
+    // An earlier attempt had an unknown outcome.
+    bool may_be_stored = false;
+    NodeIndex primary = 0;
+  };
+
+  void route_part(Part part);
+  void send_part(Part part);
+  void handle_reply(Part part, const absl::StatusOr<pb::AdmitReply>& reply);
+  void finish_submission(const std::shared_ptr<Submission>& submission);
+  // Runs `retry` after a delay, or fails the submission at its deadline.
+  void schedule_retry(const std::shared_ptr<Submission>& submission,
+                      const std::string& obstacle, TaskQueue::Task retry);
+  Duration get_remaining_time(const Submission& submission) const;
+
+  const NodeContext& context_;
+  const ClusterView& view_;
+  WatermarkRelay& relay_;
+  std::uint64_t last_part_id_ = 0;
+  std::map<std::uint64_t, Part> sent_parts_;
+};
+
+}  // namespace twinwarp

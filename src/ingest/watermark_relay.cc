@@ -1,0 +1,113 @@
+#include "ingest/watermark_relay.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/source_table.h"
+
+namespace twinwarp {
+namespace {
+
+// Bounds the coordinator's load, whatever the number of sources.
+constexpr Duration kSendInterval = 4 * kMillisecond;
+
+}  // namespace
+
+WatermarkRelay::WatermarkRelay(
+    const NodeContext& context, const ClusterView& view,
+    const ClusterClock& clock, CoordinatorClient& coordinator,
+    std::function<void(const pb::Watermarks&)> deliver)
+    : context_(context),
+      view_(view),
+      clock_(clock),
+      coordinator_(coordinator),
+      deliver_(std::move(deliver)) {
+  context.messenger.register_receiver<pb::Watermarks>(
+      [this](Peer, pb::Watermarks& watermarks) {
+        for (const pb::Watermarks::Entry& entry : watermarks.entries()) {
+          queue_watermark(entry.source(), entry.time());
+        }
+      });
+}
+
+void WatermarkRelay::register_source(const std::string& source, Time watermark,
+                                     StatusCallback done) {
+  const auto holder = holders_.find(source);
+  if ((holder != holders_.end() && holder->second >= view_.source_version) ||
+      watermark < clock_.get_time() - kCurrentSourceLag) {
+    return done(absl::OkStatus());
+  }
+  pb::HoldRequest request;
+  request.set_source(source);
+  coordinator_.call_coordinator<pb::HoldReply>(
+      request, kRequestTimeout,
+      [this, source,
+       done = std::move(done)](const absl::StatusOr<pb::HoldReply>& reply) {
+        if (reply.ok()) holders_[source] = reply->source_version();
+        done(reply.status());
+      });
+}
+
+void WatermarkRelay::close_source(const std::string& source,
+                                  StatusCallback done) {
+  published_.erase(source);
+  pb::CloseSourceRequest request;
+  request.set_source(source);
+  coordinator_.call_coordinator<pb::Empty>(
+      request, kRequestTimeout,
+      [done = std::move(done)](const absl::StatusOr<pb::Empty>& reply) {
+        done(reply.status());
+      });
+}
+
+void WatermarkRelay::publish_watermark(const std::string& source,
+                                       Time watermark) {
+  if (Published& last = published_[source]; watermark >= last.watermark) {
+    last = {watermark, context_.get_running_time()};
+  }
+  queue_watermark(source, watermark);
+}
+
+void WatermarkRelay::start_epoch(NodeIndex parent) {
+  parent_ = parent;
+  for (const auto& [source, last] : published_) {
+    queue_watermark(source, last.watermark);
+  }
+}
+
+void WatermarkRelay::flush_watermarks() {
+  if (unsent_.empty() || !parent_) return;
+  const Time now = context_.get_running_time();
+  const bool is_root = parent_ == context_.get_index();
+  if (now < next_send_time_ && !is_root) return;
+  next_send_time_ = now + kSendInterval;
+  pb::Watermarks watermarks;
+  for (const auto& [source, time] : std::exchange(unsent_, {})) {
+    pb::Watermarks::Entry& entry = *watermarks.add_entries();
+    entry.set_source(source);
+    entry.set_time(time);
+  }
+  if (is_root) {
+    deliver_(watermarks);
+  } else {
+    context_.messenger.send_message(*parent_, watermarks);
+  }
+
+  if (now < next_expiry_time_) return;
+  const Duration max_hold = context_.get_settings().max_hold();
+  next_expiry_time_ = now + max_hold;
+  std::erase_if(published_, [&](const auto& entry) {
+    return entry.second.running_time < now - max_hold;
+  });
+  std::erase_if(holders_, [this](const auto& entry) {
+    return entry.second < view_.source_version;
+  });
+}
+
+void WatermarkRelay::queue_watermark(const std::string& source,
+                                     Time watermark) {
+  Time& unsent = unsent_.try_emplace(source, watermark).first->second;
+  unsent = std::max(unsent, watermark);
+}
+
+}  // namespace twinwarp

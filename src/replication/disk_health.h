@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "storage/storage.h"
+
+namespace twinwarp {
+
+// The space that is kept free of new readings, so that commits, recovery and
+// compaction can still write.
+inline std::uint64_t get_reserved_bytes(const DiskSpace& space) {
+  return std::min(std::uint64_t{256} << 20, space.total_bytes / 8);
+}
+
+inline bool is_disk_full(const DiskSpace& space) {
+  return space.free_bytes < get_reserved_bytes(space);
+}
+
+inline bool is_disk_nearly_full(const DiskSpace& space) {
+  return space.free_bytes <
+         std::max(3 * get_reserved_bytes(space), space.total_bytes / 10);
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,112 @@
+#include "replication/log_writer.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "cluster/placement.h"
+#include "history/codec.h"
+
+namespace twinwarp {
+namespace {
+
+// A silent replica or a slow disk is reported sooner, by other means.
+constexpr Duration kAppendTimeout = 5 * kSecond;
+
+}  // namespace
+
+LogWriter::LogWriter(const NodeContext& context,
+                     const pb::Configuration& configuration,
+                     ReplicaStore& replicas, PeerMonitor& monitor)
+    : context_(context),
+      epoch_(configuration.epoch()),
+      replicas_(replicas),
+      monitor_(monitor),
+      lp_groups_(context.model.lp_count) {
+  for (const LpIndex lp : list_primary_lps(configuration, context.get_index())) {
+    const auto& nodes = get_replicas(configuration, lp);
+    lp_groups_[lp] = &groups_[{nodes.begin() + 1, nodes.end()}];
+    lp_groups_[lp]->lps.push_back(lp);
+  }
+}
+
+void LogWriter::write_readings(const ReadingSet& readings) {
+  for (const Reading& reading : readings) {
+    const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
+    append_reading(reading, *get_append(lp).mutable_readings());
+  }
+  for (auto& [backups, group] : groups_) {
+    if (group.append.has_readings()) {
+      send_append(backups, std::exchange(group.append, {}));
+    }
+  }
+}
+
+void LogWriter::write_commit_batch(Time time) {
+  for (auto& [backups, group] : groups_) {
+    group.append.mutable_covered_lps()->Add(group.lps.begin(), group.lps.end());
+    group.append.set_covered_time(time);
+    send_append(backups, std::exchange(group.append, {}));
+  }
+}
+
+void LogWriter::record_state(Time time, ObjectIndex object,
+                             std::string_view state) {
+  append_change(
+      {time, {object, std::string(state)}},
+      *get_append(context_.model.object_lps[object]).mutable_changes());
+}
+
+void LogWriter::record_event(const Event& event) {
+  append_event(
+      event,
+      *get_append(context_.model.object_lps[event.receiver]).mutable_events());
+}
+
+void LogWriter::await_durable(StatusCallback done) {
+  if (writes_.empty() || !status_.ok()) return done(status_);
+  writes_.back().waiters.push_back(std::move(done));
+}
+
+void LogWriter::send_append(const std::vector<NodeIndex>& backups,
+                            pb::Append append) {
+  if (!status_.ok()) return;
+  append.set_epoch(epoch_);
+  Write& write = writes_.emplace_back(Write{backups.size() + 1});
+  for (const NodeIndex node : backups) {
+    context_.messenger.call_peer<pb::Empty>(
+        node, Lane::kLive, append, kAppendTimeout,
+        lifetime_.guard_callback(
+            [this, node, &write](const absl::StatusOr<pb::Empty>& reply) {
+              if (!reply.ok()) return fail_writes(node, reply.status());
+              finish_copy(write);
+            }));
+  }
+  replicas_.append_history(std::move(append));
+  replicas_.await_durable(
+      lifetime_.guard_callback([this, &write] { finish_copy(write); }));
+}
+
+void LogWriter::finish_copy(Write& write) {
+  --write.awaited_count;
+  while (!writes_.empty() && writes_.front().awaited_count == 0) {
+    const auto waiters = std::move(writes_.front().waiters);
+    writes_.pop_front();
+    for (const StatusCallback& done : waiters) done(absl::OkStatus());
+  }
+}
+
+void LogWriter::fail_writes(NodeIndex node, const absl::Status& error) {
+  // A replica that refuses is in a later epoch, or fails the next ping.
+  if (absl::IsUnavailable(error)) monitor_.suspect_peer(node);
+  status_ = absl::UnavailableError(
+      fmt::format("node {} cannot write to its replica: {}",
+                  context_.get_index(), std::string(error.message())));
+  for (Write& write : writes_) {
+    for (const StatusCallback& done : std::exchange(write.waiters, {})) {
+      done(status_);
+    }
+  }
+}
+
+}  // namespace twinwarp

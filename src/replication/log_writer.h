@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "cluster/peer_monitor.h"
+#include "kernel/time_warp_engine.h"
+#include "replication/replica_store.h"
+
+namespace twinwarp {
+
+// Writes the history of a primary's LPs to all their replicas, for one epoch.
+// Writes complete in order, and none completes after one has failed, so a
+// durable commit batch implies that the readings before it are durable.
+class LogWriter : public CommitSink {
+ public:
+  LogWriter(const NodeContext& context, const pb::Configuration& configuration,
+            ReplicaStore& replicas, PeerMonitor& monitor);
+
+  // An error once a write has failed; only a new epoch repairs that.
+  const absl::Status& get_status() const { return status_; }
+
+  // Both write the local replicas at once.
+  void write_readings(const ReadingSet& readings);
+  // Writes what was recorded since the last call as the batch through `time`.
+  void write_commit_batch(Time time);
+
+  void record_state(Time time, ObjectIndex object,
+                    std::string_view state) override;
+  void record_event(const Event& event) override;
+
+  // Calls `done`, possibly at once, when all writes so far are durable on every
+  // replica or one has failed.
+  void await_durable(StatusCallback done);
+
+ private:
+  // The LPs that have the same replicas.
+  struct Group {
+    std::vector<LpIndex> lps;
+    pb::Append append;
+  };
+  struct Write {
+    std::size_t awaited_count = 0;
+    std::vector<StatusCallback> waiters;
+  };
+
+  pb::Append& get_append(LpIndex lp) { return lp_groups_[lp]->append; }
+  void send_append(const std::vector<NodeIndex>& backups, pb::Append append);
+  void finish_copy(Write& write);
+  void fail_writes(NodeIndex node, const absl::Status& error);
+
+  const NodeContext& context_;
+  const std::uint64_t epoch_;
+  ReplicaStore& replicas_;
+  PeerMonitor& monitor_;
+  // Keyed by the other replicas.
+  std::map<std::vector<NodeIndex>, Group> groups_;
+  std::vector<Group*> lp_groups_;
+  // References to elements stay valid: it changes only at its ends.
+  std::deque<Write> writes_;
+  absl::Status status_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,213 @@
+#include "replication/replica_store.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "history/codec.h"
+#include "history/storage_key.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr char kLogPrefix = 'l';
+constexpr int kTruncationsPerSegment = 2;
+
+// Erases the changes made, and the events sent, at the times that match.
+template <typename Predicate>
+void erase_batches(Segment& tail, Predicate matches) {
+  std::erase_if(tail.changes,
+                [&](const StateChange& change) { return matches(change.time); });
+  std::erase_if(tail.events,
+                [&](const Event& event) { return matches(event.send_time); });
+}
+
+}  // namespace
+
+ReplicaStore::ReplicaStore(const NodeContext& context, SegmentStore& segments)
+    : context_(context),
+      segments_(segments),
+      replicas_(context.model.lp_count) {
+  record_.set_commit_time(context.genesis.start_time());
+  context.storage.scan(
+      encode_key(kLogPrefix, {}), get_prefix_end(kLogPrefix),
+      [this](std::string_view key, std::string_view value) {
+        pb::LogRecord record;
+        if (!record.ParseFromArray(value.data(),
+                                   static_cast<int>(value.size())) ||
+            (sequence_ != 0 && decode_key(key) != sequence_)) {
+          throw StorageError("the log has a damaged or missing record");
+        }
+        sequence_ = decode_key(key);
+        for (const auto& entry : record.entries()) apply_entry(entry);
+        record.clear_entries();
+        record_ = std::move(record);
+        ++sequence_;
+        return true;
+      });
+}
+
+Duration ReplicaStore::get_write_delay() const {
+  return write_start_times_.empty()
+             ? 0
+             : context_.get_running_time() - write_start_times_.front();
+}
+
+void ReplicaStore::record_commit_time(Time time) {
+  record_.set_commit_time(std::max(time, record_.commit_time()));
+}
+
+void ReplicaStore::append_history(pb::Append append) {
+  apply_append(append);
+  *record_.add_entries()->mutable_append() = std::move(append);
+}
+
+void ReplicaStore::install_replica(pb::Reset reset) {
+  apply_reset(reset);
+  std::optional<Replica>& replica = replicas_[reset.lp()];
+  TWINWARP_CHECK(replica.has_value());
+  replica->is_trusted = true;
+  *record_.add_entries()->mutable_reset() = std::move(reset);
+}
+
+void ReplicaStore::drop_replica(LpIndex lp) {
+  erase_replica(lp);
+  record_.add_entries()->set_dropped_lp(lp);
+}
+
+bool ReplicaStore::has_complete_segment(LpIndex lp,
+                                        const pb::CommitPoint& commit) const {
+  const Replica* replica = find_replica(lp);
+  if (replica == nullptr) return false;
+  const Time end_time = context_.get_layout().get_end_time(replica->id);
+  return end_time <= commit.time() &&
+         replica->has_history(commit.epoch(), end_time);
+}
+
+void ReplicaStore::seal_segments(LpIndex lp, const pb::CommitPoint& commit) {
+  if (!has_complete_segment(lp, commit)) return;
+  Replica& replica = *replicas_[lp];
+  while (has_complete_segment(lp, commit)) seal_first_segment(replica);
+  // Logging the tail again lets the log be truncated. While a long backlog is
+  // committed, doing so for every segment would take quadratic time.
+  if (replica.sealed_reading_count < replica.tail.readings.size()) return;
+  replica.sealed_reading_count = 0;
+  replica.base_sequence = sequence_;
+  pb::Reset& reset = *record_.add_entries()->mutable_reset();
+  reset.set_lp(lp);
+  reset.set_epoch(replica.synced_epoch);
+  reset.set_covered_time(replica.covered_time);
+  reset.set_tail(encode_segment(replica.tail, kMaxTime));
+}
+
+void ReplicaStore::await_durable(std::function<void()> done) {
+  waiters_.push_back(std::move(done));
+}
+
+void ReplicaStore::flush_log() {
+  if (record_.entries().empty() && waiters_.empty()) return;
+  WriteBatch batch;
+  batch.put(encode_key(kLogPrefix, {sequence_}), record_.SerializeAsString());
+  truncate_log(batch);
+  ++sequence_;
+  record_.clear_entries();
+  write_start_times_.push_back(context_.get_running_time());
+  context_.storage.write(std::move(batch),
+                         [this, waiters = std::exchange(waiters_, {})] {
+                           write_start_times_.pop_front();
+                           for (const auto& done : waiters) done();
+                         });
+}
+
+void ReplicaStore::apply_entry(const pb::LogRecord::Entry& entry) {
+  if (entry.has_append()) return apply_append(entry.append());
+  if (entry.has_reset()) return apply_reset(entry.reset());
+  erase_replica(entry.dropped_lp());
+}
+
+// During replay, an LP has no replica until the record with its tail.
+void ReplicaStore::apply_append(const pb::Append& append) {
+  insert_readings(append.readings());
+  const std::vector<LpIndex>& object_lps = context_.model.object_lps;
+  for (StateChange& change : unpack_changes(append.changes())) {
+    if (auto& replica = replicas_[object_lps[change.state.object]]) {
+      replica->tail.changes.push_back(std::move(change));
+    }
+  }
+  for (const Event& event : unpack_events(append.events())) {
+    if (auto& replica = replicas_[object_lps[event.receiver]]) {
+      replica->tail.events.push_back(event);
+    }
+  }
+  for (const LpIndex lp : append.covered_lps()) {
+    if (auto& replica = replicas_[lp]) {
+      replica->covered_time = append.covered_time();
+    }
+  }
+}
+
+void ReplicaStore::apply_reset(const pb::Reset& reset) {
+  std::optional<Replica>& replica = replicas_[reset.lp()];
+  if (!reset.tail().empty()) {
+    absl::StatusOr<Segment> tail = decode_segment(reset.tail());
+    if (!tail.ok()) throw StorageError(tail.status().ToString());
+    erase_replica(reset.lp());
+    reading_count_ += tail->readings.size();
+    const SegmentId id = context_.get_layout().find_segment(
+        reset.lp(), tail->checkpoint.snapshot.time + 1);
+    replica = {.tail = *std::move(tail), .id = id, .base_sequence = sequence_};
+  }
+  if (!replica) return;
+  replica->synced_epoch = reset.epoch();
+  replica->covered_time = reset.covered_time();
+  erase_batches(replica->tail,
+                [&](Time time) { return time > reset.covered_time(); });
+  insert_readings(reset.readings());
+}
+
+void ReplicaStore::erase_replica(LpIndex lp) {
+  std::optional<Replica>& replica = replicas_[lp];
+  if (replica) reading_count_ -= replica->tail.readings.size();
+  replica.reset();
+}
+
+void ReplicaStore::insert_readings(const pb::Readings& readings) {
+  for (const Reading& reading : unpack_readings(readings)) {
+    auto& replica = replicas_[context_.model.get_sensor_lp(reading.sensor)];
+    if (replica && replica->tail.readings.insert(reading).second) {
+      ++reading_count_;
+    }
+  }
+}
+
+void ReplicaStore::seal_first_segment(Replica& replica) {
+  Segment& tail = replica.tail;
+  const Time end_time = context_.get_layout().get_end_time(replica.id);
+  segments_.store_segment(replica.id, encode_segment(tail, end_time), {});
+  ++replica.id.index;
+  tail.checkpoint = restore_lp(tail, end_time);
+  erase_batches(tail, [end_time](Time time) { return time <= end_time; });
+  const std::size_t initial_count = tail.readings.size();
+  tail.readings.erase(tail.readings.cbegin(),
+                      find_reading_after(tail.readings, end_time));
+  const std::size_t sealed_count = initial_count - tail.readings.size();
+  reading_count_ -= sealed_count;
+  // An empty segment counts too, so that the log is always truncated in the end.
+  replica.sealed_reading_count += sealed_count + 1;
+}
+
+void ReplicaStore::truncate_log(WriteBatch& batch) {
+  const Time now = context_.get_running_time();
+  if (now < next_truncation_time_) return;
+  next_truncation_time_ =
+      now + context_.get_settings().segment_duration() / kTruncationsPerSegment;
+  std::uint64_t needed = sequence_;
+  for (const std::optional<Replica>& replica : replicas_) {
+    if (replica) needed = std::min(needed, replica->base_sequence);
+  }
+  if (needed <= first_sequence_) return;
+  batch.erase_range(encode_key(kLogPrefix, {first_sequence_}),
+                    encode_key(kLogPrefix, {needed}));
+  first_sequence_ = needed;
+}
+
+}  // namespace twinwarp

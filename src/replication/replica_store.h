@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "cluster/node_context.h"
+#include "history/segment_store.h"
+#include "replication/replication.pb.h"
+
+namespace twinwarp {
+
+// One node's copy of the unsealed history of an LP.
+struct Replica {
+  // Whether the tail holds the committed history through `time`, given that
+  // `time` was committed in `epoch` or earlier.
+  bool has_history(std::uint64_t epoch, Time time) const {
+    return synced_epoch >= epoch && covered_time >= time;
+  }
+
+  // Starts with the checkpoint of segment `id`, and has all that followed it.
+  Segment tail;
+  SegmentId id;
+  // The epoch whose recovery last installed this replica.
+  std::uint64_t synced_epoch = 0;
+  // The end of the last commit batch, which may be uncommitted.
+  Time covered_time = 0;
+  // It was installed after this node started, so it has lost no write.
+  bool is_trusted = false;
+  // The first log record that is needed to rebuild the tail.
+  std::uint64_t base_sequence = 0;
+  // The number of readings sealed since that record.
+  std::size_t sealed_reading_count = 0;
+};
+
+// All replicas of a node: their tails in memory, and one log on disk from which
+// a restart rebuilds them. Changes take effect in memory at once.
+class ReplicaStore {
+ public:
+  // Replays the log.
+  ReplicaStore(const NodeContext& context, SegmentStore& segments);
+
+  // Returns null if this node has no replica of `lp`.
+  const Replica* find_replica(LpIndex lp) const {
+    return replicas_[lp] ? &*replicas_[lp] : nullptr;
+  }
+  // The readings in all tails.
+  std::size_t get_reading_count() const { return reading_count_; }
+  // The highest values recorded on this disk.
+  std::uint64_t get_epoch() const { return record_.epoch(); }
+  Time get_commit_time() const { return record_.commit_time(); }
+  // How long the oldest unfinished write has taken so far.
+  Duration get_write_delay() const;
+
+  void record_epoch(std::uint64_t epoch) { record_.set_epoch(epoch); }
+  void record_commit_time(Time time);
+
+  // Requires: every LP in `append` has a replica here.
+  void append_history(pb::Append append);
+  // Makes the replica trusted. Requires: a replica, or a tail in `reset`.
+  void install_replica(pb::Reset reset);
+  void drop_replica(LpIndex lp);
+
+  // Whether seal_segments would seal any.
+  bool has_complete_segment(LpIndex lp, const pb::CommitPoint& commit) const;
+  // Moves the segments of `lp` that end by `commit` to the SegmentStore.
+  void seal_segments(LpIndex lp, const pb::CommitPoint& commit);
+
+  // Calls `done` once all changes so far are durable; never within this call.
+  void await_durable(std::function<void()> done);
+  // Writes the changes since the last call as one record.
+  void flush_log();
+
+ private:
+  void apply_entry(const pb::LogRecord::Entry& entry);
+  void apply_append(const pb::Append& append);
+  void apply_reset(const pb::Reset& reset);
+  void erase_replica(LpIndex lp);
+  void insert_readings(const pb::Readings& readings);
+  void seal_first_segment(Replica& replica);
+  void truncate_log(WriteBatch& batch);
+
+  const NodeContext& context_;
+  SegmentStore& segments_;
+  // Indexed by LP.
+  std::vector<std::optional<Replica>> replicas_;
+  std::size_t reading_count_ = 0;
+  // The next record, and who waits for it.
+  pb::LogRecord record_;
+  std::uint64_t sequence_ = 0;
+  std::vector<std::function<void()>> waiters_;
+  std::deque<Time> write_start_times_;
+  std::uint64_t first_sequence_ = 0;
+  Time next_truncation_time_ = 0;
+};
+
+}  // namespace twinwarp

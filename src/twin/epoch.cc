@@ -1,0 +1,200 @@
+#include "twin/epoch.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "replication/disk_health.h"
+
+namespace twinwarp {
+
+Epoch::Active::Active(Epoch& epoch)
+    : writer(epoch.context_, epoch.get_configuration(), epoch.state_.replicas,
+             epoch.monitor_),
+      admission(epoch.context_, epoch.state_.view, epoch.state_.clock,
+                epoch.state_.replicas, epoch.state_.loader, writer,
+                [&epoch](const Reading& reading) {
+                  ++epoch.statistics_.admitted_reading_count;
+                  epoch.timeline_->add_reading(reading);
+                }),
+      maintainer(epoch.context_, epoch.state_.view, epoch.state_.replicas,
+                 epoch.state_.segments, epoch.state_.loader) {}
+
+Epoch::Epoch(const NodeContext& context, NodeState& state,
+             pb::Directive recover, NodeStatistics& statistics)
+    : context_(context),
+      state_(state),
+      recover_(std::move(recover)),
+      statistics_(statistics),
+      initial_statistics_(statistics),
+      monitor_(context, get_configuration()),
+      tree_(context, get_configuration()) {
+  watch_partners();
+  tree_.forward_directive(recover_);
+  start_recovery();
+}
+
+void Epoch::handle_directive(const pb::Directive& directive) {
+  tree_.forward_directive(directive);
+  ClusterView& view = state_.view;
+  view.record_commit(get_number(), directive.commit_time());
+  view.source_version = directive.source_version();
+  state_.replicas.record_commit_time(directive.commit_time());
+  is_history_complete_ = directive.is_history_complete();
+  if (!active_) {
+    view.configuration = get_configuration();
+    recoveries_.clear();
+    monitor_.unwatch_peers();
+    watch_partners();
+    active_.emplace(*this);
+  }
+  active_->admission.record_commit(directive.commit_time());
+
+  if (directive.has_wave()) {
+    active_->admission.close_time(directive.wave().close_time());
+    timeline_->close_time(directive.wave().close_time());
+    unanswered_wave_ = directive.wave().number();
+    return;
+  }
+  ++statistics_.commit_round_count;
+  timeline_->commit_through(directive.persist().time(), active_->writer);
+  active_->writer.write_commit_batch(directive.persist().time());
+  active_->writer.await_durable([this](const absl::Status& status) {
+    if (status.ok()) tree_.add_own_report({});
+  });
+}
+
+void Epoch::handle_batch(NodeIndex sender, const pb::EventBatch& batch) {
+  // The sender has seen the activation, which followed this node's recovery.
+  timeline_->receive_batch(sender, batch);
+}
+
+void Epoch::admit_readings(const pb::AdmitRequest& request,
+                           Callback<pb::AdmitReply> reply) {
+  active_->admission.admit_readings(request, std::move(reply));
+}
+
+absl::StatusOr<pb::SpeculativeReply> Epoch::read_state(
+    ObjectIndex object) const {
+  const LpIndex lp = context_.model.object_lps[object];
+  if (get_primary(get_configuration(), lp) != context_.get_index()) {
+    return absl::UnavailableError(fmt::format(
+        "node {} is not the primary of LP {}", context_.get_index(), lp));
+  }
+  pb::SpeculativeReply reply = timeline_->read_state(object);
+  reply.set_commit_time(std::min(reply.time(), state_.view.commit_point.time()));
+  return reply;
+}
+
+void Epoch::tick() {
+  monitor_.tick(is_disk_full(context_.storage.get_space()) ||
+                state_.replicas.get_write_delay() >
+                    context_.get_failure_timeout());
+  if (!active_) return;
+  timeline_->advance_horizon();
+  active_->admission.abort_requests(context_.get_running_time() -
+                                    kRequestTimeout);
+  active_->maintainer.tick(is_history_complete_);
+  update_statistics();
+}
+
+bool Epoch::run_slice() {
+  if (!active_) return false;
+  const bool has_work = timeline_->run_slice();
+  if (const auto wave = std::exchange(unanswered_wave_, std::nullopt)) {
+    report_wave(*wave);
+  }
+  return has_work;
+}
+
+void Epoch::abort_requests() {
+  if (active_) active_->admission.abort_requests(kMaxTime);
+}
+
+void Epoch::watch_partners() {
+  monitor_.watch_peer(get_parent());
+  for (const NodeIndex child : tree_.get_position().children) {
+    monitor_.watch_peer(child);
+  }
+  for (const LpIndex lp :
+       list_primary_lps(get_configuration(), context_.get_index())) {
+    for (const NodeIndex node : get_replicas(get_configuration(), lp)) {
+      monitor_.watch_peer(node);
+    }
+  }
+}
+
+void Epoch::start_recovery() {
+  recovering_count_ = 1;
+  if (const Time announced = state_.replicas.get_commit_time();
+      announced > recover_.commit_time()) {
+    return finish_lp_recovery(absl::DataLossError(fmt::format(
+        "the control nodes have commit point {}, but node {} was told {}",
+        format_time(recover_.commit_time()), context_.get_index(),
+        format_time(announced))));
+  }
+  state_.view.record_commit(recover_.recover().previous().epoch(),
+                            recover_.commit_time());
+  for (const LpIndex lp :
+       list_primary_lps(get_configuration(), context_.get_index())) {
+    ++recovering_count_;
+    recoveries_.emplace_back(context_, recover_, monitor_, lp,
+                             std::bind_front(&Epoch::finish_lp_recovery, this));
+  }
+  finish_lp_recovery(absl::OkStatus());
+}
+
+void Epoch::finish_lp_recovery(const absl::Status& status) {
+  if (!status.ok() && recovery_report_.problems_size() < kMaxProblemCount) {
+    recovery_report_.add_problems(std::string(status.message()));
+  }
+  if (--recovering_count_ > 0) return;
+  if (recovery_report_.problems().empty()) {
+    timeline_ = std::make_unique<LiveTimeline>(
+        context_, get_configuration(), state_.replicas, state_.clock, monitor_,
+        recover_.commit_time());
+  }
+  tree_.add_own_report(std::move(recovery_report_));
+}
+
+void Epoch::report_wave(std::uint64_t wave) {
+  const GvtReport gvt = timeline_->report_gvt(wave);
+  const TimeWarpStatistics engine = timeline_->get_statistics();
+  pb::Report report;
+  report.set_minimum_time(gvt.minimum_time);
+  report.set_in_flight_count(gvt.in_flight_count);
+  report.set_missing_segment_count(active_->maintainer.get_missing_count());
+  report.set_committed_event_count(engine.committed_count);
+  report.set_rolled_back_count(engine.rolled_back_count);
+  add_warnings(report);
+  tree_.add_own_report(std::move(report));
+}
+
+void Epoch::add_warnings(pb::Report& report) const {
+  if (const DiskSpace space = context_.storage.get_space();
+      is_disk_nearly_full(space)) {
+    report.add_problems(fmt::format(
+        "the disk of node {} is {}: {} MiB are free", context_.get_index(),
+        is_disk_full(space) ? "full" : "nearly full", space.free_bytes >> 20));
+  }
+  if (!active_->maintainer.get_problem().empty()) {
+    report.add_problems(active_->maintainer.get_problem());
+  }
+}
+
+void Epoch::update_statistics() {
+  const TimeWarpStatistics engine = timeline_->get_statistics();
+  const NodeStatistics& initial = initial_statistics_;
+  statistics_.executed_event_count =
+      initial.executed_event_count + engine.executed_count;
+  statistics_.committed_event_count =
+      initial.committed_event_count + engine.committed_count;
+  statistics_.rolled_back_count =
+      initial.rolled_back_count + engine.rolled_back_count;
+  statistics_.remote_anti_message_count =
+      initial.remote_anti_message_count + engine.remote_anti_message_count;
+  statistics_.engine_memory_bytes = engine.memory_bytes;
+  statistics_.missing_segment_count = active_->maintainer.get_missing_count();
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <list>
+#include <optional>
+
+#include "cluster/peer_monitor.h"
+#include "cluster/tree_reducer.h"
+#include "ingest/reading_admission.h"
+#include "replication/history_maintainer.h"
+#include "replication/log_writer.h"
+#include "replication/lp_recovery.h"
+#include "twin/live_timeline.h"
+#include "twin/node_state.h"
+#include "twin/twin_service.h"
+
+namespace twinwarp {
+
+// This node's part in one epoch: recovers its LPs, and once the epoch is
+// activated admits their readings, simulates them and answers commit rounds.
+// It must be destroyed before a later epoch changes a replica.
+class Epoch {
+ public:
+  // Forwards `recover` and starts the recovery. `statistics` accumulates.
+  Epoch(const NodeContext& context, NodeState& state, pb::Directive recover,
+        NodeStatistics& statistics);
+
+  std::uint64_t get_number() const { return recover_.epoch(); }
+  NodeIndex get_parent() const { return tree_.get_position().parent; }
+  bool is_active() const { return active_.has_value(); }
+  bool is_connected() const { return monitor_.is_connected(); }
+
+  // For a Wave or Persist step. The first one activates the epoch.
+  void handle_directive(const pb::Directive& directive);
+  void handle_report(const pb::Report& report) {
+    tree_.add_child_report(report);
+  }
+  void handle_batch(NodeIndex sender, const pb::EventBatch& batch);
+  void handle_link_failure(NodeIndex peer) { monitor_.suspect_peer(peer); }
+
+  // Both require is_active().
+  void admit_readings(const pb::AdmitRequest& request,
+                      Callback<pb::AdmitReply> reply);
+  absl::StatusOr<pb::SpeculativeReply> read_state(ObjectIndex object) const;
+
+  void tick();
+  // Returns whether work remains.
+  bool run_slice();
+  // Fails the requests in progress.
+  void abort_requests();
+
+ private:
+  // What exists once the epoch is activated.
+  struct Active {
+    explicit Active(Epoch& epoch);
+
+    LogWriter writer;
+    ReadingAdmission admission;
+    HistoryMaintainer maintainer;
+  };
+
+  const pb::Configuration& get_configuration() const {
+    return recover_.recover().next();
+  }
+  void watch_partners();
+  void start_recovery();
+  void finish_lp_recovery(const absl::Status& status);
+  void report_wave(std::uint64_t wave);
+  void add_warnings(pb::Report& report) const;
+  void update_statistics();
+
+  const NodeContext& context_;
+  NodeState& state_;
+  const pb::Directive recover_;
+  NodeStatistics& statistics_;
+  const NodeStatistics initial_statistics_;
+  PeerMonitor monitor_;
+  TreeReducer tree_;
+
+  std::list<LpRecovery> recoveries_;
+  std::size_t recovering_count_ = 0;
+  pb::Report recovery_report_;
+
+  // Null until the LPs are recovered.
+  std::unique_ptr<LiveTimeline> timeline_;
+  std::optional<Active> active_;
+  // A wave is answered after the next slice, which usually finishes its work.
+  std::optional<std::uint64_t> unanswered_wave_;
+  bool is_history_complete_ = false;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,150 @@
+#include "twin/live_timeline.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "cluster/placement.h"
+#include "history/codec.h"
+
+namespace twinwarp {
+namespace {
+
+// Each reading undoes up to this much of its object's future.
+constexpr Duration kLead = kSecond;
+// How far the timeline runs past the closed time while commit is stalled.
+constexpr Duration kMaxSpeculation = 5 * kSecond;
+constexpr Duration kUnboundedLead = kMinute;
+// The horizon moves in steps, so that a peer gets few and large batches.
+constexpr Duration kHorizonStep = 100 * kMillisecond;
+
+constexpr Duration kSliceDuration = kMillisecond;
+constexpr std::size_t kEventsPerClockCheck = 8;
+constexpr std::size_t kMaxSliceEventCount = 4096;
+
+Snapshot restore_lps(const std::vector<LpIndex>& lps,
+                     const ReplicaStore& replicas, Time time) {
+  std::vector<Snapshot> parts = {{.time = time}};
+  for (const LpIndex lp : lps) {
+    parts.push_back(restore_lp(replicas.find_replica(lp)->tail, time).snapshot);
+  }
+  return merge_snapshots(std::move(parts));
+}
+
+std::shared_ptr<const std::vector<WorkerIndex>> list_owners(
+    const PartitionedModel& model, const pb::Configuration& configuration) {
+  auto owners = std::make_shared<std::vector<WorkerIndex>>();
+  owners->reserve(model.object_lps.size());
+  for (const LpIndex lp : model.object_lps) {
+    owners->push_back(get_primary(configuration, lp));
+  }
+  return owners;
+}
+
+}  // namespace
+
+LiveTimeline::LiveTimeline(const NodeContext& context,
+                           const pb::Configuration& configuration,
+                           const ReplicaStore& replicas,
+                           const ClusterClock& clock, PeerMonitor& monitor,
+                           Time commit_time)
+    : context_(context),
+      epoch_(configuration.epoch()),
+      lps_(list_primary_lps(configuration, context.get_index())),
+      replicas_(replicas),
+      clock_(clock),
+      monitor_(monitor),
+      engine_(*context.model.model, restore_lps(lps_, replicas, commit_time),
+              list_owners(context.model, configuration), context.get_index(),
+              {.memory_budget_bytes = context.memory_budget_bytes / 8,
+               .records_history = true,
+               .cancels_aggressively = context.has_unbounded_optimism}),
+      final_time_(commit_time),
+      closed_time_(commit_time),
+      horizon_(commit_time) {}
+
+void LiveTimeline::add_reading(const Reading& reading) {
+  if (reading.time <= horizon_) engine_.add_reading(reading);
+}
+
+void LiveTimeline::close_time(Time time) {
+  closed_time_ = std::max(closed_time_, time);
+  advance_horizon();
+}
+
+void LiveTimeline::advance_horizon() {
+  const Time now = clock_.get_time();
+  const Time target = std::max(
+      closed_time_, context_.has_unbounded_optimism
+                        ? now + kUnboundedLead
+                        : std::min(now + kLead, closed_time_ + kMaxSpeculation));
+  if (horizon_ >= closed_time_ && target < horizon_ + kHorizonStep) return;
+  for (const LpIndex lp : lps_) {
+    for (const Reading& reading : get_readings_after(
+             replicas_.find_replica(lp)->tail.readings, horizon_)) {
+      if (reading.time > target) break;
+      engine_.add_reading(reading);
+    }
+  }
+  horizon_ = target;
+}
+
+void LiveTimeline::receive_batch(NodeIndex sender,
+                                 const pb::EventBatch& batch) {
+  // After a gap no GVT can be computed, and only a new epoch repairs that.
+  std::uint64_t& received_count = received_counts_[sender];
+  if (batch.sequence() != received_count) {
+    monitor_.watch_peer(sender);
+    return monitor_.suspect_peer(sender);
+  }
+  ++received_count;
+  engine_.receive_batch(sender, batch.messages());
+}
+
+bool LiveTimeline::run_slice() {
+  const Time end_time = context_.clock.get_monotonic_time() + kSliceDuration;
+  bool has_work = true;
+  for (std::size_t count = 0; has_work && count < kMaxSliceEventCount &&
+                              context_.clock.get_monotonic_time() < end_time;
+       count += kEventsPerClockCheck) {
+    has_work = engine_.run_events(horizon_, kEventsPerClockCheck) ==
+               kEventsPerClockCheck;
+  }
+  engine_.flush_batches([this](WorkerIndex receiver, std::string messages) {
+    pb::EventBatch batch;
+    batch.set_epoch(epoch_);
+    batch.set_sequence(sent_counts_[receiver]++);
+    batch.set_messages(std::move(messages));
+    monitor_.watch_peer(receiver);
+    context_.messenger.send_message(receiver, batch);
+  });
+  return has_work;
+}
+
+GvtReport LiveTimeline::report_gvt(std::uint64_t wave) {
+  GvtReport report = engine_.report_gvt(wave);
+  report.minimum_time = std::min(report.minimum_time, closed_time_ + 1);
+  return report;
+}
+
+void LiveTimeline::commit_through(Time time, CommitSink& sink) {
+  engine_.commit_through(time, &sink);
+  final_time_ = time;
+}
+
+pb::SpeculativeReply LiveTimeline::read_state(ObjectIndex object) const {
+  const PartitionedModel& model = context_.model;
+  const Time time = std::clamp(clock_.get_time(), final_time_, horizon_);
+  pb::SpeculativeReply reply;
+  reply.set_time(time);
+  reply.set_state(engine_.copy_state(object, time));
+  const Segment& tail = replicas_.find_replica(model.object_lps[object])->tail;
+  for (const Reading& reading : restore_lp(tail, time).last_readings) {
+    if (model.model->get_reading_receiver(reading.sensor) == object) {
+      append_reading(reading, *reply.mutable_last_readings());
+    }
+  }
+  return reply;
+}
+
+}  // namespace twinwarp

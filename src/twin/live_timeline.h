@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "cluster/cluster_clock.h"
+#include "cluster/peer_monitor.h"
+#include "kernel/time_warp_engine.h"
+#include "replication/replica_store.h"
+#include "twin/twin.pb.h"
+
+namespace twinwarp {
+
+// Simulates the LPs of which this node is the primary, for one epoch, a little
+// ahead of wall-clock. The readings stay in the replicas' tails, and enter the
+// engine only when the horizon reaches them.
+class LiveTimeline {
+ public:
+  // Starts from the replicas, which must be installed, at `commit_time`.
+  LiveTimeline(const NodeContext& context,
+               const pb::Configuration& configuration,
+               const ReplicaStore& replicas, const ClusterClock& clock,
+               PeerMonitor& monitor, Time commit_time);
+
+  // Call for each reading that is added to a tail.
+  void add_reading(const Reading& reading);
+  // No further reading at or before `time` will be added.
+  void close_time(Time time);
+  void advance_horizon();
+
+  void receive_batch(NodeIndex sender, const pb::EventBatch& batch);
+  // Executes about a millisecond of events and sends their messages. Returns
+  // whether more can be executed.
+  bool run_slice();
+
+  // Requires: run_slice was the last call that changed the timeline.
+  GvtReport report_gvt(std::uint64_t wave);
+  void commit_through(Time time, CommitSink& sink);
+
+  // Requires: this node is the primary of `object`.
+  pb::SpeculativeReply read_state(ObjectIndex object) const;
+  TimeWarpStatistics get_statistics() const { return engine_.get_statistics(); }
+
+ private:
+  const NodeContext& context_;
+  const std::uint64_t epoch_;
+  const std::vector<LpIndex> lps_;
+  const ReplicaStore& replicas_;
+  const ClusterClock& clock_;
+  PeerMonitor& monitor_;
+  TimeWarpEngine engine_;
+  // The engine has freed its history through this time.
+  Time final_time_;
+  Time closed_time_;
+  // The engine has every reading through this time.
+  Time horizon_;
+  std::map<NodeIndex, std::uint64_t> sent_counts_;
+  std::map<NodeIndex, std::uint64_t> received_counts_;
+};
+
+}  // namespace twinwarp

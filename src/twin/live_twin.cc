@@ -1,0 +1,206 @@
+#include "twin/live_twin.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "history/codec.h"
+#include "twin/history_client.h"
+
+namespace twinwarp {
+namespace {
+
+// Status must answer promptly in exactly the situations that it explains.
+constexpr Duration kStatusTimeout = 1500 * kMillisecond;
+
+}  // namespace
+
+LiveTwin::LiveTwin(const NodeContext& context)
+    : context_(context),
+      state_(context),
+      coordinator_(context),
+      relay_(context, state_.view, state_.clock, coordinator_,
+             [this](const pb::Watermarks& watermarks) {
+               if (control_node_) control_node_->record_watermarks(watermarks);
+             }),
+      router_(context, state_.view, relay_),
+      history_server_(context, state_),
+      participant_(context, state_, [this](NodeIndex parent) {
+        coordinator_.set_coordinator(state_.view.configuration.coordinator());
+        relay_.start_epoch(parent);
+        router_.start_epoch();
+      }) {
+  if (context.get_index() < context.get_voter_count()) {
+    control_node_.emplace(context, state_.clock);
+  }
+  context.messenger.register_service<pb::NamedRequest, pb::NamedReply>(
+      [this](Peer peer, pb::NamedRequest& request,
+             Callback<pb::NamedReply> reply) {
+        serve_call(peer.index, request, std::move(reply));
+      });
+}
+
+void LiveTwin::tick() {
+  participant_.tick();
+  if (control_node_) control_node_->tick();
+}
+
+void LiveTwin::flush_buffers() {
+  state_.replicas.flush_log();
+  relay_.flush_watermarks();
+}
+
+void LiveTwin::submit_readings(IngestBatch batch, Callback<IngestResult> done) {
+  router_.submit_readings(std::move(batch), std::move(done));
+}
+
+void LiveTwin::close_source(std::string source, StatusCallback done) {
+  relay_.close_source(source, std::move(done));
+}
+
+void LiveTwin::get_commit_point(Callback<Time> done) {
+  coordinator_.call_coordinator<pb::CommitPoint>(
+      pb::CommitPointRequest(), kRequestTimeout,
+      [this,
+       done = std::move(done)](const absl::StatusOr<pb::CommitPoint>& point) {
+        if (!point.ok()) return done(point.status());
+        state_.view.record_commit(point->epoch(), point->time());
+        done(state_.view.commit_point.time());
+      });
+}
+
+void LiveTwin::get_status(Callback<pb::ClusterStatus> done) {
+  coordinator_.call_coordinator<pb::ClusterStatus>(
+      pb::StatusRequest(), kStatusTimeout,
+      [this, done = std::move(done)](absl::StatusOr<pb::ClusterStatus> status) {
+        if (!status.ok()) return done(get_own_status(status.status()));
+        done(std::move(status));
+      });
+}
+
+void LiveTwin::register_history_function(std::string name,
+                                         HistoryFunction function) {
+  history_server_.register_function(std::move(name), std::move(function));
+}
+
+void LiveTwin::query_history(HistoryQuery query, Callback<HistoryResult> done) {
+  if (query.to <= state_.view.commit_point.time()) {
+    return query_committed(std::move(query), std::move(done));
+  }
+  get_commit_point([this, query = std::move(query), done = std::move(done)](
+                       const absl::StatusOr<Time>& commit_time) mutable {
+    if (!commit_time.ok()) return done(commit_time.status());
+    if (query.to > *commit_time) {
+      return done(absl::FailedPreconditionError(
+          fmt::format("time {} is after commit_point={}", format_time(query.to),
+                      format_time(*commit_time))));
+    }
+    query_committed(std::move(query), std::move(done));
+  });
+}
+
+void LiveTwin::read_speculative_state(ObjectIndex object,
+                                      Callback<SpeculativeState> done) {
+  if (absl::Status status = check_placement(); !status.ok()) return done(status);
+  request_state(object, context_.get_running_time() + kRequestTimeout, done);
+}
+
+void LiveTwin::set_drained(NodeIndex node, bool is_drained,
+                           StatusCallback done) {
+  pb::DrainRequest request;
+  request.set_node(node);
+  request.set_is_drained(is_drained);
+  coordinator_.call_coordinator<pb::Empty>(
+      request, kRequestTimeout,
+      [done = std::move(done)](const absl::StatusOr<pb::Empty>& reply) {
+        done(reply.status());
+      });
+}
+
+void LiveTwin::register_call(std::string name, CallHandler handler) {
+  call_handlers_[std::move(name)] = std::move(handler);
+}
+
+void LiveTwin::call_node(NodeIndex node, std::string name, std::string request,
+                         Duration timeout, Callback<std::string> done) {
+  pb::NamedRequest message;
+  message.set_name(std::move(name));
+  message.set_body(std::move(request));
+  context_.messenger.call_peer<pb::NamedReply>(
+      node, Lane::kBulk, message, timeout,
+      [done = std::move(done)](absl::StatusOr<pb::NamedReply> reply) {
+        if (!reply.ok()) return done(reply.status());
+        done(std::move(*reply->mutable_body()));
+      });
+}
+
+void LiveTwin::serve_call(NodeIndex caller, const pb::NamedRequest& request,
+                          Callback<pb::NamedReply> reply) {
+  const auto handler = call_handlers_.find(request.name());
+  if (handler == call_handlers_.end()) {
+    return reply(absl::UnimplementedError(fmt::format(
+        "node {} has no call \"{}\"", context_.get_index(), request.name())));
+  }
+  handler->second(caller, request.body(),
+                  [reply = std::move(reply)](absl::StatusOr<std::string> body) {
+                    if (!body.ok()) return reply(body.status());
+                    pb::NamedReply message;
+                    message.set_body(*std::move(body));
+                    reply(std::move(message));
+                  });
+}
+
+pb::ClusterStatus LiveTwin::get_own_status(const absl::Status& error) const {
+  pb::ClusterStatus status;
+  *status.mutable_configuration() = state_.view.configuration;
+  status.set_commit_point(std::max(state_.view.commit_point.time(),
+                                   state_.replicas.get_commit_time()));
+  status.set_now(state_.clock.get_time());
+  status.set_holding_commit(std::string(error.message()));
+  if (context_.get_replica_count() == 1) status.add_warnings(kOneNodeWarning);
+  return status;
+}
+
+void LiveTwin::query_committed(HistoryQuery query,
+                               Callback<HistoryResult> done) {
+  const Time first_time =
+      std::max(context_.genesis.start_time(),
+               state_.view.get_retention_floor(context_.get_settings()));
+  if (query.from < first_time) {
+    return done(absl::OutOfRangeError(
+        fmt::format("time {} is before the retained history, which begins at {}",
+                    format_time(query.from), format_time(first_time))));
+  }
+  if (absl::Status status = check_placement(); !status.ok()) return done(status);
+  run_history_query(context_, state_.view, std::move(query), std::move(done));
+}
+
+void LiveTwin::request_state(ObjectIndex object, Time deadline,
+                             const Callback<SpeculativeState>& done) {
+  pb::SpeculativeRequest request;
+  request.set_object(object);
+  context_.messenger.call_peer<pb::SpeculativeReply>(
+      get_primary(state_.view.configuration, context_.model.object_lps[object]),
+      Lane::kBulk, request,
+      std::min(context_.get_failure_timeout(),
+               deadline - context_.get_running_time()),
+      [=, this](absl::StatusOr<pb::SpeculativeReply> reply) {
+        if (reply.ok()) {
+          return done(SpeculativeState{reply->time(), reply->commit_time(),
+                                       std::move(*reply->mutable_state()),
+                                       unpack_readings(reply->last_readings())});
+        }
+        if (context_.get_running_time() >= deadline) return done(reply.status());
+        context_.tasks.schedule_timer(
+            kRetryDelay, [=, this] { request_state(object, deadline, done); });
+      });
+}
+
+absl::Status LiveTwin::check_placement() const {
+  if (state_.view.configuration.epoch() != 0) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("node {} has not joined an epoch", context_.get_index()));
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/control_node.h"
+#include "ingest/reading_router.h"
+#include "twin/history_server.h"
+#include "twin/participant.h"
+#include "twin/twin_service.h"
+
+namespace twinwarp {
+
+// Wires together the protocol components of a node that has a genesis, and
+// implements TwinService on them.
+class LiveTwin : public TwinService {
+ public:
+  explicit LiveTwin(const NodeContext& context);
+
+  void tick();
+  // Executes a slice of the simulation. Returns whether work remains.
+  bool run_slice() { return participant_.run_slice(); }
+  // Issues the buffered log writes and watermarks.
+  void flush_buffers();
+  // Whether this disk has taken part in an epoch.
+  bool has_started() const { return state_.replicas.get_epoch() > 0; }
+
+  NodeIndex get_node_index() const override { return context_.get_index(); }
+  const pb::Genesis& get_genesis() const override { return context_.genesis; }
+  const PartitionedModel& get_model() const override { return context_.model; }
+  const pb::Configuration& get_configuration() const override {
+    return state_.view.configuration;
+  }
+  NodeStatistics get_statistics() const override {
+    return participant_.get_statistics();
+  }
+  void submit_readings(IngestBatch batch, Callback<IngestResult> done) override;
+  void close_source(std::string source, StatusCallback done) override;
+  void get_commit_point(Callback<Time> done) override;
+  void get_status(Callback<pb::ClusterStatus> done) override;
+  void register_history_function(std::string name,
+                                 HistoryFunction function) override;
+  void query_history(HistoryQuery query, Callback<HistoryResult> done) override;
+  void read_speculative_state(ObjectIndex object,
+                              Callback<SpeculativeState> done) override;
+  void set_drained(NodeIndex node, bool is_drained,
+                   StatusCallback done) override;
+  void register_call(std::string name, CallHandler handler) override;
+  void call_node(NodeIndex node, std::string name, std::string request,
+                 Duration timeout, Callback<std::string> done) override;
+
+ private:
+  void serve_call(NodeIndex caller, const pb::NamedRequest& request,
+                  Callback<pb::NamedReply> reply);
+  pb::ClusterStatus get_own_status(const absl::Status& error) const;
+  void query_committed(HistoryQuery query, Callback<HistoryResult> done);
+  void request_state(ObjectIndex object, Time deadline,
+                     const Callback<SpeculativeState>& done);
+  absl::Status check_placement() const;
+
+  const NodeContext& context_;
+  NodeState state_;
+  std::optional<ControlNode> control_node_;
+  CoordinatorClient coordinator_;
+  WatermarkRelay relay_;
+  ReadingRouter router_;
+  HistoryServer history_server_;
+  Participant participant_;
+  std::map<std::string, CallHandler> call_handlers_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,155 @@
+#include "twin/participant.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace twinwarp {
+namespace {
+
+// Nodes that are cut off together still reach each other, so a long absence of
+// directives also counts as a lost connection.
+constexpr Duration kDirectiveTimeout = 5 * kSecond;
+
+}  // namespace
+
+Participant::Participant(const NodeContext& context, NodeState& state,
+                         std::function<void(NodeIndex)> on_activated)
+    : context_(context),
+      state_(state),
+      on_activated_(std::move(on_activated)),
+      replica_server_(context, state.replicas, [this] { end_epoch(); }) {
+  register_handlers();
+}
+
+void Participant::tick() {
+  if (epoch_) epoch_->tick();
+  const Time now = context_.get_running_time();
+  const bool is_connected = epoch_ && epoch_->is_connected();
+  state_.view.is_connected = is_connected && epoch_->is_active();
+  if (is_connected && now - directive_time_ < kDirectiveTimeout) {
+    next_join_time_ = now + context_.get_failure_timeout();
+  } else if (now >= next_join_time_) {
+    next_join_time_ = now + context_.get_failure_timeout() * 4 / 5;
+    request_join();
+  }
+}
+
+NodeStatistics Participant::get_statistics() const {
+  NodeStatistics statistics = statistics_;
+  statistics.unsealed_reading_count = state_.replicas.get_reading_count();
+  statistics.commit_point = state_.view.commit_point.time();
+  statistics.is_ready = state_.view.is_connected;
+  return statistics;
+}
+
+void Participant::register_handlers() {
+  Messenger& messenger = context_.messenger;
+  messenger.register_receiver<pb::Directive>(
+      [this](Peer, pb::Directive& directive) { handle_directive(directive); });
+  messenger.register_receiver<pb::Report>([this](Peer, pb::Report& report) {
+    if (Epoch* epoch = find_epoch(report.epoch())) epoch->handle_report(report);
+  });
+  messenger.register_receiver<pb::EventBatch>(
+      [this](Peer peer, pb::EventBatch& batch) {
+        if (Epoch* epoch = find_epoch(batch.epoch())) {
+          epoch->handle_batch(peer.index, batch);
+        }
+      });
+  messenger.add_failure_listener([this](NodeIndex peer) {
+    if (epoch_) epoch_->handle_link_failure(peer);
+  });
+  messenger.register_service<pb::AdmitRequest, pb::AdmitReply>(
+      [this](Peer, pb::AdmitRequest& request, Callback<pb::AdmitReply> reply) {
+        if (!is_active()) {
+          return reply(absl::FailedPreconditionError(describe_inactivity()));
+        }
+        epoch_->admit_readings(request, std::move(reply));
+      });
+  messenger.register_service<pb::SpeculativeRequest, pb::SpeculativeReply>(
+      [this](Peer, pb::SpeculativeRequest& request,
+             const Callback<pb::SpeculativeReply>& reply) {
+        if (!is_active()) {
+          return reply(absl::UnavailableError(describe_inactivity()));
+        }
+        reply(epoch_->read_state(request.object()));
+      });
+  messenger.register_service<pb::PingRequest, pb::PingReply>(
+      [this](Peer, pb::PingRequest&, const Callback<pb::PingReply>& reply) {
+        pb::PingReply result;
+        result.set_incarnation(context_.self.incarnation());
+        result.set_epoch(state_.replicas.get_epoch());
+        reply(result);
+      });
+  messenger.register_service<pb::ProbeRequest, pb::ProbeReply>(
+      [this](Peer, pb::ProbeRequest&, const Callback<pb::ProbeReply>& reply) {
+        pb::ProbeReply result;
+        *result.mutable_member() = context_.self;
+        result.set_epoch(state_.replicas.get_epoch());
+        reply(result);
+      });
+}
+
+Epoch* Participant::find_epoch(std::uint64_t number) const {
+  return epoch_ && epoch_->get_number() == number ? epoch_.get() : nullptr;
+}
+
+void Participant::handle_directive(pb::Directive& directive) {
+  const Time cluster_time = directive.now();
+  if (directive.has_recover()) {
+    if (!start_epoch(directive)) return;
+  } else if (Epoch* epoch = find_epoch(directive.epoch())) {
+    const bool was_active = epoch->is_active();
+    epoch->handle_directive(directive);
+    if (!was_active) {
+      state_.view.is_connected = true;
+      on_activated_(epoch->get_parent());
+    }
+  } else {
+    return;
+  }
+  directive_time_ = context_.get_running_time();
+  if (epoch_->get_parent() != context_.get_index()) {
+    state_.clock.set_time(cluster_time);
+  }
+}
+
+bool Participant::start_epoch(pb::Directive& directive) {
+  const pb::Configuration& next = directive.recover().next();
+  const pb::Member* self = find_member(next, context_.get_index());
+  if (self == nullptr || self->incarnation() != context_.self.incarnation() ||
+      !replica_server_.begin_epoch(directive.epoch())) {
+    return false;
+  }
+  for (const pb::Member& member : next.members()) {
+    context_.learn_address(member);
+  }
+  epoch_ = std::make_unique<Epoch>(context_, state_, std::move(directive),
+                                   statistics_);
+  return true;
+}
+
+void Participant::end_epoch() {
+  if (epoch_) epoch_->abort_requests();
+  epoch_.reset();
+  state_.view.is_connected = false;
+}
+
+std::string Participant::describe_inactivity() const {
+  return fmt::format("node {} is waiting for an epoch to start",
+                     context_.get_index());
+}
+
+void Participant::request_join() {
+  pb::JoinRequest request;
+  *request.mutable_member() = context_.self;
+  // A call, not a message, so that a dead connection is noticed and replaced.
+  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
+    context_.messenger.call_peer<pb::Empty>(
+        voter, Lane::kLive, request, context_.get_failure_timeout(),
+        [](const absl::StatusOr<pb::Empty>&) {});
+  }
+}
+
+}  // namespace twinwarp

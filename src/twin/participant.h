@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "replication/replica_server.h"
+#include "twin/epoch.h"
+
+namespace twinwarp {
+
+// Follows the coordinator from epoch to epoch, passes each message to the epoch
+// that it belongs to, and asks to join while this node is in none.
+class Participant {
+ public:
+  // `on_activated` receives this node's parent in each activated epoch.
+  Participant(const NodeContext& context, NodeState& state,
+              std::function<void(NodeIndex)> on_activated);
+
+  void tick();
+  // Returns whether work remains.
+  bool run_slice() { return epoch_ && epoch_->run_slice(); }
+  NodeStatistics get_statistics() const;
+
+ private:
+  void register_handlers();
+  // Returns null unless this node is in the epoch `number`.
+  Epoch* find_epoch(std::uint64_t number) const;
+  void handle_directive(pb::Directive& directive);
+  bool start_epoch(pb::Directive& directive);
+  void end_epoch();
+  bool is_active() const { return epoch_ && epoch_->is_active(); }
+  std::string describe_inactivity() const;
+  void request_join();
+
+  const NodeContext& context_;
+  NodeState& state_;
+  const std::function<void(NodeIndex)> on_activated_;
+  ReplicaServer replica_server_;
+  NodeStatistics statistics_;
+  std::unique_ptr<Epoch> epoch_;
+  Time directive_time_ = kLongAgo;
+  Time next_join_time_ = 0;
+};
+
+}  // namespace twinwarp

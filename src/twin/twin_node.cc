@@ -1,0 +1,177 @@
+#include "twin/twin_node.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <optional>
+#include <utility>
+
+#include "cluster/genesis_store.h"
+#include "twin/live_twin.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kTaskSliceDuration = kMillisecond;
+constexpr int kMaxSliceTaskCount = 16;
+
+}  // namespace
+
+class TwinNode::Implementation {
+ public:
+  Implementation(TwinNodeOptions options, const Clock& clock, Network& network,
+                 Storage& storage)
+      : options_(std::move(options)),
+        clock_(clock),
+        network_(network),
+        storage_(storage),
+        tasks_(clock),
+        messenger_(network, tasks_, options_.incarnation) {}
+
+  absl::Status start() {
+    TWINWARP_ASSIGN_OR_RETURN(std::optional<pb::Genesis> genesis,
+                              read_genesis(storage_, options_.index));
+    if (genesis) {
+      TWINWARP_RETURN_IF_ERROR(adopt_genesis(*std::move(genesis)));
+      start_twin();
+      return absl::OkStatus();
+    }
+    fetcher_.emplace(
+        messenger_, tasks_, options_.index, options_.node_count,
+        [this](pb::Genesis fetched) {
+          store_genesis(std::move(fetched), {}, [](const absl::Status& status) {
+            if (!status.ok()) spdlog::error("{}", status.ToString());
+          });
+        });
+    return absl::OkStatus();
+  }
+
+  void create_cluster(const pb::Genesis& genesis, StatusCallback done) {
+    if (genesis_.cluster_id() == genesis.cluster_id()) {
+      return storage_.write(
+          {}, [done = std::move(done)] { done(absl::OkStatus()); });
+    }
+    if (genesis_.cluster_id() != 0) {
+      return done(absl::AlreadyExistsError(
+          fmt::format("node {} belongs to cluster {:016x}", options_.index,
+                      genesis_.cluster_id())));
+    }
+    WriteBatch batch;
+    write_initial_register(genesis, genesis.start_time(), {}, batch);
+    store_genesis(genesis, std::move(batch), std::move(done));
+    if (genesis_.cluster_id() != 0) fetcher_.reset();
+  }
+
+  TwinService* get_service() { return twin_ ? &*twin_ : nullptr; }
+  Messenger& get_messenger() { return messenger_; }
+
+  void tick() {
+    tasks_.run_due_timers();
+    messenger_.expire_calls();
+    if (twin_) twin_->tick();
+  }
+
+  bool run_pending_work() {
+    const bool has_events = twin_ && twin_->run_slice();
+    flush_buffers();
+    if (!tasks_.has_tasks()) return has_events;
+    const Time end_time = clock_.get_monotonic_time() + kTaskSliceDuration;
+    for (int count = 0; count < kMaxSliceTaskCount && tasks_.has_tasks() &&
+                        clock_.get_monotonic_time() < end_time;
+         ++count) {
+      tasks_.run_next_task();
+    }
+    flush_buffers();
+    return has_events || tasks_.has_tasks();
+  }
+
+ private:
+  void flush_buffers() {
+    if (twin_) twin_->flush_buffers();
+    messenger_.flush_messages();
+  }
+
+  absl::Status adopt_genesis(pb::Genesis genesis) {
+    TWINWARP_ASSIGN_OR_RETURN(model_, options_.load_model(genesis));
+    genesis_ = std::move(genesis);
+    return absl::OkStatus();
+  }
+
+  void store_genesis(pb::Genesis genesis, WriteBatch batch,
+                     StatusCallback done) {
+    if (absl::Status status = adopt_genesis(std::move(genesis)); !status.ok()) {
+      return done(status);
+    }
+    write_genesis(genesis_, options_.index, batch);
+    storage_.write(std::move(batch), [this, done = std::move(done)] {
+      start_twin();
+      done(absl::OkStatus());
+    });
+  }
+
+  void start_twin() {
+    pb::Member self;
+    self.set_index(options_.index);
+    self.set_incarnation(options_.incarnation);
+    self.set_address(options_.address);
+    self.set_url(options_.url);
+    context_.emplace(NodeContext{
+        std::move(self), options_.node_count, options_.memory_budget_bytes,
+        options_.has_unbounded_optimism, genesis_, model_, clock_, network_,
+        storage_, messenger_, tasks_});
+    messenger_.set_cluster_id(genesis_.cluster_id());
+    LiveTwin& twin = twin_.emplace(*context_);
+    // A control node that copied the genesis during `cluster init` would miss
+    // the initial register.
+    serve_genesis(messenger_, storage_, [this, &twin](NodeIndex node) {
+      return node >= get_voter_count(genesis_.node_count()) ||
+             twin.has_started();
+    });
+    if (options_.on_service_created) options_.on_service_created(twin);
+  }
+
+  const TwinNodeOptions options_;
+  const Clock& clock_;
+  Network& network_;
+  Storage& storage_;
+  TaskQueue tasks_;
+  Messenger messenger_;
+  std::optional<GenesisFetcher> fetcher_;
+  // Its cluster_id is 0 until it is known.
+  pb::Genesis genesis_;
+  PartitionedModel model_;
+  std::optional<NodeContext> context_;
+  std::optional<LiveTwin> twin_;
+};
+
+TwinNode::TwinNode(TwinNodeOptions options, const Clock& clock,
+                   Network& network, Storage& storage)
+    : implementation_(std::make_unique<Implementation>(
+          std::move(options), clock, network, storage)) {}
+
+TwinNode::~TwinNode() = default;
+
+absl::Status TwinNode::start() { return implementation_->start(); }
+
+void TwinNode::create_cluster(const pb::Genesis& genesis, StatusCallback done) {
+  implementation_->create_cluster(genesis, std::move(done));
+}
+
+TwinService* TwinNode::get_service() { return implementation_->get_service(); }
+
+void TwinNode::handle_message(NodeIndex sender, Lane lane,
+                              std::string_view message) {
+  implementation_->get_messenger().handle_message(sender, lane, message);
+}
+
+void TwinNode::handle_link_failure(NodeIndex peer, Lane lane) {
+  implementation_->get_messenger().handle_link_failure(peer, lane);
+}
+
+void TwinNode::tick() { implementation_->tick(); }
+
+bool TwinNode::run_pending_work() {
+  return implementation_->run_pending_work();
+}
+
+}  // namespace twinwarp
