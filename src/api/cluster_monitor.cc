@@ -131,9 +131,9 @@ void ClusterMonitor::write_metrics(MetricWriter& writer) const {
                      node.remote_anti_message_count);
   writer.add_counter("commit_rounds_total", "Commit rounds.",
                      node.commit_round_count);
-  writer.add_gauge("uncommitted_readings",
-                   "Durable readings after the commit point.",
-                   node.uncommitted_reading_count);
+  writer.add_gauge("unsealed_readings",
+                   "Readings that replicas on this node keep in memory.",
+                   node.unsealed_reading_count);
   writer.add_gauge("missing_segments",
                    "History segments that this node has yet to copy.",
                    node.missing_segment_count);

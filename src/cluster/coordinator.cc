@@ -241,7 +241,8 @@ void Coordinator::supervise_epoch() {
         sources_.expire_holders(clock_.get_time(), now)) {
       write_sources(true, [] {});
     }
-    if (const auto slow = driver_->take_slow_node()) {
+    if (const auto slow = driver_->take_slow_node();
+        slow && !context_.has_unbounded_optimism) {
       membership_.relieve_node(*slow);
     }
   }
@@ -275,7 +276,7 @@ std::set<NodeIndex> Coordinator::get_drained_nodes() const {
 
 void Coordinator::add_warnings(pb::ClusterStatus& status) const {
   if (context_.get_replica_count() == 1) {
-    status.add_warnings("a one-node cluster tolerates no loss");
+    status.add_warnings(kOneNodeWarning);
   }
   if (const auto stepped = clock_.get_stepped_time()) {
     status.add_warnings(fmt::format(

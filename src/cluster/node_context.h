@@ -54,6 +54,7 @@ struct NodeContext {
   const pb::Member self;
   const std::uint32_t configured_node_count;
   const std::size_t memory_budget_bytes;
+  const bool has_unbounded_optimism;
   const pb::Genesis& genesis;
   const PartitionedModel& model;
   const Clock& clock;

@@ -10,6 +10,9 @@ namespace twinwarp {
 // The version of everything that a node stores or sends to another node.
 inline constexpr std::uint32_t kFormatVersion = 1;
 
+inline constexpr const char* kOneNodeWarning =
+    "a one-node cluster tolerates no loss";
+
 inline pb::Settings get_default_settings() {
   pb::Settings settings;
   settings.set_lateness(kSecond);

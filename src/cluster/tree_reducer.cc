@@ -5,8 +5,6 @@
 namespace twinwarp {
 namespace {
 
-constexpr int kMaxProblemCount = 16;
-
 void merge_report(const pb::Report& report, pb::Report& merged) {
   if (report.minimum_time() < merged.minimum_time()) {
     merged.set_minimum_time(report.minimum_time());

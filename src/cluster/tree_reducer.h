@@ -8,6 +8,9 @@
 
 namespace twinwarp {
 
+// The most problems that one report lists.
+inline constexpr int kMaxProblemCount = 16;
+
 // Forwards each directive of an epoch to this node's children, and sends the
 // parent one report for the subtree. One directive is in progress at a time.
 class TreeReducer {

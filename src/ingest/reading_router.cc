@@ -28,13 +28,13 @@ void call_once(Callback<IngestResult>& done,
 void ReadingRouter::submit_readings(IngestBatch batch,
                                     Callback<IngestResult> done) {
   const std::size_t reading_count = batch.readings.size();
-  const auto submission = std::make_shared<Submission>(Submission{
-      .batch = std::move(batch),
-      .done = std::move(done),
-      .start_time = context_.get_running_time(),
-      .result = {std::vector<Admission>(reading_count),
-                 context_.genesis.start_time()},
-      .undecided_count = reading_count});
+  const auto submission = std::make_shared<Submission>(
+      Submission{.batch = std::move(batch),
+                 .done = std::move(done),
+                 .start_time = context_.get_running_time(),
+                 .result = {std::vector<Admission>(reading_count),
+                            context_.genesis.start_time()},
+                 .undecided_count = reading_count});
   const auto start_routing = [this, submission](const absl::Status& status) {
     if (!status.ok()) return call_once(submission->done, status);
     if (submission->undecided_count == 0) return finish_submission(submission);
@@ -77,7 +77,8 @@ void ReadingRouter::route_part(Part part) {
     positions[get_primary(view_.configuration, lp)].push_back(position);
   }
   for (auto& [primary, subset] : positions) {
-    send_part({part.submission, std::move(subset), part.may_be_stored, primary});
+    send_part(
+        {part.submission, std::move(subset), part.may_be_stored, primary});
   }
 }
 
@@ -145,8 +146,8 @@ void ReadingRouter::schedule_retry(
     const std::shared_ptr<Submission>& submission, const std::string& obstacle,
     TaskQueue::Task retry) {
   const Duration remaining = get_remaining_time(*submission);
-  const Duration delay =
-      std::clamp((kRequestTimeout - remaining) / 8, kRetryDelay, kMaxRetryDelay);
+  const Duration delay = std::clamp((kRequestTimeout - remaining) / 8,
+                                    kRetryDelay, kMaxRetryDelay);
   if (remaining <= 2 * delay) {
     return call_once(submission->done, absl::UnavailableError(obstacle));
   }

@@ -23,7 +23,8 @@ LogWriter::LogWriter(const NodeContext& context,
       replicas_(replicas),
       monitor_(monitor),
       lp_groups_(context.model.lp_count) {
-  for (const LpIndex lp : list_primary_lps(configuration, context.get_index())) {
+  for (const LpIndex lp :
+       list_primary_lps(configuration, context.get_index())) {
     const auto& nodes = get_replicas(configuration, lp);
     lp_groups_[lp] = &groups_[{nodes.begin() + 1, nodes.end()}];
     lp_groups_[lp]->lps.push_back(lp);

@@ -68,10 +68,9 @@ void LpRecovery::create_history() {
     if (model.object_lps[object] == lp_) objects.push_back(object);
   }
   const Time start_time = context_.genesis.start_time();
-  history_ = encode_segment(
-      {.checkpoint = {create_initial_snapshot(*model.model, start_time,
-                                              objects)}},
-      start_time);
+  history_ = encode_segment({.checkpoint = {create_initial_snapshot(
+                                 *model.model, start_time, objects)}},
+                            start_time);
   install_replicas();
 }
 
@@ -158,7 +157,8 @@ void LpRecovery::install_replicas() {
   for (const NodeIndex node : get_replicas(directive_.recover().next(), lp_)) {
     const bool is_valid = has_valid_replica(node);
     const bool is_complete =
-        is_valid && (!has_readings_ || fences_[node].reading_digest() == digest);
+        is_valid &&
+        (!has_readings_ || fences_[node].reading_digest() == digest);
     pb::InstallRequest request;
     if (!is_valid) request.set_tail(history_);
     if (!is_complete) *request.mutable_readings() = readings;

@@ -60,13 +60,13 @@ void ReplicaServer::serve_fence(pb::FenceRequest& request,
   const pb::RecoveryTarget& target = request.target();
   pb::FenceReply result;
   if (const Replica* replica = find_valid_replica(target)) {
-    // The next epoch's replicas copy only the tail, and this one may be dropped.
+    // The next epoch's replicas copy only the tail, and this one may be
+    // dropped.
     replicas_.seal_segments(target.lp(), target.previous());
     result.set_is_valid(true);
     result.set_is_trusted(replica->is_trusted);
-    result.set_reading_digest(
-        hash_readings(get_readings_after(replica->tail.readings,
-                                         target.previous().time())));
+    result.set_reading_digest(hash_readings(
+        get_readings_after(replica->tail.readings, target.previous().time())));
   }
   reply(result);
 }
@@ -118,9 +118,8 @@ const Replica* ReplicaServer::find_valid_replica(
 }
 
 absl::Status ReplicaServer::get_epoch_error(std::uint64_t epoch) const {
-  return absl::FailedPreconditionError(
-      fmt::format("node {} has restarted or left epoch {}",
-                  context_.get_index(), epoch));
+  return absl::FailedPreconditionError(fmt::format(
+      "node {} has restarted or left epoch {}", context_.get_index(), epoch));
 }
 
 }  // namespace twinwarp

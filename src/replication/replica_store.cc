@@ -15,8 +15,9 @@ constexpr int kTruncationsPerSegment = 2;
 // Erases the changes made, and the events sent, at the times that match.
 template <typename Predicate>
 void erase_batches(Segment& tail, Predicate matches) {
-  std::erase_if(tail.changes,
-                [&](const StateChange& change) { return matches(change.time); });
+  std::erase_if(tail.changes, [&](const StateChange& change) {
+    return matches(change.time);
+  });
   std::erase_if(tail.events,
                 [&](const Event& event) { return matches(event.send_time); });
 }
@@ -191,7 +192,8 @@ void ReplicaStore::seal_first_segment(Replica& replica) {
                       find_reading_after(tail.readings, end_time));
   const std::size_t sealed_count = initial_count - tail.readings.size();
   reading_count_ -= sealed_count;
-  // An empty segment counts too, so that the log is always truncated in the end.
+  // An empty segment counts too, so that the log is always truncated in the
+  // end.
   replica.sealed_reading_count += sealed_count + 1;
 }
 

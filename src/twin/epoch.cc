@@ -44,8 +44,6 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   if (!active_) {
     view.configuration = get_configuration();
     recoveries_.clear();
-    monitor_.unwatch_peers();
-    watch_partners();
     active_.emplace(*this);
   }
   active_->admission.record_commit(directive.commit_time());
@@ -82,7 +80,8 @@ absl::StatusOr<pb::SpeculativeReply> Epoch::read_state(
         "node {} is not the primary of LP {}", context_.get_index(), lp));
   }
   pb::SpeculativeReply reply = timeline_->read_state(object);
-  reply.set_commit_time(std::min(reply.time(), state_.view.commit_point.time()));
+  reply.set_commit_time(
+      std::min(reply.time(), state_.view.commit_point.time()));
   return reply;
 }
 

@@ -96,7 +96,8 @@ class QueryRun : public std::enable_shared_from_this<QueryRun> {
         [self = shared_from_this(), queue_key,
          page](absl::StatusOr<pb::HistoryReply> reply) {
           if (!self->done_) return;
-          if (!reply.ok()) return self->retry_page(queue_key, page, reply.status());
+          if (!reply.ok())
+            return self->retry_page(queue_key, page, reply.status());
           self->finish_page(queue_key, page, *reply);
         });
   }
@@ -109,10 +110,10 @@ class QueryRun : public std::enable_shared_from_this<QueryRun> {
         page.attempt_count > kMaxAttemptCount) {
       return std::exchange(done_, nullptr)(error);
     }
-    context_.tasks.schedule_timer(
-        delay, [self = shared_from_this(), queue_key, page] {
-          self->send_page(queue_key, page);
-        });
+    context_.tasks.schedule_timer(delay,
+                                  [self = shared_from_this(), queue_key, page] {
+                                    self->send_page(queue_key, page);
+                                  });
   }
 
   void finish_page(NodeIndex queue_key, const Page& page,

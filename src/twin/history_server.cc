@@ -37,14 +37,14 @@ void HistoryServer::find_segment(const std::shared_ptr<Job>& job) {
     return evaluate_segment(job, replica->tail);
   }
   if (replica == nullptr || job->id >= replica->id) {
-    return job->done(absl::UnavailableError(
-        fmt::format("node {} lacks the history of LP {} at {}",
-                    context_.get_index(), request.lp(),
-                    format_time(request.to()))));
+    return job->done(absl::UnavailableError(fmt::format(
+        "node {} lacks the history of LP {} at {}", context_.get_index(),
+        request.lp(), format_time(request.to()))));
   }
   state_.loader.load_segment(
       job->id,
-      [this, job](const absl::StatusOr<std::shared_ptr<const Segment>>& loaded) {
+      [this,
+       job](const absl::StatusOr<std::shared_ptr<const Segment>>& loaded) {
         if (!loaded.ok()) return job->done(loaded.status());
         evaluate_segment(job, **loaded);
       });

@@ -74,10 +74,11 @@ void LiveTimeline::close_time(Time time) {
 
 void LiveTimeline::advance_horizon() {
   const Time now = clock_.get_time();
-  const Time target = std::max(
-      closed_time_, context_.has_unbounded_optimism
-                        ? now + kUnboundedLead
-                        : std::min(now + kLead, closed_time_ + kMaxSpeculation));
+  const Time target =
+      std::max(closed_time_,
+               context_.has_unbounded_optimism
+                   ? now + kUnboundedLead
+                   : std::min(now + kLead, closed_time_ + kMaxSpeculation));
   if (horizon_ >= closed_time_ && target < horizon_ + kHorizonStep) return;
   for (const LpIndex lp : lps_) {
     for (const Reading& reading : get_readings_after(

@@ -102,7 +102,8 @@ void LiveTwin::query_history(HistoryQuery query, Callback<HistoryResult> done) {
 
 void LiveTwin::read_speculative_state(ObjectIndex object,
                                       Callback<SpeculativeState> done) {
-  if (absl::Status status = check_placement(); !status.ok()) return done(status);
+  if (absl::Status status = check_placement(); !status.ok())
+    return done(status);
   request_state(object, context_.get_running_time() + kRequestTimeout, done);
 }
 
@@ -168,11 +169,12 @@ void LiveTwin::query_committed(HistoryQuery query,
       std::max(context_.genesis.start_time(),
                state_.view.get_retention_floor(context_.get_settings()));
   if (query.from < first_time) {
-    return done(absl::OutOfRangeError(
-        fmt::format("time {} is before the retained history, which begins at {}",
-                    format_time(query.from), format_time(first_time))));
+    return done(absl::OutOfRangeError(fmt::format(
+        "time {} is before the retained history, which begins at {}",
+        format_time(query.from), format_time(first_time))));
   }
-  if (absl::Status status = check_placement(); !status.ok()) return done(status);
+  if (absl::Status status = check_placement(); !status.ok())
+    return done(status);
   run_history_query(context_, state_.view, std::move(query), std::move(done));
 }
 
@@ -187,11 +189,13 @@ void LiveTwin::request_state(ObjectIndex object, Time deadline,
                deadline - context_.get_running_time()),
       [=, this](absl::StatusOr<pb::SpeculativeReply> reply) {
         if (reply.ok()) {
-          return done(SpeculativeState{reply->time(), reply->commit_time(),
-                                       std::move(*reply->mutable_state()),
-                                       unpack_readings(reply->last_readings())});
+          return done(
+              SpeculativeState{reply->time(), reply->commit_time(),
+                               std::move(*reply->mutable_state()),
+                               unpack_readings(reply->last_readings())});
         }
-        if (context_.get_running_time() >= deadline) return done(reply.status());
+        if (context_.get_running_time() >= deadline)
+          return done(reply.status());
         context_.tasks.schedule_timer(
             kRetryDelay, [=, this] { request_state(object, deadline, done); });
       });

@@ -36,13 +36,14 @@ class TwinNode::Implementation {
       start_twin();
       return absl::OkStatus();
     }
-    fetcher_.emplace(
-        messenger_, tasks_, options_.index, options_.node_count,
-        [this](pb::Genesis fetched) {
-          store_genesis(std::move(fetched), {}, [](const absl::Status& status) {
-            if (!status.ok()) spdlog::error("{}", status.ToString());
-          });
-        });
+    fetcher_.emplace(messenger_, tasks_, options_.index, options_.node_count,
+                     [this](pb::Genesis fetched) {
+                       store_genesis(std::move(fetched), {},
+                                     [](const absl::Status& status) {
+                                       if (!status.ok())
+                                         spdlog::error("{}", status.ToString());
+                                     });
+                     });
     return absl::OkStatus();
   }
 

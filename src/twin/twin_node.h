@@ -23,6 +23,10 @@ struct TwinNodeOptions {
   std::string url;
   // For the whole process; the live twin uses at most half.
   std::size_t memory_budget_bytes = std::size_t{512} << 20;
+  // Runs a minute ahead of wall-clock with aggressive cancellation, and leaves
+  // LPs on slow nodes. It gains nothing and is off; turn it on only to measure
+  // the rollback storm that the defaults prevent. See journal/live-timeline.md.
+  bool has_unbounded_optimism = false;
   // Called once, when the genesis is known.
   std::function<absl::StatusOr<PartitionedModel>(const pb::Genesis&)>
       load_model;

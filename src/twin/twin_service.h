@@ -57,7 +57,7 @@ struct NodeStatistics {
   std::uint64_t rolled_back_count = 0;
   std::uint64_t remote_anti_message_count = 0;
   std::uint64_t commit_round_count = 0;
-  std::uint64_t uncommitted_reading_count = 0;
+  std::uint64_t unsealed_reading_count = 0;
   std::uint64_t missing_segment_count = 0;
   std::size_t engine_memory_bytes = 0;
   // The last commit point announced to this node; a lower bound.
