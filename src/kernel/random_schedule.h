@@ -1,0 +1,241 @@
+#pragma once
+
+// For tests: compares Time Warp with the sequential engine on any model.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <random>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "kernel/sequential_engine.h"
+#include "kernel/time_warp_engine.h"
+
+namespace twinwarp {
+
+// Rebuilds snapshots from the history alone.
+class HistorySink : public CommitSink {
+ public:
+  explicit HistorySink(const Snapshot& initial)
+      : events_(initial.pending_events) {
+    for (const ObjectState& state : initial.objects) {
+      states_.push_back({{initial.time, state.bytes}});
+    }
+  }
+
+  void record_state(Time time, ObjectIndex object,
+                    std::string_view state) override {
+    EXPECT_GT(time, states_[object].rbegin()->first);
+    states_[object].emplace(time, state);
+  }
+  void record_event(const Event& event) override { events_.push_back(event); }
+
+  Snapshot restore_snapshot(Time time) const {
+    Snapshot snapshot{.time = time};
+    for (ObjectIndex object = 0; object < states_.size(); ++object) {
+      snapshot.objects.push_back(
+          {object, std::prev(states_[object].upper_bound(time))->second});
+    }
+    for (const Event& event : events_) {
+      if (event.send_time <= time && time < event.time) {
+        snapshot.pending_events.push_back(event);
+      }
+    }
+    return snapshot;
+  }
+
+ private:
+  std::vector<std::map<Time, std::string>> states_;
+  std::vector<Event> events_;
+};
+
+inline std::vector<WorkerIndex> create_random_owners(const Model& model,
+                                                     std::size_t worker_count,
+                                                     std::mt19937_64& random) {
+  std::vector<WorkerIndex> owners(model.get_object_count());
+  for (WorkerIndex& owner : owners) owner = random() % worker_count;
+  return owners;
+}
+
+struct ScheduleWorkload {
+  const Model& model;
+  Snapshot initial;
+  // In time order.
+  std::vector<Reading> readings;
+  Time end_time;
+  // The limit of the random optimism window.
+  Duration max_window;
+};
+
+// Runs workers on one thread, with random delays of batches, readings, GVT
+// reports and commits.
+class RandomSchedule {
+ public:
+  RandomSchedule(ScheduleWorkload workload, std::uint64_t seed,
+                 TimeWarpOptions options)
+      : workload_(std::move(workload)),
+        random_(seed),
+        sink_(workload_.initial),
+        oracle_(create_oracle()),
+        worker_count_(1 + random_() % 6),
+        window_(1 + random_() % workload_.max_window),
+        owners_(std::make_shared<std::vector<WorkerIndex>>(
+            create_random_owners(workload_.model, worker_count_, random_))),
+        readings_(workload_.readings.begin(), workload_.readings.end()),
+        links_(worker_count_ * worker_count_),
+        reported_waves_(worker_count_),
+        gvt_(workload_.initial.time + 1) {
+    options.records_history = true;
+    for (Snapshot& part :
+         split_snapshot(workload_.initial, *owners_, worker_count_)) {
+      engines_.emplace_back(workload_.model, std::move(part), owners_,
+                            engines_.size(), options);
+    }
+  }
+
+  // Fails the current test if a committed cut, the recorded history or the
+  // event count differs from the sequential engine's.
+  TimeWarpStatistics run_and_verify() {
+    for (int step = 0; gvt_ <= workload_.end_time; ++step) {
+      if (step == kMaxStepCount) {
+        ADD_FAILURE() << "GVT stalled at " << gvt_;
+        return {};
+      }
+      run_random_step(random_() % worker_count_);
+    }
+    verify_snapshot();
+    verify_history();
+    TimeWarpStatistics statistics;
+    for (const auto& engine : engines_) {
+      statistics.merge(engine.get_statistics());
+    }
+    EXPECT_EQ(statistics.committed_count, oracle_->get_event_count());
+    EXPECT_EQ(statistics.executed_count - statistics.rolled_back_count,
+              oracle_->get_event_count());
+    return statistics;
+  }
+
+ private:
+  static constexpr int kMaxStepCount = 5'000'000;
+  static constexpr int kHistorySampleCount = 60;
+
+  std::unique_ptr<SequentialEngine> create_oracle() const {
+    auto oracle =
+        std::make_unique<SequentialEngine>(workload_.model, workload_.initial);
+    for (const Reading& reading : workload_.readings)
+      oracle->add_reading(reading);
+    return oracle;
+  }
+
+  Time get_final_time() const { return std::min(gvt_ - 1, workload_.end_time); }
+
+  void run_random_step(WorkerIndex worker) {
+    TimeWarpEngine& engine = engines_[worker];
+    switch (random_() % 8) {
+      case 0:
+        return add_late_reading();
+      case 1:
+        return report_gvt(worker);
+      case 2:
+        if (random_() % 50 == 0) verify_snapshot();
+        return engine.commit_through(get_final_time(), &sink_);
+      case 3:
+        return flush_batches(worker);
+      case 4:
+      case 5:
+        return deliver_batches(worker);
+      default:
+        // Some horizons are below events that were undone.
+        engine.run_events(
+            std::min<Time>(gvt_ + random_() % window_, workload_.end_time),
+            random_() % 40);
+    }
+  }
+
+  void add_late_reading() {
+    if (readings_.empty()) return;
+    const auto reading =
+        readings_.begin() +
+        random_() % std::min<std::size_t>(readings_.size(), 20);
+    engines_[(*owners_)[workload_.model.get_reading_receiver(reading->sensor)]]
+        .add_reading(*reading);
+    readings_.erase(reading);
+  }
+
+  void flush_batches(WorkerIndex worker) {
+    engines_[worker].flush_batches(
+        [&](WorkerIndex receiver, std::string batch) {
+          links_[worker * worker_count_ + receiver].push_back(std::move(batch));
+        });
+  }
+
+  void deliver_batches(WorkerIndex worker) {
+    const WorkerIndex sender = random_() % worker_count_;
+    auto& link = links_[sender * worker_count_ + worker];
+    for (; !link.empty() && random_() % 8 != 0; link.pop_front()) {
+      engines_[worker].receive_batch(sender, link.front());
+    }
+  }
+
+  void report_gvt(WorkerIndex worker) {
+    if (reported_waves_[worker] == wave_) return;
+    reported_waves_[worker] = wave_;
+    flush_batches(worker);
+    report_.merge(engines_[worker].report_gvt(wave_));
+    if (!readings_.empty()) report_.merge({.minimum_time = readings_[0].time});
+    if (*std::min_element(reported_waves_.begin(), reported_waves_.end()) ==
+        wave_) {
+      gvt_ = std::max(gvt_, std::exchange(report_, {}).get_gvt().value_or(0));
+      ++wave_;
+    }
+  }
+
+  void verify_snapshot() {
+    oracle_->run_until(get_final_time());
+    const Snapshot expected = oracle_->take_snapshot();
+    std::vector<Snapshot> parts;
+    for (TimeWarpEngine& engine : engines_) {
+      engine.commit_through(expected.time, &sink_);
+      parts.push_back(engine.take_snapshot());
+    }
+    EXPECT_EQ(compute_digest(merge_snapshots(parts)), compute_digest(expected))
+        << "snapshot at time " << expected.time;
+  }
+
+  void verify_history() const {
+    const auto oracle = create_oracle();
+    const Time start_time = workload_.initial.time;
+    for (int sample = 0; sample <= kHistorySampleCount; ++sample) {
+      oracle->run_until(start_time + (workload_.end_time - start_time) *
+                                         sample / kHistorySampleCount);
+      const Snapshot expected = oracle->take_snapshot();
+      EXPECT_EQ(compute_digest(sink_.restore_snapshot(expected.time)),
+                compute_digest(expected) - expected.reading_digest)
+          << "history at time " << expected.time;
+    }
+  }
+
+  const ScheduleWorkload workload_;
+  std::mt19937_64 random_;
+  HistorySink sink_;
+  std::unique_ptr<SequentialEngine> oracle_;
+  std::size_t worker_count_;
+  Duration window_;
+  std::shared_ptr<const std::vector<WorkerIndex>> owners_;
+  // Not added yet.
+  std::deque<Reading> readings_;
+  std::vector<std::deque<std::string>> links_;
+  std::vector<std::uint64_t> reported_waves_;
+  std::deque<TimeWarpEngine> engines_;
+  std::uint64_t wave_ = 1;
+  GvtReport report_;
+  Time gvt_;
+};
+
+}  // namespace twinwarp
