@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "kernel/event.h"
@@ -76,19 +77,9 @@ class EventQueue {
     return pool_[entry.slot];
   }
 
-  // Prefetches the items, objects and states of the next events. `objects` is
-  // indexed by QueueEntry::object, and its elements have a StateBuffer `state`.
-  // GCC 12 deletes a call of a function that only prefetches, unless inlined.
-  template <typename Object>
-  [[gnu::always_inline]] void prefetch_next(const Object* objects) const {
-    const std::size_t remaining_count = run_.size() - run_index_;
-    if (remaining_count > kItemPrefetchDistance) {
-      prefetch_entry(run_[run_index_ + kItemPrefetchDistance], objects);
-    }
-    if (remaining_count > kStatePrefetchDistance) {
-      objects[run_[run_index_ + kStatePrefetchDistance].object]
-          .state.prefetch_bytes();
-    }
+  // The next entries in order, except for those in the heap.
+  std::span<const QueueEntry> get_sorted_run() const {
+    return std::span(run_).subspan(run_index_);
   }
 
   // Returns all entries, in a deterministic order.
@@ -101,8 +92,6 @@ class EventQueue {
 
  private:
   static constexpr std::size_t kMinRunSize = 32;
-  static constexpr std::size_t kItemPrefetchDistance = 12;
-  static constexpr std::size_t kStatePrefetchDistance = 5;
 
   bool is_earlier(const QueueEntry& left, const QueueEntry& right) const {
     if (left.time != right.time) return left.time < right.time;
@@ -113,17 +102,6 @@ class EventQueue {
     return [this](const QueueEntry& later, const QueueEntry& earlier) {
       return is_earlier(earlier, later);
     };
-  }
-
-  template <typename Object>
-  [[gnu::always_inline]] void prefetch_entry(const QueueEntry& entry,
-                                             const Object* objects) const {
-    const char* item = reinterpret_cast<const char*>(&get_item(entry));
-    __builtin_prefetch(item);
-    if constexpr (sizeof(Item) > kCacheLineSize) {
-      __builtin_prefetch(item + kCacheLineSize);
-    }
-    __builtin_prefetch(&objects[entry.object]);
   }
 
   [[gnu::noinline]] void load_run() {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <stdexcept>
 
@@ -10,6 +12,17 @@
 #include "kernel/snapshot.h"
 
 namespace twinwarp {
+
+// What an engine should prefetch for an event of an object, besides its state.
+struct AccessHint {
+  static constexpr std::size_t kConstantsSize = 128;
+
+  // The start of the kConstantsSize immutable bytes that its handler reads
+  // most.
+  const void* constants = nullptr;
+  // The usual receivers of its zero-delay events, or the object itself.
+  std::array<ObjectIndex, 2> neighbors{};
+};
 
 // Immutable and thread-safe: all mutable data is in object states. Handlers are
 // deterministic, perform no I/O, and must tolerate any event in any state,
@@ -30,6 +43,12 @@ class Model {
 
   virtual void handle_event(const Event& event,
                             EventContext& context) const = 0;
+
+  // Affects only speed. A model gives a hint for every object or for none.
+  virtual std::optional<AccessHint> get_access_hint(
+      ObjectIndex /*object*/) const {
+    return std::nullopt;
+  }
 };
 
 // Executes `event` on `state` unless the object has failed. The outputs are

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "kernel/event_queue.h"
+#include "kernel/prefetcher.h"
 #include "kernel/state_buffer.h"
 
 namespace twinwarp {
@@ -15,7 +16,8 @@ class SequentialEngine::Implementation {
         context_(model.get_object_count()),
         time_(snapshot.time),
         reading_digest_(snapshot.reading_digest),
-        arena_(snapshot.objects) {
+        arena_(snapshot.objects),
+        prefetcher_(model, snapshot.objects) {
     TWINWARP_CHECK(snapshot.objects.size() == model.get_object_count());
     objects_.reserve(snapshot.objects.size());
     for (const ObjectState& state : snapshot.objects) {
@@ -58,6 +60,7 @@ class SequentialEngine::Implementation {
   std::uint64_t reading_digest_;
   std::uint64_t event_count_ = 0;
   StateArena arena_;
+  const Prefetcher prefetcher_;
   HugePageVector<Object> objects_;
   EventQueue<Event> queue_;
 };
@@ -78,7 +81,8 @@ void SequentialEngine::run_until(Time end_time) {
   for (const QueueEntry* first = engine.queue_.find_first();
        first != nullptr && first->time <= end_time;
        first = engine.queue_.find_first()) {
-    engine.queue_.prefetch_next(engine.objects_.data());
+    engine.prefetcher_.prefetch_events(engine.queue_, first,
+                                       engine.objects_.data());
     Implementation::Object& object = engine.objects_[first->object];
     engine.execute_event(engine.queue_.pop_first(first), object);
   }

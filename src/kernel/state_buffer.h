@@ -37,11 +37,6 @@ class StateBuffer {
   // Truncates the state or extends it with zero bytes.
   void resize_bytes(std::size_t size);
 
-  [[gnu::always_inline]] void prefetch_bytes() const {
-    __builtin_prefetch(data_);
-    if (size_ > kCacheLineSize) __builtin_prefetch(data_ + kCacheLineSize);
-  }
-
  private:
   char* data_ = nullptr;
   std::uint32_t size_ = 0;

@@ -31,6 +31,7 @@ TimeWarpEngine::Implementation::Implementation(
       owners_(std::move(owners)),
       options_(options),
       local_indexes_(model.get_object_count(), snapshot.objects),
+      prefetcher_(model, snapshot.objects),
       arena_(snapshot.objects),
       context_(model.get_object_count(), &log_),
       committed_time_(snapshot.time),
@@ -83,7 +84,7 @@ std::size_t TimeWarpEngine::Implementation::run_events(
       first = queue_.find_first();
       if (first == nullptr || first->time > horizon) break;
     }
-    queue_.prefetch_next(objects_.data());
+    prefetcher_.prefetch_events(queue_, first, objects_.data());
     const std::uint32_t index = first->object;
     const ObjectTimeline& object = objects_[index];
     const Transmission& event = queue_.pop_first(first);

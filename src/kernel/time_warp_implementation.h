@@ -13,6 +13,7 @@
 #include "kernel/history_recorder.h"
 #include "kernel/local_index_map.h"
 #include "kernel/object_timeline.h"
+#include "kernel/prefetcher.h"
 #include "kernel/time_warp_engine.h"
 
 namespace twinwarp {
@@ -75,6 +76,7 @@ class TimeWarpEngine::Implementation {
   const std::shared_ptr<const std::vector<WorkerIndex>> owners_;
   const TimeWarpOptions options_;
   const LocalIndexMap local_indexes_;
+  const Prefetcher prefetcher_;
   StateArena arena_;
   // Mutable because copying an earlier state rewinds and restores the current.
   mutable HugePageVector<ObjectTimeline> objects_;

@@ -134,4 +134,15 @@ void PlantModel::handle_event(const Event& event, EventContext& context) const {
   advance_object(step);
 }
 
+std::optional<AccessHint> PlantModel::get_access_hint(
+    ObjectIndex object) const {
+  const ObjectDefinition& definition = definition_->objects[object];
+  const auto get_neighbor = [object](const auto& links) {
+    return links.empty() || links[0].delay > 0 ? object : links[0].peer;
+  };
+  return AccessHint{
+      &definition,
+      {get_neighbor(definition.inputs), get_neighbor(definition.outputs)}};
+}
+
 }  // namespace twinwarp::plant

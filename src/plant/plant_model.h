@@ -36,6 +36,7 @@ class PlantModel : public Model {
   ObjectIndex get_reading_receiver(SensorIndex sensor) const override;
   void initialize_object(EventContext& context) const override;
   void handle_event(const Event& event, EventContext& context) const override;
+  std::optional<AccessHint> get_access_hint(ObjectIndex object) const override;
 
  private:
   std::shared_ptr<const PlantDefinition> definition_;
