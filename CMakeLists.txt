@@ -19,4 +19,8 @@ foreach(layer
   add_subdirectory(src/${layer})
 endforeach()
 
+if(TWINWARP_BUILD_TESTS AND NOT TWINWARP_SANITIZE)
+  add_subdirectory(spec)
+endif()
+
 include(cmake/package.cmake)
