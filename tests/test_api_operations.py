@@ -64,10 +64,11 @@ def test_each_operation_requires_its_documented_role(start_cluster):
         for role, granted_roles in GRANTED_ROLES.items():
             token_file = credentials / "tokens" / f"{role}.token"
             token = token_file.read_text().strip() if role else "unknown"
+            headers = {"Authorization": f"Bearer {token}"}
             for method, path, operation in list_operations():
                 # An authorized request fails on the parameter and has no effect.
                 target = re.sub("{.*}", "0", path) + "?unknown"
-                client.request(method, target, None, {"Authorization": f"Bearer {token}"})
+                client.request(method, target, None, headers)
                 response = client.getresponse()
                 response.read()
                 refusal = 403 if role else 401

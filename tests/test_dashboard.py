@@ -17,7 +17,8 @@ PANEL = ".plant-view > :last-child"
 SEARCH_FIELD = "header input"
 COUNT_PIXELS_SCRIPT = """
 const canvas = document.querySelector(".map canvas");
-const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+const { width, height } = canvas;
+const { data } = canvas.getContext("2d").getImageData(0, 0, width, height);
 return new Uint32Array(data.buffer).filter((pixel) => pixel === arguments[0]).length;
 """
 # As little-endian RGBA.

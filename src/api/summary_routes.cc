@@ -40,7 +40,7 @@ std::string list_statuses(const Snapshot& snapshot,
   for (const ObjectState& state : snapshot.objects) {
     const std::string_view name = plant::get_status_name(state.bytes);
     // "starved" has the initial of "setup".
-    const std::uint32_t letter = name == "setup" ? 'u' : name.front();
+    const unsigned char letter = name == "setup" ? 'u' : name.front();
     append_record(statuses, ObjectStatus{state.object, letter});
   }
   return statuses;
