@@ -15,6 +15,10 @@ int main(int argc, char** argv) {
     twinwarp::add_mqtt_bridge_command(app);
     twinwarp::add_status_command(app);
     twinwarp::add_query_command(app);
+    twinwarp::add_verify_command(app);
+    twinwarp::add_cluster_command(app);
+    twinwarp::add_node_command(app);
+    twinwarp::add_credentials_command(app);
     CLI11_PARSE(app, argc, argv);
     return 0;
   } catch (const std::exception& error) {

@@ -63,6 +63,13 @@ class FieldReader {
     return fallback;
   }
 
+  bool read_flag(const std::string& name) {
+    const json* value = find_field(name);
+    if (value == nullptr) return false;
+    if (!value->is_boolean()) reject_field(name, "must be true or false");
+    return *value == true;
+  }
+
   Duration read_duration(const std::string& name, Duration fallback,
                          Duration minimum, Duration maximum) {
     const auto text = read_string(name);
@@ -223,6 +230,7 @@ absl::StatusOr<ClusterConfig> parse_cluster_config(
   config.slow_lp.lp = reader.read_integer("slow_lp", 0, 0, UINT32_MAX);
   config.slow_lp.event_time =
       reader.read_duration("slow_event_time", 0, 0, kSecond);
+  config.has_unbounded_optimism = reader.read_flag("unbounded_optimism");
   if (const json* settings = reader.find_field("settings")) {
     read_settings(FieldReader(*settings, "settings", status), config.settings);
   }

@@ -72,6 +72,8 @@ struct ClusterConfig {
   std::size_t scenario_thread_count = 1;
   Duration forecast_horizon = 8 * kHour;
   SlowLp slow_lp;
+  // As in TwinNodeOptions.
+  bool has_unbounded_optimism = false;
 };
 
 // Resolves relative paths against `base_directory`. An error names the field.

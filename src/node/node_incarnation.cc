@@ -59,6 +59,7 @@ absl::Status NodeIncarnation::start(
           .address = format_host_port(config_.nodes[index_].address),
           .url = config_.nodes[index_].url,
           .memory_budget_bytes = config_.memory_budget_bytes,
+          .has_unbounded_optimism = config_.has_unbounded_optimism,
           .load_model =
               [this](const pb::Genesis& genesis) {
                 return load_genesis_model(genesis, config_.slow_lp);

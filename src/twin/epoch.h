@@ -7,7 +7,7 @@
 
 #include "cluster/peer_monitor.h"
 #include "cluster/tree_reducer.h"
-#include "ingest/reading_admission.h"
+#include "ingest/primary_admission.h"
 #include "replication/history_maintainer.h"
 #include "replication/log_writer.h"
 #include "replication/lp_recovery.h"
@@ -56,7 +56,7 @@ class Epoch {
     explicit Active(Epoch& epoch);
 
     LogWriter writer;
-    ReadingAdmission admission;
+    PrimaryAdmission admission;
     HistoryMaintainer maintainer;
   };
 

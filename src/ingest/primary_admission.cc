@@ -1,4 +1,4 @@
-#include "ingest/reading_admission.h"
+#include "ingest/primary_admission.h"
 
 #include <fmt/format.h>
 
@@ -20,7 +20,7 @@ constexpr Duration kUrgentWindow = 5 * kSecond;
 
 }  // namespace
 
-ReadingAdmission::ReadingAdmission(
+PrimaryAdmission::PrimaryAdmission(
     const NodeContext& context, const ClusterView& view,
     const ClusterClock& clock, const ReplicaStore& replicas,
     SegmentLoader& loader, LogWriter& writer,
@@ -33,7 +33,7 @@ ReadingAdmission::ReadingAdmission(
       writer_(writer),
       on_admitted_(std::move(on_admitted)) {}
 
-void ReadingAdmission::admit_readings(const pb::AdmitRequest& message,
+void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                                       Callback<pb::AdmitReply> reply) {
   const std::vector<Reading> readings = unpack_readings(message.readings());
   if (absl::Status status = check_request(readings); !status.ok()) {
@@ -73,11 +73,11 @@ void ReadingAdmission::admit_readings(const pb::AdmitRequest& message,
       [this, id](const absl::Status& status) { finish_step(id, status); }));
 }
 
-void ReadingAdmission::close_time(Time time) {
+void PrimaryAdmission::close_time(Time time) {
   closed_time_ = std::max(closed_time_, time);
 }
 
-void ReadingAdmission::record_commit(Time time) {
+void PrimaryAdmission::record_commit(Time time) {
   if (time <= commit_time_) return;
   commit_time_ = time;
   close_time(time);
@@ -88,7 +88,7 @@ void ReadingAdmission::record_commit(Time time) {
   });
 }
 
-void ReadingAdmission::abort_requests(Time start_time) {
+void PrimaryAdmission::abort_requests(Time start_time) {
   while (!requests_.empty() &&
          requests_.begin()->second.start_time < start_time) {
     finish_step(requests_.begin()->first,
@@ -98,7 +98,7 @@ void ReadingAdmission::abort_requests(Time start_time) {
   }
 }
 
-absl::Status ReadingAdmission::check_request(
+absl::Status PrimaryAdmission::check_request(
     const std::vector<Reading>& readings) const {
   const auto refuse = [this](std::string_view reason) {
     return absl::FailedPreconditionError(
@@ -127,7 +127,7 @@ absl::Status ReadingAdmission::check_request(
   return absl::OkStatus();
 }
 
-Admission ReadingAdmission::decide_reading(const Reading& reading,
+Admission PrimaryAdmission::decide_reading(const Reading& reading,
                                            const ReadingSet& stored,
                                            ReadingSet& admitted,
                                            Request& request) const {
@@ -149,7 +149,7 @@ Admission ReadingAdmission::decide_reading(const Reading& reading,
   return Admission::kAccepted;
 }
 
-void ReadingAdmission::search_segment(RequestId id, SegmentId segment,
+void PrimaryAdmission::search_segment(RequestId id, SegmentId segment,
                                       std::vector<Lookup> lookups) {
   auto on_loaded = lifetime_.guard_callback(
       [this, id, lookups = std::move(lookups)](
@@ -171,7 +171,7 @@ void ReadingAdmission::search_segment(RequestId id, SegmentId segment,
       }));
 }
 
-void ReadingAdmission::finish_step(RequestId id, const absl::Status& status) {
+void PrimaryAdmission::finish_step(RequestId id, const absl::Status& status) {
   const auto found = requests_.find(id);
   if (found == requests_.end()) return;
   Request& request = found->second;
@@ -185,12 +185,12 @@ void ReadingAdmission::finish_step(RequestId id, const absl::Status& status) {
   requests_.erase(found);
 }
 
-bool ReadingAdmission::is_decided(const Request& request) const {
+bool PrimaryAdmission::is_decided(const Request& request) const {
   return request.awaited_count == 0 &&
          request.latest_refused_time <= commit_time_;
 }
 
-void ReadingAdmission::send_reply(const Request& request) const {
+void PrimaryAdmission::send_reply(const Request& request) const {
   pb::AdmitReply reply;
   reply.set_admissions(request.admissions.data(), request.admissions.size());
   reply.set_commit_time(commit_time_);

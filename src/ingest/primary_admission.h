@@ -16,11 +16,11 @@
 namespace twinwarp {
 
 // Decides the readings of a primary's LPs during one activated epoch.
-class ReadingAdmission {
+class PrimaryAdmission {
  public:
   // view.configuration is the epoch's. `on_admitted` receives each new reading
   // once it is in the tail of its replica.
-  ReadingAdmission(const NodeContext& context, const ClusterView& view,
+  PrimaryAdmission(const NodeContext& context, const ClusterView& view,
                    const ClusterClock& clock, const ReplicaStore& replicas,
                    SegmentLoader& loader, LogWriter& writer,
                    std::function<void(const Reading&)> on_admitted);
