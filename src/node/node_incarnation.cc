@@ -81,11 +81,6 @@ absl::Status NodeIncarnation::start(
 }
 
 void NodeIncarnation::attach_service(TwinService& service) {
-  scenarios_.emplace(
-      ScenarioOptions{.incarnation = incarnation_,
-                      .memory_budget_bytes = config_.memory_budget_bytes / 2,
-                      .forecast_horizon = config_.forecast_horizon},
-      service, clock_, *network_, *storage_, executor_);
   api_server_.attach_service(service);
 }
 
@@ -95,7 +90,6 @@ void NodeIncarnation::schedule_tick() {
     if (lifetime.expired()) return;
     schedule_tick();
     twin_->tick();
-    if (scenarios_) scenarios_->tick();
   });
 }
 
@@ -111,7 +105,7 @@ void NodeIncarnation::await_completions() {
 
 NetworkHandler* NodeIncarnation::find_lane_handler(Lane lane) {
   if (lane != Lane::kScenario) return &*twin_;
-  return scenarios_ ? &*scenarios_ : nullptr;
+  return nullptr;
 }
 
 void NodeIncarnation::handle_message(NodeIndex sender, Lane lane,

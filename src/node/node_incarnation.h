@@ -62,7 +62,6 @@ class NodeIncarnation : public NetworkHandler {
   std::unique_ptr<DiskStorage> storage_;
   std::unique_ptr<TcpNetwork> network_;
   std::optional<TwinNode> twin_;
-  std::optional<ScenarioService> scenarios_;
   ThreadExecutor executor_;
   boost::asio::posix::stream_descriptor completion_descriptor_;
   boost::asio::steady_timer tick_timer_;
