@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/compression.h"
 #include "base/system_clock.h"
-#include "history/codec.h"
 #include "node/secrets.h"
 #include "node/slow_plant_model.h"
 #include "plant/plant_file.h"
