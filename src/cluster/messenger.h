@@ -89,6 +89,9 @@ class Messenger : public NetworkHandler {
   void expire_calls();
   void flush_messages();
 
+  // Returns Frame::type for a Protobuf type name.
+  static std::uint32_t hash_type_name(const std::string& name);
+
  private:
   using Link = std::pair<NodeIndex, Lane>;
   static constexpr std::uint32_t kReplyType = 0;
@@ -99,7 +102,6 @@ class Messenger : public NetworkHandler {
     Callback<std::string_view> done;
   };
 
-  static std::uint32_t hash_type_name(const std::string& name);
   static void parse_into(std::string_view body,
                          google::protobuf::MessageLite& message);
 

@@ -28,7 +28,7 @@ void Client::start_actions(Duration mean_interval) {
 
 Reading Client::draw_reading(Time time, std::uint32_t sequence) const {
   const TestModel& model = cluster_.get_model();
-  const SensorIndex sensor = get_random().draw_index(model.sensor_count);
+  const SensorIndex sensor = get_random().draw_element(model.sensors);
   return {.time = time,
           .sensor = sensor,
           .sequence = sequence,

@@ -29,7 +29,7 @@ class FaultInjector {
   void observe_message(NodeIndex sender, NodeIndex receiver,
                        std::uint32_t type);
 
-  bool has_active_faults() const { return !active_faults_.empty(); }
+  bool is_injecting() const { return is_injecting_; }
   std::uint64_t get_fault_count() const { return next_fault_id_; }
 
  private:

@@ -1,14 +1,6 @@
 #include "simulator/history_functions.h"
 
 namespace twinwarp::simulator {
-namespace {
-
-template <typename Record>
-std::string encode_record(const Record& record) {
-  return {reinterpret_cast<const char*>(&record), sizeof(record)};
-}
-
-}  // namespace
 
 LpSummary summarize_lp(const LpState& state, const TestModel& model) {
   LpSummary summary{.digest = compute_digest(state.snapshot),

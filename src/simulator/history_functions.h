@@ -31,6 +31,11 @@ LpSummary summarize_lp(const LpState& state, const TestModel& model);
 // `model` must outlive `service`.
 void register_history_functions(TwinService& service, const TestModel& model);
 
+template <typename Record>
+std::string encode_record(const Record& record) {
+  return {reinterpret_cast<const char*>(&record), sizeof(record)};
+}
+
 // Returns the records of all segments of all LPs, in the order of `result`.
 template <typename Record>
 std::vector<Record> decode_records(const HistoryResult& result) {

@@ -3,14 +3,20 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "cluster/cluster.pb.h"
 #include "transport/network.h"
 
 // The simulator's only knowledge of the messages between nodes.
 namespace twinwarp::simulator {
 
-std::string format_message(Lane lane, std::string_view message);
+// Returns one line for each part of `message`.
+std::vector<std::string> format_message(Lane lane, std::string_view message);
+
+// Leaves out the placement and the active members.
+std::string format_status(pb::ClusterStatus status);
 
 // Calls `visit` with a number that identifies the type of each part of
 // `message`.

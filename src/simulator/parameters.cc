@@ -43,7 +43,9 @@ Parameters draw_parameters(std::uint32_t node_count, Random& random) {
   parameters.profile = draw_profile(random);
   parameters.node_count =
       random.draw_choice<std::uint32_t>({5, 5, 5, 5, 6, 6, 6, 7, 7, 8, 9, 12});
+  parameters.uses_plant = random.draw_one_in(3);
   if (node_count != 0) {
+    parameters.uses_plant = false;
     parameters.node_count = node_count;
     parameters.profile = Profile::kFaultModel;
   }

@@ -28,6 +28,8 @@ struct Parameters {
   Profile profile = Profile::kFaultModel;
   std::uint32_t node_count = 5;
   std::uint32_t lp_count = 5;
+  // The plant model instead of the token model.
+  bool uses_plant = false;
   pb::Settings settings;
   std::size_t memory_budget_bytes = 0;
   NetworkOptions network;

@@ -24,7 +24,9 @@ class Simulation {
       : environment_(options.seed, options.trace_level),
         random_(environment_.get_random()),
         parameters_(draw_parameters(options.node_count, random_)),
-        model_(create_token_model(parameters_.lp_count, random_)),
+        model_(parameters_.uses_plant
+                   ? create_plant_model(parameters_.lp_count, random_)
+                   : create_token_model(parameters_.lp_count, random_)),
         cluster_(environment_, parameters_, model_),
         checker_(environment_, parameters_, model_),
         injector_(cluster_),
@@ -68,9 +70,12 @@ class Simulation {
                        std::string_view message) {
     ++report_.message_count;
     if (environment_.is_tracing(TraceLevel::kMessages)) {
-      environment_.write_trace(TraceLevel::kMessages, "    {} -> {}: {}",
-                               sender, receiver, format_message(lane, message));
+      for (const std::string& line : format_message(lane, message)) {
+        environment_.write_trace(TraceLevel::kMessages, "    {} -> {}: {}",
+                                 sender, receiver, line);
+      }
     }
+    if (!injector_.is_injecting()) return;
     visit_message_types(lane, message, [&](std::uint32_t type) {
       injector_.observe_message(sender, receiver, type);
     });
@@ -171,7 +176,7 @@ class Simulation {
   void exceed_fault_model() {
     begin_phase("beyond the fault model");
     const bool loses_lp = parameters_.profile == Profile::kLostLp;
-    const LpIndex lp = random_.draw_index(parameters_.lp_count);
+    const LpIndex lp = random_.draw_index(model_.partitioned.lp_count);
     const auto replicas =
         cluster_.find_newest_configuration().lps(lp).replicas();
     std::vector<NodeIndex> nodes(replicas.begin(), replicas.end());
@@ -244,14 +249,13 @@ class Simulation {
   }
 
   [[noreturn]] void report_stall(const std::string& failure) {
-    auto status = cluster_.wait_for_result<pb::ClusterStatus>(5 * kSecond,
-                                                              request_status);
-    if (status.ok()) status->mutable_configuration()->clear_lps();
+    const auto status = cluster_.wait_for_result<pb::ClusterStatus>(
+        5 * kSecond, request_status);
     throw Violation(
-        "liveness: {}; time={} commit_point={} status={{{}}}", failure,
+        "liveness: {}; time={} commit_point={} {}", failure,
         format_offset(environment_.get_time()),
         format_offset(checker_.get_commit_point()),
-        status.ok() ? status->ShortDebugString() : status.status().ToString());
+        status.ok() ? format_status(*status) : status.status().ToString());
   }
 
   SimulationReport complete_report() {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "cluster/partitioned_model.h"
 #include "simulator/random.h"
@@ -13,7 +14,7 @@ namespace twinwarp::simulator {
 struct TestModel {
   std::string name;
   PartitionedModel partitioned;
-  SensorIndex sensor_count = 0;
+  std::vector<SensorIndex> sensors;
   std::function<Value(SensorIndex, Random&)> draw_value;
   // Returns the parts that are present or have left, minus those that have
   // entered. The results for the LPs of one cut add up to 0.
@@ -23,5 +24,9 @@ struct TestModel {
 // Returns a model whose objects pass tokens to each other, mostly across LPs,
 // with zero-delay chains and timestamp ties. Most readings change what is sent.
 TestModel create_token_model(LpIndex lp_count, Random& random);
+
+// Returns a small plant with every object type and sensor kind, spread at
+// random over at most `lp_count` LPs.
+TestModel create_plant_model(LpIndex lp_count, Random& random);
 
 }  // namespace twinwarp::simulator

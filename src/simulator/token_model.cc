@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <memory>
+#include <numeric>
 
 #include "simulator/test_model.h"
 
@@ -169,9 +170,12 @@ TestModel create_token_model(LpIndex lp_count, Random& random) {
   for (ObjectIndex object = 0; object < object_count; ++object) {
     partitioned.object_lps.push_back(object % lp_count);
   }
+  std::vector<SensorIndex> sensors(std::size_t{object_count} *
+                                   kSensorsPerObject);
+  std::iota(sensors.begin(), sensors.end(), 0);
   return {.name = "token",
           .partitioned = std::move(partitioned),
-          .sensor_count = object_count * kSensorsPerObject,
+          .sensors = std::move(sensors),
           .draw_value = draw_value,
           .compute_part_balance = compute_token_balance};
 }

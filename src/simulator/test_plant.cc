@@ -1,0 +1,138 @@
+#include <nlohmann/json.hpp>
+
+#include "plant/parts.h"
+#include "plant/plant_file.h"
+#include "plant/plant_model.h"
+#include "plant/sensor_values.h"
+#include "plant/sensors.h"
+#include "simulator/test_model.h"
+
+namespace twinwarp::simulator {
+namespace {
+
+// Has every object type and every sensor kind. Its durations are so short that
+// parts cross the whole plant within one simulation.
+constexpr std::string_view kPlant = R"({
+  "format": 1,
+  "variants": {"sedan": 2, "wagon": 1},
+  "colors": {"red": 1, "white": 1},
+  "objects": [
+    {"name": "in", "type": "source", "next": ["load"]},
+    {"name": "carriers", "type": "carrier_pool", "count": 9,
+     "return_time": "100ms"},
+    {"name": "load", "type": "station", "cycle_time": "200ms",
+     "load_carrier": "carriers", "next": ["weld", "robot"],
+     "routing": "round_robin"},
+    {"name": "weld", "type": "station", "next": ["queue"], "initial_parts": 1,
+     "cycle_time": {"distribution": "exponential", "mean": "300ms"},
+     "mtbf": {"distribution": "exponential", "mean": "2s"}, "mttr": "200ms"},
+    {"name": "gun", "type": "robot", "station": "weld"},
+    {"name": "robot", "type": "robot", "cycle_time": "400ms",
+     "next": ["queue"]},
+    {"name": "queue", "type": "buffer", "capacity": 3, "initial_parts": 2,
+     "next": ["join"]},
+    {"name": "doors", "type": "source", "interval": "200ms", "next": ["join"]},
+    {"name": "join", "type": "assembly", "cycle_time": "150ms",
+     "components": ["doors"], "unload_carrier": true, "next": ["route"]},
+    {"name": "fleet", "type": "agv_fleet", "count": 2, "speed": 50,
+     "approach_time": "40ms", "battery_time": "2s", "charge_time": "300ms"},
+    {"name": "route", "type": "agv", "fleet": "fleet", "length": 10,
+     "capacity": 2, "next": ["selector"]},
+    {"name": "selector", "type": "buffer", "capacity": 4, "batch_size": 2,
+     "initial_parts": 3, "merge_priority": ["repair"], "next": ["paint"]},
+    {"name": "paint", "type": "station", "cycle_time": "100ms",
+     "changeover": {"by": "color", "time": "50ms"}, "next": ["oven"]},
+    {"name": "oven", "type": "oven", "capacity": 3, "dwell_time": "400ms",
+     "max_dwell_time": "900ms", "initial_parts": 1, "next": ["belt"]},
+    {"name": "belt", "type": "conveyor", "capacity": 3, "initial_parts": 1,
+     "travel_time": "200ms", "next": ["audit"]},
+    {"name": "audit", "type": "inspection", "cycle_time": "100ms",
+     "rework_rate": 0.2, "scrap_rate": 0.1, "rework": "repair",
+     "next": ["bridge"]},
+    {"name": "repair", "type": "station", "cycle_time": "300ms",
+     "next": ["selector"]},
+    {"name": "bridge", "type": "transfer", "capacity": 2,
+     "travel_time": "100ms", "next": ["out"]},
+    {"name": "out", "type": "sink"}
+  ],
+  "sensors": [
+    {"name": "s0", "object": "weld", "kind": "analog", "max": 8},
+    {"name": "s1", "object": "paint", "kind": "analog", "max": 8,
+     "effect": "rework"},
+    {"name": "s2", "object": "gun", "kind": "fault"},
+    {"name": "s3", "object": "belt", "kind": "running"},
+    {"name": "s4", "object": "robot", "kind": "cycle_complete",
+     "timeout": "200ms"},
+    {"name": "s5", "object": "paint", "kind": "counter", "max": 9,
+     "timeout": "100ms"},
+    {"name": "s6", "object": "repair", "kind": "presence", "debounce": "50ms"},
+    {"name": "s7", "object": "queue", "kind": "count", "debounce": "50ms"},
+    {"name": "s8", "object": "join", "kind": "body_id"},
+    {"name": "s9", "object": "oven", "kind": "body_id"},
+    {"name": "s10", "object": "audit", "kind": "verdict"},
+    {"name": "s11", "object": "fleet", "kind": "agv_position", "vehicle": 1}
+  ]
+})";
+
+Value draw_sensor_value(plant::SensorKind kind, Random& random) {
+  if (random.draw_one_in(20)) return Value::from_bad_quality();
+  switch (kind) {
+    case plant::SensorKind::kFault:
+      return Value::from_boolean(random.draw_one_in(4));
+    case plant::SensorKind::kRunning:
+    case plant::SensorKind::kCycleComplete:
+    case plant::SensorKind::kPresence:
+      return Value::from_boolean(!random.draw_one_in(4));
+    case plant::SensorKind::kBodyId:
+      // A body that the model has somewhere else, or one that it does not know.
+      return Value::from_string((random.draw_one_in(4) ? "VIN" : "P0-") +
+                                std::to_string(random.draw_index(12)));
+    case plant::SensorKind::kVerdict:
+      return Value::from_string(plant::kVerdictNames[1 + random.draw_index(3)]);
+    case plant::SensorKind::kCount:
+      return Value::from_number(random.draw_index(4));
+    default:
+      return Value::from_number(random.draw_index(10));
+  }
+}
+
+}  // namespace
+
+TestModel create_plant_model(LpIndex lp_count, Random& random) {
+  nlohmann::json file = nlohmann::json::parse(kPlant);
+  LpIndex object_index = 0;
+  for (nlohmann::json& object : file["objects"]) {
+    object["lp"] =
+        object_index < lp_count ? object_index++ : random.draw_index(lp_count);
+  }
+  const auto parsed = plant::parse_plant(file.dump());
+  if (!parsed.ok()) throw std::logic_error(parsed.status().ToString());
+  const std::shared_ptr<const plant::PlantDefinition>& definition = *parsed;
+
+  TestModel model{
+      .name = "plant",
+      .partitioned = {.model = std::make_shared<plant::PlantModel>(
+                          definition, random.draw_bits(), plant::Mode::kLive),
+                      .object_lps = definition->list_object_lps(),
+                      .lp_count = definition->lp_count}};
+  for (SensorIndex sensor = 0; sensor < definition->sensors.size(); ++sensor) {
+    model.sensors.push_back(sensor);
+  }
+  for (const char* name : {"load:cycle_time", "oven:stop_for"}) {
+    model.sensors.push_back(plant::find_sensor(*definition, name).value());
+  }
+  model.draw_value = [definition](SensorIndex sensor, Random& source) {
+    return plant::is_parameter_sensor(sensor)
+               ? Value::from_string(format_duration(source.draw_uniform(5, 30) *
+                                                    10 * kMillisecond))
+               : draw_sensor_value(definition->sensors[sensor].kind, source);
+  };
+  model.compute_part_balance = [definition](const Snapshot& snapshot) {
+    const plant::PartTotals totals = plant::count_parts(*definition, snapshot);
+    return static_cast<std::int64_t>(totals.present + totals.shipped +
+                                     totals.scrapped - totals.entered);
+  };
+  return model;
+}
+
+}  // namespace twinwarp::simulator
