@@ -152,14 +152,18 @@ std::optional<std::size_t> CsvHeader::find_column(
   return std::nullopt;
 }
 
-std::string CsvHeader::describe_cell(std::size_t row_number,
-                                     std::size_t column) const {
+std::string format_column(std::size_t column) {
   std::string letters;
   for (std::size_t rest = column + 1; rest > 0; rest = (rest - 1) / 26) {
     letters.insert(letters.begin(), static_cast<char>('A' + (rest - 1) % 26));
   }
+  return letters;
+}
+
+std::string CsvHeader::describe_cell(std::size_t row_number,
+                                     std::size_t column) const {
   const std::string_view name = row.get_cell(column);
-  return fmt::format("row {}, column {} ({})", row_number, letters,
+  return fmt::format("row {}, column {} ({})", row_number, format_column(column),
                      name.empty() ? "no header" : name);
 }
 
@@ -199,7 +203,7 @@ absl::StatusOr<CsvHeader> find_csv_header(
     });
   }
   if (best) return *std::move(best);
-  return absl::InvalidArgumentError(
+  return absl::NotFoundError(
       fmt::format("none of the first {} rows is a header with {}",
                   kMaxHeaderRowNumber, expectation));
 }

@@ -41,12 +41,16 @@ struct CsvHeader {
   char separator = ',';
 };
 
+// Returns a spreadsheet's name for the column with this index: "A", "AB".
+std::string format_column(std::size_t column);
+
 // Returns lower-case `text` with one underscore between words.
 std::string normalize_name(std::string_view text);
 
 // Returns the first of the leading rows for which `is_header` is true, with a
 // comma, semicolon, tab or bar as the separator. Rows above it are a title.
-// `text` is UTF-8. `expectation` describes the header in the error.
+// `text` is UTF-8. `expectation` describes the header in the error,
+// which is kNotFound if no row is the header.
 absl::StatusOr<CsvHeader> find_csv_header(
     std::string_view text,
     const std::function<bool(const CsvHeader&)>& is_header,
