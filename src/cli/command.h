@@ -31,6 +31,7 @@ Result get_or_throw(absl::StatusOr<Result> result) {
 // after them.
 void add_bench_commands(CLI::App& app);
 void add_feed_command(CLI::App& app);
+void add_import_command(CLI::App& app);
 void add_mqtt_bridge_command(CLI::App& app);
 void add_query_command(CLI::App& app);
 void add_generate_command(CLI::App& app);

@@ -39,6 +39,13 @@ void add_tag_map_option(CLI::App& command, TagMap& tag_map) {
       "CSV file with the columns tag and sensor");
 }
 
+void add_date_order_option(CLI::App& command, std::string& order) {
+  command
+      .add_option("--date-order", order,
+                  "Order of dates such as 1/7/2027")
+      ->check(CLI::IsMember({"dmy", "mdy"}));
+}
+
 void add_time_format_options(CLI::App& command, TimeFormat& format) {
   command.add_option_function<std::string>(
       "--time-zone",
@@ -53,10 +60,7 @@ void add_time_format_options(CLI::App& command, TimeFormat& format) {
       .add_option("--time-unit", format.unit,
                   "Unit of numeric times")
       ->check(CLI::IsMember({"s", "ms", "us", "ns", "excel"}));
-  command
-      .add_option("--date-order", format.date_order,
-                  "Order of dates such as 1/7/2027")
-      ->check(CLI::IsMember({"dmy", "mdy"}));
+  add_date_order_option(command, format.date_order);
 }
 
 void add_decimal_separator_option(CLI::App& command, std::string& separator) {

@@ -21,6 +21,9 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
 // Adds --tag-map.
 void add_tag_map_option(CLI::App& command, TagMap& tag_map);
 
+// Adds --date-order.
+void add_date_order_option(CLI::App& command, std::string& order);
+
 // Adds --time-zone, --time-unit and --date-order.
 void add_time_format_options(CLI::App& command, TimeFormat& format);
 

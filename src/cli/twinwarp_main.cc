@@ -9,6 +9,7 @@ int main(int argc, char** argv) {
     app.require_subcommand(1);
     twinwarp::add_bench_commands(app);
     twinwarp::add_generate_command(app);
+    twinwarp::add_import_command(app);
     twinwarp::add_validate_command(app);
     twinwarp::add_simulate_command(app);
     twinwarp::add_feed_command(app);

@@ -1,18 +1,19 @@
 #include <fmt/format.h>
 
-#include <iostream>
 #include <memory>
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
 #include "cli/command.h"
+#include "cli/plant_tables.h"
 #include "plant/plant_file.h"
 
 namespace twinwarp {
 namespace {
 
 struct ValidateArguments {
-  std::string plant_path;
+  std::vector<std::string> paths;
+  TableOptions table_options;
   bool prints_json = false;
 };
 
@@ -26,33 +27,34 @@ nlohmann::json convert_to_json(const plant::PlantError& error) {
       {"value", error.value}};
 }
 
-void run_validate(const ValidateArguments& arguments) {
-  const std::vector<plant::PlantError> errors =
-      plant::validate_plant(get_or_throw(read_file(arguments.plant_path)));
-  if (arguments.prints_json) {
-    nlohmann::json entries = nlohmann::json::array();
-    for (const plant::PlantError& error : errors)
-      entries.push_back(convert_to_json(error));
-    std::cout << nlohmann::json{{"valid", errors.empty()}, {"errors", entries}}
-              << '\n';
-  } else if (errors.empty()) {
-    std::cout << arguments.plant_path << " is valid\n";
-  } else {
-    for (const plant::PlantError& error : errors)
-      std::cerr << error.format_message() << '\n';
+nlohmann::json list_errors(const ValidateArguments& arguments) {
+  const std::string& path = arguments.paths.front();
+  if (arguments.paths.size() > 1 || is_table_path(path)) {
+    return convert_to_json(
+        import_tables(arguments.paths, arguments.table_options).errors);
   }
-  if (errors.empty()) return;
-  throw CommandError(fmt::format("{} has {} error{}", arguments.plant_path,
-                                 errors.size(), errors.size() == 1 ? "" : "s"));
+  nlohmann::json entries = nlohmann::json::array();
+  for (const plant::PlantError& error :
+       plant::validate_plant(get_or_throw(read_file(path)))) {
+    entries.push_back(convert_to_json(error));
+  }
+  return entries;
+}
+
+void run_validate(const ValidateArguments& arguments) {
+  report_plant_errors(list_errors(arguments), arguments.prints_json);
+  if (arguments.prints_json) return;
+  fmt::print("{} is valid\n", fmt::join(arguments.paths, " "));
 }
 
 }  // namespace
 
 void add_validate_command(CLI::App& app) {
   CLI::App& command =
-      *app.add_subcommand("validate", "List every mistake in a plant file");
+      *app.add_subcommand("validate", "List every mistake in a plant file or its tables");
   const auto arguments = std::make_shared<ValidateArguments>();
-  command.add_option("plant", arguments->plant_path, "Plant file")->required();
+  command.add_option("plant", arguments->paths, "Plant file, or CSV tables as for import")->required();
+  add_table_options(command, arguments->table_options);
   command.add_flag("--json", arguments->prints_json, "Print one JSON object");
   command.callback([arguments] { run_validate(*arguments); });
 }

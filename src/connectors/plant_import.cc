@@ -174,7 +174,7 @@ class PlantBuilder {
       add_origin(*calendar, "name", row, "calendar");
     }
     if (const std::string zone = get_text(row, "time_zone"); !zone.empty()) {
-      const auto [first, is_new] = calendar->fields.emplace("time_zone", zone);
+      const auto [first, is_new] = calendar->fields.emplace("time_zone", Json(zone));
       if (is_new) add_origin(*calendar, "time_zone", row, "time_zone");
       if (*first != zone) {
         table_->add_error(row.number, "time_zone",
@@ -233,7 +233,7 @@ class PlantBuilder {
     next.push_back(successor);
     add_origin(*object, "next", row, "to");
     if (!row.values.contains("share")) return;
-    object->fields.emplace("routing", "percentage");
+    object->fields.emplace("routing", Json("percentage"));
     object->fields["shares"][successor] = has_invalid_cell(row) ? Json(1) : row.values["share"];
     add_origin(*object, "shares." + successor, row, "share");
     add_origin(*object, "shares", row, "share");
@@ -249,8 +249,8 @@ class PlantBuilder {
         colors != attributes_.end() &&
         (colors->second.fields.contains(from) || colors->second.fields.contains(to));
     Json& changeover = object->fields["changeover"];
-    changeover.emplace("by", is_by_color ? "color" : "variant");
-    if (!changeover["matrix"][from].emplace(to, row.values["time"]).second) {
+    changeover.emplace("by", Json(is_by_color ? "color" : "variant"));
+    if (!changeover["matrix"][from].emplace(to, Json(row.values["time"])).second) {
       return table_->add_error(row.number, "to", "the changeover is listed twice");
     }
     add_origin(*object, fmt::format("changeover.matrix.{}.{}", from, to), row, "to");

@@ -152,7 +152,7 @@ absl::StatusOr<std::string> convert_distribution(std::string_view cell,
                                                  std::string_view unit,
                                                  const CellFormat& format) {
   static const RE2 kName(R"(([A-Za-z]+)[ (]+)");
-  static const RE2 kArgument(R"(((?:\d+(?:[.,:]\d+)* ?[A-Za-z]*)+?)(?:[ ,;)]+|$))");
+  static const RE2 kArgument(R"((\d+(?:[.,:]\d+)*(?: ?[A-Za-z]\w*)?)(?:[ ,;)]+|$))");
   re2::StringPiece rest(cell.data(), cell.size());
   std::string result;
   if (!RE2::Consume(&rest, kName, &result)) {

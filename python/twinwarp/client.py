@@ -1,0 +1,193 @@
+"""Queries and scenarios."""
+
+import json
+import time
+from datetime import datetime
+from typing import Any, Iterator, Mapping, Optional, Sequence, Union
+from urllib.parse import quote, urlencode
+
+import urllib3
+
+from twinwarp.errors import TwinwarpError, UnavailableError
+from twinwarp.model import (
+    Consistency,
+    Instant,
+    ObjectState,
+    Reading,
+    Scenario,
+    Summary,
+    convert_to_nanoseconds,
+    parse_time,
+)
+from twinwarp.transport import Transport, create_api_error
+
+# A node decides a request, or answers 503, within 3 s.
+_ATTEMPT_TIMEOUT_SECONDS = 5.0
+_POLL_INTERVAL_SECONDS = 0.05
+
+
+def _build_target(*segments: str, **parameters: Any) -> str:
+    query = {
+        name.rstrip("_"): convert_to_nanoseconds(value)
+        if isinstance(value, datetime)
+        else value
+        for name, value in parameters.items()
+        if value is not None
+    }
+    # Dots are escaped because URL parsers remove a segment "." or "..".
+    path = "/".join(quote(name, safe="").replace(".", "%2E") for name in segments)
+    return f"/v1/{path}" + (f"?{urlencode(query)}" if query else "")
+
+
+class Client:
+    """A cluster, reached through any of `urls`. Thread-safe.
+
+    A call tries other nodes for up to `timeout` seconds, and then raises
+    UnavailableError. A request that the cluster rejects raises ApiError.
+    """
+
+    def __init__(
+        self,
+        urls: Union[str, Sequence[str]],
+        *,
+        token: Optional[str] = None,
+        ca_file: Optional[str] = None,
+        timeout: float = 30.0,
+    ) -> None:
+        urls = [urls] if isinstance(urls, str) else urls
+        self.transport = Transport(urls, token, ca_file)
+        self.timeout = timeout
+        self.get_routing()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.transport.close_connections()
+
+    def get_routing(self) -> list[Optional[str]]:
+        """Returns the URL of each LP's primary, and updates the known nodes."""
+        routing = self._request_json("GET", "/v1/routing")
+        urls = {
+            node["index"]: node["url"]
+            for node in routing["nodes"]
+            if node["url"] and node["state"] != "evicted"
+        }
+        self.transport.set_member_urls(list(urls.values()))
+        return [urls.get(index) for index in routing["lp_primaries"]]
+
+    def get_commit_point(self) -> int:
+        return parse_time(self._request_json("GET", "/v1/commit")["commit_point"])
+
+    def wait_for_commit(self, instant: Instant) -> None:
+        """Returns once `instant` is committed; waits up to `timeout` past it."""
+        target = convert_to_nanoseconds(instant)
+        deadline = max(time.time(), target / 1e9) + self.timeout
+        while self.get_commit_point() < target:
+            if time.time() > deadline:
+                raise UnavailableError(f"time={target} is not committed yet")
+            time.sleep(_POLL_INTERVAL_SECONDS)
+
+    def get_status(self) -> dict[str, Any]:
+        return self._request_json("GET", "/v1/status")
+
+    def list_sensors(self) -> list[dict[str, Any]]:
+        return self._request_json("GET", "/v1/sensors")["sensors"]
+
+    def get_refusals(self, source: Optional[str] = None) -> dict[str, Any]:
+        return self._request_json("GET", _build_target("refusals", source=source))
+
+    def get_object(
+        self,
+        name: str,
+        *,
+        at: Optional[Instant] = None,
+        consistency: Consistency = "committed",
+    ) -> ObjectState:
+        target = _build_target("objects", name, at=at, consistency=consistency)
+        return self._request_json("GET", target)
+
+    def get_part(self, part_id: str, *, at: Optional[Instant] = None) -> dict[str, Any]:
+        """Returns where a body is, and where it has been."""
+        return self._request_json("GET", _build_target("parts", part_id, at=at))
+
+    def get_summary(self, *, at: Optional[Instant] = None) -> Summary:
+        return self._request_json("GET", _build_target("summary", at=at))
+
+    def get_kpis(
+        self, start: Instant, end: Instant, *, step: Optional[str] = None
+    ) -> dict[str, Any]:
+        target = _build_target("kpis", from_=start, to=end, step=step)
+        return self._request_json("GET", target)
+
+    def iterate_readings(
+        self, start: Instant, end: Instant, *, sensor: Optional[str] = None
+    ) -> Iterator[Reading]:
+        """Yields the committed readings with start < time <= end, in order."""
+        response = self.transport.send_until_decided(
+            "GET",
+            _build_target("readings", from_=start, to=end, sensor=sensor),
+            timeout=self.timeout,
+            attempt_timeout=self.timeout,
+            is_streamed=True,
+        )
+        try:
+            for line in response:
+                entry = json.loads(line)
+                if "error" in entry:
+                    raise UnavailableError(create_api_error(503, line))
+                yield Reading(**entry | {"time": parse_time(entry["time"])})
+        except urllib3.exceptions.HTTPError as error:
+            raise UnavailableError(f"the export is incomplete: {error}") from error
+        finally:
+            response.close()
+
+    def submit_scenario(
+        self,
+        horizon: str,
+        changes: Sequence[Mapping[str, Any]] = (),
+        *,
+        at: Optional[Instant] = None,
+        **options: Any,
+    ) -> str:
+        """Returns the ID. `options` are further fields, such as replications."""
+        request = {"horizon": horizon, "changes": list(changes), **options}
+        if at is not None:
+            request["at"] = convert_to_nanoseconds(at)
+        return self._request_json("POST", "/v1/scenarios", request)["id"]
+
+    def get_scenario(self, scenario_id: str) -> Scenario:
+        return self._request_json("GET", _build_target("scenarios", scenario_id))
+
+    def cancel_scenario(self, scenario_id: str) -> Scenario:
+        return self._request_json("DELETE", _build_target("scenarios", scenario_id))
+
+    def wait_for_scenario(self, scenario_id: str) -> dict[str, Any]:
+        """Returns the result; raises TwinwarpError if there will be none."""
+        while True:
+            scenario = self.get_scenario(scenario_id)
+            if scenario["status"] == "done" and scenario["result"] is not None:
+                return scenario["result"]
+            if scenario["status"] not in ("queued", "running"):
+                raise TwinwarpError(
+                    f"scenario={scenario_id} has status={scenario['status']}: "
+                    f"{scenario.get('error')}"
+                )
+            time.sleep(_POLL_INTERVAL_SECONDS)
+
+    def get_forecast(self) -> dict[str, Any]:
+        return self._request_json("GET", "/v1/forecast")
+
+    def close_source(self, source: str) -> None:
+        """Stops `source` from holding the commit point."""
+        self._request_json("DELETE", _build_target("sources", source))
+
+    def _request_json(self, method: str, target: str, body: Any = None) -> Any:
+        response = self.transport.send_until_decided(
+            method,
+            target,
+            None if body is None else json.dumps(body).encode(),
+            timeout=self.timeout,
+            attempt_timeout=_ATTEMPT_TIMEOUT_SECONDS,
+        )
+        return json.loads(response.data) if response.data else None

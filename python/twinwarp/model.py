@@ -1,0 +1,72 @@
+"""The values that requests and responses hold."""
+
+from datetime import datetime, timedelta, timezone
+from typing import Any, Literal, NamedTuple, Optional, TypedDict, Union
+
+#: None means bad quality.
+Value = Union[float, bool, str, None]
+#: Nanoseconds since the Unix epoch, or a datetime with a time zone.
+Instant = Union[int, datetime]
+Consistency = Literal["committed", "speculative"]
+
+_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+
+
+class Reading(NamedTuple):
+    sensor: str
+    #: Nanoseconds since the Unix epoch.
+    time: int
+    value: Value
+    sequence: int = 0
+
+
+class Refusal(NamedTuple):
+    reading: Reading
+    code: str
+    message: str
+
+
+class ObjectState(TypedDict):
+    consistency: Consistency
+    time: str
+    state: dict[str, Any]
+
+
+class PartTotals(TypedDict):
+    entered: int
+    present: int
+    shipped: int
+    scrapped: int
+
+
+class Summary(TypedDict):
+    consistency: Consistency
+    time: str
+    digest: str
+    parts: PartTotals
+
+
+class Scenario(TypedDict):
+    id: str
+    status: Literal["queued", "running", "done", "failed", "cancelled"]
+    consistency: Consistency
+    progress: float
+    result: Optional[dict[str, Any]]
+
+
+def convert_to_nanoseconds(instant: Instant) -> int:
+    """Converts without rounding. Float seconds and naive datetimes are errors."""
+    if isinstance(instant, datetime):
+        if instant.utcoffset() is None:
+            raise ValueError(f"time={instant} has no time zone")
+        return (instant - _EPOCH) // timedelta(microseconds=1) * 1000
+    if not hasattr(instant, "__index__"):
+        raise TypeError(f"time={instant!r} must be integer nanoseconds or a datetime")
+    return int(instant)
+
+
+def parse_time(text: str) -> int:
+    """Converts a time in a response to nanoseconds since the Unix epoch."""
+    seconds, fraction = text.removesuffix("Z").split(".")
+    whole = datetime.fromisoformat(seconds).replace(tzinfo=timezone.utc)
+    return convert_to_nanoseconds(whole) + int(fraction)
