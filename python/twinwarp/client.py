@@ -151,7 +151,8 @@ class Client:
         **options: Any,
     ) -> str:
         """Returns the ID. `options` are further fields, such as replications."""
-        request = {"horizon": horizon, "changes": list(changes), **options}
+        request: dict[str, Any] = {"horizon": horizon, "changes": list(changes)}
+        request |= options
         if at is not None:
             request["at"] = convert_to_nanoseconds(at)
         return self._request_json("POST", "/v1/scenarios", request)["id"]

@@ -86,7 +86,7 @@ class Writer:
         self._error: Optional[BaseException] = None
         self._is_closed = False
 
-        self._send_request([], None, self._advance_watermark(time_ns()))
+        self._send_request([], None, self._advance_watermark(time_ns()), client.timeout)
         self._thread = threading.Thread(target=self._run_rounds, daemon=True)
         self._thread.start()
 
@@ -138,7 +138,7 @@ class Writer:
     def close(self) -> None:
         """Flushes, and stops holding the commit point.
 
-        After UnavailableError the writer is still open.
+        While readings are undecided it raises UnavailableError, and stays open.
         """
         with self._condition:
             if self._is_closed:
@@ -147,7 +147,8 @@ class Writer:
                 self._wait_until_decided(self._client.timeout)
             self._is_closed = True
             self._condition.notify_all()
-        self._thread.join()
+        # A heartbeat after the DELETE would open the source again.
+        self._thread.join(self._client.timeout)
         if self._max_disorder is not None:
             self._client.close_source(self._source)
         self.flush()
@@ -254,24 +255,23 @@ class Writer:
         ]
 
     def _send_request(
-        self, entries: list[_Entry], url: Optional[str], watermark: Optional[int] = None
+        self,
+        entries: list[_Entry],
+        url: Optional[str],
+        watermark: Optional[int] = None,
+        timeout: float = math.inf,
     ) -> list[Refusal]:
         header = _encode_json({"source": self._source, "watermark": watermark})
         readings = b",".join(entry.encoded for entry in entries)
         start_time = monotonic()
-        try:
-            response = self._client.transport.send_until_decided(
-                "POST",
-                "/v1/readings",
-                b'%s,"readings":[%s]}' % (header[:-1].encode(), readings),
-                timeout=math.inf if entries else self._client.timeout,
-                attempt_timeout=_ATTEMPT_TIMEOUT_SECONDS,
-                preferred_url=url,
-            )
-        except UnavailableError as error:
-            # The next round has a newer watermark.
-            _LOGGER.warning("a watermark is not delivered: %s", error)
-            return []
+        response = self._client.transport.send_until_decided(
+            "POST",
+            "/v1/readings",
+            b'%s,"readings":[%s]}' % (header[:-1].encode(), readings),
+            timeout=timeout,
+            attempt_timeout=_ATTEMPT_TIMEOUT_SECONDS,
+            preferred_url=url,
+        )
         if monotonic() > start_time + _ATTEMPT_TIMEOUT_SECONDS:
             # The placement has probably changed.
             self._routing_time = -math.inf
