@@ -7,6 +7,8 @@ install(FILES packaging/twinwarp@.service
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT program)
 install(FILES packaging/cluster.json
         DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples COMPONENT program)
+install(FILES monitoring/alerts.yml
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/twinwarp COMPONENT program)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/twinwarp)
 foreach(layer base kernel)
@@ -38,5 +40,6 @@ set(CPACK_DEBIAN_PROGRAM_PACKAGE_CONTROL_EXTRA
     ${PROJECT_SOURCE_DIR}/packaging/postinst)
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libtwinwarp-dev)
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS
-    "libabsl-dev, libfmt-dev, librandom123-dev, libspdlog-dev, libxxhash-dev")
+    "libabsl-dev, libfmt-dev, librandom123-dev, libspdlog-dev, libxxhash-dev, \
+libzstd-dev, pkg-config")
 include(CPack)

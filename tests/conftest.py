@@ -24,13 +24,16 @@ def generated_plant(tmp_path_factory):
 def create_cluster_factory(tmp_path_factory, default_plant):
     with contextlib.ExitStack() as cleanup:
 
-        def start_cluster(*options, plant=default_plant, node_count=5):
+        def start_cluster(*options, plant=default_plant, node_count=5, backup=None):
             directory = tmp_path_factory.mktemp("cluster")
             if isinstance(plant, dict):
                 (directory / "plant.json").write_text(json.dumps(plant))
                 plant = directory / "plant.json"
             cluster = LocalCluster(
-                directory / "cluster", plant, *options, node_count=node_count
+                directory / "cluster",
+                None if backup else plant,
+                *options,
+                node_count=node_count,
             )
             # The logs stay for diagnosis; the databases are large.
             cleanup.callback(
@@ -38,7 +41,7 @@ def create_cluster_factory(tmp_path_factory, default_plant):
             )
             cleanup.callback(cluster.check_for_crashes)
             cleanup.callback(cluster.stop)
-            cluster.start()
+            cluster.start(*(["--backup", backup] if backup else []))
             return cluster
 
         yield start_cluster
@@ -46,7 +49,7 @@ def create_cluster_factory(tmp_path_factory, default_plant):
 
 @pytest.fixture
 def start_cluster(tmp_path_factory, generated_plant):
-    """start_cluster(*options, plant=PATH_OR_DICT, node_count=5), for one test."""
+    """start_cluster(*options, plant=PATH_OR_DICT, node_count=5, backup=None)."""
     with create_cluster_factory(tmp_path_factory, generated_plant) as factory:
         yield factory
 

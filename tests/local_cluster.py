@@ -106,7 +106,11 @@ class LocalCluster:
     """A cluster under `directory`, run by `twinwarp cluster up`."""
 
     def __init__(
-        self, directory: Path, plant: Path, *options: object, node_count: int = 5
+        self,
+        directory: Path,
+        plant: Optional[Path],
+        *options: object,
+        node_count: int = 5,
     ) -> None:
         self.directory = directory
         self.plant = plant
@@ -135,10 +139,11 @@ class LocalCluster:
     def run_command(self, name: str, *arguments: object) -> None:
         run_twinwarp("cluster", name, "--data-dir", self.directory, *arguments)
 
-    def start(self) -> None:
+    def start(self, *options: object) -> None:
         """Creates or restarts the cluster, and waits until it commits."""
+        plant = ("--plant", self.plant) if self.plant else ()
         self.run_command(
-            "up", "--plant", self.plant, "--nodes", self.node_count, *self.options
+            "up", *plant, "--nodes", self.node_count, *self.options, *options
         )
 
     def stop(self) -> None:

@@ -105,6 +105,10 @@ void add_up_command(CLI::App& group, const SharedOptions& options) {
       "Number of nodes (default 5)");
   json& changes = options->local.config_changes;
   add_config_option<std::uint64_t>(command, changes, "/seed", "Random seed");
+  command
+      .add_option("--backup", options->local.backup_directory,
+                  "Create the cluster from this backup directory")
+      ->excludes("--plant", "--seed");
   add_config_option<std::string>(command, changes, "/memory_budget",
                                  "For each node (default 512MiB)");
   add_config_option<std::uint32_t>(command, changes, "/scenario_threads",

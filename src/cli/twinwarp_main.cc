@@ -20,6 +20,7 @@ int main(int argc, char** argv) {
     twinwarp::add_cluster_command(app);
     twinwarp::add_node_command(app);
     twinwarp::add_credentials_command(app);
+    twinwarp::add_backup_commands(app);
     CLI11_PARSE(app, argc, argv);
     return 0;
   } catch (const std::exception& error) {

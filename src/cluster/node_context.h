@@ -35,7 +35,7 @@ struct NodeContext {
   }
   std::uint32_t get_quorum_size() const { return get_voter_count() / 2 + 1; }
   std::uint32_t get_replica_count() const {
-    return genesis.node_count() == 1 ? 1 : 3;
+    return twinwarp::get_replica_count(genesis.node_count());
   }
   SegmentLayout get_layout() const {
     return {genesis.start_time(), get_settings().segment_duration(),

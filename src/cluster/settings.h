@@ -30,4 +30,8 @@ inline std::uint32_t get_voter_count(std::uint32_t node_count) {
   return node_count == 1 ? 1 : 5;
 }
 
+inline std::uint32_t get_replica_count(std::uint32_t node_count) {
+  return node_count == 1 ? 1 : 3;
+}
+
 }  // namespace twinwarp

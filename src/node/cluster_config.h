@@ -40,6 +40,10 @@ inline constexpr std::array<SettingField, 8> kSettingFields = {{
 Duration get_setting(const pb::Settings& settings, const SettingField& field);
 
 struct NodeConfig {
+  std::filesystem::path get_database_directory() const {
+    return data_directory / "database";
+  }
+
   // Where other nodes connect.
   HostPort address;
   std::string url;

@@ -5,6 +5,7 @@
 #include "node/cluster_operations.h"
 #include "node/credentials.h"
 #include "node/genesis.h"
+#include "node/restore.h"
 #include "node/secrets.h"
 
 namespace twinwarp {
@@ -20,6 +21,37 @@ constexpr const char* kPendingGenesisFile = "pending-genesis";
 // How long `cluster up` waits for the remaining nodes once commit advances.
 constexpr Duration kJoinTimeout = 10 * kSecond;
 
+absl::Status create_config(LocalNodes& nodes, json document,
+                           const LocalClusterOptions& options) {
+  document.update({{"format", kConfigFormat},
+                   {"data_dir", "data/node-{index}"},
+                   {"scenario_threads", 1U}});
+  document.merge_patch(options.config_changes);
+  return nodes.set_config(std::move(document), options.node_count.value_or(5));
+}
+
+absl::Status restore_cluster(LocalNodes& nodes,
+                             const LocalClusterOptions& options) {
+  TWINWARP_ASSIGN_OR_RETURN(const BackupArchive archive,
+                            BackupArchive::open(options.backup_directory));
+  json document = {{"seed", archive.genesis.seed()}};
+  for (const SettingField& field : kSettingFields) {
+    document["settings"][field.name] =
+        format_duration(get_setting(archive.genesis.settings(), field));
+  }
+  TWINWARP_RETURN_IF_ERROR(create_config(nodes, std::move(document), options));
+  const RestoreOptions restore = {.label = generate_token()};
+  for (const NodeIndex node : nodes.list_nodes()) {
+    const absl::Status status =
+        restore_node(archive, restore, nodes.get_config(), node);
+    if (status.ok()) continue;
+    fs::remove_all(nodes.get_directory() / "data");
+    return status;
+  }
+  return write_file_durably(nodes.get_directory() / kPlantHashFile,
+                            "unknown, because it came from a backup");
+}
+
 absl::Status prepare_new_cluster(LocalNodes& nodes,
                                  const LocalClusterOptions& options) {
   const fs::path& directory = nodes.get_directory();
@@ -30,15 +62,12 @@ absl::Status prepare_new_cluster(LocalNodes& nodes,
                     "node-config.json",
                     directory.string()));
   }
+  if (!options.backup_directory.empty()) return restore_cluster(nodes, options);
   if (options.plant_file.empty()) {
-    return absl::InvalidArgumentError("a new cluster needs --plant");
+    return absl::InvalidArgumentError(
+        "a new cluster needs --plant or --backup");
   }
-  json document = {{"format", kConfigFormat},
-                   {"data_dir", "data/node-{index}"},
-                   {"scenario_threads", 1U}};
-  document.merge_patch(options.config_changes);
-  TWINWARP_RETURN_IF_ERROR(
-      nodes.set_config(std::move(document), options.node_count.value_or(5)));
+  TWINWARP_RETURN_IF_ERROR(create_config(nodes, json::object(), options));
   TWINWARP_ASSIGN_OR_RETURN(const std::string plant_text,
                             read_file(options.plant_file));
   TWINWARP_ASSIGN_OR_RETURN(const pb::Genesis genesis,
@@ -51,6 +80,11 @@ absl::Status prepare_new_cluster(LocalNodes& nodes,
 
 absl::Status prepare_restart(LocalNodes& nodes,
                              const LocalClusterOptions& options) {
+  if (!options.backup_directory.empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("--backup needs a new --data-dir, but \"{}\" has a cluster",
+                    nodes.get_directory().string()));
+  }
   const ClusterConfig stored = nodes.get_config();
   const auto reject_option = [&](std::string_view option,
                                  std::string_view stored_value) {

@@ -13,6 +13,8 @@ struct LocalClusterOptions {
   // Needed for a new cluster. Otherwise they must match it, if set.
   std::filesystem::path plant_file;
   std::optional<std::size_t> node_count;
+  // Replaces plant_file: the new cluster continues this backup.
+  std::filesystem::path backup_directory;
   // A JSON merge patch for the configuration file.
   nlohmann::json config_changes = nlohmann::json::object();
 };

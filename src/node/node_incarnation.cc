@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "node/backup_routes.h"
 #include "node/credentials.h"
 #include "node/genesis.h"
 #include "node/secrets.h"
@@ -42,10 +43,10 @@ TcpNetworkOptions NodeIncarnation::get_network_options() const {
   return options;
 }
 
-absl::Status NodeIncarnation::start(
-    const std::filesystem::path& database_directory) {
+absl::Status NodeIncarnation::start() {
+  const auto directory = config_.nodes[index_].get_database_directory();
   TWINWARP_ASSIGN_OR_RETURN(
-      storage_, DiskStorage::open(database_directory, [this](auto function) {
+      storage_, DiskStorage::open(directory, [this](auto function) {
         boost::asio::post(io_context_, std::move(function));
       }));
   TWINWARP_ASSIGN_OR_RETURN(
@@ -81,7 +82,8 @@ absl::Status NodeIncarnation::start(
 }
 
 void NodeIncarnation::attach_service(TwinService& service) {
-  api_server_.attach_service(service);
+  ApiContext& context = api_server_.attach_service(service);
+  add_backup_routes(context);
 }
 
 void NodeIncarnation::schedule_tick() {

@@ -28,7 +28,7 @@ class NodeIncarnation : public NetworkHandler {
 
   // Fails with kDataLoss if the database is damaged, with kUnavailable if a
   // later attempt may succeed, and with another code if an operator must act.
-  absl::Status start(const std::filesystem::path& database_directory);
+  absl::Status start();
 
   // These require a successful start.
   TwinNode& get_twin() { return *twin_; }

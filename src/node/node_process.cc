@@ -92,7 +92,7 @@ class NodeProcess {
   // Returns OK only when the process is stopping.
   absl::Status run_incarnation() {
     incarnation_.emplace(config_, index_, io_context_, clock_, api_server_);
-    TWINWARP_RETURN_IF_ERROR(incarnation_->start(data_directory_ / "database"));
+    TWINWARP_RETURN_IF_ERROR(incarnation_->start());
     const absl::Status& failure = incarnation_->get_storage_failure();
     try {
       bool has_work = true;
@@ -124,7 +124,8 @@ class NodeProcess {
           data_directory_ / fmt::format("damaged-{}", clock_.get_wall_time());
       spdlog::error(
           "moving the damaged database to {}: {}", target.string(),
-          rename_durably(data_directory_ / "database", target).ToString());
+          rename_durably(config_.nodes[index_].get_database_directory(), target)
+              .ToString());
     }
     io_context_.run_for(kReopenDelay);
     return absl::OkStatus();

@@ -24,6 +24,10 @@ void erase_batches(Segment& tail, Predicate matches) {
 
 }  // namespace
 
+void write_initial_log(const pb::LogRecord& record, WriteBatch& batch) {
+  batch.put(encode_key(kLogPrefix, {0}), record.SerializeAsString());
+}
+
 ReplicaStore::ReplicaStore(const NodeContext& context, SegmentStore& segments)
     : context_(context),
       segments_(segments),

@@ -36,6 +36,9 @@ struct Replica {
   std::size_t sealed_reading_count = 0;
 };
 
+// Adds the whole log of a restored node to `batch`.
+void write_initial_log(const pb::LogRecord& record, WriteBatch& batch);
+
 // All replicas of a node: their tails in memory, and one log on disk from which
 // a restart rebuilds them. Changes take effect in memory at once.
 class ReplicaStore {

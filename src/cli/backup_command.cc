@@ -1,0 +1,90 @@
+#include <fmt/format.h>
+
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "cli/client_options.h"
+#include "cli/command.h"
+#include "node/backup.h"
+#include "node/restore.h"
+
+namespace twinwarp {
+namespace {
+
+void add_backup_command(CLI::App& app) {
+  struct Options {
+    ClientOptions client;
+    std::string directory;
+    std::string timeout = "1m";
+    bool prints_json = false;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand(
+      "backup", "Copy the committed history that a backup still lacks");
+  add_client_options(command, options->client);
+  command.add_option("--output", options->directory, "Backup directory")
+      ->required();
+  command
+      .add_option("--timeout", options->timeout,
+                  "How long to wait while the cluster is unavailable")
+      ->capture_default_str();
+  command.add_flag("--json", options->prints_json, "Print one JSON object");
+  command.callback([options] {
+    const BackupInterval interval = get_or_throw(
+        back_up_history(options->client, options->directory,
+                        get_or_throw(parse_duration(options->timeout))));
+    const std::string first_time = format_time(interval.first_time);
+    const std::string last_time = format_time(interval.last_time);
+    if (options->prints_json) {
+      const nlohmann::json report = {{"first_time", first_time},
+                                     {"last_time", last_time}};
+      fmt::print("{}\n", report.dump());
+    } else {
+      fmt::print("{} has the history from {} to {}\n", options->directory,
+                 first_time, last_time);
+    }
+  });
+}
+
+void add_restore_command(CLI::App& app) {
+  struct Options {
+    std::string config_file;
+    NodeIndex node = 0;
+    std::string directory;
+    RestoreOptions restore;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand(
+      "restore", "Create a stopped node's database from a backup");
+  command.add_option("--config", options->config_file, "Configuration file")
+      ->required();
+  command.add_option("--node", options->node, "Index in its \"nodes\"")
+      ->required();
+  command.add_option("--backup", options->directory, "Backup directory")
+      ->required();
+  command
+      .add_option("--label", options->restore.label,
+                  "Any text: equal on all nodes, and new for each restore")
+      ->required();
+  command.add_option_function<std::string>(
+      "--at",
+      [options](const std::string& text) {
+        options->restore.time = get_or_throw(parse_time(text));
+      },
+      "The commit point to start from; default: the end of the backup");
+  command.callback([options] {
+    throw_if_error(restore_node(
+        get_or_throw(BackupArchive::open(options->directory)), options->restore,
+        get_or_throw(load_cluster_config(options->config_file)),
+        options->node));
+  });
+}
+
+}  // namespace
+
+void add_backup_commands(CLI::App& app) {
+  add_backup_command(app);
+  add_restore_command(app);
+}
+
+}  // namespace twinwarp

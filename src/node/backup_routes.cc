@@ -1,0 +1,59 @@
+#include "node/backup_routes.h"
+
+#include "api/request_parsing.h"
+#include "api/routes.h"
+#include "history/codec.h"
+
+namespace twinwarp {
+namespace {
+
+absl::Status get_genesis(ApiContext& context, HttpRequest& /*request*/,
+                         const Responder& responder) {
+  responder.send_response(
+      {.content_type = "application/x-protobuf",
+       .body = context.service.get_genesis().SerializeAsString()});
+  return absl::OkStatus();
+}
+
+absl::Status get_segment(ApiContext& context, HttpRequest& request,
+                         const Responder& responder) {
+  TWINWARP_ASSIGN_OR_RETURN(const auto time,
+                            parse_time_parameter(request, "at"));
+  TWINWARP_ASSIGN_OR_RETURN(
+      const auto lp,
+      parse_integer_parameter(request, "lp", 0,
+                              context.service.get_model().lp_count - 1));
+  if (!lp || !time) {
+    return absl::InvalidArgumentError(
+        "the query parameters lp and at are required");
+  }
+  context.service.query_history(
+      {.function = "segment",
+       .from = *time,
+       .to = *time,
+       .lps = {static_cast<LpIndex>(*lp)}},
+      responder.on_result<HistoryResult>([responder](HistoryResult result) {
+        responder.send_response({.content_type = "application/zstd",
+                                 .body = std::move(result.at(0).at(0))});
+      }));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_backup_routes(ApiContext& context) {
+  context.service.register_history_function(
+      "segment", [](const Segment& segment, Time /*from*/, Time to,
+                    std::string_view /*argument*/) {
+        return encode_segment(segment, to);
+      });
+  context.router.add_route({.method = "GET",
+                            .pattern = "/v1/cluster",
+                            .handler = bind_context(context, get_genesis)});
+  context.router.add_route({.method = "GET",
+                            .pattern = "/v1/segment",
+                            .query_parameters = {"lp", "at"},
+                            .handler = bind_context(context, get_segment)});
+}
+
+}  // namespace twinwarp

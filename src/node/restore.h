@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "node/backup_archive.h"
+#include "node/cluster_config.h"
+#include "transport/network.h"
+
+namespace twinwarp {
+
+// Nodes form one cluster only if they were restored with equal options.
+struct RestoreOptions {
+  // Distinguishes this cluster from others that were restored from the backup.
+  std::string label;
+  // The commit point to start from; by default the end of the backup.
+  std::optional<Time> time;
+};
+
+// Creates the database of `node` in a new cluster that has the plant, seed and
+// history of `archive`, and the nodes and settings of `config`. The node must
+// have no database, and has none if this fails.
+absl::Status restore_node(const BackupArchive& archive,
+                          const RestoreOptions& options,
+                          const ClusterConfig& config, NodeIndex node);
+
+}  // namespace twinwarp

@@ -1,0 +1,157 @@
+"""Backup, restore and retention."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+
+from local_cluster import (
+    BINARY,
+    parse_time,
+    run_twinwarp,
+    run_twinwarp_json,
+    wait_until,
+)
+
+SECOND = 10**9
+
+
+def back_up(cluster, directory):
+    result = run_twinwarp_json("backup", "--url", cluster.url, "--output", directory)
+    return parse_time(result["first_time"]), parse_time(result["last_time"])
+
+
+def read_history(cluster, first_time, last_time):
+    times = range(last_time, first_time, -SECOND // 3)
+    export = f"/v1/readings?from={first_time}&to={last_time}"
+    return (
+        [cluster.get_json(f"/v1/summary?at={time}") for time in times],
+        cluster.send_until_decided("GET", export).body,
+    )
+
+
+def feed_readings(cluster):
+    run_twinwarp("feed", "--url", cluster.url, "--rate", 1000, "--duration", "2s")
+
+
+def get_restore_error(backup, directory, *options):
+    command = ("cluster", "up", "--backup", backup, "--data-dir", directory)
+    result = run_twinwarp(*command, *options, check=False)
+    assert result.returncode == 1
+    assert not any(directory.iterdir())
+    return result.stderr
+
+
+@pytest.fixture(scope="module")
+def original(start_module_cluster, tmp_path_factory):
+    """A backup made in two steps under load, its interval and its history."""
+    directory = tmp_path_factory.mktemp("backup")
+    plant = tmp_path_factory.mktemp("plant") / "plant.json"
+    # More LPs than one backup file has.
+    run_twinwarp("generate", "--objects", 3000, "--lps", 70, "--output", plant)
+    cluster = start_module_cluster("--segment-duration", "1s", plant=plant)
+    command = [BINARY, "feed", "--url", cluster.url, "--rate", "1000"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as feed:
+        try:
+            wait_until(lambda: cluster.send_until_decided("GET", "/v1/readings").body)
+            _, first_end = back_up(cluster, directory)
+            cluster.kill_node(3)
+            cluster.wait_for_commit(first_end + 2 * SECOND)
+            interval = back_up(cluster, directory)
+        finally:
+            feed.terminate()
+    history = read_history(cluster, *interval)
+    cluster.stop()
+    return directory, interval, history
+
+
+@pytest.mark.parametrize("node_count", [1, 6])
+def test_restored_cluster_has_the_history(original, start_cluster, node_count):
+    directory, interval, expected = original
+    cluster = start_cluster(backup=directory, node_count=node_count)
+    feed_readings(cluster)
+    if node_count > 1:
+        for index in (0, 1):
+            cluster.kill_node(index)
+            cluster.erase_node_disk(index)
+        cluster.start()
+    assert read_history(cluster, *interval) == expected
+    result = run_twinwarp_json("verify", "--url", cluster.url)
+    assert result["reading_count"] > len(expected[1].splitlines()) > 0
+
+    command = ("backup", "--url", cluster.url, "--output", directory)
+    assert "is a backup of cluster" in run_twinwarp(*command, check=False).stderr
+
+
+def test_restore_to_an_earlier_time(original, start_cluster):
+    directory, (first_time, last_time), (summaries, _) = original
+    cluster = start_cluster(backup=directory, node_count=1)
+    cluster.stop()
+    time = parse_time(summaries[4]["time"])
+    command = ("restore", "--config", cluster.directory / "node-config.json")
+    command += ("--node", 0, "--backup", directory, "--label", "test", "--at")
+    assert "has a database" in run_twinwarp(*command, time, check=False).stderr
+    cluster.erase_node_disk(0)
+    late = run_twinwarp(*command, last_time + 1, check=False)
+    assert "outside the backup" in late.stderr
+
+    run_twinwarp(*command, time)
+    cluster.start()
+    cluster.wait_for_commit(last_time)
+    assert read_history(cluster, first_time, time)[0] == summaries[4:]
+    assert read_history(cluster, time, last_time)[1] == b""
+
+
+def flip_byte(path):
+    contents = bytearray(path.read_bytes())
+    contents[len(contents) // 2] ^= 1
+    path.write_bytes(contents)
+
+
+def edit_manifest(directory, **changes):
+    path = directory / "manifest.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | changes))
+
+
+@pytest.mark.parametrize(
+    "damage, expected",
+    [
+        (lambda root: flip_byte(root / "segments/0/1-1"), '1-1" is damaged'),
+        (lambda root: flip_byte(root / "genesis"), 'genesis" is damaged'),
+        (lambda root: (root / "segments/0/1-0").unlink(), "lacks segment 1 of LP 0"),
+        (lambda root: (root / "manifest.json").unlink(), "is not a backup"),
+        (lambda root: edit_manifest(root, format_version=9), "format_version=9"),
+        (lambda root: edit_manifest(root, lp_count=69), "lp_count=69"),
+        (lambda root: edit_manifest(root, last_time=str(2**62)), "or outdated"),
+    ],
+)
+def test_damaged_backup_is_refused(original, tmp_path, damage, expected):
+    copy = shutil.copytree(original[0], tmp_path / "backup")
+    damage(copy)
+    assert expected in get_restore_error(copy, tmp_path / "cluster")
+
+
+def test_retention_expires_history_that_a_backup_keeps(start_cluster, tmp_path):
+    cluster = start_cluster("--segment-duration", "500ms", "--retention", "6s")
+    start_time = parse_time(cluster.get_json("/v1/status")["start_time"])
+    feed_readings(cluster)
+    old = back_up(cluster, tmp_path / "old")
+    cluster.wait_for_commit(old[1] + 8 * SECOND)
+
+    expired = cluster.send_until_decided("GET", f"/v1/summary?at={old[1]}")
+    assert (expired.status, expired.json["error"]["code"]) == (410, "expired")
+    sensor = cluster.get_json("/v1/sensors")["sensors"][0]["name"]
+    batch = {"readings": [{"sensor": sensor, "time": old[1], "value": 0}]}
+    response = cluster.send_until_decided("POST", "/v1/readings", batch)
+    assert response.json["refused"][0]["code"] == "expired"
+    command = ("backup", "--url", cluster.url, "--output", tmp_path / "old")
+    assert "has expired" in run_twinwarp(*command, check=False).stderr
+
+    assert back_up(cluster, tmp_path / "new")[0] > start_time
+    cluster.stop()
+    assert "retention=0 must be positive" in get_restore_error(
+        tmp_path / "new", tmp_path / "cluster", "--retention", "0s"
+    )
+    restored = start_cluster(backup=tmp_path / "new")
+    wait_until(lambda: restored.get_json("/v1/status")["healthy"])
