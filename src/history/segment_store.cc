@@ -60,6 +60,11 @@ void SegmentStore::store_segment(SegmentId id, std::string encoded,
                  });
 }
 
+void SegmentStore::await_durable(std::function<void()> done) {
+  if (unsynced_.empty()) return done();
+  storage_.write({}, std::move(done));
+}
+
 std::optional<std::string> SegmentStore::read_encoded_segment(SegmentId id) {
   if (!find_missing(id.lp, id.index, id.index + 1).empty()) return std::nullopt;
   if (const auto found = unsynced_.find(id); found != unsynced_.end()) {

@@ -27,6 +27,9 @@ class SegmentStore {
   void store_segment(SegmentId id, std::string encoded,
                      std::function<void()> on_durable);
 
+  // Calls `done`, possibly at once, when all stored segments are durable.
+  void await_durable(std::function<void()> done);
+
   // Both return nothing for a missing segment, and treat a damaged one as
   // missing from then on.
   std::optional<std::string> read_encoded_segment(SegmentId id);

@@ -78,8 +78,15 @@ void LpRecovery::fence_replicas() {
   const pb::Directive::Recover& recover = directive_.recover();
   for (const NodeIndex node : get_replicas(recover.previous(), lp_)) {
     if (!is_participant(recover.next(), node)) continue;
+    // After the activation, a former replica drops its tail even if a restart
+    // has lost the segments sealed from it. A next replica syncs them with its
+    // installation, and a relieved node counts as a fault: its disk may hang.
+    pb::FenceRequest request;
+    request.set_awaits_segments(!is_replica(recover.next(), lp_, node) &&
+                                find_member(recover.next(), node)->state() !=
+                                    pb::Member::RELIEVED);
     call_replica<pb::FenceReply>(
-        node, Lane::kLive, pb::FenceRequest(),
+        node, Lane::kLive, request,
         [this, node](pb::FenceReply& reply) { fences_[node] = reply; },
         &LpRecovery::fetch_tails);
   }

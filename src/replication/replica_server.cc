@@ -68,7 +68,8 @@ void ReplicaServer::serve_fence(pb::FenceRequest& request,
     result.set_reading_digest(hash_readings(
         get_readings_after(replica->tail.readings, target.previous().time())));
   }
-  reply(result);
+  if (!request.awaits_segments()) return reply(result);
+  replicas_.await_sealed([reply = std::move(reply), result] { reply(result); });
 }
 
 void ReplicaServer::serve_tail(pb::TailRequest& request,

@@ -72,6 +72,11 @@ class ReplicaStore {
   // Moves the segments of `lp` that end by `commit` to the SegmentStore.
   void seal_segments(LpIndex lp, const pb::CommitPoint& commit);
 
+  // Calls `done`, possibly at once, when all sealed segments are durable.
+  void await_sealed(std::function<void()> done) {
+    segments_.await_durable(std::move(done));
+  }
+
   // Calls `done` once all changes so far are durable; never within this call.
   void await_durable(std::function<void()> done);
   // Writes the changes since the last call as one record.

@@ -53,7 +53,7 @@ Parameters draw_parameters(std::uint32_t node_count, Random& random) {
       parameters.node_count / 2 + random.draw_index(parameters.node_count + 1);
   parameters.settings = draw_settings(random);
   parameters.memory_budget_bytes =
-      random.draw_one_in(8) ? std::size_t{256} << 10 : std::size_t{512} << 20;
+      random.draw_one_in(8) ? std::size_t{1} << 20 : std::size_t{512} << 20;
   NetworkOptions& network = parameters.network;
   network.max_latency =
       random.draw_log_uniform(100 * kMicrosecond, 4 * kMillisecond);

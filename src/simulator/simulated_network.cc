@@ -90,6 +90,8 @@ void SimulatedNetwork::deliver_packets(const ConnectionPointer& connection) {
   Endpoint* const target = find_endpoint(connection->receiver);
   if (target != nullptr && connection->receiver_process == nullptr) {
     connection->receiver_process = target->process_;
+    // The handshake of a connection announces the sender's address.
+    target->added_peers_.insert(connection->sender);
   }
   if (is_link_cut || target == nullptr ||
       connection->receiver_process != target->process_) {

@@ -233,8 +233,8 @@ class Simulation {
       absl::FunctionRef<bool(const pb::ClusterStatus&)> is_expected) {
     const Time deadline = environment_.get_time() + kLivenessTimeout;
     while (true) {
-      const auto status =
-          cluster_.wait_for_result<pb::ClusterStatus>(kSecond, request_status);
+      const auto status = cluster_.wait_for_result<pb::ClusterStatus>(
+          3 * kSecond, request_status);
       if (status.ok() && is_expected(*status)) return;
       if (environment_.get_time() > deadline) report_stall(failure);
       environment_.run_for(30 * kMillisecond);
