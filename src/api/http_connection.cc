@@ -4,9 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/ssl.hpp>
+#include <boost/asio/ssl/stream.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
-#include <boost/beast/ssl.hpp>
 #include <chrono>
 #include <limits>
 #include <optional>
@@ -279,7 +279,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   std::shared_ptr<ConnectionGroup> group_;
   beast::tcp_stream stream_;
-  std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_stream_;
+  // Not beast::ssl_stream, which writes nothing if an empty buffer precedes a
+  // large one.
+  std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_stream_;
   // The limit bounds chunk extensions and trailers, which Beast does not.
   beast::flat_buffer buffer_{4 * kMaxHeaderBytes};
   const bool is_over_limit_;
