@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -136,7 +137,6 @@ absl::Status check_nodes_are_empty(const ClusterConfig& config,
       timeout);
 }
 
-// In index order, so that node 0 decides between concurrent attempts.
 absl::Status send_genesis(const ClusterConfig& config,
                           const pb::Genesis& genesis, Duration timeout) {
   const std::string body = genesis.SerializeAsString();
@@ -150,12 +150,21 @@ absl::Status send_genesis(const ClusterConfig& config,
                                          "application/octet-stream"));
     return convert_to_status(response);
   };
-  for (NodeIndex node = 0; node < get_voter_count(genesis.node_count());
+  const auto send_until_stored = [&](NodeIndex node) {
+    return retry_until_available(
+        [&] { return name_node(config, node, send_to_node(node)); }, timeout);
+  };
+  // Node 0 decides between concurrent attempts. The others load the plant in
+  // parallel.
+  TWINWARP_RETURN_IF_ERROR(send_until_stored(0));
+  std::vector<std::future<absl::Status>> results;
+  for (NodeIndex node = 1; node < get_voter_count(genesis.node_count());
        ++node) {
-    TWINWARP_RETURN_IF_ERROR(retry_until_available(
-        [&] { return name_node(config, node, send_to_node(node)); }, timeout));
+    results.push_back(std::async(std::launch::async, send_until_stored, node));
   }
-  return absl::OkStatus();
+  absl::Status status;
+  for (auto& result : results) status.Update(result.get());
+  return status;
 }
 
 absl::Status initialize_cluster(const ClusterConfig& config, Duration timeout) {
