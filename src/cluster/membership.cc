@@ -23,6 +23,8 @@ constexpr std::size_t kMaxRelievedCount = 2;
 }  // namespace
 
 void Membership::Quarantine::start(Time now, Duration initial, Duration limit) {
+  // It was cut short because the cluster needed the node.
+  if (now < end_time) return;
   const bool is_repeat = now - end_time < std::max(4 * duration, 20 * kSecond);
   duration = is_repeat ? std::clamp(2 * duration, initial, limit) : initial;
   end_time = now + duration;
@@ -105,6 +107,7 @@ std::vector<pb::Member> Membership::finish_review(
   for (auto& [index, node] : nodes_) {
     const bool is_self = index == context_.get_index();
     if (is_self) node.probed = context_.self;
+    if (!ignores_quarantine) node.first_eviction_time.reset();
     if (is_self || can_join(node, ignores_quarantine) ||
         (!node.is_evicted && node.probe_time >= start_time)) {
       node.member = node.probed;
@@ -144,12 +147,8 @@ bool Membership::needs_new_epoch(const pb::Configuration& current,
 
 void Membership::relieve_node(NodeIndex node) {
   const Time now = context_.get_running_time();
-  std::size_t relieved_count = 0;
-  for (const auto& [index, other] : nodes_) {
-    relieved_count += !other.is_evicted && other.relief.end_time > now ? 1 : 0;
-  }
   Quarantine& relief = nodes_[node].relief;
-  if (relief.end_time > now || relieved_count >= kMaxRelievedCount) return;
+  if (relief.end_time > now || count_relieved() >= kMaxRelievedCount) return;
   relief.start(now, kInitialRelief, kReliefLimit);
   spdlog::warn("node {} is slow or its disk is full: relieved for {}", node,
                format_duration(relief.duration));
@@ -157,11 +156,13 @@ void Membership::relieve_node(NodeIndex node) {
 
 bool Membership::has_grace_expired() const {
   const Time now = context_.get_running_time();
-  return std::none_of(nodes_.begin(), nodes_.end(), [&](const auto& entry) {
+  return std::all_of(nodes_.begin(), nodes_.end(), [&](const auto& entry) {
     const Node& node = entry.second;
-    return node.is_evicted &&
-           (can_join(node, true) ||
-            now - node.absent_since < context_.get_settings().grace_period());
+    if (!node.is_evicted) return true;
+    // A node that answers probes but fails each recovery stays absent.
+    return (node.first_eviction_time || !can_join(node, true)) &&
+           now - node.first_eviction_time.value_or(node.absent_since) >=
+               context_.get_settings().grace_period();
   });
 }
 
@@ -210,6 +211,7 @@ void Membership::adopt_configuration(const pb::Configuration& configuration) {
   for (auto& [index, node] : nodes_) {
     node.is_evicted = index >= context_.genesis.node_count();
     node.absent_since = context_.get_running_time();
+    node.first_eviction_time.reset();
   }
   for (const pb::Member& member : configuration.members()) {
     context_.learn_address(member);
@@ -283,6 +285,7 @@ void Membership::evict_node(NodeIndex index, Duration quarantine_limit) {
   Node& node = nodes_[index];
   node.is_evicted = true;
   node.absent_since = context_.get_running_time();
+  if (!node.first_eviction_time) node.first_eviction_time = node.absent_since;
   node.eviction.start(node.absent_since, kInitialQuarantine, quarantine_limit);
   ++eviction_count_;
   spdlog::warn("node {} is evicted: quarantine={}", index,
@@ -331,19 +334,38 @@ void Membership::relieve_impaired_nodes() {
   const Time now = context_.get_running_time();
   std::vector<NodeIndex> impaired;
   for (const auto& [index, node] : nodes_) {
-    if (!node.is_evicted && node.complaint.is_impaired() &&
-        now - node.complaint_time <= 2 * context_.get_heartbeat_interval()) {
-      impaired.push_back(index);
-    }
+    if (is_impaired(node)) impaired.push_back(index);
   }
   // Many impaired nodes have a common cause, which moving LPs would not remove.
   if (impaired.size() > kMaxRelievedCount) return;
   for (const NodeIndex index : impaired) {
-    if (now - nodes_[index].impaired_since >=
-        2 * context_.get_heartbeat_interval()) {
-      relieve_node(index);
+    const Node& node = nodes_[index];
+    if (node.relief.end_time > now ||
+        now - node.impaired_since < 2 * context_.get_heartbeat_interval()) {
+      continue;
     }
+    // A node that may have recovered gives way to one that is impaired now.
+    for (auto& [other_index, other] : nodes_) {
+      if (other.relief.end_time > now && !is_impaired(other) &&
+          count_relieved() >= kMaxRelievedCount) {
+        other.relief.end_time = now;
+      }
+    }
+    relieve_node(index);
   }
+}
+
+bool Membership::is_impaired(const Node& node) const {
+  return !node.is_evicted && node.complaint.is_impaired() &&
+         context_.get_running_time() - node.complaint_time <=
+             2 * context_.get_heartbeat_interval();
+}
+
+std::size_t Membership::count_relieved() const {
+  const Time now = context_.get_running_time();
+  return std::ranges::count_if(nodes_, [now](const auto& entry) {
+    return !entry.second.is_evicted && entry.second.relief.end_time > now;
+  });
 }
 
 std::map<NodeIndex, pb::Member::State> Membership::choose_states(

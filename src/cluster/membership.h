@@ -59,6 +59,8 @@ class Membership {
     pb::Member member;
     bool is_evicted = false;
     Time absent_since = 0;
+    // Its first eviction since an epoch last could start.
+    std::optional<Time> first_eviction_time;
     Quarantine eviction;
     Quarantine relief;
 
@@ -87,6 +89,8 @@ class Membership {
   void evict_node(NodeIndex index, Duration quarantine_limit);
   void evict_broken_links();
   void relieve_impaired_nodes();
+  bool is_impaired(const Node& node) const;
+  std::size_t count_relieved() const;
   std::map<NodeIndex, pb::Member::State> choose_states(
       const std::set<NodeIndex>& drained) const;
 
