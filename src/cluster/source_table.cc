@@ -1,6 +1,7 @@
 #include "cluster/source_table.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <set>
 
 namespace twinwarp {
@@ -10,6 +11,9 @@ namespace {
 constexpr Duration kFormerHolderLifetime = 10 * kMinute;
 // How long watermarks must advance below an earlier one to show a wrong clock.
 constexpr Duration kRegressionDuration = 500 * kMillisecond;
+constexpr int kRegressionCount = 4;
+// How far such a series may deviate from real time.
+constexpr Duration kRegressionTolerance = 250 * kMillisecond;
 // The least decrease in lag that counts as catching up.
 constexpr Duration kMinimumProgress = 100 * kMillisecond;
 
@@ -58,22 +62,23 @@ void SourceTable::record_watermark(const std::string& source, Time watermark,
   if (watermark >= entry.watermark) {
     entry.watermark = watermark;
     entry.is_heard = true;
-    entry.first_regression_time.reset();
+    entry.regression.reset();
     return;
   }
-  // A stray retry repeats an old watermark. A clock that stepped back produces
-  // a series that advances below the old maximum.
+  // Retries, and nodes that repeat what an epoch may have lost, deliver old
+  // watermarks in any order. A clock that stepped back produces a series that
+  // advances in real time below the old maximum.
   if (!entry.is_heard) return;
-  if (!entry.first_regression_time) {
-    entry.first_regression_time = running_time;
-    entry.regression_count = 0;
-  } else if (watermark > entry.last_regression) {
-    ++entry.regression_count;
-    entry.has_wrong_clock =
-        entry.regression_count >= 3 &&
-        running_time - *entry.first_regression_time >= kRegressionDuration;
+  const Duration offset = watermark - running_time;
+  std::optional<Regression>& series = entry.regression;
+  if (!series || watermark <= series->last_watermark ||
+      std::abs(offset - series->offset) > kRegressionTolerance) {
+    series = {.start_time = running_time, .offset = offset};
   }
-  entry.last_regression = watermark;
+  series->last_watermark = watermark;
+  entry.has_wrong_clock =
+      ++series->count >= kRegressionCount &&
+      running_time - series->start_time >= kRegressionDuration;
 }
 
 bool SourceTable::expire_holders(Time now, Time running_time) {

@@ -51,6 +51,14 @@ class SourceTable {
 
  private:
   enum class State { kHolding, kExpired, kWrongClock };
+  // An unbroken, advancing series of watermarks below Source::watermark.
+  struct Regression {
+    Time start_time;
+    // The first watermark minus start_time.
+    Duration offset;
+    Time last_watermark;
+    int count;
+  };
   struct Source {
     State state = State::kHolding;
     Time watermark = kMinTime;
@@ -62,10 +70,7 @@ class SourceTable {
     bool is_extended = false;
     // Whether `watermark` came from the source and not from the commit time.
     bool is_heard = false;
-    // An unbroken series of watermarks below `watermark`.
-    int regression_count = 0;
-    std::optional<Time> first_regression_time;
-    Time last_regression = 0;
+    std::optional<Regression> regression;
     bool has_wrong_clock = false;
   };
 
