@@ -104,9 +104,8 @@ def create_valid_run():
     }
     run["unknown"].status = 503
     for second in (17, 20, 23):
-        run[f"status{second}"] = create_exchange(
-            second, "/v1/status", {"healthy": True}
-        )
+        status = {"epoch": 1, "confirmed": True, "has_lagging_source": False}
+        run[f"status{second}"] = create_exchange(second, "/v1/status", status)
     for name in ("x", "y"):
         run[f"submit_{name}"] = create_exchange(
             20, "/v1/scenarios", {"id": name}, 202, request={"seed": 1}
@@ -238,8 +237,20 @@ def test_rejects_late_refusal_of_holding_source(tmp_path):
     assert list_failed_checks(tmp_path, run, history) == {"P2 late refusals"}
 
 
-def test_accepts_lag_while_unhealthy(tmp_path):
+@pytest.mark.parametrize(
+    "change", [{"epoch": 2}, {"confirmed": False}, {"has_lagging_source": True}]
+)
+def test_accepts_lag_while_unhealthy(tmp_path, change):
     run, history = create_valid_run()
     run["commit"].response["commit_point"] = format_time(18)
-    run["status23"].response["healthy"] = False
+    run["status23"].response |= change
     assert list_failed_checks(tmp_path, run, history) == set()
+
+
+@pytest.mark.parametrize("repair_time, checks", [(19, set()), (17, {"P4 healthy lag"})])
+def test_accepts_lag_only_until_repair(tmp_path, repair_time, checks):
+    run, history = create_valid_run()
+    run["commit"].response["commit_point"] = format_time(18)
+    run["fault"] = create_exchange(16, "fault", {"name": "pause"}, 0)
+    run["repaired"] = create_exchange(repair_time, "repaired", None, 0)
+    assert list_failed_checks(tmp_path, run, history) == checks

@@ -51,19 +51,36 @@ def check_commit_order(record: Record, reports: CommitReports) -> Iterator[str]:
 
 
 def check_healthy_lag(record: Record) -> Iterator[str]:
-    """Applies where every status within MAX_HEALTHY_LAG of a read is healthy."""
+    """Applies where the cluster is healthy within MAX_HEALTHY_LAG of a read.
+
+    The status field `healthy` is no evidence, because a high lag clears it.
+    """
     polls = record.select_exchanges("GET", "/v1/status")
     polls.sort(key=lambda poll: poll.start)
     poll_times = [poll.start for poll in polls]
+    fault_times = [note.start for note in record.select_exchanges("NOTE", "fault")]
+    repair_times = [note.start for note in record.select_exchanges("NOTE", "repaired")]
     for exchange in record.select_exchanges("GET", "/v1/commit", 200):
         lag = exchange.start - parse_time(exchange.response["commit_point"])
-        first = bisect.bisect(poll_times, exchange.start - MAX_HEALTHY_LAG) - 1
-        last = bisect.bisect(poll_times, exchange.end + MAX_HEALTHY_LAG)
+        start, end = exchange.start - MAX_HEALTHY_LAG, exchange.end + MAX_HEALTHY_LAG
+        first = bisect.bisect(poll_times, start) - 1
+        last = bisect.bisect(poll_times, end)
         if lag < MAX_HEALTHY_LAG or first < 0 or last == len(polls):
             continue
-        nearby_polls = polls[first : last + 1]
-        if all(x.status == 200 and x.response["healthy"] for x in nearby_polls):
+        last_fault = max((x for x in fault_times if x < end), default=0)
+        last_repair = max((x for x in repair_times if x < start), default=0)
+        if last_fault <= last_repair and _are_healthy(polls[first : last + 1]):
             yield f"{exchange} trails by lag={lag / SECOND:.2f}s while healthy"
+
+
+def _are_healthy(polls: list[Exchange]) -> bool:
+    return all(
+        poll.status == 200
+        and poll.response["confirmed"]
+        and poll.response["epoch"] == polls[0].response["epoch"]
+        and not poll.response["has_lagging_source"]
+        for poll in polls
+    )
 
 
 def check_statuses(record: Record) -> Iterator[str]:

@@ -96,7 +96,9 @@ def _decode_response(path: str, reply: Reply) -> Any:
         return _compute_digest(reply.body)
     response = reply.json
     if reply.status == 200 and path == "/v1/status":
-        return {key: response[key] for key in ("epoch", "healthy", "holding_commit")}
+        summary = {x: response[x] for x in ("epoch", "confirmed", "holding_commit")}
+        states = {source["state"] for source in response["sources"]}
+        return summary | {"has_lagging_source": "behind" in states}
     if path.startswith("/v1/scenarios/") and response.get("result"):
         response["result"] = _compute_digest(json.dumps(response["result"]).encode())
     return response
