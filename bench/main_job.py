@@ -36,7 +36,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--input-delay-ms",
         type=int,
-        default=155,
+        default=145,
         help="the gateways' flush interval plus their watermark allowance",
     )
     parser.add_argument("--planners", type=int, default=20)

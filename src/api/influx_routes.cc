@@ -32,8 +32,8 @@ absl::StatusOr<WriteOptions> parse_options(const HttpRequest& request) {
       {"ns", 1}, {"us", kMicrosecond}, {"ms", kMillisecond}, {"s", kSecond}};
   const std::string_view name = request.find_query("precision").value_or("ns");
   if (!precisions.contains(name)) {
-    return absl::InvalidArgumentError(fmt::format(
-        "precision={} must be ns, us, ms or s", quote_text(name)));
+    return absl::InvalidArgumentError(
+        fmt::format("precision={} must be ns, us, ms or s", quote_text(name)));
   }
   const std::string_view encoding =
       request.find_header("content-encoding").value_or("identity");
@@ -118,8 +118,9 @@ class RequestBuilder {
     if (point.timestamp &&
         __builtin_mul_overflow(*point.timestamp, options_.precision, &time)) {
       return request_.add_invalid(
-          index, fmt::format("timestamp={} is out of range for a precision of {}",
-                             *point.timestamp, format_duration(options_.precision)));
+          index,
+          fmt::format("timestamp={} is out of range for a precision of {}",
+                      *point.timestamp, format_duration(options_.precision)));
     }
     if (point.measurement == kHeartbeatMeasurement) return add_heartbeat(time);
     // Lines without a timestamp share one, and must not conflict.
@@ -139,9 +140,9 @@ class RequestBuilder {
 
   void add_heartbeat(Time time) {
     if (!options_.max_disorder || time < 0) return;
-    request_.watermark =
-        std::max(request_.watermark.value_or(kMinTime),
-                 std::min(time, options_.arrival_time) - *options_.max_disorder - 1);
+    request_.watermark = std::max(
+        request_.watermark.value_or(kMinTime),
+        std::min(time, options_.arrival_time) - *options_.max_disorder - 1);
   }
 
   const plant::PlantDefinition& plant_;

@@ -40,9 +40,7 @@ void add_tag_map_option(CLI::App& command, TagMap& tag_map) {
 }
 
 void add_date_order_option(CLI::App& command, std::string& order) {
-  command
-      .add_option("--date-order", order,
-                  "Order of dates such as 1/7/2027")
+  command.add_option("--date-order", order, "Order of dates such as 1/7/2027")
       ->check(CLI::IsMember({"dmy", "mdy"}));
 }
 
@@ -56,9 +54,7 @@ void add_time_format_options(CLI::App& command, TimeFormat& format) {
         }
       },
       "Zone of times without an offset, such as Europe/Berlin or UTC");
-  command
-      .add_option("--time-unit", format.unit,
-                  "Unit of numeric times")
+  command.add_option("--time-unit", format.unit, "Unit of numeric times")
       ->check(CLI::IsMember({"s", "ms", "us", "ns", "excel"}));
   add_date_order_option(command, format.date_order);
 }

@@ -18,9 +18,11 @@ struct ImportArguments {
 void run_import(const ImportArguments& arguments) {
   const std::string& output_path = arguments.output_path;
   if (is_table_path(output_path)) {
-    throw CommandError("--output=" + output_path + " must be a plant file, not a table or directory");
+    throw CommandError("--output=" + output_path +
+                       " must be a plant file, not a table or directory");
   }
-  const ImportResult result = import_tables(arguments.table_paths, arguments.options);
+  const ImportResult result =
+      import_tables(arguments.table_paths, arguments.options);
   if (result.errors.empty() && output_path.empty()) {
     return fmt::print("{}", result.plant_text);
   }

@@ -15,7 +15,8 @@ namespace {
 using nlohmann::json;
 
 bool has_table_extension(const std::filesystem::path& path) {
-  const std::string extension = absl::AsciiStrToLower(path.extension().string());
+  const std::string extension =
+      absl::AsciiStrToLower(path.extension().string());
   return extension == ".csv" || extension == ".tsv";
 }
 
@@ -63,7 +64,8 @@ json convert_to_json(const std::vector<TableError>& errors) {
         {{"message", error.message},
          {"file", error.path.empty() ? json() : json(error.path)},
          {"row", error.row == 0 ? json() : json(error.row)},
-         {"column", error.column ? json(format_column(*error.column)) : json()}});
+         {"column",
+          error.column ? json(format_column(*error.column)) : json()}});
   }
   return entries;
 }
@@ -71,7 +73,8 @@ json convert_to_json(const std::vector<TableError>& errors) {
 void report_plant_errors(const json& errors, bool prints_json) {
   if (prints_json) {
     const json report = {{"valid", errors.empty()}, {"errors", errors}};
-    fmt::print("{}\n", report.dump(-1, ' ', false, json::error_handler_t::replace));
+    fmt::print("{}\n",
+               report.dump(-1, ' ', false, json::error_handler_t::replace));
   } else {
     for (const json& error : errors) {
       fmt::print(stderr, "{}\n", error["message"].get<std::string>());

@@ -50,10 +50,13 @@ void run_validate(const ValidateArguments& arguments) {
 }  // namespace
 
 void add_validate_command(CLI::App& app) {
-  CLI::App& command =
-      *app.add_subcommand("validate", "List every mistake in a plant file or its tables");
+  CLI::App& command = *app.add_subcommand(
+      "validate", "List every mistake in a plant file or its tables");
   const auto arguments = std::make_shared<ValidateArguments>();
-  command.add_option("plant", arguments->paths, "Plant file, or CSV tables as for import")->required();
+  command
+      .add_option("plant", arguments->paths,
+                  "Plant file, or CSV tables as for import")
+      ->required();
   add_table_options(command, arguments->table_options);
   command.add_flag("--json", arguments->prints_json, "Print one JSON object");
   command.callback([arguments] { run_validate(*arguments); });

@@ -9,7 +9,9 @@ namespace twinwarp {
 void print_write_report(const nlohmann::json& report, bool prints_json) {
   if (prints_json) {
     // A refusal may quote bytes that are not UTF-8.
-    return fmt::print("{}\n", report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    return fmt::print(
+        "{}\n",
+        report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   }
   const auto format_field = [&](const char* pointer) {
     return report.at(nlohmann::json::json_pointer(pointer)).dump();

@@ -99,7 +99,8 @@ absl::StatusOr<Time> parse_time_json(simdjson::dom::element element) {
                   describe_element(element)));
 }
 
-absl::StatusOr<std::uint32_t> parse_sequence_json(simdjson::dom::element element) {
+absl::StatusOr<std::uint32_t> parse_sequence_json(
+    simdjson::dom::element element) {
   std::uint64_t sequence = 0;
   if (element.get(sequence) != simdjson::SUCCESS ||
       sequence > std::numeric_limits<std::uint32_t>::max()) {
@@ -141,7 +142,8 @@ absl::StatusOr<NamedReading> parse_reading_json(
       TWINWARP_ASSIGN_OR_RETURN(reading.value, parse_value_json(field.value));
       has_value = true;
     } else if (field.key == "sequence") {
-      TWINWARP_ASSIGN_OR_RETURN(reading.sequence, parse_sequence_json(field.value));
+      TWINWARP_ASSIGN_OR_RETURN(reading.sequence,
+                                parse_sequence_json(field.value));
     } else {
       return absl::InvalidArgumentError(fmt::format(
           "unknown field \"{:.80}\"; a reading has the fields sensor, time, "

@@ -37,7 +37,8 @@ absl::StatusOr<Value> parse_value_json(simdjson::dom::element element);
 // Parses an RFC 3339 string or integer nanoseconds.
 absl::StatusOr<Time> parse_time_json(simdjson::dom::element element);
 
-absl::StatusOr<std::uint32_t> parse_sequence_json(simdjson::dom::element element);
+absl::StatusOr<std::uint32_t> parse_sequence_json(
+    simdjson::dom::element element);
 
 // Parses {"sensor", "time", "value", "sequence"?}.
 absl::StatusOr<NamedReading> parse_reading_json(simdjson::dom::element element);

@@ -163,8 +163,8 @@ std::string format_column(std::size_t column) {
 std::string CsvHeader::describe_cell(std::size_t row_number,
                                      std::size_t column) const {
   const std::string_view name = row.get_cell(column);
-  return fmt::format("row {}, column {} ({})", row_number, format_column(column),
-                     name.empty() ? "no header" : name);
+  return fmt::format("row {}, column {} ({})", row_number,
+                     format_column(column), name.empty() ? "no header" : name);
 }
 
 std::string normalize_name(std::string_view text) {

@@ -21,7 +21,7 @@ struct GatewayOptions {
   DelayDistribution delay;
   // How far a watermark trails its flush. A reading with a longer delay may be
   // refused. See journal/watermark-allowance.md.
-  Duration allowance = 55 * kMillisecond;
+  Duration allowance = 45 * kMillisecond;
   bool is_holding = true;
   // The share of readings that are sent again, up to a second later.
   double duplicate_share = 0;

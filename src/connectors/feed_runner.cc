@@ -258,7 +258,8 @@ class Feed {
 }  // namespace
 
 absl::Status run_feed(const FeedOptions& options, nlohmann::json& report) {
-  TWINWARP_ASSIGN_OR_RETURN(Definition definition, fetch_plant(options.cluster));
+  TWINWARP_ASSIGN_OR_RETURN(Definition definition,
+                            fetch_plant(options.cluster));
   TWINWARP_ASSIGN_OR_RETURN(GatewayShard shard,
                             create_shard(options, *definition));
   Feed feed(options, std::move(definition), std::move(shard));

@@ -74,7 +74,8 @@ class LineParser {
     if (!skip_spaces()) return create_error("a space and fields");
     TWINWARP_RETURN_IF_ERROR(parse_fields(point));
     if (skip_spaces() && !is_at_line_end()) {
-      const std::string_view text = rest_.substr(0, rest_.find_first_of(" \r\n"));
+      const std::string_view text =
+          rest_.substr(0, rest_.find_first_of(" \r\n"));
       point.timestamp = parse_number<std::int64_t>(text);
       if (!point.timestamp) return create_error("an integer timestamp");
       rest_.remove_prefix(text.size());
@@ -153,7 +154,8 @@ class LineParser {
   }
 
   bool skip_spaces() {
-    const std::size_t count = std::min(rest_.find_first_not_of(' '), rest_.size());
+    const std::size_t count =
+        std::min(rest_.find_first_not_of(' '), rest_.size());
     rest_.remove_prefix(count);
     return count > 0;
   }
@@ -187,7 +189,8 @@ absl::StatusOr<std::optional<InfluxPoint>> consume_point(
   }
   LineParser parser(start.substr(0, line_size + kMaxContinuationBytes));
   TWINWARP_ASSIGN_OR_RETURN(InfluxPoint point, parser.parse_point());
-  const std::string_view rest = start.substr(parser.get_position() - start.data());
+  const std::string_view rest =
+      start.substr(parser.get_position() - start.data());
   if (!rest.empty() && rest != "\r" && !rest.starts_with('\n') &&
       !rest.starts_with("\r\n")) {
     return absl::InvalidArgumentError(

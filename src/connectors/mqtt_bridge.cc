@@ -5,6 +5,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "absl/strings/numbers.h"
 #include "base/system_clock.h"
@@ -134,8 +135,8 @@ class MqttBridge {
     const Time now = clock_.get_monotonic_time();
     if (!options_.is_holding || now < next_marker_time_) return;
     next_marker_time_ = now + kMarkerInterval;
-    publish_message({get_marker_topic(), std::to_string(clock_.get_wall_time())},
-                    1);
+    publish_message(
+        {get_marker_topic(), std::to_string(clock_.get_wall_time())}, 1);
   }
 
   void handle_result(const WriteResult& result) {
@@ -149,7 +150,8 @@ class MqttBridge {
   void add_refusal(const MqttMessage& message, const std::string& code,
                    const std::string& text) {
     log_warning(fmt::format("{} refused so far; topic={}: {}: {}",
-                            statistics_.refused_count, message.topic, code, text));
+                            statistics_.refused_count, message.topic, code,
+                            text));
     refusals_.push_back(
         {{"topic", message.topic}, {"code", code}, {"message", text}});
     if (refusals_.size() == kMaxRefusalsPerMessage) publish_refusals();
@@ -212,8 +214,18 @@ absl::Status run_mqtt_bridge(const BridgeOptions& options,
     return absl::InvalidArgumentError(fmt::format(
         "--source=\"{}\" must be one level of an MQTT topic", options.source));
   }
-  TWINWARP_ASSIGN_OR_RETURN(const auto plant, fetch_plant(options.cluster));
-  return MqttBridge(options, *plant, statistics).run_until_stopped();
+  auto plant = fetch_plant(options.cluster);
+  // After a power cut the bridge may start before the cluster.
+  if (absl::IsUnavailable(plant.status())) {
+    fmt::print(stderr, "mqtt-bridge: waiting for the cluster: {}\n",
+               std::string(plant.status().message()));
+  }
+  while (absl::IsUnavailable(plant.status())) {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(kReconnectDelay));
+    plant = fetch_plant(options.cluster);
+  }
+  TWINWARP_RETURN_IF_ERROR(plant.status());
+  return MqttBridge(options, **plant, statistics).run_until_stopped();
 }
 
 }  // namespace twinwarp

@@ -16,12 +16,15 @@ namespace {
 using simdjson::dom::element;
 using Names = std::span<const std::string_view>;
 
-constexpr auto kListNames = std::to_array<std::string_view>({"readings", "values"});
-constexpr auto kTagNames = std::to_array<std::string_view>({"sensor", "tag", "id"});
+constexpr auto kListNames =
+    std::to_array<std::string_view>({"readings", "values"});
+constexpr auto kTagNames =
+    std::to_array<std::string_view>({"sensor", "tag", "id"});
 constexpr auto kTimeNames =
     std::to_array<std::string_view>({"time", "timestamp", "ts", "t"});
 constexpr auto kValueNames = std::to_array<std::string_view>({"value", "v"});
-constexpr auto kQualityNames = std::to_array<std::string_view>({"quality", "q"});
+constexpr auto kQualityNames =
+    std::to_array<std::string_view>({"quality", "q"});
 constexpr auto kSequenceNames = std::to_array<std::string_view>({"sequence"});
 
 std::optional<element> find_field(element object, Names names) {
@@ -37,7 +40,8 @@ std::optional<element> find_field(element object, Names names) {
 bool is_reserved_name(std::string_view key) {
   const std::string name = normalize_name(key);
   return std::ranges::any_of(
-      std::array<Names, 4>{kTagNames, kTimeNames, kQualityNames, kSequenceNames},
+      std::array<Names, 4>{kTagNames, kTimeNames, kQualityNames,
+                           kSequenceNames},
       [&](Names names) { return std::ranges::count(names, name) > 0; });
 }
 
@@ -59,7 +63,10 @@ class JsonDecoder {
  public:
   JsonDecoder(const std::string& topic, const TagResolver& resolver,
               const JsonDecoderOptions& options, DecodedMessage& result)
-      : topic_(topic), resolver_(resolver), options_(options), result_(result) {}
+      : topic_(topic),
+        resolver_(resolver),
+        options_(options),
+        result_(result) {}
 
   void decode_document(element document) {
     const std::optional<element> list =
@@ -112,15 +119,16 @@ class JsonDecoder {
     TWINWARP_ASSIGN_OR_RETURN(reading.time,
                               parse_time_field(time ? time : outer_time));
     if (const auto sequence = find_field(entry, kSequenceNames)) {
-      TWINWARP_ASSIGN_OR_RETURN(reading.sequence, parse_sequence_json(*sequence));
+      TWINWARP_ASSIGN_OR_RETURN(reading.sequence,
+                                parse_sequence_json(*sequence));
     }
     const std::optional<element> quality = find_field(entry, kQualityNames);
     TWINWARP_ASSIGN_OR_RETURN(
         const bool is_good,
         parse_is_good_quality(quality ? convert_to_text(*quality) : ""));
-    TWINWARP_ASSIGN_OR_RETURN(
-        reading.value,
-        is_good ? parse_value_json(value) : Value::from_bad_quality());
+    TWINWARP_ASSIGN_OR_RETURN(reading.value, is_good
+                                                 ? parse_value_json(value)
+                                                 : Value::from_bad_quality());
     return absl::OkStatus();
   }
 
@@ -156,7 +164,8 @@ DecodedMessage decode_json_message(const MqttMessage& message,
     result.add_invalid(
         fmt::format("payload is not JSON: {}", simdjson::error_message(error)));
   } else {
-    JsonDecoder(message.topic, resolver, options, result).decode_document(document);
+    JsonDecoder(message.topic, resolver, options, result)
+        .decode_document(document);
   }
   return result;
 }

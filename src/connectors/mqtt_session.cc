@@ -142,9 +142,11 @@ absl::StatusOr<std::vector<MqttMessage>> MqttSession::acknowledge_and_receive(
   status_.Update(convert_result(mosquitto_loop_misc(client)));
   while (status_.ok() && received_.size() < kMaxBatchSize) {
     const bool may_write = received_.empty() && mosquitto_want_write(client);
-    if (may_write) status_.Update(convert_result(mosquitto_loop_write(client, 1)));
+    if (may_write)
+      status_.Update(convert_result(mosquitto_loop_write(client, 1)));
     const Time now = clock.get_monotonic_time();
-    if (!received_.empty()) deadline = std::min(deadline, now + kLingerDuration);
+    if (!received_.empty())
+      deadline = std::min(deadline, now + kLingerDuration);
     if (!status_.ok() || now >= deadline) break;
     pollfd descriptor{.fd = mosquitto_socket(client), .events = POLLIN};
     // While output remains, the wait ends early so that it is tried again.

@@ -33,7 +33,9 @@ struct Entry {
 // Returns an empty string for a blank or invalid cell.
 std::string get_text(const Row& row, const char* field) {
   const auto value = row.values.find(field);
-  return value != row.values.end() && value->is_string() ? value->get<std::string>() : "";
+  return value != row.values.end() && value->is_string()
+             ? value->get<std::string>()
+             : "";
 }
 
 bool has_invalid_cell(const Row& row) {
@@ -53,8 +55,10 @@ class PlantBuilder {
     for (const auto& [field, entry] : attributes_) {
       text += fmt::format(",\n  \"{}\": {}", field, entry.fields.dump());
     }
-    if (const auto calendars = sections_.find("calendars"); calendars != sections_.end()) {
-      text += ",\n  \"calendar\": " + calendars->second.front().fields["name"].dump();
+    if (const auto calendars = sections_.find("calendars");
+        calendars != sections_.end()) {
+      text += ",\n  \"calendar\": " +
+              calendars->second.front().fields["name"].dump();
     }
     for (const auto& [section, entries] : sections_) {
       text += fmt::format(",\n  \"{}\": [", section);
@@ -73,10 +77,12 @@ class PlantBuilder {
     const Entry* const entry = find_entry(error);
     if (entry == nullptr) return false;
     const std::string reason =
-        error.value.empty() ? error.reason : error.value + ": " + error.reason;
+        error.value.empty() || error.value.starts_with('[')
+            ? error.reason
+            : error.value + ": " + error.reason;
     // The origin of "a.b" is also that of "a.b.c".
-    for (std::string field = error.field; !field.empty();
-         field.resize(field.rfind('.') == std::string::npos ? 0 : field.rfind('.'))) {
+    for (std::string field = error.field; !field.empty(); field.resize(
+             field.rfind('.') == std::string::npos ? 0 : field.rfind('.'))) {
       for (const auto& [key, origin] : entry->origins) {
         if (key != field) continue;
         if (origin.table != nullptr) {
@@ -98,14 +104,16 @@ class PlantBuilder {
  private:
   const Entry* find_entry(const plant::PlantError& error) const {
     if (error.index) return &sections_.at(error.section)[*error.index];
-    const auto entry = attributes_.find(error.field.substr(0, error.field.find('.')));
+    const auto entry =
+        attributes_.find(error.field.substr(0, error.field.find('.')));
     return entry == attributes_.end() ? nullptr : &entry->second;
   }
 
   void add_row(Row& row) {
     const TableKind kind = table_->get_kind();
     if (kind == TableKind::kObjects) {
-      object_indexes_.emplace(get_text(row, "name"), sections_["objects"].size());
+      object_indexes_.emplace(get_text(row, "name"),
+                              sections_["objects"].size());
       return add_entry("objects", row);
     }
     if (kind == TableKind::kSensors) return add_entry("sensors", row);
@@ -123,8 +131,10 @@ class PlantBuilder {
 
   void add_origin(Entry& entry, const std::string& key, const Row& row,
                   const char* field) const {
-    const bool is_reported = row.values.contains(field) && row.values[field].is_null();
-    entry.origins.push_back({key, {is_reported ? nullptr : table_, row.number, field}});
+    const bool is_reported =
+        row.values.contains(field) && row.values[field].is_null();
+    entry.origins.push_back(
+        {key, {is_reported ? nullptr : table_, row.number, field}});
   }
 
   void add_entry(const char* section, Row& row) {
@@ -137,7 +147,8 @@ class PlantBuilder {
       } else if (dot == std::string::npos) {
         entry.fields[field] = std::move(item.value());
       } else {
-        entry.fields[field.substr(0, dot)][field.substr(dot + 1)] = item.value();
+        entry.fields[field.substr(0, dot)][field.substr(dot + 1)] =
+            item.value();
       }
     }
   }
@@ -145,7 +156,8 @@ class PlantBuilder {
   void add_attribute(const std::string& column, const Row& row) {
     const std::string name = get_text(row, column.c_str());
     if (name.empty()) return;
-    Entry& entry = attributes_.emplace(column + 's', create_entry(row)).first->second;
+    Entry& entry =
+        attributes_.emplace(column + 's', create_entry(row)).first->second;
     if (entry.fields.contains(name)) {
       return table_->add_error(row.number, column,
                                fmt::format("\"{}\" is listed twice", name));
@@ -174,12 +186,14 @@ class PlantBuilder {
       add_origin(*calendar, "name", row, "calendar");
     }
     if (const std::string zone = get_text(row, "time_zone"); !zone.empty()) {
-      const auto [first, is_new] = calendar->fields.emplace("time_zone", Json(zone));
+      const auto [first, is_new] =
+          calendar->fields.emplace("time_zone", Json(zone));
       if (is_new) add_origin(*calendar, "time_zone", row, "time_zone");
       if (*first != zone) {
-        table_->add_error(row.number, "time_zone",
-                          fmt::format("\"{}\" differs from {}, the zone of this calendar",
-                                      zone, first->dump()));
+        table_->add_error(
+            row.number, "time_zone",
+            fmt::format("\"{}\" differs from {}, the zone of this calendar",
+                        zone, first->dump()));
       }
     }
     const std::string kind = get_text(row, "kind");
@@ -188,7 +202,8 @@ class PlantBuilder {
                         fmt::format("\"{}\" is not shift or break", kind));
     }
     if (has_invalid_cell(row)) return;
-    Json interval = {{"start", row.values["start"]}, {"end", row.values["end"]}};
+    Json interval = {{"start", row.values["start"]},
+                     {"end", row.values["end"]}};
     if (row.values.contains("days")) interval["days"] = row.values["days"];
     calendar->fields[kind == "break" ? "breaks" : "shifts"].push_back(interval);
   }
@@ -196,8 +211,9 @@ class PlantBuilder {
   void add_holiday(const Row& row) {
     const std::string name = get_text(row, "calendar");
     if (find_calendar(name) == nullptr) {
-      return table_->add_error(row.number, "calendar",
-                               fmt::format("no shift has calendar=\"{}\"", name));
+      return table_->add_error(
+          row.number, "calendar",
+          fmt::format("no shift has calendar=\"{}\"", name));
     }
     for (Entry& calendar : sections_["calendars"]) {
       if (!name.empty() && calendar.fields["name"] != name) continue;
@@ -211,7 +227,8 @@ class PlantBuilder {
     const std::string name = get_text(row, field);
     if (name.empty()) return nullptr;
     const auto index = object_indexes_.find(name);
-    if (index != object_indexes_.end()) return &sections_["objects"][index->second];
+    if (index != object_indexes_.end())
+      return &sections_["objects"][index->second];
     table_->add_error(row.number, field,
                       fmt::format("no object is named \"{}\"", name));
     return nullptr;
@@ -234,7 +251,8 @@ class PlantBuilder {
     add_origin(*object, "next", row, "to");
     if (!row.values.contains("share")) return;
     object->fields.emplace("routing", Json("percentage"));
-    object->fields["shares"][successor] = has_invalid_cell(row) ? Json(1) : row.values["share"];
+    object->fields["shares"][successor] =
+        has_invalid_cell(row) ? Json(1) : row.values["share"];
     add_origin(*object, "shares." + successor, row, "share");
     add_origin(*object, "shares", row, "share");
   }
@@ -246,14 +264,18 @@ class PlantBuilder {
     const std::string to = get_text(row, "to");
     const auto colors = attributes_.find("colors");
     const bool is_by_color =
-        colors != attributes_.end() &&
-        (colors->second.fields.contains(from) || colors->second.fields.contains(to));
+        colors != attributes_.end() && (colors->second.fields.contains(from) ||
+                                        colors->second.fields.contains(to));
     Json& changeover = object->fields["changeover"];
     changeover.emplace("by", Json(is_by_color ? "color" : "variant"));
-    if (!changeover["matrix"][from].emplace(to, Json(row.values["time"])).second) {
-      return table_->add_error(row.number, "to", "the changeover is listed twice");
+    if (!changeover["matrix"][from]
+             .emplace(to, Json(row.values["time"]))
+             .second) {
+      return table_->add_error(row.number, "to",
+                               "the changeover is listed twice");
     }
-    add_origin(*object, fmt::format("changeover.matrix.{}.{}", from, to), row, "to");
+    add_origin(*object, fmt::format("changeover.matrix.{}.{}", from, to), row,
+               "to");
     add_origin(*object, "changeover.matrix." + from, row, "from");
   }
 
@@ -282,7 +304,8 @@ ImportResult import_plant(std::span<const TableFile> files,
   PlantBuilder builder;
   for (PlantTable& table : tables) builder.add_table(table);
   result.plant_text = builder.format_plant();
-  for (const plant::PlantError& error : plant::validate_plant(result.plant_text)) {
+  for (const plant::PlantError& error :
+       plant::validate_plant(result.plant_text)) {
     if (!builder.locate_error(error)) {
       result.errors.push_back({.message = error.format_message()});
     }

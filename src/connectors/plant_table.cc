@@ -22,10 +22,12 @@ std::string remove_separators(std::string_view name) {
 }
 
 bool matches_column(const ColumnSchema& column, std::string_view name) {
-  const auto is_equal = [key = remove_separators(name)](std::string_view other) {
+  const auto is_equal = [key =
+                             remove_separators(name)](std::string_view other) {
     return remove_separators(other) == key;
   };
-  return is_equal(column.field) || std::ranges::any_of(column.aliases, is_equal);
+  return is_equal(column.field) ||
+         std::ranges::any_of(column.aliases, is_equal);
 }
 
 std::span<const ColumnSchema> get_required_columns(const TableSchema& schema) {
@@ -74,8 +76,9 @@ std::optional<PlantTable> PlantTable::open_table(
     error = header.status();
     if (!absl::IsNotFound(error)) break;
   }
-  errors.push_back({.path = file.path,
-                    .message = file.path + ": " + std::string(error.message())});
+  errors.push_back(
+      {.path = file.path,
+       .message = file.path + ": " + std::string(error.message())});
   return std::nullopt;
 }
 
@@ -98,21 +101,22 @@ void PlantTable::match_columns(const TableOptions& options) {
     columns_.push_back(nullptr);
     const bool is_ignored = std::ranges::any_of(
         options.ignored_columns, [&](const std::string& ignored) {
-          return normalize_name(ignored) == name || ignored == header_.row.cells[index];
+          return normalize_name(ignored) == name ||
+                 ignored == header_.row.cells[index];
         });
     if (is_ignored || name.empty() || name.starts_with('#') ||
         std::ranges::count(kCommentColumns, name) > 0) {
       continue;
     }
-    const auto column =
-        std::ranges::find_if(schema_->columns, [&](const ColumnSchema& entry) {
-          return matches_column(entry, name);
-        });
+    const auto column = std::ranges::find_if(
+        schema_->columns,
+        [&](const ColumnSchema& entry) { return matches_column(entry, name); });
     if (column == schema_->columns.end()) {
       add_cell_error(
           header_.row.number, index,
-          fmt::format("is not a column of {}; give --ignore-column, or use one of {}",
-                      schema_->name, join_fields(schema_->columns)));
+          fmt::format(
+              "is not a column of {}; give --ignore-column, or use one of {}",
+              schema_->name, join_fields(schema_->columns)));
     } else if (std::ranges::count(columns_, &*column) > 0) {
       add_cell_error(header_.row.number, index,
                      fmt::format("is a second column for {}", column->field));
@@ -153,15 +157,20 @@ PlantTable::Row PlantTable::convert_row(const CsvRow& row) const {
     const std::string& cell = row.cells[index];
     if (is_blank_cell(cell)) continue;
     if (header_.row.get_cell(index).empty()) {
-      add_cell_error(row.number, index,
-                     fmt::format("\"{:.80}\" is in a column without a name; quote "
-                                 "cells that contain the separator", cell));
+      add_cell_error(
+          row.number, index,
+          fmt::format("\"{:.80}\" is in a column without a name; quote "
+                      "cells that contain the separator",
+                      cell));
     } else if (const ColumnSchema* const column = columns_[index]) {
-      auto value = convert_cell(cell, column->type, header_.units[index], format_);
+      auto value =
+          convert_cell(cell, column->type, header_.units[index], format_);
       if (!value.ok()) {
-        add_cell_error(row.number, index, std::string(value.status().message()));
+        add_cell_error(row.number, index,
+                       std::string(value.status().message()));
       }
-      result.values[std::string(column->field)] = std::move(value).value_or(nullptr);
+      result.values[std::string(column->field)] =
+          std::move(value).value_or(nullptr);
     }
   }
   return result;
@@ -169,23 +178,26 @@ PlantTable::Row PlantTable::convert_row(const CsvRow& row) const {
 
 void PlantTable::add_error(std::size_t row_number, std::string_view field,
                            std::string_view reason) const {
-  const auto column = std::ranges::find_if(columns_, [&](const ColumnSchema* entry) {
-    return entry != nullptr && entry->field == field;
-  });
+  const auto column =
+      std::ranges::find_if(columns_, [&](const ColumnSchema* entry) {
+        return entry != nullptr && entry->field == field;
+      });
   if (column != columns_.end()) {
     return add_cell_error(row_number, column - columns_.begin(), reason);
   }
-  errors_->push_back({.path = file_->path,
-                      .row = row_number,
-                      .message = fmt::format("{}: row {}: {}{}{}", file_->path, row_number,
-                                             field, field.empty() ? "" : ": ", reason)});
+  errors_->push_back(
+      {.path = file_->path,
+       .row = row_number,
+       .message = fmt::format("{}: row {}: {}{}{}", file_->path, row_number,
+                              field, field.empty() ? "" : ": ", reason)});
 }
 
 void PlantTable::add_cell_error(std::size_t row_number, std::size_t column,
                                 std::string_view reason) const {
-  errors_->push_back({file_->path, row_number, column,
-                      fmt::format("{}: {}: {}", file_->path,
-                                  header_.describe_cell(row_number, column), reason)});
+  errors_->push_back(
+      {file_->path, row_number, column,
+       fmt::format("{}: {}: {}", file_->path,
+                   header_.describe_cell(row_number, column), reason)});
 }
 
 }  // namespace twinwarp

@@ -111,7 +111,8 @@ absl::StatusOr<Time> convert_timestamp(std::uint64_t milliseconds) {
 std::optional<std::uint64_t> find_birth_sequence(
     const pb::SparkplugPayload& payload) {
   for (const Metric& metric : payload.metrics()) {
-    if (metric.name() == "bdSeq") return metric.long_value() + metric.int_value();
+    if (metric.name() == "bdSeq")
+      return metric.long_value() + metric.int_value();
   }
   return std::nullopt;
 }
@@ -157,15 +158,17 @@ class SparkplugDecoder::PayloadDecoder {
                .birth_sequence = find_birth_sequence(payload_),
                .next_rebirth_time = node_.next_rebirth_time};
     }
-    needs_rebirth_ = !node_.next_sequence ||
-                     (payload_.has_seq() && payload_.seq() != node_.next_sequence);
+    needs_rebirth_ =
+        !node_.next_sequence ||
+        (payload_.has_seq() && payload_.seq() != node_.next_sequence);
     if (node_.next_sequence) {
       node_.next_sequence = (payload_.seq() + 1) % kSequenceModulus;
     }
     Device& device = node_.devices[device_id];
     if (type == "DDEATH") {
-      mark_stale(device,
-                 convert_timestamp(payload_.timestamp()).value_or(earliest_time));
+      mark_stale(
+          device,
+          convert_timestamp(payload_.timestamp()).value_or(earliest_time));
     }
     is_birth_ = type.ends_with("BIRTH");
     if (is_birth_ || type == "DDEATH") device = {};
@@ -180,8 +183,9 @@ class SparkplugDecoder::PayloadDecoder {
   void mark_stale(const Device& device, Time earliest_time) {
     for (const auto& [sensor, last_time] : device.sensor_times) {
       // Its own sequence number keeps it from conflicting with a value.
-      result_.readings.push_back({sensor, std::max(earliest_time, last_time + 1),
-                                  1, Value::from_bad_quality()});
+      result_.readings.push_back({sensor,
+                                  std::max(earliest_time, last_time + 1), 1,
+                                  Value::from_bad_quality()});
     }
   }
 
@@ -216,7 +220,8 @@ class SparkplugDecoder::PayloadDecoder {
       }
       return;
     }
-    const auto* const sensor = resolver_.resolve_tag(path + name, name, result_);
+    const auto* const sensor =
+        resolver_.resolve_tag(path + name, name, result_);
     if (sensor == nullptr || (is_restated && is_event_sensor(*sensor))) return;
     const absl::Status status =
         add_reading(metric, device.datatypes[name], timestamp, *sensor, device);
@@ -230,7 +235,8 @@ class SparkplugDecoder::PayloadDecoder {
                            const plant::SensorDefinition& sensor,
                            Device& device) {
     TWINWARP_ASSIGN_OR_RETURN(const Time time, convert_timestamp(timestamp));
-    TWINWARP_ASSIGN_OR_RETURN(const Value value, convert_value(metric, datatype));
+    TWINWARP_ASSIGN_OR_RETURN(const Value value,
+                              convert_value(metric, datatype));
     result_.readings.push_back({sensor.name, time, 0, value});
     if (!metric.is_historical()) device.sensor_times[sensor.name] = time;
     return absl::OkStatus();
@@ -254,9 +260,11 @@ DecodedMessage SparkplugDecoder::decode_message(const MqttMessage& message,
   const std::string& type = levels[2];
   if (levels[1] == "STATE" || type == "NCMD" || type == "DCMD") return result;
   const bool is_node_message =
-      level_count == 4 && (type == "NBIRTH" || type == "NDATA" || type == "NDEATH");
+      level_count == 4 &&
+      (type == "NBIRTH" || type == "NDATA" || type == "NDEATH");
   const bool is_device_message =
-      level_count == 5 && (type == "DBIRTH" || type == "DDATA" || type == "DDEATH");
+      level_count == 5 &&
+      (type == "DBIRTH" || type == "DDATA" || type == "DDEATH");
   pb::SparkplugPayload payload;
   if (!is_node_message && !is_device_message) {
     result.add_invalid("topic must be spBv1.0/GROUP/TYPE/NODE[/DEVICE]");
@@ -276,7 +284,8 @@ DecodedMessage SparkplugDecoder::decode_message(const MqttMessage& message,
   }
   decoder.apply_message(
       type, levels[4],
-      node_id + '/' + (is_device_message ? levels[4] + '/' : ""), earliest_time);
+      node_id + '/' + (is_device_message ? levels[4] + '/' : ""),
+      earliest_time);
   if (decoder.needs_rebirth() && now >= node.next_rebirth_time) {
     node.next_rebirth_time = now + kRebirthInterval;
     result.command = {fmt::format("spBv1.0/{}/NCMD/{}", levels[1], levels[3]),

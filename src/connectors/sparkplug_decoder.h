@@ -23,7 +23,8 @@ class SparkplugDecoder {
   static constexpr Duration kRebirthInterval = 5 * kSecond;
 
   // `resolver` must outlive this object.
-  explicit SparkplugDecoder(const TagResolver& resolver) : resolver_(resolver) {}
+  explicit SparkplugDecoder(const TagResolver& resolver)
+      : resolver_(resolver) {}
 
   // `earliest_time` is after the bridge's watermark, and no later than any
   // following message. An NDEATH, whose own timestamp is that of the connect,

@@ -23,7 +23,8 @@ using Json = nlohmann::ordered_json;
 using UnitRatios = std::map<std::string_view, std::pair<double, double>>;
 
 constexpr std::array<std::string_view, 7> kDayNames = {
-    "monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"};
+    "monday", "tuesday",  "wednesday", "thursday",
+    "friday", "saturday", "sunday"};
 
 absl::Status create_error(std::string_view cell, std::string_view expected) {
   return absl::InvalidArgumentError(
@@ -32,9 +33,8 @@ absl::Status create_error(std::string_view cell, std::string_view expected) {
 
 std::vector<std::string> split_list(std::string_view cell,
                                     const char* separators) {
-  std::vector<std::string> items =
-      absl::StrSplit(std::string(cell), absl::ByAnyChar(separators),
-                     absl::SkipWhitespace());
+  std::vector<std::string> items = absl::StrSplit(
+      std::string(cell), absl::ByAnyChar(separators), absl::SkipWhitespace());
   for (std::string& item : items) absl::StripAsciiWhitespace(&item);
   return items;
 }
@@ -65,17 +65,18 @@ absl::StatusOr<double> parse_number(std::string_view text,
   return number;
 }
 
-absl::StatusOr<double> parse_quantity(
-    std::string_view cell, std::string_view default_unit,
-    const UnitRatios& units,
-    std::string_view expected, const CellFormat& format) {
+absl::StatusOr<double> parse_quantity(std::string_view cell,
+                                      std::string_view default_unit,
+                                      const UnitRatios& units,
+                                      std::string_view expected,
+                                      const CellFormat& format) {
   const Quantity quantity = split_quantity(cell, default_unit);
   const auto ratio = units.find(quantity.unit);
   if (quantity.number.empty() || ratio == units.end()) {
-    return create_error(
-        default_unit.empty() ? std::string(cell)
-                             : fmt::format("{} [{}]", cell, default_unit),
-        expected);
+    const bool has_no_unit = quantity.number == cell && !default_unit.empty();
+    return create_error(has_no_unit ? fmt::format("{} {}", cell, default_unit)
+                                    : std::string(cell),
+                        expected);
   }
   TWINWARP_ASSIGN_OR_RETURN(const double number,
                             parse_number(quantity.number, format));
@@ -92,28 +93,32 @@ absl::StatusOr<double> parse_fraction(std::string_view cell,
 absl::StatusOr<double> parse_length(std::string_view cell,
                                     std::string_view unit,
                                     const CellFormat& format) {
-  static const UnitRatios kUnits = {{"", {1, 1}},     {"m", {1, 1}},
-                                    {"cm", {1, 100}}, {"mm", {1, 1000}},
+  static const UnitRatios kUnits = {{"", {1, 1}},
+                                    {"m", {1, 1}},
+                                    {"cm", {1, 100}},
+                                    {"mm", {1, 1000}},
                                     {"ft", {3048, 10000}}};
-  return parse_quantity(cell, unit, kUnits, "a length in m, cm, mm or ft", format);
+  return parse_quantity(cell, unit, kUnits, "a length in m, cm, mm or ft",
+                        format);
 }
 
 absl::StatusOr<double> parse_speed(std::string_view cell, std::string_view unit,
                                    const CellFormat& format) {
   static const UnitRatios kUnits = {
       {"", {1, 1}}, {"m/s", {1, 1}}, {"m/min", {1, 60}}, {"km/h", {10, 36}}};
-  return parse_quantity(cell, unit, kUnits, "a speed in m/s, m/min or km/h", format);
+  return parse_quantity(cell, unit, kUnits, "a speed in m/s, m/min or km/h",
+                        format);
 }
 
 absl::StatusOr<double> parse_seconds(std::string_view cell,
                                      std::string_view unit,
                                      const CellFormat& format) {
   static const UnitRatios kUnits = {
-      {"ms", {1, 1000}},    {"s", {1, 1}},         {"sec", {1, 1}},
-      {"second", {1, 1}},   {"seconds", {1, 1}},   {"m", {60, 1}},
-      {"min", {60, 1}},     {"minute", {60, 1}},   {"minutes", {60, 1}},
-      {"h", {3600, 1}},     {"hr", {3600, 1}},     {"hour", {3600, 1}},
-      {"hours", {3600, 1}}, {"d", {86400, 1}},     {"day", {86400, 1}},
+      {"ms", {1, 1000}},    {"s", {1, 1}},       {"sec", {1, 1}},
+      {"second", {1, 1}},   {"seconds", {1, 1}}, {"m", {60, 1}},
+      {"min", {60, 1}},     {"minute", {60, 1}}, {"minutes", {60, 1}},
+      {"h", {3600, 1}},     {"hr", {3600, 1}},   {"hour", {3600, 1}},
+      {"hours", {3600, 1}}, {"d", {86400, 1}},   {"day", {86400, 1}},
       {"days", {86400, 1}}};
   static const RE2 kClockPattern(R"((\d{1,6}):([0-5]\d):([0-5]\d(?:\.\d+)?))");
   const std::string text = absl::StrReplaceAll(std::string(cell), {{" ", ""}});
@@ -140,7 +145,8 @@ absl::StatusOr<std::string> convert_duration(std::string_view cell,
                                              std::string_view unit,
                                              const CellFormat& format) {
   constexpr double kMaxSeconds = 1e9;
-  TWINWARP_ASSIGN_OR_RETURN(const double seconds, parse_seconds(cell, unit, format));
+  TWINWARP_ASSIGN_OR_RETURN(const double seconds,
+                            parse_seconds(cell, unit, format));
   if (seconds < 0 || seconds > kMaxSeconds) {
     return create_error(cell, "a duration from 0s to 10 years");
   }
@@ -152,7 +158,8 @@ absl::StatusOr<std::string> convert_distribution(std::string_view cell,
                                                  std::string_view unit,
                                                  const CellFormat& format) {
   static const RE2 kName(R"(([A-Za-z]+)[ (]+)");
-  static const RE2 kArgument(R"((\d+(?:[.,:]\d+)*(?: ?[A-Za-z]\w*)?)(?:[ ,;)]+|$))");
+  static const RE2 kArgument(
+      R"((\d+(?:[.,:]\d+)*(?: ?[A-Za-z]\w*)?)(?:[ ,;)]+|$))");
   re2::StringPiece rest(cell.data(), cell.size());
   std::string result;
   if (!RE2::Consume(&rest, kName, &result)) {
@@ -165,13 +172,16 @@ absl::StatusOr<std::string> convert_distribution(std::string_view cell,
       fmt::format("\"{} {}\"", result, fmt::join(names, " "));
   for (const std::string_view name : names) {
     std::string argument;
-    if (!RE2::Consume(&rest, kArgument, &argument)) return create_error(cell, expected);
+    if (!RE2::Consume(&rest, kArgument, &argument))
+      return create_error(cell, expected);
     absl::StripAsciiWhitespace(&argument);
     if (name == "shape") {
-      TWINWARP_ASSIGN_OR_RETURN(const double shape, parse_number(argument, format));
+      TWINWARP_ASSIGN_OR_RETURN(const double shape,
+                                parse_number(argument, format));
       result += fmt::format(" {}", shape);
     } else {
-      TWINWARP_ASSIGN_OR_RETURN(argument, convert_duration(argument, unit, format));
+      TWINWARP_ASSIGN_OR_RETURN(argument,
+                                convert_duration(argument, unit, format));
       result += ' ' + argument;
     }
   }
@@ -201,7 +211,8 @@ absl::StatusOr<Json> convert_map(std::string_view cell, CellType type,
     if (type == CellType::kRoutes) {
       map[pair[0]] = pair[1];
     } else {
-      TWINWARP_ASSIGN_OR_RETURN(map[pair[0]], parse_fraction(pair[1], "", format));
+      TWINWARP_ASSIGN_OR_RETURN(map[pair[0]],
+                                parse_fraction(pair[1], "", format));
     }
   }
   return map;
@@ -221,14 +232,16 @@ std::size_t find_day(const std::string& text) {
   const std::string prefix = absl::AsciiStrToLower(text);
   return std::ranges::find_if(kDayNames,
                               [&](std::string_view name) {
-                                return prefix.size() > 1 && name.starts_with(prefix);
+                                return prefix.size() > 1 &&
+                                       name.starts_with(prefix);
                               }) -
          kDayNames.begin();
 }
 
 absl::StatusOr<Json> convert_days(std::string_view cell) {
   const std::string text = absl::StrReplaceAll(
-      std::string(cell), {{"\u2013", "-"}, {" \u2013 ", "-"}, {" - ", "-"}, {" to ", "-"}});
+      std::string(cell),
+      {{"\u2013", "-"}, {" \u2013 ", "-"}, {" - ", "-"}, {" to ", "-"}});
   Json days = Json::array();
   for (const std::string& item : split_list(text, ",;|/ \r\n")) {
     const std::size_t dash = item.find('-');
@@ -263,7 +276,8 @@ absl::StatusOr<Json> convert_to_json(absl::StatusOr<Result> result) {
 
 absl::StatusOr<Json> convert_number(absl::StatusOr<double> number) {
   constexpr double kMaxInteger = 1e15;
-  if (number.ok() && std::abs(*number) < kMaxInteger && *number == std::floor(*number)) {
+  if (number.ok() && std::abs(*number) < kMaxInteger &&
+      *number == std::floor(*number)) {
     return Json(std::llround(*number));
   }
   return convert_to_json(std::move(number));
@@ -290,7 +304,8 @@ absl::StatusOr<Json> convert_cell(std::string_view cell, CellType type,
     case CellType::kText:
       break;
     case CellType::kKeyword:
-      return Json(absl::StrReplaceAll(normalize_name(cell), {{"colour", "color"}}));
+      return Json(
+          absl::StrReplaceAll(normalize_name(cell), {{"colour", "color"}}));
     case CellType::kBoolean:
       return convert_to_json(parse_boolean(cell));
     case CellType::kNumber:

@@ -70,16 +70,29 @@ const std::vector<TableSchema>& get_table_schemas() {
   static const std::vector<TableSchema> kSchemas = {
       {TableKind::kSensors, "sensors", 3, list_sensor_columns()},
       {TableKind::kObjects, "objects", 2, list_object_columns()},
-      {TableKind::kChangeovers, "changeovers", 4,
+      {TableKind::kChangeovers,
+       "changeovers",
+       4,
        {{"object"}, {"from"}, {"to"}, {"time", kDuration}}},
-      {TableKind::kShifts, "shifts", 2,
-       {{"start", kTimeOfDay}, {"end", kTimeOfDay}, {"calendar"},
-        {"kind", kKeyword, {"type"}}, {"days", kDays},
+      {TableKind::kShifts,
+       "shifts",
+       2,
+       {{"start", kTimeOfDay},
+        {"end", kTimeOfDay},
+        {"calendar"},
+        {"kind", kKeyword, {"type"}},
+        {"days", kDays},
         {"time_zone", kText, {"zone"}}}},
       {TableKind::kLinks, "links", 2, {{"from"}, {"to"}, {"share", kFraction}}},
       {TableKind::kVariants, "variants", 2, {{"variant"}, kWeight}},
-      {TableKind::kColors, "colors", 2, {{"color", kText, {"colour"}}, kWeight}},
-      {TableKind::kHolidays, "holidays", 1, {{"holiday", kDate}, {"calendar"}}}};
+      {TableKind::kColors,
+       "colors",
+       2,
+       {{"color", kText, {"colour"}}, kWeight}},
+      {TableKind::kHolidays,
+       "holidays",
+       1,
+       {{"holiday", kDate}, {"calendar"}}}};
   return kSchemas;
 }
 

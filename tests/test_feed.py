@@ -1,0 +1,128 @@
+"""twinwarp feed, and the historian files that it shares with simulate."""
+
+import json
+import signal
+import subprocess
+import time
+
+import pytest
+
+from harness.client import Endpoints
+from harness.feed import run_feed
+from ingest_support import INGEST_PLANT, SECOND, export_readings, list_holding_sources
+from local_cluster import BINARY, parse_time, run_twinwarp, run_twinwarp_json
+
+# With no delay, nothing may be refused.
+FEED_OPTIONS = ("--rate=3000", "--delay=0s")
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster("--lateness", "0s")
+
+
+def load_recording(*paths):
+    lines = [line for path in paths for line in path.read_text().splitlines()]
+    return [(e["sensor"], e["time"], e["value"]) for e in map(json.loads, lines)]
+
+
+def assert_history_equals(cluster, readings, node=0):
+    times = [time for _, time, _ in readings]
+    stored = export_readings(cluster, min(times), max(times), node)
+    assert sorted(stored, key=lambda r: r[:2]) == sorted(readings, key=lambda r: r[:2])
+
+
+def test_backlog_and_duplicates_are_applied_once(cluster, tmp_path):
+    report = run_twinwarp_json(
+        *("feed", "--url", cluster.url, *FEED_OPTIONS, "--duration=3s"),
+        *("--backlog=1500ms", "--backlog-after=500ms", "--shuffle-backlog"),
+        *("--duplicates=0.1", "--record", tmp_path / "sent.jsonl"),
+    )
+
+    readings = load_recording(tmp_path / "sent.jsonl")
+    assert report["acknowledged"] == len(readings) == pytest.approx(9000, rel=0.05)
+    assert report["sent"] - len(readings) == pytest.approx(900, rel=0.2)
+    assert (report["refused"], report["unacknowledged"]) == (0, 0)
+    assert report["commit_lag_ms"]["max"] > 1400
+    assert_history_equals(cluster, readings)
+    assert not list_holding_sources(cluster)
+
+
+def test_shards_divide_the_sensors(cluster, tmp_path):
+    paths = [tmp_path / f"{index}.jsonl" for index in range(2)]
+    command = [BINARY, "feed", "--url", cluster.url, *FEED_OPTIONS, "--duration=2s"]
+    shards = [
+        subprocess.Popen([*command, "--shards=2", f"--shard={index}", "--record", path])
+        for index, path in enumerate(paths)
+    ]
+
+    assert [shard.wait(120) for shard in shards] == [0, 0]
+    first, second = ({r[0] for r in load_recording(path)} for path in paths)
+    assert first and second and not first & second
+    assert len(load_recording(*paths)) == pytest.approx(6000, rel=0.05)
+    assert_history_equals(cluster, load_recording(*paths))
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_failover_of_the_given_node_refuses_nothing(
+    start_cluster, tmp_path, signal_number
+):
+    cluster = start_cluster("--lateness", "0s")
+    options = ("--delay=0s", f"--record={tmp_path}/sent.jsonl")
+    with run_feed(Endpoints([cluster.url]), 3000, *options) as report:
+        time.sleep(1)
+        cluster.signal_node(0, signal_number)
+        cluster.wait_for_commit(time.time_ns() + SECOND, node=1)
+    if signal_number == signal.SIGSTOP:
+        cluster.kill_node(0)
+
+    assert (report["refused"], report["unacknowledged"]) == (0, 0)
+    assert report["retries"] > 0
+    assert_history_equals(cluster, load_recording(tmp_path / "sent.jsonl"), node=1)
+
+
+def test_replays_valid_rows_and_names_the_others(start_cluster, tmp_path):
+    cluster = start_cluster("--lateness", "0s", plant=INGEST_PLANT, node_count=1)
+    path = tmp_path / "export.csv"
+    path.write_text(
+        "Time;weld.current;seal.flow\n"
+        "07.01.2020 06:00:00,000;7,5;I/O Timeout\n"
+        "07.01.2020 25:00:00,000;8;1\n"
+        "07.01.2020 06:00:00,250;;2,25\n"
+    )
+
+    result = run_twinwarp(
+        *("feed", "--url", cluster.url, "--replay", path, "--shift-to-now"),
+        *("--time-zone", "Europe/Berlin", "--json"),
+        check=False,
+    )
+
+    assert result.returncode == 1
+    assert "row 3, column A (Time)" in result.stderr
+    t = parse_time(json.loads(result.stdout)["start_time"]) + 1
+    assert export_readings(cluster, t, t + SECOND) == [
+        ("weld.current", t, 7.5),
+        ("seal.flow", t, None),
+        ("seal.flow", t + SECOND // 4, 2.25),
+    ]
+
+
+def test_simulate_gives_one_digest_for_each_format(tmp_path):
+    (tmp_path / "plant.json").write_text(json.dumps(INGEST_PLANT))
+    files = {
+        "lines.jsonl": '{"sensor":"weld.fault","time":"2027-01-07T05:00:10Z","value":1}',
+        "long.csv": "Tag,Timestamp,Value\nweld.fault,2027-01-07 06:00:10,1\n",
+        "wide.csv": "Export\r\n\r\nDate;Time;weld.fault\r\n07.01.2027;06:00:10;1\r\n",
+        "later.csv": "Tag,Timestamp,Value\nweld.fault,2027-01-07 06:00:20,1\n",
+    }
+    digests = []
+    for name, text in files.items():
+        (tmp_path / name).write_text(text)
+        report = run_twinwarp_json(
+            *("simulate", tmp_path / "plant.json", "--duration=1m"),
+            *("--start=2027-01-07T05:00:00Z", "--time-zone=Europe/Berlin"),
+            *("--readings", tmp_path / name),
+        )
+        digests.append(report["digest"])
+
+    assert digests[0] == digests[1] == digests[2] != digests[3]

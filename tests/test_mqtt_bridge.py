@@ -1,0 +1,301 @@
+"""twinwarp mqtt-bridge, against a Mosquitto broker on loopback."""
+
+import contextlib
+import getpass
+import json
+import queue
+import signal
+import socket
+import struct
+import subprocess
+import time
+
+import paho.mqtt.client as mqtt
+import pytest
+
+from ingest_support import (
+    INGEST_PLANT,
+    MILLISECOND,
+    export_readings,
+    get_future_time,
+    list_holding_sources,
+)
+from local_cluster import BINARY, run_twinwarp, wait_until
+
+# The bridge holds the commit point through every outage of these tests.
+CLUSTER_OPTIONS = ("--lateness", "0s", "--max-hold", "2m")
+
+
+class Broker:
+    def __init__(self, directory, settings="allow_anonymous true"):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            self.port = listener.getsockname()[1]
+        self.config = directory / "mosquitto.conf"
+        self.config.write_text(
+            f"listener {self.port} 127.0.0.1\n{settings}\n"
+            f"user {getpass.getuser()}\nlog_dest none\nmax_queued_messages 0\n"
+            f"persistence true\npersistence_location {directory}/\n"
+        )
+        self.database = directory / "mosquitto.db"
+        self.start()
+
+    def start(self):
+        self.process = subprocess.Popen(["/usr/sbin/mosquitto", "-c", self.config])
+        wait_until(self.is_listening)
+
+    def is_listening(self):
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", self.port)) == 0
+
+    def save_database(self):
+        """Mosquitto keeps its queues in memory between saves."""
+        self.database.unlink(missing_ok=True)
+        self.process.send_signal(signal.SIGUSR1)
+        wait_until(self.database.exists)
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+
+class Peer:
+    """A gateway that publishes, and receives refusals and commands."""
+
+    def __init__(self, broker):
+        self.messages = queue.Queue()
+        self.client = mqtt.Client()
+        self.client.on_message = lambda _, __, message: self.messages.put(message)
+        self.client.on_subscribe = lambda *_: self.messages.put(None)
+        self.client.connect("127.0.0.1", broker.port)
+        self.client.subscribe([("twinwarp/+/refusals", 1), ("spBv1.0/+/NCMD/+", 0)])
+        self.client.loop_start()
+        assert self.messages.get(timeout=60) is None
+
+    def publish(self, topic, payload, **options):
+        if not isinstance(payload, bytes):
+            payload = json.dumps(payload)
+        info = self.client.publish(topic, payload, qos=1, **options)
+        info.wait_for_publish(60)
+        assert info.is_published()
+
+    def publish_series(self, count):
+        """Returns the readings, once the broker has acknowledged them."""
+        readings = []
+        for index in range(count):
+            sensor, now = ("weld.current", "seal.flow")[index % 2], time.time_ns()
+            self.publish(f"plant/{sensor}", {"time": now, "value": index})
+            readings.append((sensor, now, index))
+        return readings
+
+    def receive_refusals(self, count):
+        refusals = []
+        while len(refusals) < count:
+            refusals += json.loads(self.messages.get(timeout=60).payload)["refused"]
+        return refusals
+
+    def close(self):
+        self.client.disconnect()
+        self.client.loop_stop()
+
+
+class Bridge:
+    def __init__(self, cluster, broker, *options):
+        self.command = [BINARY, "mqtt-bridge", "--json", "--url", *cluster.urls]
+        self.command += ["--broker=127.0.0.1", f"--broker-port={broker.port}"]
+        self.command += ["--topic", "plant/#", "spBv1.0/#", *options]
+        self.start()
+
+    def start(self):
+        self.process = subprocess.Popen(self.command, stdout=subprocess.PIPE)
+
+    def kill(self):
+        self.process.kill()
+        self.process.communicate()
+
+    def stop(self):
+        self.process.terminate()
+        output = self.process.communicate(timeout=60)[0]
+        assert self.process.returncode == 0
+        return json.loads(output)
+
+
+@contextlib.contextmanager
+def run_bridge(cluster, broker, *options):
+    bridge = Bridge(cluster, broker, "--max-disorder=1500ms", *options)
+    try:
+        wait_until(lambda: "mqtt" in list_holding_sources(cluster))
+        yield bridge
+    finally:
+        bridge.process.kill()
+        bridge.process.wait()
+        cluster.send_until_decided("DELETE", "/v1/sources/mqtt")
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(*CLUSTER_OPTIONS, plant=INGEST_PLANT)
+
+
+@pytest.fixture
+def broker(tmp_path):
+    broker = Broker(tmp_path)
+    yield broker
+    broker.kill()
+
+
+@pytest.fixture
+def peer(broker):
+    with contextlib.closing(Peer(broker)) as peer:
+        yield peer
+
+
+def assert_stored_once(cluster, readings):
+    assert export_readings(cluster, readings[0][1], readings[-1][1]) == readings
+
+
+def encode_varint(number):
+    if number < 128:
+        return bytes([number])
+    return bytes([number & 127 | 128]) + encode_varint(number >> 7)
+
+
+def encode_fields(*fields):
+    """Encodes (field number, value) pairs as Protobuf, without the product's."""
+    result = b""
+    for number, value in fields:
+        if isinstance(value, float):
+            result += encode_varint(number << 3 | 1) + struct.pack("<d", value)
+        elif isinstance(value, int):
+            result += encode_varint(number << 3) + encode_varint(value)
+        else:
+            result += encode_varint(number << 3 | 2) + encode_varint(len(value)) + value
+    return result
+
+
+def encode_payload(time_ns, sequence, *metrics):
+    entries = [(2, encode_fields(*metric.items())) for metric in metrics]
+    return encode_fields((1, time_ns // MILLISECOND), *entries, (3, sequence))
+
+
+def test_forwards_json_and_publishes_refusals(cluster, broker, peer, tmp_path):
+    (tmp_path / "tags.csv").write_text("tag;sensor\nplant/7/I;weld.current\nspare;\n")
+    peer.publish("plant/seal.flow", {"time": 1, "value": 0}, retain=True)
+    with run_bridge(cluster, broker, f"--tag-map={tmp_path}/tags.csv") as bridge:
+        t = get_future_time()
+        peer.publish("plant/7", {"ts": t // MILLISECOND, "I": 7.5, "spare": 1, "U": 2})
+        peer.publish("plant/7", b"\xff not JSON")
+        peer.publish("plant/seal.flow", {"time": t + 1, "value": 3})
+        peer.publish("plant/seal.flow", {"time": t + 1, "value": 4})
+
+        refusals = peer.receive_refusals(3)
+
+        assert [(item["topic"], item["code"]) for item in refusals] == [
+            ("plant/7", "unknown_sensor"),
+            ("plant/7", "invalid"),
+            ("plant/seal.flow", "conflict"),
+        ]
+        assert_stored_once(cluster, [("weld.current", t, 7.5), ("seal.flow", t + 1, 3)])
+        assert bridge.stop()["refused"] == 3
+
+
+def test_follows_a_sparkplug_session(cluster, broker, peer):
+    name, alias, datatype, int_value, long_value, double_value = 1, 2, 4, 10, 11, 13
+    session = {name: b"bdSeq", datatype: 4, long_value: 5}
+    with run_bridge(cluster, broker):
+        t = get_future_time()
+        data = encode_payload(t + MILLISECOND, 2, {alias: 9, int_value: 2**32 - 40})
+        peer.publish("spBv1.0/paint/DDATA/edge/seal", data)
+        command = peer.messages.get(timeout=60)
+        assert command.topic == "spBv1.0/paint/NCMD/edge"
+        assert b"Node Control/Rebirth" in command.payload
+        assert "alias=9" in peer.receive_refusals(1)[0]["message"]
+
+        current = {name: b"weld.current", datatype: 10, double_value: 6.5}
+        flow = {name: b"seal.flow", alias: 9, datatype: 3, int_value: 1}
+        peer.publish("spBv1.0/paint/NBIRTH/edge", encode_payload(t, 0, session, current))
+        peer.publish("spBv1.0/paint/DBIRTH/edge/seal", encode_payload(t, 1, flow))
+        peer.publish("spBv1.0/paint/DDATA/edge/seal", data)
+        peer.publish("spBv1.0/paint/NDEATH/edge", encode_payload(0, 0, session))
+
+        readings = export_readings(cluster, t, get_future_time())
+        assert readings[:2] == [("weld.current", t, 6.5), ("seal.flow", t, 1)]
+        assert ("seal.flow", t + MILLISECOND, -40) in readings
+        assert dict((sensor, value) for sensor, _, value in readings) == {
+            "weld.current": None,
+            "seal.flow": None,
+        }
+
+
+def test_killed_bridge_has_acknowledged_nothing_undecided(start_cluster, broker, peer):
+    cluster = start_cluster(*CLUSTER_OPTIONS, plant=INGEST_PLANT)
+    with run_bridge(cluster, broker) as bridge:
+        readings = peer.publish_series(100)
+        # Stopped nodes accept connections, but store nothing that is sent now.
+        for index in range(5):
+            cluster.signal_node(index, signal.SIGSTOP)
+        readings += peer.publish_series(100)
+        time.sleep(1)
+        bridge.kill()
+        for index in range(5):
+            cluster.kill_node(index)
+        bridge.start()
+        cluster.start()
+
+        assert_stored_once(cluster, readings)
+        assert bridge.stop()["refused"] == 0
+
+
+def test_backlog_in_the_broker_is_not_late(cluster, broker, peer):
+    with run_bridge(cluster, broker) as bridge:
+        readings = peer.publish_series(200)
+        bridge.kill()
+        readings += peer.publish_series(12000)
+        time.sleep(2)
+        bridge.start()
+
+        assert_stored_once(cluster, readings)
+
+
+def test_killed_broker_loses_nothing_that_it_saved(cluster, broker, peer):
+    with run_bridge(cluster, broker) as bridge:
+        readings = peer.publish_series(200)
+        bridge.process.send_signal(signal.SIGSTOP)
+        readings += peer.publish_series(200)
+        broker.save_database()
+        broker.kill()
+        bridge.process.send_signal(signal.SIGCONT)
+        time.sleep(2)
+        broker.start()
+        with contextlib.closing(Peer(broker)) as second_peer:
+            readings += second_peer.publish_series(200)
+
+        assert_stored_once(cluster, readings)
+        assert bridge.stop()["refused"] == 0
+
+
+def test_killed_nodes_lose_nothing(start_cluster, broker, peer):
+    cluster = start_cluster(*CLUSTER_OPTIONS, plant=INGEST_PLANT)
+    with run_bridge(cluster, broker) as bridge:
+        readings = peer.publish_series(300)
+        replicas = cluster.get_json("/v1/status")["lps"][1]["replicas"]
+        for index in [index for index in replicas if index != 0][:2]:
+            cluster.kill_node(index)
+            readings += peer.publish_series(300)
+
+        assert_stored_once(cluster, readings)
+        assert bridge.stop()["refused"] == 0
+
+
+def test_wrong_password_is_fatal(cluster, tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        broker = Broker(tmp_path, "allow_anonymous false")
+        cleanup.callback(broker.kill)
+        result = run_twinwarp(
+            *("mqtt-bridge", "--url", cluster.url, "--topic", "plant/#"),
+            *("--broker", "127.0.0.1", "--broker-port", broker.port),
+            *("--broker-user", "bridge", "--broker-password", "wrong"),
+            check=False,
+        )
+
+    assert result.returncode == 1
+    assert "refused the connection: Not authorized" in result.stderr

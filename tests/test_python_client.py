@@ -1,0 +1,137 @@
+"""The package in python/, against real clusters."""
+
+import math
+import os
+import signal
+import subprocess
+import shutil
+import sys
+import time
+from datetime import datetime, timezone
+
+import pytest
+
+import twinwarp
+from ingest_support import INGEST_PLANT, SECOND, list_holding_sources
+from local_cluster import REPOSITORY
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster("--lateness", "0s", plant=INGEST_PLANT)
+
+
+@pytest.fixture
+def client(cluster):
+    with twinwarp.Client(cluster.url) as client:
+        yield client
+
+
+def write_series(writer, count):
+    sensors = ("weld.current", "seal.flow")
+    return [writer.write(sensors[index % 2], index / 7) for index in range(count)]
+
+
+def assert_stored_once(client, readings):
+    client.wait_for_commit(readings[-1].time)
+    stored = client.iterate_readings(readings[0].time - 1, readings[-1].time)
+    assert list(stored) == readings
+
+
+def test_written_readings_are_in_committed_queries(cluster, client):
+    with twinwarp.Writer(client, "cell/7", max_pending_count=10_000) as writer:
+        assert list_holding_sources(cluster) == {"cell/7"}
+        readings = write_series(writer, 25_000)
+        readings += [writer.write("weld.body", "Käfer"), writer.write("seal.flow", None)]
+        assert writer.write("seal.flow", math.nan).value is None
+
+    assert not list_holding_sources(cluster)
+    assert_stored_once(client, readings)
+    reading = readings[100]
+    sensors = client.get_object("weld", at=reading.time)["state"]["sensors"]
+    assert sensors["weld.current"]["value"] == reading.value
+    assert twinwarp.parse_time(sensors["weld.current"]["time"]) == reading.time
+    assert client.get_summary(at=reading.time)["consistency"] == "committed"
+    assert "plant" in client.get_kpis(readings[0].time, readings[-1].time)
+
+
+def test_idle_writer_lets_the_commit_point_advance(cluster, client):
+    with twinwarp.Writer(client, "idle"):
+        client.wait_for_commit(datetime.now(timezone.utc))
+        assert list_holding_sources(cluster) == {"idle"}
+
+
+def test_refusals_raise_and_spare_the_rest(client):
+    with twinwarp.Writer(client, "mixed") as writer:
+        late = writer.write("weld.current", 1, client.get_commit_point())
+        unknown = writer.write("weld.voltage", 2)
+        good = writer.write("weld.current", 3)
+        with pytest.raises(twinwarp.RefusedError) as error:
+            writer.flush()
+        with pytest.raises(ValueError, match="no time zone"):
+            writer.write("weld.current", 4, datetime(2027, 1, 7))
+        with pytest.raises(TypeError, match="integer nanoseconds"):
+            writer.write("weld.current", 4, time.time())
+
+    assert [refusal[:2] for refusal in error.value.refusals] == [
+        (late, "too_late"),
+        (unknown, "unknown_sensor"),
+    ]
+    assert_stored_once(client, [good])
+    assert len(client.get_refusals("mixed")["refusals"]) == 2
+
+
+def test_errors_have_the_code_of_the_response(client):
+    with pytest.raises(twinwarp.ApiError, match="a/b") as error:
+        client.get_object("a/b?c")
+    assert error.value.status == 404
+    with pytest.raises(twinwarp.ApiError) as error:
+        client.get_summary(at=time.time_ns() + 50 * SECOND)
+    assert error.value.code == "not_committed"
+
+
+def test_runs_a_scenario(client):
+    scenario_id = client.submit_scenario(
+        "10m", [{"object": "seal", "stop_for": "5m"}], baseline=True
+    )
+
+    jobs = client.wait_for_scenario(scenario_id)["plant"]["job_count"]
+
+    assert jobs["difference"]["mean"] == pytest.approx(-300, abs=2)
+
+
+def test_writer_survives_the_loss_of_its_nodes(start_cluster):
+    cluster = start_cluster("--lateness", "0s", plant=INGEST_PLANT)
+    primary = cluster.get_json("/v1/status")["lps"][1]["replicas"][0]
+    given = (primary + 1) % 5
+    client = twinwarp.Client(cluster.urls[given], timeout=60)
+    with twinwarp.Writer(client, "failover") as writer:
+        readings = write_series(writer, 1000)
+        cluster.kill_node(given)
+        cluster.signal_node(primary, signal.SIGSTOP)
+        for _ in range(20):
+            readings += write_series(writer, 600)
+            time.sleep(0.05)
+    cluster.kill_node(primary)
+
+    assert_stored_once(client, readings)
+
+
+def test_installs_with_pip(cluster, tmp_path):
+    shutil.copytree(REPOSITORY / "python", tmp_path / "source")
+    target = tmp_path / "site"
+    subprocess.run(
+        [sys.executable, "-m", "pip", "install", "--quiet", "--no-index", "--no-deps"]
+        + ["--no-build-isolation", "--target", target, tmp_path / "source"],
+        check=True,
+    )
+    script = f"import twinwarp; print(twinwarp.Client({cluster.url!r}).list_sensors())"
+
+    output = subprocess.check_output(
+        [sys.executable, "-c", script],
+        cwd=tmp_path,
+        env=os.environ | {"PYTHONPATH": str(target)},
+    )
+
+    assert b"weld.current" in output
+    assert (target / "twinwarp/py.typed").exists()
