@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "cluster/placement.h"
 
@@ -117,7 +118,7 @@ std::vector<pb::Member> Membership::finish_review(
       node.absent_since = start_time;
     }
   }
-  evict_broken_links();
+  evict_broken_links(ignores_quarantine);
   review_start_time_.reset();
   own_epochs_.insert(epoch);
 
@@ -292,7 +293,7 @@ void Membership::evict_node(NodeIndex index, Duration quarantine_limit) {
                format_duration(node.eviction.duration));
 }
 
-void Membership::evict_broken_links() {
+void Membership::evict_broken_links(bool is_blocked) {
   const Time now = context_.get_running_time();
   std::erase_if(link_complaint_times_, [now](const auto& entry) {
     return now - entry.second > kLinkComplaintWindow;
@@ -317,12 +318,15 @@ void Membership::evict_broken_links() {
       ++degrees[second];
     }
     degrees.erase(context_.get_index());
+    // The last choice may have the only copy of an LP, so a blocked cluster
+    // tries the other end.
+    const auto get_priority = [&](const auto& entry) {
+      const auto& [candidate, degree] = entry;
+      return std::tuple(is_blocked ? -nodes_[candidate].absent_since : 0, degree,
+                        candidate);
+    };
     const NodeIndex index =
-        std::max_element(degrees.rbegin(), degrees.rend(),
-                         [](const auto& left, const auto& right) {
-                           return left.second < right.second;
-                         })
-            ->first;
+        std::ranges::max_element(degrees, {}, get_priority)->first;
     evict_node(index, kLinkQuarantineLimit);
     std::erase_if(links, [index](const auto& link) {
       return link.first == index || link.second == index;

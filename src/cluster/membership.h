@@ -87,7 +87,7 @@ class Membership {
   bool can_join(const Node& node, bool ignores_quarantine) const;
   bool is_cold_start() const;
   void evict_node(NodeIndex index, Duration quarantine_limit);
-  void evict_broken_links();
+  void evict_broken_links(bool is_blocked);
   void relieve_impaired_nodes();
   bool is_impaired(const Node& node) const;
   std::size_t count_relieved() const;
