@@ -9,7 +9,15 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kMaxStep = 5 * kSecond;
-constexpr Duration kSampleLifetime = 10 * kSecond;
+constexpr Duration kSampleLifetime = 2 * kSecond;
+constexpr Duration kAgreementTolerance = 50 * kMillisecond;
+
+std::size_t count_agreeing(const std::vector<Duration>& offsets,
+                           Duration offset) {
+  return std::ranges::count_if(offsets, [offset](Duration other) {
+    return std::abs(other - offset) <= kAgreementTolerance;
+  });
+}
 
 }  // namespace
 
@@ -24,6 +32,7 @@ void ClusterClock::set_time(Time time) {
   constexpr Duration kMaxDecrease = 10 * kMillisecond;
   const Duration offset = time - clock_.get_monotonic_time();
   offset_ = std::max(offset, offset_.value_or(offset) - kMaxDecrease);
+  is_estimate_ = false;
 }
 
 void ClusterClock::record_sample(NodeIndex voter, Time wall_time) {
@@ -31,7 +40,7 @@ void ClusterClock::record_sample(NodeIndex voter, Time wall_time) {
   samples_[voter] = {.monotonic_time = now, .offset = wall_time - now};
 }
 
-void ClusterClock::follow_median() {
+void ClusterClock::follow_median(std::size_t quorum_size, Time commit_time) {
   const Time now = clock_.get_monotonic_time();
   std::vector<Duration> offsets;
   for (const auto& [voter, sample] : samples_) {
@@ -39,10 +48,22 @@ void ClusterClock::follow_median() {
       offsets.push_back(sample.offset);
     }
   }
-  if (offsets.empty()) return;
+  if (offsets.size() < quorum_size) return;
   std::sort(offsets.begin(), offsets.end());
-  const Duration median = offsets[(offsets.size() - 1) / 2];
-  if (offset_ && std::abs(median - *offset_) > kMaxStep) {
+  if (!offset_ || is_estimate_) {
+    // The clock that most others agree with. Of those, the earliest that is not
+    // before the commit point: a late commit can be made up, an early one not.
+    offset_ = std::ranges::max(offsets, {}, [&](Duration offset) {
+      return std::pair(count_agreeing(offsets, offset),
+                       now + offset >= commit_time);
+    });
+    is_estimate_ = count_agreeing(offsets, *offset_) < quorum_size - 1;
+  }
+  // The median of all clocks is in this range, whatever the unheard ones show.
+  const Duration median =
+      std::clamp(*offset_, offsets[offsets.size() - quorum_size],
+                 offsets[quorum_size - 1]);
+  if (std::abs(median - *offset_) > kMaxStep) {
     stepped_offset_ = median;
     return;
   }

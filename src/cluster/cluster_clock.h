@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <map>
 #include <optional>
 
@@ -22,8 +23,9 @@ class ClusterClock {
 
   // On the coordinator: records a control node's clock.
   void record_sample(NodeIndex voter, Time wall_time);
-  // Follows the median of the recent samples, unless it has stepped.
-  void follow_median();
+  // Follows the median of the control nodes' clocks as far as the recent
+  // samples determine it, unless it has stepped.
+  void follow_median(std::size_t quorum_size, Time commit_time);
   // The median while it is not followed because it stepped.
   std::optional<Time> get_stepped_time() const;
   // Follows the median after independent evidence that the step is real.
@@ -38,6 +40,8 @@ class ClusterClock {
   const Clock& clock_;
   std::map<NodeIndex, Sample> samples_;
   std::optional<Duration> offset_;
+  // offset_ comes from one clock that no other confirms.
+  bool is_estimate_ = false;
   std::optional<Duration> stepped_offset_;
 };
 

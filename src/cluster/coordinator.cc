@@ -190,7 +190,7 @@ void Coordinator::start_recovery() {
   place_lps(previous, drained, context_.model.lp_count,
             context_.get_replica_count(), configuration_);
   enter_phase(Phase::kRecovering);
-  clock_.follow_median();
+  clock_.follow_median(context_.get_quorum_size(), proposer_.get_commit_time());
 
   pb::Directive directive;
   directive.set_epoch(configuration_.epoch());
@@ -230,7 +230,8 @@ void Coordinator::activate_epoch() {
 void Coordinator::supervise_epoch() {
   const Time now = context_.get_running_time();
   if (driver_) {
-    clock_.follow_median();
+    clock_.follow_median(context_.get_quorum_size(),
+                         proposer_.get_commit_time());
     const auto limit = sources_.get_limit();
     if (const auto stepped = clock_.get_stepped_time();
         stepped && limit &&
