@@ -44,8 +44,40 @@ The floor is 2: once to RocksDB's own log and once to a table. With one family e
 flushed table spans the log keys and the segment keys, so compactions of the
 short-lived log rewrite the history. With the index first, new segments sort after
 all old ones, and compaction moves their files without rewriting them. With the
-later trigger, most log records are deleted before their first compaction. The last
-row is the product's.
+later trigger, most log records are deleted before their first compaction. The product
+uses the last row.
+
+## Zeros ahead of the log
+
+Under the reference load a five-node cluster spent 65% of its CPU time in the
+kernel, and the writer thread a third of a node's total. A sync of a growing file
+must also write the file's size and block map. For a 3 kB write and `fdatasync` on
+ext4 without a journal, three runs of 1,000 on a busy machine:
+
+| File | Median | CPU | Times the thread sleeps |
+|---|---|---|---|
+| Appended | 469-674 µs | 161-178 µs | 4.4 |
+| `fallocate` first | 381-653 µs | 136-149 µs | 3.5 |
+| Zeros written 256 KiB ahead | 263-519 µs | 105-121 µs | 2.4 |
+| That, with `O_DIRECT` | 227-405 µs | 92-108 µs | 2.4 |
+
+`fallocate` helps little, because the first write to each block still changes the
+block map. RocksDB's reuse of old logs was not tried: with old records after the end,
+damage is harder to tell from the end of the log. Its format
+reserves zeros for preallocation, so a small file system wrapper writes them.
+`O_DIRECT` would need our own aligned buffer for another tenth, and was left out.
+
+Five nodes, each pinned to a core, at 30,000 readings/s; alternating runs at a load
+average near 40:
+
+| | Writer thread, % of a core | Median acknowledgement |
+|---|---|---|
+| Appended | 8.9, 8.3, 9.5 | 5.3, 7.7, 4.3 ms |
+| Zeros ahead | 7.3, 7.5, 7.2 | 3.2, 2.5, 2.6 ms |
+
+The p99 was dominated by the other load (19-45 ms and 24-53 ms). The zeros cost up
+to one more disk write for each byte of log; the write amplification table above was
+measured without them.
 
 ## Other settings
 

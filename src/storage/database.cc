@@ -11,6 +11,7 @@
 
 #include "absl/strings/match.h"
 #include "base/files.h"
+#include "storage/zero_filled_log.h"
 
 // journal/storage-engine.md has the measurements behind the options.
 namespace twinwarp {
@@ -42,6 +43,7 @@ class WarningLogger : public rocksdb::Logger {
 
 rocksdb::DBOptions get_database_options() {
   rocksdb::DBOptions options;
+  options.env = get_zero_filled_log_environment();
   options.info_log = std::make_shared<WarningLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;

@@ -186,6 +186,23 @@ TEST_F(DiskStorageTest, RecoversThePrefixOfADamagedLog) {
   EXPECT_THAT(scan("", "z"), testing::ElementsAre(testing::Key("a")));
 }
 
+TEST_F(DiskStorageTest, DropsOnlyAWriteWhoseEndIsStillZeroFilled) {
+  ASSERT_TRUE(reopen().ok());
+  ASSERT_TRUE(put("a", std::string(300000, 'x')));
+  const fs::path log = find_largest_file(".log");
+  const std::uintmax_t size = fs::file_size(log);
+  ASSERT_TRUE(put("b", std::string(100000, 'x')));
+  EXPECT_EQ(fs::file_size(log), size);
+  storage.reset();
+  fs::resize_file(log, 350000);
+  fs::resize_file(log, size);
+  ASSERT_TRUE(reopen().ok());
+  ASSERT_TRUE(put("c", "x"));
+  ASSERT_TRUE(reopen().ok());
+  EXPECT_THAT(scan("", "z"),
+              testing::ElementsAre(testing::Key("a"), testing::Key("c")));
+}
+
 TEST_F(DiskStorageTest, DoesNotReinitializeADatabaseThatLacksAFile) {
   ASSERT_TRUE(reopen().ok());
   ASSERT_TRUE(put("key", "value"));
