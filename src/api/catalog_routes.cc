@@ -18,9 +18,9 @@ constexpr std::size_t kChunkBytes = 256 << 10;
 using ChunkGenerator = std::function<std::string()>;
 
 // Generates an object that starts with `prefix` and ends with an array.
-template <typename Entry, typename Function>
+template <typename Entries, typename Function>
 ChunkGenerator generate_document(std::string prefix,
-                                 const std::vector<Entry>& entries,
+                                 const Entries& entries,
                                  Function append_entry) {
   return [prefix = std::move(prefix) + '[', &entries, append_entry,
           index = std::size_t{0}]() mutable {

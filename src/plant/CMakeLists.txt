@@ -8,3 +8,11 @@ twinwarp_add_layer(plant DEPENDS
   simdjson::simdjson
   twinwarp_kernel
 )
+
+# The event handler is one translation unit, so that its steps are inlined. See
+# journal/plant-handler-speed.md.
+set_target_properties(twinwarp_plant PROPERTIES
+  UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
+set_source_files_properties(
+  availability.cc flow.cc jobs.cc plant_model.cc routing.cc
+  PROPERTIES UNITY_GROUP handler)

@@ -31,7 +31,7 @@ Outlook get_job_outlook(const Step& step) {
   if (slot.stage == Stage::kWaiting) return {Activity::kStarved};
 
   Outlook outlook = {Activity::kWorking, slot.ready_clock - core.work_clock};
-  if (!step.get_object().changeover.times.empty()) {
+  if (step.get_object().has_changeover) {
     const Duration setup_time =
         state.copy_record<SetupRecord>().end_clock - core.work_clock;
     if (setup_time > 0) {

@@ -16,7 +16,7 @@ bool is_instantaneous(const PlantDraft& draft, ObjectIndex index) {
 // Visits the objects that take no time against the flow, to find loops of them
 // and sources that could supply parts without limit in one instant.
 void check_zero_time_paths(PlantDraft& draft) {
-  const std::vector<ObjectDefinition>& objects = draft.plant.objects;
+  const ObjectDefinitions& objects = draft.plant.objects;
   std::vector<std::size_t> unvisited_counts(objects.size());
   std::vector<ObjectIndex> order;
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
@@ -91,7 +91,7 @@ void mark_feeders(PlantDefinition& plant) {
 // Initial parts between loading and unloading start on carriers, from the pool
 // of the nearest loading station upstream.
 void assign_initial_carriers(PlantDraft& draft) {
-  std::vector<ObjectDefinition>& objects = draft.plant.objects;
+  ObjectDefinitions& objects = draft.plant.objects;
   std::vector<ObjectIndex> queue;
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
     ObjectDefinition& object = objects[index];

@@ -92,7 +92,7 @@ void reconcile_occupancy(Step& step, SensorKind kind, std::uint32_t count) {
   }
   if (count == part_count) return;
   record_discrepancy(step, Discrepancy::kOccupancy);
-  const std::vector<Link>& inputs = step.get_object().inputs;
+  const Links& inputs = step.get_object().inputs;
   if (count > part_count && part_count < step.get_parameters().capacity &&
       !restore_unlocated_part(step) && inputs.size() == 1) {
     step.send_over_link(inputs[0], {.kind = MessageKind::kExpedite});

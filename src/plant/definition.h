@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 #include "kernel/event.h"
+#include "kernel/huge_page_vector.h"
 #include "plant/calendar.h"
 #include "plant/distribution.h"
 
@@ -119,6 +121,10 @@ struct Link {
 struct Parameters {
   auto operator<=>(const Parameters&) const = default;
 
+  // Slots, or the vehicles or carriers of a pool.
+  std::uint32_t capacity = 1;
+  std::uint16_t batch_size = 1;
+  std::uint16_t calendar = kNoIndex;
   // The cycle time, interval, travel time or dwell time.
   Distribution process_time;
   // A mean of 0 means no failures.
@@ -127,72 +133,73 @@ struct Parameters {
   Duration overtime = 0;
   double rework_rate = 0;
   double scrap_rate = 0;
-  // Slots, or the vehicles or carriers of a pool.
-  std::uint32_t capacity = 1;
-  std::uint16_t batch_size = 1;
-  std::uint16_t calendar = kNoIndex;
 };
 
 struct Changeover {
   bool is_by_color = true;
-  // Indexed by the previous value, then by the next. Empty if there is none.
+  // Indexed by the previous value, then by the next.
   std::vector<std::vector<Duration>> times;
 };
 
-struct ObjectDefinition {
+// Most objects have one input and one output.
+using Links = absl::InlinedVector<Link, 1>;
+
+// A hand-off reads only the first two cache lines, which end within
+// `parameters`. See journal/plant-handler-speed.md.
+struct alignas(kCacheLineSize) ObjectDefinition {
   // Whether this is a robot that holds no parts and serves `station`.
   bool is_device() const { return station != kNoObject; }
   bool can_hold_parts() const { return !is_device() && !is_pool(type); }
   // The credits that the sender on inputs[input] has at the start.
   std::uint32_t count_initial_credits(std::size_t input) const;
 
-  std::string name;
+  Links outputs;
+  // In descending priority if `has_merge_priority`.
+  Links inputs;
+  ObjectIndex station = kNoObject;
+  // The fleet of an AGV route, or the pool whose carriers are loaded here.
+  ObjectIndex pool = kNoObject;
   ObjectType type = ObjectType::kStation;
-  AreaIndex area = 0;
-  std::uint32_t lp = 0;
-  // Map coordinates in meters, from the file or from an automatic layout.
-  double x = 0;
-  double y = 0;
-  Parameters parameters;
-  std::uint32_t initial_part_count = 0;
-  std::vector<SensorIndex> sensors;
+  Routing routing = Routing::kFirstFree;
+  bool has_merge_priority = false;
+  // The last output of an inspection is its rework link.
+  bool has_rework_output = false;
+  // Whether a part is admitted only if a slot beyond the exit is reserved.
+  bool reserves_exit = false;
+  bool unloads_carrier = false;
+  bool has_changeover = false;
   // In Mode::kLive, readings then replace sampled failures, predicted
   // completions and, at a source, the creation of parts.
   bool has_fault_sensor = false;
   bool has_completion_sensor = false;
   bool has_body_id_sensor = false;
+  Parameters parameters;
+
+  std::string name;
+  AreaIndex area = 0;
+  std::uint32_t lp = 0;
+  // Map coordinates in meters, from the file or from an automatic layout.
+  double x = 0;
+  double y = 0;
+  std::uint32_t initial_part_count = 0;
+  // The index in PlantDefinition::pools of the carriers of the initial parts.
+  std::uint16_t initial_carrier_pool = kNoIndex;
+  // Whether every part here ends as a component of an assembly.
+  bool is_feeder = false;
+  std::vector<SensorIndex> sensors;
   // How long a station waits for a completion reading after the predicted time.
   Duration completion_timeout = 0;
 
-  std::vector<Link> outputs;
-  // In descending priority if `has_merge_priority`.
-  std::vector<Link> inputs;
-  bool has_merge_priority = false;
-  Routing routing = Routing::kFirstFree;
   // The weight of each output, for Routing::kPercentage.
   std::vector<double> output_weights;
   // The output of each variant or color, for routing by attribute.
   std::vector<std::uint16_t> attribute_outputs;
-  // The last output of an inspection is its rework link.
-  bool has_rework_output = false;
-  // Whether a part is admitted only if a slot beyond the exit is reserved.
-  bool reserves_exit = false;
-  // Whether every part here ends as a component of an assembly.
-  bool is_feeder = false;
-
   // The mix of the parts that this object creates; empty for the default.
   std::vector<double> variant_weights;
   std::vector<double> color_weights;
   Changeover changeover;
   // An oven marks a part for rework after this long. 0 means no limit.
   Duration max_dwell_time = 0;
-
-  ObjectIndex station = kNoObject;
-  // The fleet of an AGV route, or the pool whose carriers are loaded here.
-  ObjectIndex pool = kNoObject;
-  bool unloads_carrier = false;
-  // The index in PlantDefinition::pools of the carriers of the initial parts.
-  std::uint16_t initial_carrier_pool = kNoIndex;
   // The length of an AGV route in meters.
   double length = 0;
 
@@ -205,6 +212,8 @@ struct ObjectDefinition {
   Duration battery_time = 0;
   Duration charge_time = 0;
 };
+
+using ObjectDefinitions = HugePageVector<ObjectDefinition>;
 
 struct SensorDefinition {
   bool is_in_range(double value) const {
@@ -239,7 +248,7 @@ struct PlantDefinition {
   std::optional<std::uint16_t> find_calendar(std::string_view name) const;
   std::vector<std::uint32_t> list_object_lps() const;
 
-  std::vector<ObjectDefinition> objects;
+  ObjectDefinitions objects;
   // The declared sensors. See plant/sensors.h for the implicit ones.
   std::vector<SensorDefinition> sensors;
   // Not empty: an object without an area is in the area "plant".

@@ -86,7 +86,7 @@ void grant_credits(Step& step) {
   const auto count_free_slots = [&] {
     return std::int64_t{limit} - core.part_count - core.granted_count;
   };
-  const std::vector<Link>& inputs = step.get_object().inputs;
+  const Links& inputs = step.get_object().inputs;
   bool has_requests = false;
   for (std::size_t input = 0; input < core.input_count; ++input) {
     InputState& state = step.get_input(input);
@@ -141,7 +141,7 @@ bool forward_requests(Step& step) {
 // A credit for a shared slot must not be kept, or other senders would starve.
 void release_shared_credits(Step& step) {
   if (forward_requests(step)) return;
-  const std::vector<Link>& outputs = step.get_object().outputs;
+  const Links& outputs = step.get_object().outputs;
   for (std::size_t output = 0; output < outputs.size(); ++output) {
     if (step.get_output(output).credit_count > 0 &&
         outputs[output].credit_mode == CreditMode::kOnRequest) {

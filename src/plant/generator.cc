@@ -34,8 +34,8 @@ constexpr std::uint32_t kLinesPerArea = 38;
 constexpr std::uint32_t kTransfersPerLine = 3;
 // How far across a shop a transfer can lead, in lines.
 constexpr std::uint32_t kTransferReach = 300;
-// Up to this size a plant runs 20 times as fast, so that short tests see flow.
-constexpr std::uint32_t kMaxFastObjectCount = 200;
+// A smaller plant has shorter times, so that its flow shows within seconds.
+constexpr std::uint32_t kRealTimeObjectCount = 2000;
 
 constexpr std::string_view kFileHeader = R"({
 "format":1,
@@ -153,8 +153,9 @@ absl::StatusOr<std::string> generate_plant(const GeneratorOptions& options) {
   GeneratedPlant plant = {
       .random = UniformSequence(
           draw_random_bits(options.seed, 0, Purpose::kRouting, 0)),
-      .time_unit =
-          options.object_count <= kMaxFastObjectCount ? kSecond / 20 : kSecond};
+      .time_unit = 100 * kMillisecond *
+                   std::clamp(10 * options.object_count / kRealTimeObjectCount,
+                              1U, 10U)};
   plant.objects.reserve(options.object_count);
   build_shops(plant, options.object_count);
   return format_plant(plant,

@@ -60,7 +60,7 @@ void discard_part(Step& step, Part part) {
 // Joins one part from each component input to the part at position 0, unless
 // one is missing.
 bool join_components(Step& step) {
-  const std::vector<Link>& inputs = step.get_object().inputs;
+  const Links& inputs = step.get_object().inputs;
   std::uint32_t unit_count = step.get_slot(0).part.unit_count;
   for (std::uint32_t input = 0; input < inputs.size(); ++input) {
     if (inputs[input].credit_mode != CreditMode::kComponent) continue;
@@ -89,7 +89,7 @@ bool join_components(Step& step) {
 // Returns the changeover time for the part at position 0.
 Duration begin_setup(Step& step) {
   const Changeover& changeover = step.get_object().changeover;
-  if (changeover.times.empty()) return 0;
+  if (!step.get_object().has_changeover) return 0;
   const Part& part = step.get_slot(0).part;
   const std::uint8_t next = changeover.is_by_color ? part.color : part.variant;
   auto& setup = step.upsert_record<SetupRecord>();

@@ -108,7 +108,7 @@ void create_links(PlantDraft& draft, ObjectIndex index,
         .crosses_areas = draft.plant.objects[sender].area != object.area,
         .delay = fields.link_delay};
     object.inputs.push_back(link);
-    std::vector<Link>& outputs = draft.plant.objects[sender].outputs;
+    Links& outputs = draft.plant.objects[sender].outputs;
     outputs.resize(successors.size());
     Link& output = outputs[link.peer_link] = link;
     output.peer = index;

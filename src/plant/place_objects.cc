@@ -30,7 +30,7 @@ std::vector<Coupling> list_couplings(const PlantDefinition& plant) {
 // Gives each object without an LP that of the object before it in the file,
 // then closes the gaps in the numbering.
 void complete_declared_lps(PlantDraft& draft) {
-  std::vector<ObjectDefinition>& objects = draft.plant.objects;
+  ObjectDefinitions& objects = draft.plant.objects;
   std::vector<std::uint32_t> lps;
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
     if (draft.objects[index].has_lp) {

@@ -115,7 +115,8 @@ void PlantModel::initialize_object(EventContext& context) const {
   step.send_message(step.get_index(), 1, {.kind = MessageKind::kTimer});
 }
 
-void PlantModel::handle_event(const Event& event, EventContext& context) const {
+// Inlining pays; see journal/plant-handler-speed.md.
+[[gnu::flatten]] void PlantModel::handle_event(const Event& event, EventContext& context) const {
   if (event.is_reading()) {
     return handle_reading(*this, convert_to_reading(event), context);
   }

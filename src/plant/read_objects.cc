@@ -269,6 +269,7 @@ class ObjectReader {
     constexpr std::array<std::string_view, 2> kAttributes = {"variant",
                                                              "color"};
     reader.require_field("by");
+    object_.has_changeover = true;
     Changeover& changeover = object_.changeover;
     changeover.is_by_color =
         reader.read_choice("by", kAttributes).value_or(1) == 1;
