@@ -39,6 +39,13 @@ Membership::Membership(const NodeContext& context) : context_(context) {
       [this](Peer peer, pb::Complaint& complaint) {
         record_complaint(peer.index, complaint);
       });
+  context.messenger.register_receiver<pb::RelayedComplaint>(
+      [this](Peer, pb::RelayedComplaint& relayed) {
+        if (relayed.coordinator() == context_.get_index()) {
+          return record_complaint(relayed.sender(), relayed.complaint());
+        }
+        context_.messenger.send_message(relayed.coordinator(), relayed);
+      });
   context.messenger.register_service<pb::JoinRequest, pb::Empty>(
       [this](Peer, pb::JoinRequest& request, const Callback<pb::Empty>& reply) {
         record_join(request.member());

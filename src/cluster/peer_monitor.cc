@@ -37,6 +37,14 @@ void PeerMonitor::tick(bool is_impaired) {
   for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
     context_.messenger.send_message(voter, complaint);
   }
+  // The first complaint usually ends the epoch.
+  if (complaint_count_++ == 0) return;
+  pb::RelayedComplaint relayed;
+  relayed.set_sender(context_.get_index());
+  relayed.set_coordinator(configuration_.coordinator());
+  *relayed.mutable_complaint() = std::move(complaint);
+  context_.messenger.send_message(complaint_count_ % context_.get_voter_count(),
+                                  relayed);
 }
 
 bool PeerMonitor::is_connected() const {

@@ -44,6 +44,7 @@ class PeerMonitor {
   std::map<NodeIndex, Watch> watches_;
   std::set<NodeIndex> suspects_;
   Time next_complaint_time_ = 0;
+  std::uint32_t complaint_count_ = 0;
   Lifetime lifetime_;
 };
 
