@@ -183,6 +183,7 @@ void Coordinator::start_recovery() {
     active_count += member.state() == pb::Member::ACTIVE ? 1 : 0;
     *configuration_.add_members() = std::move(member);
   }
+  has_grace_expired_ = membership_.has_grace_expired();
   if (active_count < context_.get_replica_count()) {
     return block_epoch(fmt::format("{} nodes respond, and {} are needed",
                                    active_count, context_.get_replica_count()));
@@ -199,7 +200,7 @@ void Coordinator::start_recovery() {
   pb::Directive::Recover& recover = *directive.mutable_recover();
   *recover.mutable_previous() = previous;
   *recover.mutable_next() = configuration_;
-  recover.set_may_skip_absent(membership_.has_grace_expired());
+  recover.set_may_skip_absent(has_grace_expired_);
   context_.messenger.send_message(context_.get_index(), directive);
 }
 
@@ -254,6 +255,14 @@ void Coordinator::supervise_epoch() {
                membership_.get_highest_epoch() > configuration_.epoch() ||
                (phase_ == Phase::kBlocked && age > kBlockedRetryInterval) ||
                (phase_ == Phase::kRecovering && age > kRecoveryTimeout);
+  // Another control node may reach the nodes that are absent for this one.
+  if (phase_ == Phase::kBlocked && age > kBlockedRetryInterval &&
+      has_grace_expired_) {
+    should_resign_ = std::ranges::any_of(
+        configuration_.members(), [](const pb::Member& member) {
+          return member.state() == pb::Member::EVICTED;
+        });
+  }
   // A slow coordinator would delay every round.
   if (driver_ && age > kRecoveryTimeout / 10 &&
       find_member(configuration_, context_.get_index())->state() ==

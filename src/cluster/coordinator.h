@@ -67,6 +67,7 @@ class Coordinator {
   Phase phase_ = Phase::kElecting;
   Time phase_start_time_ = 0;
   Time next_supervision_time_ = 0;
+  bool has_grace_expired_ = false;
   bool has_ended_ = false;
   bool should_resign_ = false;
   pb::Configuration configuration_;
