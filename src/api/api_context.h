@@ -29,7 +29,7 @@ struct ApiContext {
   // Filled by register_snapshot_function.
   std::map<std::string, SnapshotFunction> snapshot_functions;
   // Evaluates a snapshot function on the forecast. Set by
-  // enable_forecast_reads.
+  // add_scenario_routes.
   std::function<void(Time time, const PlantQuery& query,
                      Callback<PlantAnswer> done)>
       query_forecast;

@@ -16,7 +16,7 @@ namespace twinwarp {
 
 struct ApiContext;
 
-// Thread-safe. `snapshot` is one LP, or the whole plant in a forecast.
+// Thread-safe. `snapshot` is one LP, or several in a forecast.
 using SnapshotFunction = std::function<std::string(const Snapshot& snapshot,
                                                    std::string_view argument)>;
 

@@ -39,6 +39,7 @@ void add_simulate_command(CLI::App& app);
 void add_validate_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
+void add_what_if_command(CLI::App& app);
 void add_backup_commands(CLI::App& app);
 void add_cluster_command(CLI::App& app);
 void add_credentials_command(CLI::App& app);

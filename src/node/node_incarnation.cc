@@ -1,3 +1,4 @@
+#include "api/scenario_routes.h"
 #include "node/node_incarnation.h"
 
 #include <spdlog/spdlog.h>
@@ -82,8 +83,14 @@ absl::Status NodeIncarnation::start() {
 }
 
 void NodeIncarnation::attach_service(TwinService& service) {
+  scenarios_.emplace(
+      ScenarioOptions{.incarnation = incarnation_,
+                      .memory_budget_bytes = config_.memory_budget_bytes / 2,
+                      .forecast_horizon = config_.forecast_horizon},
+      service, clock_, *network_, *storage_, executor_);
   ApiContext& context = api_server_.attach_service(service);
   add_backup_routes(context);
+  add_scenario_routes(context, *scenarios_);
 }
 
 void NodeIncarnation::schedule_tick() {
@@ -92,6 +99,7 @@ void NodeIncarnation::schedule_tick() {
     if (lifetime.expired()) return;
     schedule_tick();
     twin_->tick();
+    if (scenarios_) scenarios_->tick();
   });
 }
 
@@ -107,7 +115,7 @@ void NodeIncarnation::await_completions() {
 
 NetworkHandler* NodeIncarnation::find_lane_handler(Lane lane) {
   if (lane != Lane::kScenario) return &*twin_;
-  return nullptr;
+  return scenarios_ ? &*scenarios_ : nullptr;
 }
 
 void NodeIncarnation::handle_message(NodeIndex sender, Lane lane,

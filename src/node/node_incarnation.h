@@ -57,12 +57,12 @@ class NodeIncarnation : public NetworkHandler {
   // Expires with this object, which cancels its queued Asio handlers.
   const std::shared_ptr<void> lifetime_ = std::make_shared<char>();
 
-  // Each member uses those before it, except that the executor's threads must
-  // stop first.
+  // Each member uses those before it.
   std::unique_ptr<DiskStorage> storage_;
   std::unique_ptr<TcpNetwork> network_;
   std::optional<TwinNode> twin_;
   ThreadExecutor executor_;
+  std::optional<ScenarioService> scenarios_;
   boost::asio::posix::stream_descriptor completion_descriptor_;
   boost::asio::steady_timer tick_timer_;
 };

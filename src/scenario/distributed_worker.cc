@@ -111,6 +111,10 @@ DistributedWorker::DistributedWorker(DistributedRunPlan plan, WorkerIndex self,
       received_counts_(plan_.worker_count),
       gvt_(plan_.start_time) {}
 
+DistributedWorker::~DistributedWorker() {
+  release_in_task(executor_, std::move(core_));
+}
+
 void DistributedWorker::start(std::shared_ptr<WorkerProgram> program) {
   core_ = std::make_shared<Core>(Core{.plan = plan_,
                                       .program = std::move(program),
@@ -199,8 +203,9 @@ void DistributedWorker::submit_slice() {
   core_->gvt = gvt_;
   core_->report_wave = std::exchange(is_own_report_due_, false) ? wave_ : 0;
   core_->batches.swap(received_batches_);
-  executor_.submit_task({[core = core_] { core->run_slice(); },
-                         guard_.guard_callback([this] { complete_slice(); })});
+  executor_.submit_task(
+      {[core = core_] { core->run_slice(); },
+       lifetime_.guard_callback([this] { complete_slice(); })});
 }
 
 void DistributedWorker::complete_slice() {
@@ -231,7 +236,8 @@ void DistributedWorker::submit_merge() {
     }
     done_(std::move(core_->result));
   };
-  executor_.submit_task({merge_results, guard_.guard_callback(deliver_result)});
+  executor_.submit_task(
+      {merge_results, lifetime_.guard_callback(deliver_result)});
 }
 
 }  // namespace twinwarp

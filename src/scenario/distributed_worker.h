@@ -10,9 +10,9 @@
 #include <utility>
 #include <vector>
 
+#include "base/lifetime.h"
 #include "base/status.h"
 #include "kernel/time_warp_engine.h"
-#include "scenario/callback_guard.h"
 #include "scenario/executor.h"
 
 namespace twinwarp {
@@ -24,7 +24,7 @@ struct DistributedRunPlan {
   // Increasing, not empty and not before start_time. The last one ends the run.
   std::vector<Time> sample_times;
   // How far past GVT events may execute.
-  Duration window = kMinute;
+  Duration window = 4 * kMinute;
   // Bounds the delay of outgoing messages and GVT reports.
   std::size_t slice_event_count = 2000;
   // The maximum number of children in the tree of GVT waves and results.
@@ -65,6 +65,7 @@ class DistributedWorker {
   DistributedWorker(DistributedRunPlan plan, WorkerIndex self,
                     Executor& executor, SendFunction send,
                     Callback<std::string> done);
+  ~DistributedWorker();
 
   // Messages that arrive before this call are buffered.
   void start(std::shared_ptr<WorkerProgram> program);
@@ -113,7 +114,7 @@ class DistributedWorker {
   std::size_t missing_report_count_ = 0;
   GvtReport merged_report_;
   std::vector<std::string> child_results_;
-  CallbackGuard guard_;
+  Lifetime lifetime_;
 };
 
 }  // namespace twinwarp

@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <deque>
 #include <functional>
+#include <memory>
+#include <utility>
 
 namespace twinwarp {
 
@@ -26,6 +28,15 @@ class Executor {
   // Never blocks. Tasks start in the order of submission.
   virtual void submit_task(Task task) = 0;
 };
+
+// Drops a reference within a task, so that the protocol thread does not run a
+// slow destructor.
+template <typename Value>
+void release_in_task(Executor& executor, std::shared_ptr<Value> value) {
+  if (value == nullptr) return;
+  executor.submit_task(
+      {[value = std::move(value)]() mutable { value.reset(); }, [] {}});
+}
 
 // Runs tasks on the calling thread, for deterministic simulation.
 class InlineExecutor : public Executor {

@@ -1,0 +1,223 @@
+#include "api/scenario_json.h"
+
+#include <array>
+#include <limits>
+
+#include "api/request_parsing.h"
+#include "plant/names.h"
+#include "scenario/request.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+// In the order of pb::ScenarioRequest::Engine.
+constexpr std::array<std::string_view, 3> kEngineNames = {"auto", "sequential",
+                                                          "time_warp"};
+
+// Reads the optional fields of one JSON object, and keeps the first error. A
+// null counts as absent.
+class FieldParser {
+ public:
+  FieldParser(const json& object, std::string prefix,
+              std::initializer_list<std::string_view> known_fields)
+      : object_(object),
+        prefix_(std::move(prefix)),
+        status_(check_known_fields(object, known_fields)) {}
+
+  const json* find_field(const char* name,
+                         bool (json::*has_type)() const noexcept,
+                         std::string_view expected) {
+    const auto field = object_.find(name);
+    if (field == object_.end() || field->is_null()) return nullptr;
+    if (((*field).*has_type)()) return &*field;
+    refuse_field(name, expected);
+    return nullptr;
+  }
+
+  std::optional<std::string> parse_string(const char* name) {
+    const json* field = find_field(name, &json::is_string, "a string");
+    return field == nullptr ? std::nullopt
+                            : std::optional(field->get<std::string>());
+  }
+
+  std::optional<double> parse_number(const char* name) {
+    const json* field = find_field(name, &json::is_number, "a number");
+    return field == nullptr ? std::nullopt
+                            : std::optional(field->get<double>());
+  }
+
+  std::optional<std::uint64_t> parse_integer(const char* name,
+                                             std::uint64_t minimum,
+                                             std::uint64_t maximum) {
+    const std::string expected =
+        fmt::format("an integer from {} to {}", minimum, maximum);
+    const json* field = find_field(name, &json::is_number_unsigned, expected);
+    if (field == nullptr) return std::nullopt;
+    const auto value = field->get<std::uint64_t>();
+    if (value < minimum || value > maximum) refuse_field(name, expected);
+    return value;
+  }
+
+  std::optional<Duration> parse_duration_field(const char* name) {
+    constexpr std::string_view kExpected =
+        "a non-negative duration such as \"8h\"";
+    const json* field = find_field(name, &json::is_string, kExpected);
+    if (field == nullptr) return std::nullopt;
+    const auto duration = parse_duration(field->get<std::string>());
+    if (!duration.ok()) refuse_field(name, kExpected);
+    return duration.value_or(0);
+  }
+
+  void refuse_field(const char* name, std::string_view expected) {
+    status_.Update(absl::InvalidArgumentError(
+        object_.contains(name)
+            ? fmt::format("{}{}={:.80} must be {}", prefix_, name,
+                          serialize_json(object_.at(name)), expected)
+            : fmt::format("{}{} is missing; it must be {}", prefix_, name,
+                          expected)));
+  }
+
+  const absl::Status& get_status() const { return status_; }
+
+ private:
+  const json& object_;
+  std::string prefix_;
+  absl::Status status_;
+};
+
+absl::Status parse_target(const json& object, pb::ScenarioTarget& target) {
+  FieldParser fields(object, "target.", {"kpi", "area", "at_least", "at_most"});
+  target.set_kpi(fields.parse_string("kpi").value_or(""));
+  target.set_area(fields.parse_string("area").value_or(""));
+  if (const auto bound = fields.parse_number("at_least"))
+    target.set_at_least(*bound);
+  if (const auto bound = fields.parse_number("at_most"))
+    target.set_at_most(*bound);
+  return fields.get_status();
+}
+
+void parse_experiment(FieldParser& fields, pb::ScenarioRequest& request) {
+  const auto horizon = fields.parse_duration_field("horizon");
+  if (!horizon) fields.refuse_field("horizon", "a duration such as \"8h\"");
+  request.set_horizon(horizon.value_or(0));
+  if (const auto interval = fields.parse_duration_field("sample_interval")) {
+    request.set_sample_interval(*interval);
+  }
+  if (const auto seed = fields.parse_integer(
+          "seed", 0, std::numeric_limits<std::uint64_t>::max())) {
+    request.set_seed(*seed);
+  }
+  request.set_replication_count(
+      fields.parse_integer("replications", 1, kMaxReplicationCount)
+          .value_or(1));
+  if (const json* flag =
+          fields.find_field("baseline", &json::is_boolean, "true or false")) {
+    request.set_includes_baseline(flag->get<bool>());
+  }
+  if (const json* changes =
+          fields.find_field("changes", &json::is_array, "an array")) {
+    request.set_changes(serialize_json(*changes));
+  }
+}
+
+void parse_execution(FieldParser& fields, pb::ScenarioRequest& request) {
+  request.set_name(fields.parse_string("name").value_or(""));
+  request.set_planner(fields.parse_string("planner").value_or(""));
+  const auto engine = plant::find_name<pb::ScenarioRequest::Engine>(
+      kEngineNames, fields.parse_string("engine").value_or("auto"));
+  if (!engine) {
+    fields.refuse_field(
+        "engine", fmt::format("one of {}", fmt::join(kEngineNames, ", ")));
+  }
+  request.set_engine(engine.value_or(pb::ScenarioRequest::AUTOMATIC));
+  request.set_worker_count(
+      fields.parse_integer("workers", 2, kMaxWorkerCount).value_or(0));
+}
+
+json describe_request(const pb::ScenarioRequest& request) {
+  json description = {
+      {"name", request.name()},
+      {"planner", request.planner()},
+      {"at", format_time(request.fork_time())},
+      {"horizon", format_duration(request.horizon())},
+      {"sample_interval", format_duration(request.sample_interval())},
+      {"seed", request.seed()},
+      {"replications", request.replication_count()},
+      {"baseline", request.includes_baseline()},
+      {"changes", request.changes().empty() ? json::array()
+                                            : json::parse(request.changes())},
+      {"engine", kEngineNames.at(request.engine())}};
+  if (request.worker_count() != 0)
+    description["workers"] = request.worker_count();
+  if (!request.has_target()) return description;
+  const pb::ScenarioTarget& target = request.target();
+  json& bounds = description["target"] = {{"kpi", target.kpi()}};
+  if (!target.area().empty()) bounds["area"] = target.area();
+  if (target.has_at_least()) bounds["at_least"] = target.at_least();
+  if (target.has_at_most()) bounds["at_most"] = target.at_most();
+  return description;
+}
+
+std::string_view get_status_name(const pb::ScenarioRecord& record) {
+  // In the order of pb::ScenarioRecord::State.
+  constexpr std::array<std::string_view, 4> kNames = {"running", "failed",
+                                                      "cancelled", "done"};
+  const bool is_queued =
+      record.state() == pb::ScenarioRecord::UNFINISHED && !record.is_started();
+  return is_queued ? "queued" : kNames.at(record.state());
+}
+
+}  // namespace
+
+absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
+    const plant::PlantDefinition& plant, std::string_view body) {
+  TWINWARP_ASSIGN_OR_RETURN(const json object, parse_json_object(body));
+  FieldParser fields(
+      object, "",
+      {"horizon", "at", "seed", "replications", "baseline", "changes", "target",
+       "sample_interval", "name", "planner", "engine", "workers"});
+  pb::ScenarioRequest request;
+  parse_experiment(fields, request);
+  parse_execution(fields, request);
+  const json* target =
+      fields.find_field("target", &json::is_object, "an object");
+  TWINWARP_RETURN_IF_ERROR(fields.get_status());
+  if (target != nullptr) {
+    TWINWARP_RETURN_IF_ERROR(parse_target(*target, *request.mutable_target()));
+  }
+  if (const json at = object.value("at", json()); !at.is_null()) {
+    TWINWARP_ASSIGN_OR_RETURN(const Time time, parse_json_time(at, "at"));
+    request.set_fork_time(time);
+  }
+  TWINWARP_RETURN_IF_ERROR(validate_request(plant, request));
+  return request;
+}
+
+json describe_scenario(const pb::ScenarioRecord& record) {
+  const pb::ScenarioExecution& execution = record.execution();
+  json description = {
+      {"id", record.request().id()},
+      {"status", get_status_name(record)},
+      {"consistency", "speculative"},
+      {"progress", record.progress()},
+      {"submitted_at", format_time(record.request().submit_time())},
+      {"request", describe_request(record.request())},
+      {"execution",
+       {{"sequential_run_count", execution.sequential_run_count()},
+        {"time_warp_run_count", execution.time_warp_run_count()},
+        {"worker_count", execution.worker_count()},
+        {"failed_attempt_count", execution.failed_attempt_count()},
+        {"rolled_back_count", execution.rolled_back_count()},
+        {"remote_event_count", execution.remote_event_count()},
+        {"remote_anti_message_count", execution.remote_anti_message_count()},
+        {"wall_seconds",
+         static_cast<double>(execution.wall_duration()) / kSecond}}}};
+  if (record.state() == pb::ScenarioRecord::FAILED) {
+    description["error"] = {{"code", "expired"}, {"message", record.error()}};
+  }
+  return description;
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,289 @@
+#include <fmt/format.h>
+
+#include <chrono>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/files.h"
+#include "cli/client_options.h"
+#include "cli/what_if_report.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+using std::chrono::milliseconds;
+using std::chrono::steady_clock;
+
+constexpr milliseconds kMinPollInterval(20);
+constexpr milliseconds kMaxPollInterval(500);
+// How long the command waits for a cluster that answers 503.
+constexpr std::chrono::seconds kOutageTimeout(60);
+
+struct WhatIfOptions {
+  ClientOptions client;
+  std::string request_file;
+  // The fields that options set; they override those of the file.
+  json fields = json::object();
+  std::vector<json> changes;
+  std::string id;
+  std::string area;
+  std::string csv_file;
+  bool cancels = false;
+  bool lists = false;
+  bool skips_wait = false;
+  bool prints_json = false;
+};
+
+// Returns a number, an object or an array as such, and anything else as text.
+json parse_value(const std::string& text) {
+  const json value = json::parse(text, nullptr, /*allow_exceptions=*/false);
+  return value.is_number() || value.is_structured() ? value : json(text);
+}
+
+// Splits `text` at the last `separator`, which a name may also contain.
+std::pair<std::string, std::string> split_argument(const std::string& text,
+                                                   std::string_view separator,
+                                                   std::string_view usage) {
+  const std::size_t index = text.rfind(separator);
+  if (index == std::string::npos) {
+    throw CommandError(
+        fmt::format("\"{}\" must have the form {}", text, usage));
+  }
+  return {text.substr(0, index), text.substr(index + separator.size())};
+}
+
+// Parses "NAME=VALUE[@AFTER]" into NAME, VALUE and a change with "after".
+std::tuple<std::string, std::string, json> parse_assignment(
+    const std::string& text, std::string_view usage) {
+  auto [name, value] = split_argument(text, "=", usage);
+  json change = json::object();
+  if (value.find('@') != std::string::npos) {
+    std::string after;
+    std::tie(value, after) = split_argument(value, "@", usage);
+    change["after"] = after;
+  }
+  return {name, value, change};
+}
+
+json parse_stop(const std::string& text) {
+  auto [name, duration, change] =
+      parse_assignment(text, "OBJECT=DURATION[@AFTER]");
+  change.update({{"object", name}, {"stop_for", duration}});
+  return change;
+}
+
+json parse_setting(const std::string& text) {
+  constexpr std::string_view kUsage = "OBJECT:PARAMETER=VALUE[@AFTER]";
+  auto [name, value, change] = parse_assignment(text, kUsage);
+  const auto [object, parameter] = split_argument(name, ":", kUsage);
+  // "-3" is a relative change, not a negative number.
+  change["set"][parameter] =
+      value.starts_with('-') ? json(value) : parse_value(value);
+  change["object"] = object;
+  return change;
+}
+
+json parse_target(const std::string& text) {
+  constexpr std::string_view kUsage =
+      "[AREA:]KPI>=NUMBER or [AREA:]KPI<=NUMBER";
+  const bool is_upper_bound = text.find("<=") != std::string::npos;
+  const auto [name, bound] =
+      split_argument(text, is_upper_bound ? "<=" : ">=", kUsage);
+  json target = {{"kpi", name},
+                 {is_upper_bound ? "at_most" : "at_least", parse_value(bound)}};
+  if (name.find(':') != std::string::npos) {
+    std::tie(target["area"], target["kpi"]) = split_argument(name, ":", kUsage);
+  }
+  return target;
+}
+
+json create_request(const WhatIfOptions& options) {
+  json request = {{"horizon", "8h"}, {"changes", json::array()}};
+  if (!options.request_file.empty()) {
+    const json file =
+        json::parse(get_or_throw(read_file(options.request_file)));
+    if (!file.is_object() || !file.value("changes", json::array()).is_array()) {
+      throw CommandError(
+          options.request_file +
+          " must hold a JSON object whose \"changes\" is an array");
+    }
+    request.update(file);
+  }
+  request.update(options.fields);
+  for (const json& change : options.changes)
+    request["changes"].push_back(change);
+  return request;
+}
+
+bool is_finished(const json& scenario) {
+  return scenario["status"] != "queued" && scenario["status"] != "running";
+}
+
+// The cluster keeps a scenario through failures, so an outage is waited out.
+json wait_for_scenario(HttpClient& client, const std::string& target) {
+  const auto start_time = steady_clock::now();
+  auto answer_time = start_time;
+  std::string last_line;
+  while (true) {
+    absl::StatusOr<json> scenario = client.request_json("GET", target);
+    const auto now = steady_clock::now();
+    if (scenario.ok()) {
+      if (is_finished(*scenario)) return *std::move(scenario);
+      answer_time = now;
+      const std::string line = format_what_if_progress(*scenario);
+      if (std::exchange(last_line, line) != line)
+        fmt::print(stderr, "{}\n", line);
+    } else if (!absl::IsUnavailable(scenario.status()) ||
+               now - answer_time > kOutageTimeout) {
+      throw_if_error(scenario.status());
+    }
+    std::this_thread::sleep_for(std::clamp<steady_clock::duration>(
+        (now - start_time) / 40, kMinPollInterval, kMaxPollInterval));
+  }
+}
+
+void export_csv(HttpClient& client, const std::string& target,
+                const std::string& path) {
+  const ClientResponse response =
+      get_or_throw(client.send_request("GET", target));
+  throw_if_error(convert_to_status(response));
+  throw_if_error(write_file_durably(path, response.body));
+}
+
+void run_what_if(WhatIfOptions options) {
+  HttpClient client(options.client);
+  if (options.lists) {
+    const json list = get_or_throw(client.request_json("GET", "/v1/scenarios"));
+    return fmt::print("{}", options.prints_json ? list.dump() + '\n'
+                                                : format_what_if_list(list));
+  }
+  if (options.id.empty()) {
+    options.id = get_or_throw(client.request_json(
+        "POST", "/v1/scenarios", create_request(options).dump()))["id"];
+    fmt::print(stderr, "submitted scenario {}\n", options.id);
+  }
+  const std::string path = "/v1/scenarios/" + encode_url_component(options.id);
+  const std::string target =
+      options.area.empty()
+          ? path
+          : path + "?area=" + encode_url_component(options.area);
+  if (options.cancels)
+    throw_if_error(client.request_json("DELETE", path).status());
+  const json scenario = options.skips_wait
+                            ? get_or_throw(client.request_json("GET", target))
+                            : wait_for_scenario(client, target);
+  fmt::print("{}", options.prints_json ? scenario.dump() + '\n'
+                                       : format_what_if(scenario));
+  if (!options.csv_file.empty())
+    export_csv(client, path + "/csv", options.csv_file);
+  if (is_finished(scenario) && scenario["status"] != "done" &&
+      !options.cancels) {
+    throw CommandError(
+        fmt::format("scenario {} ended with status={} {}", options.id,
+                    scenario["status"].dump(),
+                    scenario.value(json::json_pointer("/error/message"), "")));
+  }
+}
+
+template <typename Value>
+void add_field_option(CLI::App& group, WhatIfOptions& options,
+                      const std::string& name, const std::string& help) {
+  std::string field = name;
+  std::ranges::replace(field, '-', '_');
+  group.add_option_function<Value>(
+      "--" + name,
+      [&options, field](const Value& value) { options.fields[field] = value; },
+      help);
+}
+
+void add_change_option(CLI::App& group, WhatIfOptions& options,
+                       const std::string& name,
+                       json (*parse)(const std::string&),
+                       const std::string& help) {
+  group
+      .add_option_function<std::string>(
+          name,
+          [&options, parse](const std::string& text) {
+            options.changes.push_back(parse(text));
+          },
+          help)
+      ->trigger_on_parse();
+}
+
+void add_request_options(CLI::App& group, WhatIfOptions& options) {
+  group
+      .add_option("--request", options.request_file,
+                  "JSON file with the request; options add to it")
+      ->check(CLI::ExistingFile);
+  add_change_option(group, options, "--stop", parse_stop,
+                    "OBJECT=DURATION[@AFTER]: stop an object or an area");
+  add_change_option(group, options, "--set", parse_setting,
+                    "OBJECT:PARAMETER=VALUE[@AFTER]: change a parameter");
+  add_change_option(
+      group, options, "--watch",
+      [](const std::string& id) {
+        return json{{"watch", id}};
+      },
+      "Report when this body leaves");
+  add_change_option(group, options, "--change", parse_value,
+                    "A change as a JSON object");
+  add_field_option<std::string>(group, options, "horizon",
+                                "How long to simulate; default: 8h");
+  add_field_option<std::string>(
+      group, options, "at",
+      "The committed time to start from; default: the commit point");
+  add_field_option<std::uint64_t>(group, options, "seed",
+                                  "Default: the cluster's seed");
+  add_field_option<std::int64_t>(group, options, "replications", "Default: 1");
+  group.add_flag_callback(
+      "--baseline", [&options] { options.fields["baseline"] = true; },
+      "Pair each replication with an unchanged run");
+  group.add_option_function<std::string>(
+      "--target",
+      [&options](const std::string& text) {
+        options.fields["target"] = parse_target(text);
+      },
+      "[AREA:]KPI>=NUMBER or <=: report the probability of meeting it");
+  add_field_option<std::string>(group, options, "sample-interval",
+                                "The resolution of the time series");
+  add_field_option<std::string>(group, options, "name", "A label");
+  add_field_option<std::string>(group, options, "planner",
+                                "Planners get equal shares of the cluster");
+  add_field_option<std::string>(group, options, "engine",
+                                "auto (default), sequential or time_warp");
+  add_field_option<std::int64_t>(
+      group, options, "workers",
+      "With --engine time_warp: the nodes of each run");
+}
+
+}  // namespace
+
+void add_what_if_command(CLI::App& app) {
+  const auto options = std::make_shared<WhatIfOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "what-if", "Simulate changes to the plant from its committed state");
+  add_client_options(command, options->client);
+  CLI::App& request = *command.add_option_group("Request");
+  add_request_options(request, *options);
+  CLI::Option* const id =
+      command.add_option("--id", options->id, "Show an existing scenario");
+  CLI::Option* const list =
+      command.add_flag("--list", options->lists, "List the newest scenarios");
+  for (CLI::Option* const option : request.get_options())
+    option->excludes(id, list);
+  list->excludes(id);
+  command.add_flag("--cancel", options->cancels, "Cancel the scenario")
+      ->needs(id);
+  command.add_flag("--no-wait", options->skips_wait,
+                   "Do not wait for the scenario to finish");
+  command.add_option("--area", options->area,
+                     "Report this area's KPIs and time series");
+  command.add_option("--csv", options->csv_file,
+                     "Write all results to this file");
+  command.add_flag("--json", options->prints_json, "Print one line of JSON");
+  command.callback([options] { run_what_if(*options); });
+}
+
+}  // namespace twinwarp

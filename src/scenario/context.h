@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "plant/definition.h"
+#include "scenario/executor.h"
+#include "twin/twin_service.h"
+
+namespace twinwarp {
+
+using SharedDefinition = std::shared_ptr<const plant::PlantDefinition>;
+
+// Evaluates a query on the forecast state of some or all LPs. Runs on an
+// executor thread, so it may read only immutable data.
+using ForecastFunction = std::function<std::string(const Snapshot& snapshot,
+                                                   std::string_view argument)>;
+
+// What the components of one ScenarioService share.
+struct ScenarioContext {
+  Time get_monotonic_time() const { return clock.get_monotonic_time(); }
+
+  // Returns a value that differs from all others in the cluster.
+  std::uint64_t generate_id() { return ++last_id; }
+
+  // The part of the memory budget that the forecast's checkpoints may use.
+  std::size_t get_checkpoint_budget_bytes() const {
+    return memory_budget_bytes / 4;
+  }
+
+  TwinService& twin;
+  const Clock& clock;
+  Executor& executor;
+  SharedDefinition definition;
+  std::size_t memory_budget_bytes = 0;
+  // Starts at a random value.
+  std::uint64_t last_id = 0;
+  std::map<std::string, ForecastFunction> forecast_functions;
+};
+
+}  // namespace twinwarp

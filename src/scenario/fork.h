@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/status.h"
+#include "kernel/snapshot.h"
+#include "twin/twin_service.h"
+
+namespace twinwarp {
+
+// The committed state of some LPs at one time, compressed.
+using Fork = std::shared_ptr<const HistoryResult>;
+
+// Lets other nodes load forks of the LPs that this node stores.
+void register_fork_function(TwinService& twin);
+
+// Fails as TwinService::query_history does. Empty `lps` means all LPs.
+void load_fork(TwinService& twin, Time time, std::vector<LpIndex> lps,
+               Callback<Fork> done);
+
+Fork compress_fork(const Snapshot& snapshot);
+Snapshot decompress_fork(const Fork& fork);
+
+}  // namespace twinwarp

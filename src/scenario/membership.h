@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "cluster/cluster.pb.h"
+#include "transport/network.h"
+
+// The roles of nodes in scenarios, which every node derives from the
+// configuration.
+namespace twinwarp {
+
+// Returns 0 unless `node` is an active member.
+std::uint64_t get_active_incarnation(const pb::Configuration& configuration,
+                                     NodeIndex node);
+
+// Returns the last active control node other than the coordinator, so that
+// results do not delay commit rounds; or else the coordinator.
+NodeIndex find_scheduler(const pb::Configuration& configuration,
+                         NodeIndex control_node_count);
+
+// Returns the active members, in a large cluster without the coordinator.
+std::vector<NodeIndex> list_worker_nodes(
+    const pb::Configuration& configuration);
+
+}  // namespace twinwarp

@@ -1,0 +1,124 @@
+#include "scenario/node_pool.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "scenario/arithmetic.h"
+#include "scenario/plant_worker.h"
+#include "scenario/request.h"
+
+namespace twinwarp {
+namespace {
+
+// States, queues and one snapshot.
+constexpr std::size_t kBytesPerObject = 1200;
+// With fewer objects a worker spends more time on messages than it saves.
+constexpr std::size_t kMinObjectsPerWorker = 750;
+// Time Warp on fewer nodes is no faster than the sequential engine.
+constexpr std::size_t kMinUsefulWorkerCount = 3;
+
+}  // namespace
+
+std::size_t RunSizing::estimate_worker_bytes(std::size_t worker_count) const {
+  return object_count * kBytesPerObject / worker_count +
+         (worker_count > 1 ? kSpeculationBudgetBytes : 0);
+}
+
+NodePool::NodePool(const RunSizing& sizing, const std::vector<NodeIndex>& nodes,
+                   std::uint32_t cluster_node_count)
+    : sizing_(sizing),
+      group_size_(divide_rounding_up(
+          cluster_node_count,
+          divide_rounding_up(cluster_node_count, kMaxWorkerCount))) {
+  std::map<std::uint32_t, std::size_t> group_node_counts;
+  for (const NodeIndex node : nodes) {
+    loads_[node] = {};
+    max_group_node_count_ = std::max(max_group_node_count_,
+                                     ++group_node_counts[node / group_size_]);
+  }
+}
+
+void NodePool::add_run(const std::vector<NodeIndex>& nodes, bool is_shareable) {
+  for (const NodeIndex node : nodes) {
+    const auto load = loads_.find(node);
+    if (load == loads_.end()) continue;
+    ++load->second.run_count;
+    load->second.shareable_run_count += is_shareable ? 1 : 0;
+    load->second.memory_bytes += sizing_.estimate_worker_bytes(nodes.size());
+  }
+}
+
+absl::StatusOr<WorkerRange> NodePool::get_worker_range(
+    const pb::ScenarioRequest& request) const {
+  std::size_t limit =
+      std::clamp<std::size_t>(max_group_node_count_, 1, sizing_.lp_count);
+  if (request.engine() == pb::ScenarioRequest::SEQUENTIAL) limit = 1;
+  if (request.worker_count() != 0) {
+    limit = std::min<std::size_t>(limit, request.worker_count());
+  }
+  if (sizing_.estimate_worker_bytes(limit) > sizing_.memory_budget_bytes) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "a run on workers={} needs {} MiB on each node, whose memory budget "
+        "allows {} MiB; use more nodes or raise the budget",
+        limit, sizing_.estimate_worker_bytes(limit) >> 20,
+        sizing_.memory_budget_bytes >> 20));
+  }
+  if (request.worker_count() != 0) return WorkerRange{limit, limit};
+
+  const bool is_time_warp = request.engine() == pb::ScenarioRequest::TIME_WARP;
+  std::size_t minimum = std::min<std::size_t>(is_time_warp ? 2 : 1, limit);
+  // Half of the budget leaves room for a second run.
+  while (minimum < limit && sizing_.estimate_worker_bytes(minimum) >
+                                sizing_.memory_budget_bytes / 2) {
+    ++minimum;
+  }
+  return WorkerRange{
+      minimum,
+      std::clamp(sizing_.object_count / kMinObjectsPerWorker, minimum, limit)};
+}
+
+std::vector<NodeIndex> NodePool::allocate_nodes(WorkerRange range,
+                                                std::size_t fair_count,
+                                                bool may_share) {
+  const std::size_t count =
+      std::clamp(fair_count, range.minimum, range.maximum);
+  const std::size_t least_count = std::max(range.minimum, count / 2);
+  const std::size_t worker_bytes = sizing_.estimate_worker_bytes(least_count);
+  std::vector<NodeIndex> nodes = select_nodes(count, worker_bytes, false);
+  if (nodes.size() < least_count && may_share) {
+    nodes = select_nodes(count, worker_bytes, true);
+  }
+  if (nodes.size() < least_count) return {};
+  if (range.minimum == 1 && nodes.size() < kMinUsefulWorkerCount) {
+    nodes = select_nodes(1, sizing_.estimate_worker_bytes(1), may_share);
+  }
+  std::ranges::sort(nodes);
+  add_run(nodes, /*is_shareable=*/false);
+  return nodes;
+}
+
+std::vector<NodeIndex> NodePool::select_nodes(std::size_t count,
+                                              std::size_t worker_bytes,
+                                              bool may_share) const {
+  std::map<std::uint32_t, std::vector<NodeIndex>> groups;
+  for (const auto& [node, load] : loads_) {
+    const bool is_shared = may_share && load.shareable_run_count > 0;
+    if (load.run_count < sizing_.thread_count + (is_shared ? 1 : 0) &&
+        load.memory_bytes + worker_bytes <= sizing_.memory_budget_bytes) {
+      groups[node / group_size_].push_back(node);
+    }
+  }
+  std::vector<NodeIndex> nodes;
+  for (auto& [group, candidates] : groups) {
+    if (candidates.size() > nodes.size()) nodes = std::move(candidates);
+  }
+  // The highest indexes come first, because the control nodes have the lowest.
+  std::ranges::sort(nodes, {}, [this](NodeIndex node) {
+    return std::pair(loads_.at(node).run_count, ~node);
+  });
+  nodes.resize(std::min(count, nodes.size()));
+  return nodes;
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "scenario/scenario.pb.h"
+#include "transport/network.h"
+
+// Decides how many nodes a run gets, and which. See
+// journal/scenario-scheduling.md.
+namespace twinwarp {
+
+// The capacity of each node, and the size of the plant.
+struct RunSizing {
+  // Returns the estimated memory of one worker.
+  std::size_t estimate_worker_bytes(std::size_t worker_count) const;
+
+  std::size_t object_count = 0;
+  std::size_t lp_count = 0;
+  std::size_t thread_count = 1;
+  std::size_t memory_budget_bytes = 0;
+};
+
+// The worker counts that a request permits.
+struct WorkerRange {
+  std::size_t minimum = 1;
+  std::size_t maximum = 1;
+};
+
+// The load of the nodes that can run scenarios, at one moment.
+class NodePool {
+ public:
+  NodePool(const RunSizing& sizing, const std::vector<NodeIndex>& nodes,
+           std::uint32_t cluster_node_count);
+
+  // `is_shareable` lets allocate_nodes add a second run to these threads.
+  void add_run(const std::vector<NodeIndex>& nodes, bool is_shareable);
+
+  std::size_t count_threads() const {
+    return loads_.size() * sizing_.thread_count;
+  }
+
+  // Fails with kResourceExhausted if the plant does not fit the memory budget
+  // of the nodes that `request` can have.
+  absl::StatusOr<WorkerRange> get_worker_range(
+      const pb::ScenarioRequest& request) const;
+
+  // Returns the nodes of a new run in increasing order, and adds it. Returns
+  // none if the run should wait: if it would get under half of `fair_count`.
+  std::vector<NodeIndex> allocate_nodes(WorkerRange range,
+                                        std::size_t fair_count, bool may_share);
+
+ private:
+  struct Load {
+    std::size_t run_count = 0;
+    std::size_t shareable_run_count = 0;
+    std::size_t memory_bytes = 0;
+  };
+
+  // Returns at most `count` nodes of one group, preferring the least loaded.
+  std::vector<NodeIndex> select_nodes(std::size_t count,
+                                      std::size_t worker_bytes,
+                                      bool may_share) const;
+
+  const RunSizing sizing_;
+  const std::uint32_t group_size_;
+  std::map<NodeIndex, Load> loads_;
+  std::size_t max_group_node_count_ = 0;
+};
+
+}  // namespace twinwarp

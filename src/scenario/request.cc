@@ -1,0 +1,172 @@
+#include "scenario/request.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/status.h"
+#include "plant/changes.h"
+#include "plant/names.h"
+#include "scenario/arithmetic.h"
+#include "scenario/metrics.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr std::int64_t kDefaultSampleCount = 32;
+
+std::int64_t get_max_sample_count(const plant::PlantDefinition& definition) {
+  return std::clamp<std::int64_t>(
+      kMaxSeriesPointCount / (std::ssize(definition.areas) + 1), 1,
+      kMaxSampleCount);
+}
+
+absl::Status validate_size(const pb::ScenarioRequest& request) {
+  if (request.horizon() < kSecond || request.horizon() > kMaxHorizon) {
+    return absl::InvalidArgumentError(fmt::format(
+        "horizon={} must be between 1s and {}",
+        format_duration(request.horizon()), format_duration(kMaxHorizon)));
+  }
+  if (request.horizon() * count_runs(request) > kMaxSimulatedDuration) {
+    return absl::InvalidArgumentError(fmt::format(
+        "horizon={} times {} runs (replications, doubled by baseline) must "
+        "not exceed {}",
+        format_duration(request.horizon()), count_runs(request),
+        format_duration(kMaxSimulatedDuration)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status validate_sample_interval(const plant::PlantDefinition& definition,
+                                      const pb::ScenarioRequest& request) {
+  const std::int64_t max_sample_count = get_max_sample_count(definition);
+  const Duration minimum = std::max(
+      kSecond, divide_rounding_up(request.horizon(), max_sample_count));
+  if (request.has_sample_interval() && request.sample_interval() < minimum) {
+    return absl::InvalidArgumentError(fmt::format(
+        "sample_interval={} must be at least {}: this plant allows {} samples "
+        "of at least 1s",
+        format_duration(request.sample_interval()), format_duration(minimum),
+        max_sample_count));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status validate_label(std::string_view field, const std::string& label) {
+  if (label.size() <= kMaxLabelBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "{} has {} bytes; the limit is {}", field, label.size(), kMaxLabelBytes));
+}
+
+absl::Status validate_target(const plant::PlantDefinition& definition,
+                             const pb::ScenarioTarget& target) {
+  if (!plant::find_name<std::size_t>(kMetricNames, target.kpi())) {
+    return absl::InvalidArgumentError(
+        fmt::format("target.kpi=\"{:.80}\" must be one of {}", target.kpi(),
+                    fmt::join(kMetricNames, ", ")));
+  }
+  if (!target.area().empty() && !definition.find_area(target.area())) {
+    return absl::InvalidArgumentError(fmt::format(
+        "target.area=\"{:.80}\" is not an area of the plant", target.area()));
+  }
+  if (!target.has_at_least() && !target.has_at_most()) {
+    return absl::InvalidArgumentError("target needs at_least or at_most");
+  }
+  if (target.has_at_least() && target.has_at_most() &&
+      target.at_least() > target.at_most()) {
+    return absl::InvalidArgumentError(
+        fmt::format("target.at_least={} must not exceed target.at_most={}",
+                    target.at_least(), target.at_most()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status validate_changes(const plant::PlantDefinition& definition,
+                              pb::ScenarioRequest request) {
+  // The validity of a change does not depend on the fork time.
+  request.set_fork_time(0);
+  return convert_request_changes(definition, request).status();
+}
+
+}  // namespace
+
+absl::Status validate_request(const plant::PlantDefinition& definition,
+                              const pb::ScenarioRequest& request) {
+  TWINWARP_RETURN_IF_ERROR(validate_size(request));
+  TWINWARP_RETURN_IF_ERROR(validate_sample_interval(definition, request));
+  TWINWARP_RETURN_IF_ERROR(validate_label("name", request.name()));
+  TWINWARP_RETURN_IF_ERROR(validate_label("planner", request.planner()));
+  if (request.has_target()) {
+    TWINWARP_RETURN_IF_ERROR(validate_target(definition, request.target()));
+  }
+  if (request.worker_count() != 0 &&
+      request.engine() != pb::ScenarioRequest::TIME_WARP) {
+    return absl::InvalidArgumentError(fmt::format(
+        "workers={} requires engine=\"time_warp\"", request.worker_count()));
+  }
+  return validate_changes(definition, request);
+}
+
+void apply_request_defaults(const plant::PlantDefinition& definition,
+                            std::uint64_t seed, pb::ScenarioRequest& request) {
+  if (!request.has_seed()) request.set_seed(seed);
+  if (!request.has_replication_count()) request.set_replication_count(1);
+  if (!request.has_sample_interval()) {
+    const std::int64_t sample_count =
+        std::min(kDefaultSampleCount, get_max_sample_count(definition));
+    request.set_sample_interval(
+        divide_rounding_up(request.horizon(), sample_count * kMinute) *
+        kMinute);
+  }
+}
+
+std::vector<Time> list_sample_times(const pb::ScenarioRequest& request) {
+  std::vector<Time> times;
+  for (Duration offset = request.sample_interval(); offset < request.horizon();
+       offset += request.sample_interval()) {
+    times.push_back(request.fork_time() + offset);
+  }
+  times.push_back(request.fork_time() + request.horizon());
+  return times;
+}
+
+absl::StatusOr<std::vector<Reading>> convert_request_changes(
+    const plant::PlantDefinition& definition,
+    const pb::ScenarioRequest& request) {
+  if (request.changes().empty()) return std::vector<Reading>();
+  return plant::convert_changes(
+      definition, nlohmann::json::parse(request.changes(), nullptr, false),
+      request.fork_time());
+}
+
+std::set<std::string> list_watched_parts(const pb::ScenarioRequest& request) {
+  std::set<std::string> ids;
+  if (request.changes().empty()) return ids;
+  for (const auto& change : nlohmann::json::parse(request.changes())) {
+    const auto id = change.value("watch", nlohmann::json());
+    if (id.is_string()) ids.insert(id.get<std::string>());
+  }
+  return ids;
+}
+
+std::uint32_t count_runs_per_replication(const pb::ScenarioRequest& request) {
+  return request.includes_baseline() ? 2 : 1;
+}
+
+std::uint32_t count_runs(const pb::ScenarioRequest& request) {
+  return std::max(request.replication_count(), 1U) *
+         count_runs_per_replication(request);
+}
+
+pb::RunSpecification specify_run(const pb::ScenarioRequest& request,
+                                 std::uint32_t run_index) {
+  const std::uint32_t stride = count_runs_per_replication(request);
+  pb::RunSpecification run;
+  *run.mutable_request() = request;
+  run.mutable_request()->set_seed(request.seed() + run_index / stride);
+  run.set_is_baseline(run_index % stride == 1);
+  return run;
+}
+
+}  // namespace twinwarp

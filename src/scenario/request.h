@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "kernel/reading.h"
+#include "plant/definition.h"
+#include "scenario/scenario.pb.h"
+
+namespace twinwarp {
+
+// The limits that docs/what-if.md states.
+inline constexpr Duration kMaxHorizon = plant::kWeek;
+inline constexpr std::uint32_t kMaxReplicationCount = 200;
+// The horizon times the number of runs.
+inline constexpr Duration kMaxSimulatedDuration = 3200 * kHour;
+inline constexpr std::int64_t kMaxSampleCount = 500;
+// Samples times areas, counting the whole plant as an area.
+inline constexpr std::int64_t kMaxSeriesPointCount = 10'000;
+// A run stays within one group of this many consecutive nodes at most, which
+// bounds each node's number of peers.
+inline constexpr std::uint32_t kMaxWorkerCount = 128;
+inline constexpr std::size_t kMaxLabelBytes = 200;
+inline constexpr std::size_t kMaxRequestBytes = 64 << 10;
+
+// Returns an error that names the field and value unless `request` can run.
+// Takes up to a millisecond for each change that selects an area or a type.
+absl::Status validate_request(const plant::PlantDefinition& definition,
+                              const pb::ScenarioRequest& request);
+
+// Sets the optional fields that are absent, except the fork time.
+void apply_request_defaults(const plant::PlantDefinition& definition,
+                            std::uint64_t seed, pb::ScenarioRequest& request);
+
+// The functions below require a valid request with the defaults applied.
+
+// Returns the end of each sample interval. The last one ends the horizon.
+std::vector<Time> list_sample_times(const pb::ScenarioRequest& request);
+
+absl::StatusOr<std::vector<Reading>> convert_request_changes(
+    const plant::PlantDefinition& definition,
+    const pb::ScenarioRequest& request);
+
+// Returns the ids of the "watch" changes.
+std::set<std::string> list_watched_parts(const pb::ScenarioRequest& request);
+
+// A replication is one run, followed by its baseline if the request has one.
+std::uint32_t count_runs_per_replication(const pb::ScenarioRequest& request);
+std::uint32_t count_runs(const pb::ScenarioRequest& request);
+
+// Leaves the nodes empty.
+pb::RunSpecification specify_run(const pb::ScenarioRequest& request,
+                                 std::uint32_t run_index);
+
+}  // namespace twinwarp

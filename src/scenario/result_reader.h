@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "plant/definition.h"
+#include "scenario/metrics.h"
+#include "scenario/scenario.pb.h"
+
+// Read access to the result of a scenario. Thread-safe.
+namespace twinwarp {
+
+// A mean and its confidence interval, to the 7 digits that are stored.
+struct Estimate {
+  std::optional<double> mean;
+  std::optional<double> low;
+  std::optional<double> high;
+};
+
+struct BottleneckEstimate {
+  // Absent if no station was active.
+  std::optional<ObjectIndex> object;
+  double probability = 0;
+};
+
+// Requires: the record has that part of a result.
+pb::ScenarioResult decode_result(const pb::ScenarioRecord& record);
+pb::AreaSeries decode_area_series(const pb::ScenarioRecord& record);
+
+// Requires: `view` is kScenarioView or the table has a baseline.
+Estimate get_estimate(const pb::KpiTable& table, View view, std::size_t row,
+                      std::size_t metric);
+// Requires also: `view` is not kDifferenceView.
+BottleneckEstimate get_bottleneck(const pb::KpiTable& table, View view,
+                                  std::size_t row);
+
+}  // namespace twinwarp

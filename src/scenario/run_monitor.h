@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "scenario/context.h"
+#include "scenario/scenario.pb.h"
+
+namespace twinwarp {
+
+// The scheduler's side of one attempt at a run. It starts the run, renews its
+// lease and detects its failure. Destruction aborts the run.
+class RunMonitor {
+ public:
+  // The attempt fails if the run makes no progress for `stall_timeout`.
+  RunMonitor(ScenarioContext& context, pb::RunSpecification specification,
+             Duration stall_timeout);
+  RunMonitor(const RunMonitor&) = delete;
+  RunMonitor& operator=(const RunMonitor&) = delete;
+  ~RunMonitor();
+
+  void tick();
+
+  std::uint64_t get_run_id() const { return run_id_; }
+  const pb::RunSpecification& get_specification() const {
+    return specification_;
+  }
+  const std::vector<NodeIndex>& get_nodes() const { return nodes_; }
+  Duration get_age() const {
+    return context_.get_monotonic_time() - start_time_;
+  }
+
+  // A result turns into a failure if a node of the run fails later.
+  const pb::RunStatus& get_status() const { return status_; }
+  // Returns the serialized pb::RunResult, once.
+  std::string take_result() { return std::move(*status_.mutable_result()); }
+
+ private:
+  void send_poll(const pb::RunPoll& poll);
+  void handle_status(absl::StatusOr<pb::RunStatus> status);
+  void check_members();
+  void fail_attempt(std::string message, NodeIndex suspected_node);
+
+  const ScenarioContext& context_;
+  const pb::RunSpecification specification_;
+  const std::vector<NodeIndex> nodes_;
+  const std::uint64_t run_id_;
+  const Duration stall_timeout_;
+  const Time start_time_;
+  // The configuration's incarnation of each node, at the start.
+  std::vector<std::uint64_t> incarnations_;
+  std::uint64_t checked_epoch_;
+  Time last_progress_time_;
+  bool is_polling_ = false;
+  pb::RunStatus status_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <vector>
+
+#include "kernel/snapshot.h"
+#include "plant/kpi.h"
+#include "plant/parts.h"
+#include "scenario/context.h"
+#include "scenario/scenario.pb.h"
+
+namespace twinwarp {
+
+// Reduces the snapshots of a fixed set of objects to their part of the result.
+// All calls are within executor tasks.
+class RunRecorder {
+ public:
+  virtual ~RunRecorder() = default;
+
+  // Called for the start of the run and then for each sample time.
+  virtual void record_sample(const Snapshot& snapshot) = 0;
+
+  // Requires: the last sample was recorded.
+  virtual pb::RunResult take_result() = 0;
+};
+
+class KpiRecorder : public RunRecorder {
+ public:
+  // `end_time` is that of the last sample.
+  KpiRecorder(SharedDefinition definition, Time end_time);
+
+  void record_sample(const Snapshot& snapshot) override;
+  pb::RunResult take_result() override { return std::move(result_); }
+
+ private:
+  void record_bottlenecks(const std::vector<plant::ActiveTime>& from,
+                          const std::vector<plant::ActiveTime>& to,
+                          pb::RunResult::Interval& interval) const;
+  void record_final_state(const Snapshot& snapshot);
+
+  SharedDefinition definition_;
+  Time end_time_;
+  // Sorted by object.
+  std::vector<plant::ActiveTime> first_stations_;
+  std::vector<plant::ActiveTime> previous_stations_;
+  pb::RunResult result_;
+};
+
+// Returns the union of the results of disjoint sets of objects in one run.
+pb::RunResult merge_run_results(std::vector<pb::RunResult> parts);
+
+// Derives what needs the whole plant, which `result` must cover.
+void complete_run_result(const plant::PlantDefinition& definition,
+                         pb::RunResult& result);
+
+// Replaces `longest` if `candidate` was active longer, or as long and has a
+// lower object index.
+void keep_longest_active(const pb::Bottleneck& candidate,
+                         pb::Bottleneck& longest);
+
+plant::KpiTotals get_sample_totals(const pb::RunResult& result,
+                                   int sample_index);
+plant::PartTotals get_part_totals(const pb::RunOutcome& outcome);
+
+}  // namespace twinwarp

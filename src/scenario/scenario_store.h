@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "scenario/scenario.pb.h"
+#include "storage/storage.h"
+
+namespace twinwarp {
+
+// Beyond either limit the finished scenarios with the lowest ids are deleted.
+struct ScenarioRetention {
+  std::size_t max_record_count = 10'000;
+  std::uint64_t max_size_bytes = std::uint64_t{2} << 30;
+};
+
+// The scenario records on this node's disk. A record is replaced only by one
+// with a higher state, so copies converge whatever the order of the writes.
+class ScenarioStore {
+ public:
+  using Index = std::map<std::string, pb::ScenarioIndex::Entry>;
+
+  explicit ScenarioStore(Storage& storage, ScenarioRetention retention = {});
+
+  // `on_durable` runs once `record` or a newer one is durable.
+  void write_record(pb::ScenarioRecord record,
+                    std::function<void()> on_durable);
+
+  std::optional<pb::ScenarioRecord> read_record(const pb::ScenarioRead& read);
+
+  // Whether the store has this record in `state` or a higher one.
+  bool contains_record(const std::string& id,
+                       pb::ScenarioRecord::State state) const;
+
+  // Of the durable records.
+  const Index& get_index() const { return index_; }
+  // Equal for equal indexes.
+  std::uint64_t get_digest() const { return digest_; }
+
+ private:
+  void add_entry(const pb::ScenarioIndex::Entry& entry);
+  Index::iterator remove_entry(Index::iterator entry);
+  void enforce_retention();
+
+  Storage& storage_;
+  const ScenarioRetention retention_;
+  Index index_;
+  // The highest state of each record that is being written.
+  std::map<std::string, pb::ScenarioRecord::State> pending_states_;
+  std::uint64_t digest_ = 0;
+  std::uint64_t size_bytes_ = 0;
+};
+
+}  // namespace twinwarp

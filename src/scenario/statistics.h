@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace twinwarp {
+
+inline constexpr double kConfidenceLevel = 0.95;
+
+// The mean and variance of independent samples, after Welford (1962).
+class MeanEstimator {
+ public:
+  void add_sample(double value);
+
+  // Absent without a sample.
+  std::optional<double> get_mean() const;
+
+  // Returns half the width of Student's confidence interval of the mean. Absent
+  // with fewer than two samples.
+  std::optional<double> compute_half_width() const;
+
+ private:
+  std::uint32_t count_ = 0;
+  double mean_ = 0;
+  double squared_deviation_sum_ = 0;
+};
+
+struct ProbabilityEstimate {
+  double probability = 0;
+  double low = 0;
+  double high = 0;
+};
+
+// Returns the Clopper-Pearson interval. Requires: trial_count > 0.
+ProbabilityEstimate estimate_probability(std::uint32_t success_count,
+                                         std::uint32_t trial_count);
+
+}  // namespace twinwarp
