@@ -29,21 +29,18 @@ class EventQueue {
     buckets_.reserve_entries(count);
   }
 
-  void push_item(const Item& item, std::uint32_t object) {
+  [[gnu::always_inline]] void push_item(const Item& item,
+                                        std::uint32_t object) {
     QueueEntry entry{item.time, 0, object};
-    if (free_slots_.empty()) {
-      entry.slot = static_cast<std::uint32_t>(pool_.size());
-      pool_.push_back(item);
-    } else {
-      entry.slot = free_slots_.back();
-      free_slots_.pop_back();
-      pool_[entry.slot] = item;
-    }
+    if (free_slots_.empty()) [[unlikely]]
+      add_slot();
+    entry.slot = free_slots_.back();
+    free_slots_.pop_back();
+    pool_[entry.slot] = item;
     if (entry.time > buckets_.get_drained_time()) {
       buckets_.push_entry(entry);
     } else {
-      heap_.push_back(entry);
-      std::push_heap(heap_.begin(), heap_.end(), get_heap_order());
+      push_to_heap(entry);
     }
   }
 
@@ -102,6 +99,16 @@ class EventQueue {
     return [this](const QueueEntry& later, const QueueEntry& earlier) {
       return is_earlier(earlier, later);
     };
+  }
+
+  [[gnu::noinline]] void add_slot() {
+    free_slots_.push_back(static_cast<std::uint32_t>(pool_.size()));
+    pool_.emplace_back();
+  }
+
+  [[gnu::noinline]] void push_to_heap(QueueEntry entry) {
+    heap_.push_back(entry);
+    std::push_heap(heap_.begin(), heap_.end(), get_heap_order());
   }
 
   [[gnu::noinline]] void load_run() {

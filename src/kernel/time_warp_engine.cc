@@ -61,8 +61,9 @@ void TimeWarpEngine::Implementation::add_external_event(const Event& event) {
                    get_local_index(event.receiver));
 }
 
-inline void TimeWarpEngine::Implementation::execute_in_order(
-    const Transmission& event, std::uint32_t index) {
+[[gnu::always_inline]] inline void
+TimeWarpEngine::Implementation::execute_in_order(const Transmission& event,
+                                                 std::uint32_t index) {
   ExecutionRecord& record =
       execute_handler(event, index, objects_[index].latest);
   Transmission* output = record.get_outputs().data();

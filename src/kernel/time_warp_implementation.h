@@ -110,8 +110,10 @@ inline void TimeWarpEngine::Implementation::enqueue_transmission(
 
 // Executes `event` on the current state, and inserts its record at `link`. The
 // outputs are left in context_.
-inline ExecutionRecord& TimeWarpEngine::Implementation::execute_handler(
-    const Transmission& event, std::uint32_t index, RecordLink& link) {
+[[gnu::always_inline]] inline ExecutionRecord&
+TimeWarpEngine::Implementation::execute_handler(const Transmission& event,
+                                                std::uint32_t index,
+                                                RecordLink& link) {
   log_.start_record(event, link);
   invoke_handler(model_, event, objects_[index].state,
                  link.time == event.time ? link.record->send_count : 0,
