@@ -17,14 +17,53 @@ namespace {
 constexpr std::size_t kEventsPerPoll = 256;
 constexpr double kTargetRollbackRatio = 0.05;
 
+// The batches sent to one worker, stored back to back in a buffer that is
+// reused.
+class Inbox {
+ public:
+  void add_batch(WorkerIndex sender, std::string_view batch) {
+    const std::lock_guard lock(mutex_);
+    added_.bytes += batch;
+    added_.headers.emplace_back(sender, batch.size());
+    has_batches_.store(true, std::memory_order_relaxed);
+  }
+
+  void deliver_batches(TimeWarpEngine& engine) {
+    if (!has_batches_.load(std::memory_order_relaxed)) return;
+    {
+      const std::lock_guard lock(mutex_);
+      std::swap(added_, taken_);
+      has_batches_.store(false, std::memory_order_relaxed);
+    }
+    std::string_view bytes = taken_.bytes;
+    for (const auto& [sender, size] : taken_.headers) {
+      engine.receive_batch(sender, bytes.substr(0, size));
+      bytes.remove_prefix(size);
+    }
+    taken_.bytes.clear();
+    taken_.headers.clear();
+  }
+
+ private:
+  struct Batches {
+    std::string bytes;
+    // The sender and the size of each.
+    std::vector<std::pair<WorkerIndex, std::size_t>> headers;
+  };
+
+  std::mutex mutex_;
+  std::atomic<bool> has_batches_ = false;
+  Batches added_;
+  Batches taken_;
+};
+
 struct alignas(kCacheLineSize) Worker {
   std::optional<TimeWarpEngine> engine;
   std::uint64_t reported_wave = 0;
   GvtReport report;
   TimeWarpStatistics statistics;
 
-  alignas(kCacheLineSize) std::mutex mutex;
-  std::vector<std::pair<WorkerIndex, std::string>> inbox;
+  alignas(kCacheLineSize) Inbox inbox;
 };
 
 }  // namespace
@@ -70,24 +109,16 @@ class ThreadedEngine::Implementation {
   void run_worker(WorkerIndex self) {
     Worker& worker = workers_[self];
     TimeWarpEngine& engine = *worker.engine;
-    std::vector<std::pair<WorkerIndex, std::string>> batches;
     Time committed_time = time_;
     while (committed_time < end_time_) {
       const std::uint64_t wave = wave_.load(std::memory_order_acquire);
-      {
-        const std::lock_guard lock(worker.mutex);
-        batches.swap(worker.inbox);
-      }
-      for (const auto& [sender, batch] : batches) {
-        engine.receive_batch(sender, batch);
-      }
-      batches.clear();
+      worker.inbox.deliver_batches(engine);
       const std::size_t event_count = engine.run_events(
           horizon_.load(std::memory_order_relaxed), kEventsPerPoll);
-      engine.flush_batches([&](WorkerIndex receiver, std::string batch) {
-        const std::lock_guard lock(workers_[receiver].mutex);
-        workers_[receiver].inbox.emplace_back(self, std::move(batch));
-      });
+      engine.flush_batch_views(
+          [&](WorkerIndex receiver, std::string_view batch) {
+            workers_[receiver].inbox.add_batch(self, batch);
+          });
       if (wave > worker.reported_wave) {
         report_wave(worker, wave);
       } else if (event_count == 0) {
