@@ -8,7 +8,7 @@ namespace {
 // The effect of a width shows in GVT only after two waves.
 constexpr std::uint64_t kMinSampleWaveCount = 2;
 // The window does not limit progress if GVT needs more waves to cross it.
-constexpr double kMaxWavesPerWindow = 16;
+constexpr double kMaxWavesPerWindow = 6;
 constexpr double kMaxWidth = 1e17;
 
 }  // namespace

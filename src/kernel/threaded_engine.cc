@@ -14,7 +14,7 @@
 namespace twinwarp {
 namespace {
 
-constexpr std::size_t kEventsPerPoll = 256;
+constexpr std::size_t kEventsPerPoll = 512;
 constexpr double kTargetRollbackRatio = 0.05;
 
 // The batches sent to one worker, stored back to back in a buffer that is
