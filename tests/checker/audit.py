@@ -11,11 +11,12 @@ from typing import Any, Iterable, Iterator, Optional
 from urllib.parse import quote
 
 from checker.record import Recorder, RecordingClient
-from checker.writers import MAX_LEAD
 from harness.client import SECOND, Client, get_time
 from harness.deployment import Deployment
 from local_cluster import parse_time, run_twinwarp, run_twinwarp_json, wait_until
 
+# No admitted reading, the feed's included, is stamped later after it is sent.
+_MAX_LEAD = SECOND
 _EXPORT_INTERVAL = 5 * SECOND
 _COMMAND_TIMEOUT = 1800
 
@@ -35,7 +36,7 @@ class Audit:
         self._start_time = earliest_time
         if deployment.plant:
             self._start_time = parse_time(self._status["start_time"])
-        self._end_time = get_time() + MAX_LEAD
+        self._end_time = get_time() + _MAX_LEAD
         self._client.wait_for_commit(self._end_time)
         self._client.get_json(f"/v1/summary?at={self._end_time}")
 

@@ -12,9 +12,6 @@ from local_cluster import parse_time, wait_until
 
 Reading = dict[str, Any]
 
-# The latest that an admissible reading is stamped after it is sent.
-MAX_LEAD = 300 * MILLISECOND
-
 
 class ReadingFactory:
     """Creates readings with distinct identities; half are on the hot sensors."""
@@ -87,6 +84,7 @@ class Writer:
         self.factory = factory
         self.generator = generator
         self.stop_event = stop_event
+        self.last_latency = 0.0
 
     def send_batch(self, batch: Any, retries: bool = True) -> Any:
         """Returns the response, or None if the outcome remains unknown."""
@@ -94,6 +92,7 @@ class Writer:
             timeout = self.get_timeout(attempt_index)
             reply = self.client.send_request("POST", "/v1/readings", batch, timeout)
             if reply.is_decided:
+                self.last_latency = (reply.end - reply.start) / SECOND
                 return reply.json
             if not retries or self.stop_event.is_set():
                 break
@@ -112,7 +111,9 @@ class HoldingWriter(Writer):
 
     def get_timeout(self, attempt_index: int) -> float:
         """Is short, because waiting for a faulty node stalls the commit point."""
-        return 0.3 if attempt_index < 10 else 1.5
+        if attempt_index >= 10:
+            return 1.5
+        return min(1.5, max(0.3, 3 * self.last_latency))
 
     def start_holding(self) -> None:
         def is_holding() -> bool:
@@ -157,7 +158,7 @@ class PlainWriter(Writer):
         intervals = [
             (max(earliest_time, boundary - SECOND), boundary + 1),
             (boundary, boundary + 150 * MILLISECOND),
-            (now - 1, now + MAX_LEAD),
+            (now - 1, now + 300 * MILLISECOND),
             (now + 86400 * SECOND, now + 86401 * SECOND),
         ]
         readings = []
