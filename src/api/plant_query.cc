@@ -62,7 +62,7 @@ void register_snapshot_function(ApiContext& context, const std::string& name,
   context.service.register_history_function(
       name, [function](const Segment& segment, Time /*from*/, Time time,
                        std::string_view argument) {
-        return function(restore_lp(segment, time).snapshot, argument);
+        return function(restore_snapshot(segment, time), argument);
       });
 }
 

@@ -55,7 +55,16 @@ std::vector<Event> restore_pending_events(const Segment& segment, Time time) {
   return pending;
 }
 
-void restore_readings(const Segment& segment, Time time, LpState& state) {
+std::uint64_t restore_reading_digest(const Segment& segment, Time time) {
+  std::uint64_t digest = segment.checkpoint.snapshot.reading_digest;
+  for (const Reading& reading : segment.readings) {
+    if (reading.time > time) break;
+    digest += hash_reading(reading);
+  }
+  return digest;
+}
+
+std::vector<Reading> restore_last_readings(const Segment& segment, Time time) {
   struct LastReadings {
     const Reading* valid = nullptr;
     const Reading* bad_quality = nullptr;
@@ -73,22 +82,22 @@ void restore_readings(const Segment& segment, Time time, LpState& state) {
   for (const Reading& reading : segment.checkpoint.last_readings) {
     apply_reading(reading);
   }
-  state.snapshot.reading_digest = segment.checkpoint.snapshot.reading_digest;
   for (const Reading& reading : segment.readings) {
     if (reading.time > time) break;
     apply_reading(reading);
-    state.snapshot.reading_digest += hash_reading(reading);
   }
+  std::vector<Reading> readings;
   for (const auto& [sensor, last] : sensors) {
     for (const Reading* reading : {last.valid, last.bad_quality}) {
-      if (reading != nullptr) state.last_readings.push_back(*reading);
+      if (reading != nullptr) readings.push_back(*reading);
     }
   }
-  std::sort(state.last_readings.begin(), state.last_readings.end(),
+  std::sort(readings.begin(), readings.end(),
             [](const Reading& left, const Reading& right) {
               return std::tie(left.sensor, left.time, left.sequence) <
                      std::tie(right.sensor, right.time, right.sequence);
             });
+  return readings;
 }
 
 }  // namespace
@@ -106,13 +115,14 @@ std::uint64_t hash_readings(ReadingRange readings) {
   return digest;
 }
 
+Snapshot restore_snapshot(const Segment& segment, Time time) {
+  return {time, restore_objects(segment, time),
+          restore_pending_events(segment, time),
+          restore_reading_digest(segment, time)};
+}
+
 LpState restore_lp(const Segment& segment, Time time) {
-  LpState state;
-  state.snapshot.time = time;
-  state.snapshot.objects = restore_objects(segment, time);
-  state.snapshot.pending_events = restore_pending_events(segment, time);
-  restore_readings(segment, time, state);
-  return state;
+  return {restore_snapshot(segment, time), restore_last_readings(segment, time)};
 }
 
 }  // namespace twinwarp

@@ -64,5 +64,7 @@ std::uint64_t hash_readings(ReadingRange readings);
 // Returns the state at `time`, which is within the segment and committed. Runs
 // no model code.
 LpState restore_lp(const Segment& segment, Time time);
+// The same without the last readings.
+Snapshot restore_snapshot(const Segment& segment, Time time);
 
 }  // namespace twinwarp
