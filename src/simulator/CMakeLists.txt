@@ -1,4 +1,4 @@
-twinwarp_add_layer(simulator DEPENDS twinwarp_plant twinwarp_twin)
+twinwarp_add_layer(simulator DEPENDS twinwarp_scenario)
 add_executable(twinwarp_simulator_main simulator_main.cc)
 set_target_properties(twinwarp_simulator_main PROPERTIES
                       OUTPUT_NAME twinwarp_simulator)

@@ -16,6 +16,12 @@ FaultEnd begin_crash(FaultContext& context, NodeIndex node) {
   return [&machine] { machine.end_outage(); };
 }
 
+FaultEnd begin_empty_disk(FaultContext& context, NodeIndex node) {
+  FaultEnd end = begin_crash(context, node);
+  context.cluster.get_machine(node).get_disk().durable_contents.clear();
+  return end;
+}
+
 FaultEnd begin_old_disk(FaultContext& context, NodeIndex node) {
   FaultEnd end = begin_crash(context, node);
   const std::vector<DiskContents>& copies = context.disk_copies[node];
@@ -270,12 +276,6 @@ void copy_disks(FaultContext& context) {
     context.disk_copies[node].push_back(
         context.cluster.get_machine(node).get_disk().durable_contents);
   }
-}
-
-FaultEnd begin_empty_disk(FaultContext& context, NodeIndex node) {
-  FaultEnd end = begin_crash(context, node);
-  context.cluster.get_machine(node).get_disk().durable_contents.clear();
-  return end;
 }
 
 }  // namespace twinwarp::simulator

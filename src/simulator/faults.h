@@ -40,7 +40,4 @@ std::span<const FaultType> get_fault_types();
 // Adds the contents of some disks to context.disk_copies.
 void copy_disks(FaultContext& context);
 
-// Stops `node` and erases its disk.
-FaultEnd begin_empty_disk(FaultContext& context, NodeIndex node);
-
 }  // namespace twinwarp::simulator

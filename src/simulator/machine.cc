@@ -1,5 +1,8 @@
 #include "simulator/machine.h"
 
+#include <optional>
+
+#include "base/check.h"
 #include "base/clock.h"
 #include "simulator/history_functions.h"
 
@@ -27,7 +30,7 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
         process_(std::make_shared<Process>(
             environment_, fmt::format("node {}", machine.index_),
             machine.context_.parameters.max_scheduling_delay,
-            Process::Hooks{[this] { return node_.run_pending_work(); },
+            Process::Hooks{[this] { return run_pending_work(); },
                            [&machine] { machine.handle_storage_error(); }})),
         storage_(environment_, machine.disk_, process_),
         endpoint_(machine.context_.network, machine.index_,
@@ -54,16 +57,39 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
 
   void handle_message(NodeIndex sender, Lane lane,
                       std::string_view message) override {
-    node_.handle_message(sender, lane, message);
+    if (NetworkHandler* handler = find_lane_handler(lane)) {
+      handler->handle_message(sender, lane, message);
+    }
   }
   void handle_link_failure(NodeIndex peer, Lane lane) override {
-    node_.handle_link_failure(peer, lane);
+    if (NetworkHandler* handler = find_lane_handler(lane)) {
+      handler->handle_link_failure(peer, lane);
+    }
   }
 
  private:
   friend class Machine;
 
-  TwinNodeOptions create_options() const {
+  NetworkHandler* find_lane_handler(Lane lane) {
+    if (lane != Lane::kScenario) return &node_;
+    return scenarios_ ? &*scenarios_ : nullptr;
+  }
+
+  bool run_pending_work() {
+    executor_.run_pending_work();
+    const bool has_work = node_.run_pending_work();
+    return executor_.run_pending_work() || has_work;
+  }
+
+  void attach_service(TwinService& service) {
+    register_history_functions(service, machine_.context_.model);
+    if (!machine_.context_.parameters.runs_scenarios) return;
+    scenarios_.emplace(
+        ScenarioOptions{.incarnation = id_, .forecast_horizon = 0}, service,
+        *this, endpoint_, storage_, executor_);
+  }
+
+  TwinNodeOptions create_options() {
     const TestModel& model = machine_.context_.model;
     return {
         .index = machine_.index_,
@@ -75,9 +101,7 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
         .load_model =
             [&model](const pb::Genesis&) { return model.partitioned; },
         .on_service_created =
-            [&model](TwinService& service) {
-              register_history_functions(service, model);
-            }};
+            [this](TwinService& service) { attach_service(service); }};
   }
 
   void schedule_tick() {
@@ -86,6 +110,7 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
                                  process->post_task(kTimerStream, [this] {
                                    schedule_tick();
                                    node_.tick();
+                                   if (scenarios_) scenarios_->tick();
                                  });
                                });
   }
@@ -97,7 +122,9 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
   std::shared_ptr<Process> process_;
   SimulatedStorage storage_;
   SimulatedNetwork::Endpoint endpoint_;
+  InlineExecutor executor_;
   TwinNode node_;
+  std::optional<ScenarioService> scenarios_;
 };
 
 Machine::Machine(const MachineContext& context, NodeIndex index,
@@ -160,6 +187,11 @@ TwinNode* Machine::get_node() const {
 
 TwinService* Machine::get_service() const {
   return incarnation_ ? incarnation_->node_.get_service() : nullptr;
+}
+
+ScenarioService& Machine::get_scenarios() const {
+  TWINWARP_CHECK(incarnation_->scenarios_.has_value());
+  return *incarnation_->scenarios_;
 }
 
 std::uint64_t Machine::get_incarnation() const {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "scenario/scenario_service.h"
 #include "simulator/parameters.h"
 #include "simulator/simulated_network.h"
 #include "simulator/simulated_storage.h"
@@ -43,6 +44,9 @@ class Machine {
   TwinNode* get_node() const;
   TwinService* get_service() const;
   std::uint64_t get_incarnation() const;
+
+  // Requires: Parameters::runs_scenarios, and get_service() is not null.
+  ScenarioService& get_scenarios() const;
 
   // Returns the sums of the counters of all incarnations.
   NodeStatistics get_total_statistics() const;

@@ -8,14 +8,16 @@
 namespace twinwarp::simulator {
 namespace {
 
-constexpr std::array kProfileNames = {"healthy", "fault_model", "intact_disks",
-                                      "lost_lp", "lost_control_disks"};
+constexpr std::array kProfileNames = {
+    "healthy", "fault_model",        "intact_disks",
+    "lost_lp", "lost_control_disks", "old_control_disks"};
 
 Profile draw_profile(Random& random) {
   const int percentile = random.draw_index(100);
   if (percentile < 4) return Profile::kHealthy;
-  if (percentile < 7) return Profile::kLostLp;
-  if (percentile < 10) return Profile::kLostControlDisks;
+  if (percentile < 6) return Profile::kLostLp;
+  if (percentile < 8) return Profile::kLostControlDisks;
+  if (percentile < 10) return Profile::kOldControlDisks;
   if (percentile < 25) return Profile::kIntactDisks;
   return Profile::kFaultModel;
 }
@@ -49,6 +51,11 @@ Parameters draw_parameters(std::uint32_t node_count, Random& random) {
     parameters.node_count = node_count;
     parameters.profile = Profile::kFaultModel;
   }
+  // Only a node that is not a control node can notice the old disks.
+  if (parameters.profile == Profile::kOldControlDisks) ++parameters.node_count;
+  parameters.runs_scenarios = parameters.uses_plant &&
+                              !parameters.exceeds_fault_model() &&
+                              random.draw_one_in(3);
   parameters.lp_count =
       parameters.node_count / 2 + random.draw_index(parameters.node_count + 1);
   parameters.settings = draw_settings(random);

@@ -21,15 +21,21 @@ enum class Profile : std::uint8_t {
   kLostLp,
   // Beyond the fault model: three control nodes are erased.
   kLostControlDisks,
+  // Beyond the fault model: all control nodes return with old disks.
+  kOldControlDisks,
 };
 
 // The configuration of one simulation.
 struct Parameters {
+  bool exceeds_fault_model() const { return profile >= Profile::kLostLp; }
+
   Profile profile = Profile::kFaultModel;
   std::uint32_t node_count = 5;
   std::uint32_t lp_count = 5;
   // The plant model instead of the token model.
   bool uses_plant = false;
+  // Requires uses_plant.
+  bool runs_scenarios = false;
   pb::Settings settings;
   std::size_t memory_budget_bytes = 0;
   NetworkOptions network;

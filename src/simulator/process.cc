@@ -9,6 +9,7 @@ namespace {
 
 // The simulated cost of a run_pending_work call that leaves work undone.
 constexpr Duration kWorkSliceDuration = 200 * kMicrosecond;
+constexpr Duration kMaxPromptDelay = 10 * kMillisecond;
 
 }  // namespace
 
@@ -25,15 +26,20 @@ void Process::kill_process() {
 
 void Process::resume_process() {
   --pause_count_;
+  delay_end_time_ = std::max(delay_end_time_, environment_.get_time());
   schedule_wakeup(0);
 }
 
 void Process::schedule_wakeup(Duration minimum_delay) {
   if (is_wakeup_scheduled_ || pause_count_ > 0) return;
   is_wakeup_scheduled_ = true;
+  const Duration delay =
+      environment_.get_random().draw_uniform(0, max_scheduling_delay_);
+  if (delay > kMaxPromptDelay) {
+    delay_end_time_ = environment_.get_time() + delay;
+  }
   environment_.schedule_task(
-      minimum_delay +
-          environment_.get_random().draw_uniform(0, max_scheduling_delay_),
+      minimum_delay + delay,
       [self = shared_from_this()] { self->run_tasks(); });
 }
 

@@ -51,6 +51,11 @@ class Process : public std::enable_shared_from_this<Process> {
     max_scheduling_delay_ = delay;
   }
 
+  // Whether the process has been paused or slowed at or after `time`.
+  bool was_delayed_since(Time time) const {
+    return pause_count_ > 0 || delay_end_time_ >= time;
+  }
+
  private:
   struct Task {
     StreamId stream;
@@ -67,6 +72,7 @@ class Process : public std::enable_shared_from_this<Process> {
   std::vector<Task> queued_tasks_;
   std::vector<Task> running_tasks_;
   int pause_count_ = 0;
+  Time delay_end_time_ = kMinTime;
   bool is_alive_ = true;
   bool is_wakeup_scheduled_ = false;
 };

@@ -67,6 +67,22 @@ Duration SimulatedCluster::draw_client_latency() const {
                                                          4 * kMillisecond);
 }
 
+void SimulatedCluster::require_reply(NodeIndex node, Duration timeout,
+                                     std::shared_ptr<const bool> has_replied) {
+  get_environment().schedule_task(
+      timeout, [=, has_replied = std::move(has_replied),
+                process = get_machine(node).get_process(),
+                start_time = get_environment().get_time()] {
+        if (*has_replied || !process->is_alive() ||
+            process->was_delayed_since(start_time)) {
+          return;
+        }
+        throw Violation("node {} did not answer the request of {} within {}",
+                        node, format_offset(start_time),
+                        format_duration(timeout));
+      });
+}
+
 void SimulatedCluster::run_on_node(NodeIndex node,
                                    std::function<void(TwinService*)> task) {
   get_environment().schedule_task(

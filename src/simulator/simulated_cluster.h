@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -39,28 +40,32 @@ class SimulatedCluster {
   const pb::Configuration& find_newest_configuration();
 
   // Runs `request` on `node`, and then `done` outside the node. `done` does not
-  // run if the node stops first.
+  // run if the node stops first. A node that keeps running must reply in time.
   template <typename Result>
   void send_request(NodeIndex node, Request<Result> request,
                     Callback<Result> done) {
-    const Callback<Result> reply = [this, node, done = std::move(done),
-                                    has_replied = std::make_shared<bool>()](
-                                       absl::StatusOr<Result> result) {
-      if (std::exchange(*has_replied, true)) {
-        throw Violation("node {} ran a callback twice", node);
+    const auto has_replied = std::make_shared<bool>();
+    const Callback<Result> reply =
+        [this, node, done = std::move(done),
+         has_replied](absl::StatusOr<Result> result) {
+          if (std::exchange(*has_replied, true)) {
+            throw Violation("node {} ran a callback twice", node);
+          }
+          get_environment().schedule_task(
+              draw_client_latency(),
+              [done, result = std::move(result)] { done(result); });
+        };
+    run_on_node(node, [this, node, request = std::move(request), reply,
+                       has_replied](TwinService* service) {
+      if (service == nullptr) {
+        return reply(absl::UnavailableError("the node is not running"));
       }
-      get_environment().schedule_task(
-          draw_client_latency(),
-          [done, result = std::move(result)] { done(result); });
-    };
-    run_on_node(node,
-                [request = std::move(request), reply](TwinService* service) {
-                  if (service == nullptr) {
-                    reply(absl::UnavailableError("the node is not running"));
-                  } else {
-                    request(*service, reply);
-                  }
-                });
+      require_reply(node,
+                    std::is_same_v<Result, HistoryResult> ? kHistoryTimeout
+                                                          : kReplyTimeout,
+                    has_replied);
+      request(*service, reply);
+    });
   }
 
   // Sends `request` to random nodes until one succeeds or `timeout` has passed,
@@ -84,8 +89,15 @@ class SimulatedCluster {
 
  private:
   static constexpr Duration kRetryInterval = 100 * kMillisecond;
+  static constexpr Duration kReplyTimeout = 3 * kSecond;
+  // A query continues for as long as it makes progress.
+  static constexpr Duration kHistoryTimeout = 20 * kSecond;
 
   Duration draw_client_latency() const;
+  // Throws Violation after `timeout` unless `*has_replied` by then, or the node
+  // was stopped or delayed.
+  void require_reply(NodeIndex node, Duration timeout,
+                     std::shared_ptr<const bool> has_replied);
   // Passes null to `task` if the node has no service.
   void run_on_node(NodeIndex node, std::function<void(TwinService*)> task);
 

@@ -4,9 +4,10 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/settings.h"
+#include "simulator/data_loss.h"
 #include "simulator/fault_injector.h"
 #include "simulator/message_format.h"
+#include "simulator/planner.h"
 #include "simulator/reader.h"
 #include "simulator/writers.h"
 
@@ -31,7 +32,8 @@ class Simulation {
         checker_(environment_, parameters_, model_),
         injector_(cluster_),
         reader_(cluster_, checker_),
-        plain_writer_(cluster_, checker_) {
+        plain_writer_(cluster_, checker_),
+        planner_(cluster_, checker_) {
     cluster_.get_network().set_observer([this](NodeIndex sender,
                                                NodeIndex receiver, Lane lane,
                                                std::string_view message) {
@@ -53,8 +55,8 @@ class Simulation {
     }
     const Time end_time = finish_writers();
     const std::vector<Reading> history = read_history(end_time);
-    if (parameters_.profile == Profile::kLostLp ||
-        parameters_.profile == Profile::kLostControlDisks) {
+    planner_.verify_results({history.begin(), history.end()});
+    if (parameters_.exceeds_fault_model()) {
       exceed_fault_model();
       // No reading follows end_time, so all later answers can be checked too.
       checker_.verify_history(history, environment_.get_time());
@@ -92,6 +94,7 @@ class Simulation {
     };
     reader_.start_actions(draw_interval());
     plain_writer_.start_actions(draw_interval());
+    if (parameters_.runs_scenarios) planner_.start_actions(2 * draw_interval());
     for (std::uint32_t id = random_.draw_index(3U); id > 0; --id) {
       sources_.push_back(
           std::make_unique<HoldingSource>(cluster_, checker_, id));
@@ -133,6 +136,7 @@ class Simulation {
   Time finish_writers() {
     begin_phase("finishing");
     plain_writer_.stop_actions();
+    planner_.stop_submissions();
     for (const auto& source : sources_) source->stop_readings();
     wait_until("a holding source's readings were not acknowledged", [this] {
       return std::none_of(sources_.begin(), sources_.end(),
@@ -145,6 +149,8 @@ class Simulation {
     } else if (!sources_.empty() && random_.draw_one_in(16)) {
       sources_.front()->abandon_source();
     }
+    wait_until("a scenario did not finish",
+               [this] { return !planner_.has_unfinished_scenarios(); });
     wait_for_commit(
         std::max(environment_.get_time(), plain_writer_.get_last_time()));
     wait_until("the commit lag did not return below 2s", [this] {
@@ -175,39 +181,20 @@ class Simulation {
   // The cluster must stop and say why. The readers check its answers.
   void exceed_fault_model() {
     begin_phase("beyond the fault model");
-    const bool loses_lp = parameters_.profile == Profile::kLostLp;
-    const LpIndex lp = random_.draw_index(model_.partitioned.lp_count);
-    const auto replicas =
-        cluster_.find_newest_configuration().lps(lp).replicas();
-    std::vector<NodeIndex> nodes(replicas.begin(), replicas.end());
-    const NodeIndex voter_count = get_voter_count(parameters_.node_count);
-    if (!loses_lp) {
-      const NodeIndex first = random_.draw_index(voter_count);
-      nodes = {first, (first + 1) % voter_count, (first + 3) % voter_count};
-    }
-    FaultContext context{cluster_, random_};
-    std::vector<FaultEnd> fault_ends;
-    for (const NodeIndex node : nodes) {
-      environment_.write_trace(TraceLevel::kFaults, "erasing node {}", node);
-      fault_ends.push_back(begin_empty_disk(context, node));
-    }
+    const DataLoss loss = begin_data_loss(cluster_);
     const Time loss_time = environment_.get_time();
     environment_.run_for(random_.draw_log_uniform(kMillisecond, kSecond));
-    for (const FaultEnd& end : fault_ends) end();
+    loss.end();
     environment_.run_for(2 * parameters_.settings.grace_period() + kSecond);
 
     if (checker_.get_commit_point() > loss_time + checker_.get_clock_error()) {
-      report_stall("commit continued although three disks were erased");
+      report_stall("commit continued although data was lost");
     }
-    const bool loses_quorum =
-        std::all_of(nodes.begin(), nodes.end(),
-                    [&](NodeIndex node) { return node < voter_count; });
     wait_for_status("the status did not name what is lost",
                     [&](const pb::ClusterStatus& status) {
                       return !status.healthy() &&
                              status.holding_commit().find(
-                                 loses_quorum ? "control" : "LP") !=
-                                 std::string::npos;
+                                 loss.expected_cause) != std::string::npos;
                     });
   }
 
@@ -261,6 +248,8 @@ class Simulation {
   SimulationReport complete_report() {
     report_.fingerprint = environment_.get_fingerprint();
     report_.simulated_duration = environment_.get_time() - kSimulationStart;
+    report_.scenario_count = planner_.get_result_count();
+    report_.restarted_run_count = planner_.count_restarted_runs();
     report_.fault_count = injector_.get_fault_count();
     for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
       const NodeStatistics statistics =
@@ -280,6 +269,7 @@ class Simulation {
   FaultInjector injector_;
   Reader reader_;
   PlainWriter plain_writer_;
+  Planner planner_;
   std::vector<std::unique_ptr<HoldingSource>> sources_;
   SimulationReport report_;
 };

@@ -22,6 +22,8 @@ struct SimulationReport {
   std::uint64_t reading_count = 0;
   std::uint64_t rolled_back_count = 0;
   std::uint64_t remote_anti_message_count = 0;
+  std::uint64_t scenario_count = 0;
+  std::uint64_t restarted_run_count = 0;
 };
 
 // Runs a cluster under load and faults. The outcome depends only on the seed
