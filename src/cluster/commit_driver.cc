@@ -139,6 +139,9 @@ void CommitDriver::start_wave() {
   pb::Directive directive;
   directive.mutable_wave()->set_number(++wave_number_);
   directive.mutable_wave()->set_close_time(close_time_);
+  directive.mutable_wave()->set_has_lost_messages(
+      in_flight_since_ && context_.get_running_time() - *in_flight_since_ >
+                              2 * context_.get_heartbeat_interval());
   send_directive(Step::kWave, std::move(directive));
 }
 
@@ -146,6 +149,9 @@ void CommitDriver::finish_wave(const pb::Report& report) {
   report_ = report;
   const std::optional<Time> gvt =
       GvtReport{report.minimum_time(), report.in_flight_count()}.get_gvt();
+  in_flight_since_ =
+      gvt ? std::nullopt
+          : std::optional(in_flight_since_.value_or(step_start_time_));
   const Time final_time = gvt ? *gvt - 1 : commit_time_;
   record_delay(gvt && final_time < close_time_ ? report.minimum_node()
                                                : report.last_node());

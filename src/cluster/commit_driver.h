@@ -66,6 +66,8 @@ class CommitDriver {
   Time round_start_time_ = kLongAgo;
   std::uint64_t wave_number_ = 0;
   std::uint32_t round_wave_count_ = 0;
+  // The start of the first wave since the last one that gave a GVT.
+  std::optional<Time> in_flight_since_;
   Time commit_time_;
   Time announced_time_ = kMinTime;
   Time persisted_time_;

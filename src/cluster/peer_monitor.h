@@ -21,11 +21,18 @@ class PeerMonitor {
 
   // Must precede the first message to `peer` whose loss would stall the epoch.
   void watch_peer(NodeIndex peer);
+  // The same for a peer that others watch too. Only the link to it is this
+  // node's concern, so it is pinged only after probe_links.
+  void watch_link(NodeIndex peer) { linked_peers_.insert(peer); }
+  // Starts to watch the peers of watch_link, if a message may have been lost.
+  void probe_links();
+  // Notes a round trip with `peer`, which makes the next ping unnecessary.
+  void record_reply(NodeIndex peer);
   // Has no effect on a peer that is not watched.
   void suspect_peer(NodeIndex peer);
 
-  // `is_impaired`: this node's own disk is slow or nearly full.
-  void tick(bool is_impaired);
+  // `has_disk_problem`: this node's own disk is slow or full.
+  void tick(bool has_disk_problem);
 
   // False if this node is cut off or has missed a newer epoch.
   bool is_connected() const;
@@ -33,15 +40,24 @@ class PeerMonitor {
  private:
   struct Watch {
     Time reply_time = 0;
-    Time next_ping_time = 0;
+    Time ping_time = kLongAgo;
+    // A moving average over the pings.
+    Duration round_trip_time = 0;
+    // It is watched only until it answers one ping.
+    bool is_probe = false;
     bool has_newer_epoch = false;
   };
 
   void send_ping(NodeIndex peer);
+  void handle_ping_reply(NodeIndex peer, Time ping_time,
+                         const pb::PingReply& reply);
+  Duration get_slow_round_trip_time() const;
+  bool is_slow() const;
 
   const NodeContext& context_;
   const pb::Configuration& configuration_;
   std::map<NodeIndex, Watch> watches_;
+  std::set<NodeIndex> linked_peers_;
   std::set<NodeIndex> suspects_;
   Time next_complaint_time_ = 0;
   std::uint32_t complaint_count_ = 0;

@@ -112,10 +112,12 @@ void place_lps(const pb::Configuration& previous,
 TreePosition find_tree_position(const pb::Configuration& configuration,
                                 NodeIndex node) {
   std::vector<NodeIndex> order = {configuration.coordinator()};
-  // Nodes that may be slow or about to leave come last, as leaves.
+  // Control nodes, which have other work, and nodes that may be slow or about
+  // to leave come last, as leaves.
   for (const auto state :
        {pb::Member::ACTIVE, pb::Member::RELIEVED, pb::Member::DRAINED}) {
-    for (const pb::Member& member : configuration.members()) {
+    for (int index = configuration.members_size() - 1; index >= 0; --index) {
+      const pb::Member& member = configuration.members(index);
       if (member.state() == state && member.index() != order.front()) {
         order.push_back(member.index());
       }

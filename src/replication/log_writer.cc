@@ -80,6 +80,7 @@ void LogWriter::send_append(const std::vector<NodeIndex>& backups,
         lifetime_.guard_callback(
             [this, node, &write](const absl::StatusOr<pb::Empty>& reply) {
               if (!reply.ok()) return fail_writes(node, reply.status());
+              monitor_.record_reply(node);
               finish_copy(write);
             }));
   }

@@ -36,6 +36,13 @@ Epoch::Epoch(const NodeContext& context, NodeState& state,
 
 void Epoch::handle_directive(const pb::Directive& directive) {
   tree_.forward_directive(directive);
+  // A directive shows that the parent received the last report.
+  monitor_.record_reply(get_parent());
+  if (const Time now = context_.get_running_time();
+      directive.wave().has_lost_messages() && now >= next_probe_time_) {
+    next_probe_time_ = now + context_.get_failure_timeout();
+    monitor_.probe_links();
+  }
   ClusterView& view = state_.view;
   view.record_commit(get_number(), directive.commit_time());
   view.source_version = directive.source_version();
@@ -60,6 +67,11 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   active_->writer.await_durable([this](const absl::Status& status) {
     if (status.ok()) tree_.add_own_report({});
   });
+}
+
+void Epoch::handle_report(NodeIndex child, const pb::Report& report) {
+  monitor_.record_reply(child);
+  tree_.add_child_report(report);
 }
 
 void Epoch::handle_batch(NodeIndex sender, const pb::EventBatch& batch) {

@@ -33,9 +33,7 @@ class Epoch {
 
   // For a Wave or Persist step. The first one activates the epoch.
   void handle_directive(const pb::Directive& directive);
-  void handle_report(const pb::Report& report) {
-    tree_.add_child_report(report);
-  }
+  void handle_report(NodeIndex child, const pb::Report& report);
   void handle_batch(NodeIndex sender, const pb::EventBatch& batch);
   void handle_link_failure(NodeIndex peer) { monitor_.suspect_peer(peer); }
 
@@ -88,6 +86,7 @@ class Epoch {
   // A wave is answered after the next slice, which usually finishes its work.
   std::optional<std::uint64_t> unanswered_wave_;
   bool is_history_complete_ = false;
+  Time next_probe_time_ = 0;
 };
 
 }  // namespace twinwarp

@@ -95,7 +95,7 @@ void LiveTimeline::receive_batch(NodeIndex sender,
   // After a gap no GVT can be computed, and only a new epoch repairs that.
   std::uint64_t& received_count = received_counts_[sender];
   if (batch.sequence() != received_count) {
-    monitor_.watch_peer(sender);
+    monitor_.watch_link(sender);
     return monitor_.suspect_peer(sender);
   }
   ++received_count;
@@ -116,7 +116,7 @@ bool LiveTimeline::run_slice() {
     batch.set_epoch(epoch_);
     batch.set_sequence(sent_counts_[receiver]++);
     batch.set_messages(std::move(messages));
-    monitor_.watch_peer(receiver);
+    monitor_.watch_link(receiver);
     context_.messenger.send_message(receiver, batch);
   });
   return has_work;

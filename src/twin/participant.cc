@@ -48,9 +48,12 @@ void Participant::register_handlers() {
   Messenger& messenger = context_.messenger;
   messenger.register_receiver<pb::Directive>(
       [this](Peer, pb::Directive& directive) { handle_directive(directive); });
-  messenger.register_receiver<pb::Report>([this](Peer, pb::Report& report) {
-    if (Epoch* epoch = find_epoch(report.epoch())) epoch->handle_report(report);
-  });
+  messenger.register_receiver<pb::Report>(
+      [this](Peer peer, pb::Report& report) {
+        if (Epoch* epoch = find_epoch(report.epoch())) {
+          epoch->handle_report(peer.index, report);
+        }
+      });
   messenger.register_receiver<pb::EventBatch>(
       [this](Peer peer, pb::EventBatch& batch) {
         if (Epoch* epoch = find_epoch(batch.epoch())) {
