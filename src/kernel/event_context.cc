@@ -11,9 +11,6 @@ void EventContext::resize_state(std::size_t size) {
   if (size == get_state_size()) return;
   if (log_ != nullptr) log_->save_size(*state_, kStateHeaderSize + size);
   state_->resize_bytes(kStateHeaderSize + size);
-  if (log_ != nullptr && experiment::kCheckpointInterval == 1) {
-    log_->save_resized_state(*state_);
-  }
 }
 
 void EventContext::fail_object(std::uint32_t code) {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "kernel/event.h"
-#include "kernel/experiment.h"
 #include "kernel/huge_page_vector.h"
 #include "kernel/time_buckets.h"
 
@@ -38,8 +37,7 @@ class EventQueue {
     entry.slot = free_slots_.back();
     free_slots_.pop_back();
     pool_[entry.slot] = item;
-    if (!experiment::kUsesOnlyHeap &&
-        entry.time > buckets_.get_drained_time()) {
+    if (entry.time > buckets_.get_drained_time()) {
       buckets_.push_entry(entry);
     } else {
       push_to_heap(entry);

@@ -55,13 +55,9 @@ void redo_changes(ExecutionRecord& record, StateBuffer& state) {
 }
 
 void ExecutionLog::save_size(const StateBuffer& state, std::size_t new_size) {
-  if (experiment::kCheckpointInterval > 0) save_bytes(state, 0, 0);
-  if (experiment::kCheckpointInterval > 1) return;
-  is_resizing_ = true;
   if (new_size < state.get_size()) {
     save_bytes(state, new_size, state.get_size() - new_size);
   }
-  is_resizing_ = false;
   new (extend_record(sizeof(UndoEntry))) UndoEntry{
       UndoEntry::kResizeOffset, static_cast<std::uint32_t>(state.get_size())};
 }

@@ -8,7 +8,6 @@
 #include <span>
 #include <vector>
 
-#include "kernel/experiment.h"
 #include "kernel/state_buffer.h"
 #include "kernel/transmission.h"
 
@@ -86,15 +85,6 @@ class ExecutionLog {
   // Saves the `size` bytes at `offset` of `state`, before they are overwritten.
   void save_bytes(const StateBuffer& state, std::size_t offset,
                   std::size_t size) {
-    if (experiment::kCheckpointInterval > 0) {
-      if (cursor_ != record_start_ + sizeof(ExecutionRecord) && !is_resizing_)
-        return;
-      // Periodic saving only marks the record as having a change.
-      if (!is_resizing_ || experiment::kCheckpointInterval > 1) {
-        offset = 0;
-        size = experiment::kCheckpointInterval == 1 ? state.get_size() : 0;
-      }
-    }
     char* entry = extend_record(UndoEntry::get_entry_size(size));
     new (entry) UndoEntry{static_cast<std::uint32_t>(offset),
                           static_cast<std::uint32_t>(size)};
@@ -103,12 +93,6 @@ class ExecutionLog {
 
   // Saves what resizing `state` to `new_size` would lose.
   void save_size(const StateBuffer& state, std::size_t new_size);
-
-  void save_resized_state(const StateBuffer& state) {
-    is_resizing_ = true;
-    save_bytes(state, 0, state.get_size());
-    is_resizing_ = false;
-  }
 
   // The caller fills in the outputs.
   ExecutionRecord& finish_record(std::size_t output_count,
@@ -175,7 +159,6 @@ class ExecutionLog {
   template <typename Predicate>
   void release_chunks_if(Predicate should_release);
 
-  bool is_resizing_ = false;
   char* record_start_ = nullptr;
   char* cursor_ = nullptr;
   char* limit_ = nullptr;

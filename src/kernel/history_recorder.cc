@@ -46,7 +46,7 @@ void HistoryRecorder::record_states(Time from, Time to, ObjectTimeline& object,
     for (; !undone_.empty() && undone_.back()->event.time == time;
          undone_.pop_back()) {
       is_modified |= undone_.back()->change_size > 0;
-      object.redo_record(*undone_.back());
+      redo_changes(*undone_.back(), object.state);
     }
     if (is_modified) {
       sink.record_state(time, object.object, object.state.get_bytes());

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "kernel/execution_log.h"
-#include "kernel/periodic_history.h"
 #include "kernel/state_buffer.h"
 
 namespace twinwarp {
@@ -20,23 +19,17 @@ struct alignas(kCacheLineSize) ObjectTimeline {
                            std::vector<ExecutionRecord*>& undone) {
     RecordLink* link = &latest;
     for (; should_undo(*link); link = &link->record->previous) {
-      if (periodic == nullptr) undo_changes(*link->record, state);
+      undo_changes(*link->record, state);
       undone.push_back(link->record);
     }
-    if (periodic != nullptr) periodic->undo_events(undone.size(), state);
     return *link;
   }
 
   // The inverse of rewind_state.
   void restore_state(std::vector<ExecutionRecord*>& undone) {
     for (; !undone.empty(); undone.pop_back()) {
-      redo_record(*undone.back());
+      redo_changes(*undone.back(), state);
     }
-  }
-
-  void redo_record(ExecutionRecord& record) {
-    if (periodic == nullptr) return redo_changes(record, state);
-    periodic->redo_event(record.event, state);
   }
 
   // Requires: time >= the committed time.
@@ -54,9 +47,6 @@ struct alignas(kCacheLineSize) ObjectTimeline {
   ObjectIndex object = 0;
   // The number of its queued events that are cancelled or have held outputs.
   std::uint32_t annotation_count = 0;
-  std::unique_ptr<PeriodicHistory> periodic =
-      experiment::kCheckpointInterval > 1 ? std::make_unique<PeriodicHistory>()
-                                          : nullptr;
 };
 
 }  // namespace twinwarp

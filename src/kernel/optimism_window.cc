@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "kernel/experiment.h"
-
 namespace twinwarp {
 namespace {
 
 // The effect of a width shows in GVT only after two waves.
 constexpr std::uint64_t kMinSampleWaveCount = 2;
+// The window does not limit progress if GVT needs more waves to cross it.
+constexpr double kMaxWavesPerWindow = 6;
 constexpr double kMaxWidth = 1e17;
 
 }  // namespace
@@ -21,10 +21,6 @@ OptimismWindow::OptimismWindow(Time start_time, double target_rollback_ratio)
 void OptimismWindow::record_wave(Time gvt, std::uint64_t executed_count,
                                  std::uint64_t rolled_back_count) {
   gvt_ = gvt;
-  if (experiment::kFixedWindowSeconds > 0) {
-    width_ = experiment::kFixedWindowSeconds * kSecond;
-    return;
-  }
   if (++sample_wave_count_ < kMinSampleWaveCount || gvt == sample_start_.gvt) {
     return;
   }
@@ -39,7 +35,7 @@ void OptimismWindow::record_wave(Time gvt, std::uint64_t executed_count,
       std::max(1 - rollback_ratio / target_rollback_ratio_, -1.0);
   if (headroom < 0) {
     width_ *= 1 + headroom / 4;
-  } else if (width_ < experiment::kMaxWavesPerWindow * advance_per_wave) {
+  } else if (width_ < kMaxWavesPerWindow * advance_per_wave) {
     // Without any rollback so far, the time scale is still being searched.
     width_ = rolled_back_count == 0 ? 2 * std::max(width_, advance_per_wave)
                                     : width_ * (1 + headroom / 4);

@@ -10,7 +10,7 @@ Prefetcher::Prefetcher(const Model& model,
   for (std::uint32_t index = 0; index < states.size(); ++index) {
     std::optional<AccessHint> hint =
         model.get_access_hint(states[index].object);
-    if (!hint || experiment::kPrefetchLevel < 2) {
+    if (!hint) {
       hints_.clear();
       return;
     }

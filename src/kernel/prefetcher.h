@@ -26,7 +26,7 @@ class Prefetcher {
                                               const QueueEntry* first,
                                               const Object* objects) const {
     const std::span<const QueueEntry> run = queue.get_sorted_run();
-    if (first != run.data() || experiment::kPrefetchLevel == 0) return;
+    if (first != run.data()) return;
     if (run.size() > kEventDistance) {
       const QueueEntry& entry = run[kEventDistance];
       prefetch_bytes<sizeof(Item)>(&queue.get_item(entry));

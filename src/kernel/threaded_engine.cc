@@ -8,13 +8,13 @@
 #include <utility>
 
 #include "base/check.h"
-#include "kernel/experiment.h"
 #include "kernel/huge_page_vector.h"
 #include "kernel/optimism_window.h"
 
 namespace twinwarp {
 namespace {
 
+constexpr std::size_t kEventsPerPoll = 512;
 constexpr double kTargetRollbackRatio = 0.05;
 
 // The batches sent to one worker, stored back to back in a buffer that is
@@ -114,7 +114,7 @@ class ThreadedEngine::Implementation {
       const std::uint64_t wave = wave_.load(std::memory_order_acquire);
       worker.inbox.deliver_batches(engine);
       const std::size_t event_count = engine.run_events(
-          horizon_.load(std::memory_order_relaxed), experiment::kEventsPerPoll);
+          horizon_.load(std::memory_order_relaxed), kEventsPerPoll);
       engine.flush_batch_views(
           [&](WorkerIndex receiver, std::string_view batch) {
             workers_[receiver].inbox.add_batch(self, batch);

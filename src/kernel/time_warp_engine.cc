@@ -37,7 +37,6 @@ TimeWarpEngine::Implementation::Implementation(
       committed_time_(snapshot.time),
       reading_digest_(snapshot.reading_digest) {
   TWINWARP_CHECK(owners_->size() == model.get_object_count());
-  PeriodicHistory::model = &model;
   objects_.reserve(snapshot.objects.size());
   for (const ObjectState& state : snapshot.objects) {
     TWINWARP_CHECK((*owners_)[state.object] == self);

@@ -115,10 +115,6 @@ TimeWarpEngine::Implementation::execute_handler(const Transmission& event,
                                                 std::uint32_t index,
                                                 RecordLink& link) {
   log_.start_record(event, link);
-  if (objects_[index].periodic != nullptr) {
-    objects_[index].periodic->append_event(event, objects_[index].state,
-                                           committed_time_);
-  }
   invoke_handler(model_, event, objects_[index].state,
                  link.time == event.time ? link.record->send_count : 0,
                  context_);

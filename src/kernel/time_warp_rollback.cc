@@ -55,14 +55,12 @@ void TimeWarpEngine::Implementation::execute_with_rollback(
   if (options_.verifies_rollback) verify_rollback(event, index, link);
   ExecutionRecord& record = execute_handler(event, index, link);
   ++statistics_.executed_count;
-  if (experiment::kKeepsLaterExecutions && record.change_size == 0 &&
-      record.output_count == 0) {
+  if (record.change_size == 0 && record.output_count == 0) {
     // The later executions would repeat exactly, so they stay valid.
     object.restore_state(undone_);
   } else {
     object.latest = link;
-    requeue_undone_events(index, !options_.cancels_aggressively &&
-                                     !experiment::kCancelsAggressively);
+    requeue_undone_events(index, !options_.cancels_aggressively);
   }
 
   HeldOutputs& held_outputs = annotation.held_outputs;
@@ -158,8 +156,7 @@ void TimeWarpEngine::Implementation::apply_anti_message(
           return undone_.empty() || undone_.back() != link.record;
         },
         undone_);
-    requeue_undone_events(index, !options_.cancels_aggressively &&
-                                     !experiment::kCancelsAggressively);
+    requeue_undone_events(index, !options_.cancels_aggressively);
     break;
   }
 

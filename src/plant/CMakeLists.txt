@@ -16,5 +16,3 @@ set_target_properties(twinwarp_plant PROPERTIES
 set_source_files_properties(
   availability.cc flow.cc jobs.cc plant_model.cc routing.cc
   PROPERTIES UNITY_GROUP handler)
-add_executable(kernel_experiment experiment_main.cc)
-target_link_libraries(kernel_experiment PRIVATE twinwarp_phold twinwarp_plant)
