@@ -136,6 +136,8 @@ pb::ClusterStatus Coordinator::get_status() const {
     *status.add_sources() = std::move(source);
   }
   if (!driver_ || !driver_->get_report()) {
+    // Whoever waits for 0 before stopping a node must keep waiting.
+    status.set_missing_segment_count(context_.model.lp_count);
     status.set_holding_commit(
         problem_.empty()
             ? fmt::format("epoch {} is being recovered", proposer_.get_ballot())
