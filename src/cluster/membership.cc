@@ -329,8 +329,8 @@ void Membership::evict_broken_links(bool is_blocked) {
     // tries the other end.
     const auto get_priority = [&](const auto& entry) {
       const auto& [candidate, degree] = entry;
-      return std::tuple(is_blocked ? -nodes_[candidate].absent_since : 0, degree,
-                        candidate);
+      return std::tuple(is_blocked ? -nodes_[candidate].absent_since : 0,
+                        degree, candidate);
     };
     const NodeIndex index =
         std::ranges::max_element(degrees, {}, get_priority)->first;
@@ -397,13 +397,18 @@ std::map<NodeIndex, pb::Member::State> Membership::choose_states(
       ++active_count;
     }
   }
-  for (const auto reserve : {pb::Member::DRAINED, pb::Member::RELIEVED}) {
-    for (auto& [index, state] : states) {
-      if (state == reserve && active_count < context_.get_replica_count()) {
-        state = pb::Member::ACTIVE;
-        ++active_count;
-      }
+  // Nodes without LPs are the reserve: impaired ones last, drained ones first.
+  std::vector<std::tuple<bool, bool, NodeIndex>> reserve;
+  for (const auto& [index, state] : states) {
+    if (state == pb::Member::DRAINED || state == pb::Member::RELIEVED) {
+      reserve.emplace_back(is_impaired(nodes_.at(index)),
+                           state == pb::Member::RELIEVED, index);
     }
+  }
+  std::ranges::sort(reserve);
+  for (const auto& entry : reserve) {
+    if (active_count++ >= context_.get_replica_count()) break;
+    states[std::get<NodeIndex>(entry)] = pb::Member::ACTIVE;
   }
   return states;
 }
