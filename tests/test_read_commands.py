@@ -4,9 +4,11 @@ import contextlib
 import http.server
 import json
 import threading
+import time
 
 import pytest
 
+from api_contract import SECOND, ApiClient, create_reading
 from local_cluster import parse_time, run_twinwarp, run_twinwarp_json
 
 
@@ -43,9 +45,10 @@ def serve_history_without_a_reading(cluster):
 
 
 def test_verify_replays_all_history_or_an_interval(fed_cluster):
-    times = [reading["time"] for reading in export_readings(fed_cluster)]
-    assert len(times) > 1000 and times == sorted(times)
     whole = run_twinwarp_json("verify", "--url", fed_cluster.urls[1])
+    readings = export_readings(fed_cluster, "--to", whole["time"])
+    times = [reading["time"] for reading in readings]
+    assert len(times) > 1000 and times == sorted(times)
     assert whole["cluster_digest"] == whole["replay_digest"]
     assert whole["reading_count"] == len(times)
 
@@ -97,3 +100,24 @@ def test_error_names_the_cause(cluster, arguments, expected):
     result = run_twinwarp(*arguments, "--url", cluster.url, check=False)
     assert result.returncode != 0 and result.stdout == ""
     assert expected in result.stderr
+
+
+def test_export_is_complete_if_a_few_of_many_lps_are_busy(start_cluster, tmp_path):
+    plant = tmp_path / "plant.json"
+    run_twinwarp("generate", "--objects", 600, "--lps", 300, "--output", plant)
+    cluster = start_cluster(plant=plant, node_count=1)
+    sensors = cluster.get_json("/v1/sensors")["sensors"]
+    names = [sensor["name"] for sensor in sensors if sensor["kind"] == "analog"]
+    start = time.time_ns() + 5 * SECOND
+    # The busy sensors exceed an equal share of a window, and a segment's limit.
+    readings = [
+        create_reading(name, start + index // 3, index, sequence=index)
+        for index, name in enumerate([names[0]] * 25_000 + [names[-1]] * 5000 + names)
+    ]
+    assert ApiClient(cluster).post_readings(readings).status == 200
+    cluster.wait_for_commit(start + len(readings))
+
+    exported = export_readings(cluster)
+    times = [line["time"] for line in exported]
+    assert times == sorted(times)
+    assert sorted(line["value"] for line in exported) == list(range(len(readings)))

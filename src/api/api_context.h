@@ -34,6 +34,7 @@ struct ApiContext {
                      Callback<PlantAnswer> done)>
       query_forecast;
   Quota queried_objects{kMaxQueriedObjectCount};
+  Quota exported_readings{kMaxExportedReadingCount};
 };
 
 }  // namespace twinwarp

@@ -1,9 +1,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
-#include <iterator>
 #include <limits>
+#include <numeric>
 
 #include "api/plain_codec.h"
 #include "api/request_parsing.h"
@@ -15,14 +14,12 @@
 namespace twinwarp {
 namespace {
 
-// A window holds about this many readings at most, whatever their rate.
-constexpr std::uint32_t kMaxWindowReadingCount = 1'000'000;
+// The LPs of one query share this many readings equally, whatever their rate.
+constexpr std::size_t kMaxQueryReadingCount = 1'000'000;
 // For one segment, which the protocol thread packs in one step.
-constexpr std::uint32_t kMaxSegmentReadingCount = 20'000;
+constexpr std::size_t kMaxSegmentReadingCount = 20'000;
 constexpr Duration kMaxWindowLength = 30 * kSecond;
 constexpr std::size_t kChunkReadingCount = 4096;
-// No export starts while the others hold this many readings.
-constexpr std::size_t kMaxHeldReadingCount = 1'500'000;
 constexpr int kMaxAttemptCount = 10;
 constexpr Duration kRetryDelay = 200 * kMillisecond;
 
@@ -58,6 +55,15 @@ std::string pack_window(const plant::PlantDefinition& plant,
   return encode_record(complete_through) + columns.SerializeAsString();
 }
 
+// Returns the time through which the results of one LP are complete.
+Time get_complete_time(const std::vector<std::string>& segments) {
+  Time time = kMaxTime;
+  for (const std::string& segment : segments) {
+    time = std::min(time, decode_record<Time>(segment));
+  }
+  return time;
+}
+
 struct Window {
   // In ReadingOrder.
   std::vector<Reading> readings;
@@ -67,9 +73,7 @@ struct Window {
 Window merge_window(const HistoryResult& lps, Time end_time) {
   Window window{.end_time = end_time};
   for (const auto& segments : lps) {
-    for (const std::string& segment : segments) {
-      window.end_time = std::min(window.end_time, decode_record<Time>(segment));
-    }
+    window.end_time = std::min(window.end_time, get_complete_time(segments));
   }
   for (const auto& segments : lps) {
     for (const std::string& segment : segments) {
@@ -102,22 +106,27 @@ std::string format_lines(const plant::PlantDefinition& plant,
   return lines;
 }
 
+struct ExportSelection {
+  std::vector<LpIndex> lps;
+  ReadingFilter filter;
+};
+
 // Produces the chunks of GET /v1/readings, holding one window at a time.
 class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
  public:
-  ReadingExport(ApiContext& context, HistoryQuery query,
-                std::shared_ptr<std::size_t> held_reading_count)
+  ReadingExport(ApiContext& context, ExportSelection selection,
+                Interval interval, Quota::Reservation reservation)
       : context_(context),
-        query_(std::move(query)),
-        end_time_(query_.to),
-        held_reading_count_(std::move(held_reading_count)) {}
-
-  ~ReadingExport() { set_readings({}); }
+        selection_(std::move(selection)),
+        remaining_(interval),
+        reservation_(std::move(reservation)) {}
 
   void read_chunk(const Callback<std::string>& done) {
     if (offset_ == readings_.size()) {
-      set_readings({});
-      return query_.from == end_time_ ? done("") : read_window(1, done);
+      readings_ = {};
+      offset_ = 0;
+      if (remaining_.from == remaining_.to) return done("");
+      return read_window(selection_.lps, 1, done);
     }
     const auto chunk = std::span(readings_).subspan(
         offset_, std::min(kChunkReadingCount, readings_.size() - offset_));
@@ -131,67 +140,95 @@ class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
   }
 
  private:
-  void set_readings(std::vector<Reading> readings) {
-    *held_reading_count_ += readings.size() - readings_.size();
-    readings_ = std::move(readings);
-    offset_ = 0;
+  Time get_window_end() const {
+    return std::min(remaining_.to, remaining_.from + window_length_);
   }
 
-  void read_window(int attempt, const Callback<std::string>& done) {
-    query_.to = std::min(end_time_, query_.from + window_length_);
+  void read_window(const std::vector<LpIndex>& lps, int attempt,
+                   const Callback<std::string>& done) {
+    ReadingFilter filter = selection_.filter;
+    filter.max_count = std::clamp<std::size_t>(
+        kMaxQueryReadingCount / lps.size(), 1, kMaxSegmentReadingCount);
     context_.service.query_history(
-        query_, [self = shared_from_this(), attempt,
-                 done](absl::StatusOr<HistoryResult> lps) {
-          if (lps.ok()) return self->accept_window(*std::move(lps), done);
+        {"readings", encode_record(filter), remaining_.from, get_window_end(),
+         lps},
+        [self = shared_from_this(), lps, attempt,
+         done](absl::StatusOr<HistoryResult> results) {
+          if (results.ok())
+            return self->accept_results(lps, *std::move(results), done);
           // Before the first chunk, the client gets 503 and can ask elsewhere.
-          if (!absl::IsUnavailable(lps.status()) || !self->has_started_ ||
+          if (!absl::IsUnavailable(results.status()) || !self->has_started_ ||
               attempt == kMaxAttemptCount) {
-            return done(lps.status());
+            return done(results.status());
           }
-          self->context_.workers.run_after(kRetryDelay, [self, attempt, done] {
-            self->read_window(attempt + 1, done);
-          });
+          self->context_.workers.run_after(
+              kRetryDelay, [=] { self->read_window(lps, attempt + 1, done); });
         });
   }
 
-  void accept_window(HistoryResult lps, const Callback<std::string>& done) {
+  // A few busy LPs would shorten the window of all, so they are read again,
+  // each with a larger share.
+  void accept_results(const std::vector<LpIndex>& lps, HistoryResult results,
+                      const Callback<std::string>& done) {
+    const auto is_complete = [](const std::vector<std::string>& segments) {
+      return get_complete_time(segments) == kMaxTime;
+    };
+    const bool repeats_query =
+        lps.size() > kMaxQueryReadingCount / kMaxSegmentReadingCount &&
+        2 * std::ranges::count_if(results, is_complete) > std::ssize(lps);
+    std::vector<LpIndex> busy_lps;
+    for (std::size_t index = 0; index < lps.size(); ++index) {
+      if (repeats_query && !is_complete(results[index])) {
+        busy_lps.push_back(lps[index]);
+      } else {
+        results_.push_back(std::move(results[index]));
+      }
+    }
+    if (!busy_lps.empty()) return read_window(busy_lps, 1, done);
     context_.workers.run_task(
-        [lps = std::move(lps), end_time = query_.to] {
-          return merge_window(lps, end_time);
+        [results = std::exchange(results_, {}), end_time = get_window_end()] {
+          return merge_window(results, end_time);
         },
         [self = shared_from_this(), done](Window window) {
-          const Duration length = window.end_time - self->query_.from;
-          self->window_length_ =
-              std::min(length + length / 4 + kMillisecond, kMaxWindowLength);
-          if (window.readings.size() < kChunkReadingCount) {
-            self->window_length_ = kMaxWindowLength;
-          }
-          self->query_.from = window.end_time;
-          self->set_readings(std::move(window.readings));
+          self->accept_window(std::move(window));
           self->read_chunk(done);
         });
   }
 
+  void accept_window(Window window) {
+    const Duration length = window.end_time - remaining_.from;
+    window_length_ = std::min(
+        kMaxWindowLength,
+        window.end_time == get_window_end() &&
+                window.readings.size() < kChunkReadingCount
+            ? kMaxWindowLength
+            : std::max(length + length / 4 + kMillisecond, window_length_ / 4));
+    remaining_.from = window.end_time;
+    readings_ = std::move(window.readings);
+  }
+
   ApiContext& context_;
-  // Of the current or next window.
-  HistoryQuery query_;
-  const Time end_time_;
-  const std::shared_ptr<std::size_t> held_reading_count_;
+  const ExportSelection selection_;
+  // What has yet to be read into readings_.
+  Interval remaining_;
+  const Quota::Reservation reservation_;
   Duration window_length_ = kMaxWindowLength;
+  // Of the window that is being read.
+  HistoryResult results_;
   std::vector<Reading> readings_;
   // The first of readings_ that has not been sent.
   std::size_t offset_ = 0;
   bool has_started_ = false;
 };
 
-absl::StatusOr<HistoryQuery> create_export_query(const ApiContext& context,
-                                                 const HttpRequest& request) {
+absl::StatusOr<ExportSelection> parse_export_selection(
+    const ApiContext& context, const HttpRequest& request) {
   const PartitionedModel& model = context.service.get_model();
-  HistoryQuery query{.function = "readings"};
-  ReadingFilter filter;
+  ExportSelection selection;
+  ReadingFilter& filter = selection.filter;
   if (const auto name = request.find_query("object")) {
     TWINWARP_ASSIGN_OR_RETURN(filter.object, resolve_object(context, *name));
-    query.lps = {model.object_lps[filter.object]};
+    selection.lps = {model.object_lps[filter.object]};
   }
   if (const auto name = request.find_query("sensor")) {
     const auto sensor = plant::find_sensor(context.plant, *name);
@@ -200,13 +237,13 @@ absl::StatusOr<HistoryQuery> create_export_query(const ApiContext& context,
           fmt::format("sensor={} is not in the plant", quote_text(*name)));
     }
     filter.sensor = *sensor;
-    query.lps = {model.get_sensor_lp(*sensor)};
+    selection.lps = {model.get_sensor_lp(*sensor)};
   }
-  filter.max_count = std::clamp(
-      kMaxWindowReadingCount / (query.lps.empty() ? model.lp_count : 1), 1U,
-      kMaxSegmentReadingCount);
-  query.argument = encode_record(filter);
-  return query;
+  if (selection.lps.empty()) {
+    selection.lps.resize(model.lp_count);
+    std::iota(selection.lps.begin(), selection.lps.end(), 0);
+  }
+  return selection;
 }
 
 // Answers 200 only once the first chunk exists.
@@ -221,24 +258,22 @@ void start_export(const std::shared_ptr<ReadingExport>& source,
       }));
 }
 
-absl::Status get_readings(
-    ApiContext& context, const std::shared_ptr<std::size_t>& held_reading_count,
-    HttpRequest& request, const Responder& responder) {
-  TWINWARP_ASSIGN_OR_RETURN(HistoryQuery query,
-                            create_export_query(context, request));
-  if (*held_reading_count > kMaxHeldReadingCount) {
-    return absl::UnavailableError(
-        fmt::format("other exports from this node hold more than {} readings",
-                    kMaxHeldReadingCount));
+absl::Status get_readings(ApiContext& context, HttpRequest& request,
+                          const Responder& responder) {
+  TWINWARP_ASSIGN_OR_RETURN(const ExportSelection selection,
+                            parse_export_selection(context, request));
+  const auto reservation = context.exported_readings.reserve_amount(std::min(
+      kMaxQueryReadingCount, selection.lps.size() * kMaxSegmentReadingCount));
+  if (!reservation) {
+    return absl::UnavailableError(fmt::format(
+        "the exports in progress on this node may already hold {} readings",
+        kMaxExportedReadingCount));
   }
   return confirm_interval(
       context, request, kMaxTime, responder,
-      [&context, query, held_reading_count,
-       responder](Interval interval) mutable {
-        query.from = interval.from;
-        query.to = interval.to;
-        start_export(std::make_shared<ReadingExport>(context, std::move(query),
-                                                     held_reading_count),
+      [&context, selection, reservation, responder](Interval interval) {
+        start_export(std::make_shared<ReadingExport>(context, selection,
+                                                     interval, reservation),
                      responder);
       });
 }
@@ -272,8 +307,7 @@ void add_export_routes(ApiContext& context) {
        .pattern = "/v1/readings",
        .role = Role::kRead,
        .query_parameters = {"from", "to", "sensor", "object"},
-       .handler = std::bind_front(get_readings, std::ref(context),
-                                  std::make_shared<std::size_t>(0))});
+       .handler = bind_context(context, get_readings)});
 
   register_snapshot_function(
       context, "snapshot",
