@@ -66,7 +66,7 @@ def test_speculative_reads_are_labeled(line_api):
 
 def test_summary_conserves_parts_and_is_equal_on_all_nodes(line_api, fault_time):
     start_time = line_api.get_json("/v1/status")["start_time"]
-    for at in (start_time, fault_time):
+    for at in (start_time, fault_time - 1):
         summaries = [line_api.get_json("/v1/summary", at=at, node=i) for i in range(5)]
         assert summaries == summaries[:1] * 5
         parts = summaries[0]["parts"]
@@ -120,7 +120,9 @@ def test_body_is_traced_while_present_and_after_it_has_left(line_api, fault_time
 
     later = line_api.get_json(f"/v1/parts/{body['id']}")
     assert not later["present"]
-    assert later["locations"][-1] == trace["locations"][-1]
+    assert later["locations"] == trace["locations"]
+    departure = arrivals[0] + 300 * MILLISECOND
+    assert departure - MILLISECOND <= parse_time(later["last_seen"]) < departure
 
 
 def test_catalogs_describe_the_plant(line_api, fault_time):

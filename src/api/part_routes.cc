@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "api/plain_codec.h"
 #include "api/request_parsing.h"
 #include "api/routes.h"
+#include "plant/part_id.h"
 #include "plant/parts.h"
 
 namespace twinwarp {
@@ -15,11 +17,12 @@ using nlohmann::json;
 
 constexpr std::uint64_t kDefaultLocationCount = 100;
 constexpr std::uint64_t kMaxLocationCount = 2000;
-// A part that has left is looked for at times this far back, doubling.
+// A part that has left, and whose ID does not tell when it entered, is looked
+// for at times this far back, doubling.
 constexpr Duration kFirstLookback = 15 * kSecond;
 constexpr Duration kMaxLookback = 36 * kHour;
 // Then the last time at which it was present is narrowed down to this.
-constexpr Duration kLastSeenPrecision = kSecond;
+constexpr Duration kLastSeenPrecision = kMillisecond;
 
 // Precedes the JSON of a location.
 struct LocationHeader {
@@ -35,6 +38,17 @@ std::string locate_part(const plant::PlantDefinition& plant,
   return encode_record(LocationHeader{location->arrival_time,
                                       location->previous_object}) +
          serialize_json(plant::convert_to_json(plant, *location));
+}
+
+// Returns the number of parts that have left the object in `argument`.
+std::string count_departures(const plant::PlantDefinition& plant,
+                             const Snapshot& snapshot,
+                             std::string_view argument) {
+  const auto state =
+      std::ranges::find(snapshot.objects, decode_record<ObjectIndex>(argument),
+                        &ObjectState::object);
+  return encode_record(
+      plant::count_parts(plant, {.objects = {*state}}).handoff_count);
 }
 
 // Finds a part in the whole plant, then follows its previous locations, each of
@@ -87,7 +101,45 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     if (answer.commit_point) limit_ = 1;
     if (!location.empty()) return extend_trail(answer, std::move(location));
     if (answer.commit_point) return send_not_found();
-    continue_search();
+    const auto id = plant::PartId::parse_text(id_);
+    if (!id) return send_not_found();
+    if (!id->is_generated() ||
+        id->get_origin() >= context_.plant.objects.size()) {
+      return continue_search();
+    }
+    const Time start_time = context_.service.get_genesis().start_time();
+    const bool is_initial_part =
+        context_.plant.objects[id->get_origin()].type !=
+        plant::ObjectType::kSource;
+    find_entry(*id, start_time - 1, is_initial_part ? start_time : time_);
+  }
+
+  // Bisects (`before`, `after`] for the time at which a source, which numbers
+  // its parts consecutively, released the part. Reads only that source's LP.
+  void find_entry(const plant::PartId& id, Time before, Time after) {
+    if (after - before == 1) {
+      return query_location({.time = after}, {}, &PartTracer::handle_entry);
+    }
+    const Time middle = std::midpoint(before, after);
+    query_plant(context_, {.time = middle},
+                create_object_query(context_, "departures", id.get_origin()),
+                [=, self = shared_from_this()](
+                    const absl::StatusOr<PlantAnswer>& answer) {
+                  if (!answer.ok() && !absl::IsOutOfRange(answer.status())) {
+                    return self->handle_error(answer.status());
+                  }
+                  const bool has_entered =
+                      answer.ok() &&
+                      decode_record<std::uint64_t>(answer->results.at(0)) >
+                          id.get_serial_number();
+                  self->find_entry(id, has_entered ? before : middle,
+                                   has_entered ? middle : after);
+                });
+  }
+
+  void handle_entry(const PlantAnswer& answer, std::string location) {
+    if (location.empty()) return continue_search();
+    handle_probe(answer, std::move(location));
   }
 
   void continue_search() {
@@ -180,6 +232,9 @@ absl::Status get_part(ApiContext& context, HttpRequest& request,
 void add_part_routes(ApiContext& context) {
   register_snapshot_function(
       context, "part", std::bind_front(locate_part, std::cref(context.plant)));
+  register_snapshot_function(
+      context, "departures",
+      std::bind_front(count_departures, std::cref(context.plant)));
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/parts/{id}",
                             .role = Role::kRead,
