@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -10,6 +11,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr std::size_t kMaxRowCount = 16;
+
 struct StatusOptions {
   ClientOptions client;
   bool prints_json = false;
@@ -19,30 +22,51 @@ std::string get_text(const json& object, const char* field) {
   return object.at(field).get<std::string>();
 }
 
+// Returns the first kMaxRowCount of `rows` by descending `get_priority`.
+template <typename Function>
+std::vector<json> select_rows(std::vector<json> rows, Function get_priority) {
+  std::ranges::stable_sort(rows, std::greater(), get_priority);
+  rows.resize(std::min(rows.size(), kMaxRowCount));
+  return rows;
+}
+
+void print_omitted_count(const json& rows) {
+  if (rows.size() <= kMaxRowCount) return;
+  fmt::print("and {} more; --json lists all\n", rows.size() - kMaxRowCount);
+}
+
 void print_nodes(const json& status) {
   constexpr std::string_view kRow = "{:>5}  {:<9} {:<12} {:>9} {:>9}  {}\n";
   fmt::print(kRow, "NODE", "STATE", "ROLE", "PRIMARIES", "REPLICAS", "URL");
-  for (const json& node : status.at("nodes")) {
+  const auto is_inactive = [](const json& node) {
+    return node.at("state") != "active";
+  };
+  for (const json& node : select_rows(status.at("nodes"), is_inactive)) {
     const char* role = node.at("voter") == true ? "voter" : "-";
     if (node.at("index") == status.at("coordinator")) role = "coordinator";
     fmt::print(kRow, node.at("index").dump(), get_text(node, "state"), role,
                node.at("primary_count").dump(), node.at("replica_count").dump(),
                get_text(node, "url"));
   }
+  print_omitted_count(status.at("nodes"));
 }
 
 void print_sources(const json& sources) {
   constexpr std::string_view kRow = "{:<24} {:<12} {:<8} {:>10}\n";
   fmt::print(kRow, "SOURCE", "STATE", "HOLDING", "LAG");
-  for (const json& source : sources) {
+  const auto get_lag = [](const json& source) {
+    return source.at("lag_seconds").get<double>();
+  };
+  for (const json& source : select_rows(sources, get_lag)) {
     fmt::print(kRow, get_text(source, "name"), get_text(source, "state"),
                source.at("holding") == true ? "yes" : "no",
-               fmt::format("{:.3f}s", source.at("lag_seconds").get<double>()));
+               fmt::format("{:.3f}s", get_lag(source)));
   }
+  print_omitted_count(sources);
 }
 
 void print_status(const json& status) {
-  fmt::print("{}, commit lag {:.3f}s: {}\n",
+  fmt::print("{}, commit lag {:.3f}s, limited by: {}\n",
              status.at("healthy") == true ? "healthy" : "UNHEALTHY",
              status.at("commit_lag_seconds").get<double>(),
              get_text(status, "holding_commit"));

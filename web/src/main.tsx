@@ -65,7 +65,7 @@ function HealthLine({ data, error }: Resource<ClusterStatus>): VNode {
   return (
     <p class="health" title={data.holding_commit}>
       <b class={`badge ${health}`}>{health}</b>
-      commit lag {formatDuration(data.commit_lag_seconds)}:{" "}
+      commit lag {formatDuration(data.commit_lag_seconds)}, limited by:{" "}
       {data.holding_commit}
     </p>
   );

@@ -8,9 +8,12 @@ import {
 import { STATUSES } from "./statuses";
 import type { Viewport } from "./viewport";
 
-const MIN_LINK_PITCH_PIXELS = 20;
+const MIN_LINK_PITCH_PIXELS = 10;
 const MIN_NAME_PITCH_PIXELS = 90;
 const MIN_AREA_NAME_PIXELS = 50;
+const DOWN_INDEX = STATUSES.findIndex(({ name }) => name === "down");
+// Drawn flat, so that the stations stand out.
+const TRANSPORT_TYPES = new Set(["conveyor", "transfer", "agv"]);
 const TEXT_COLOR = "#1f2933";
 const LINE_COLOR = "#b6bfca";
 const SELECTION_COLOR = "#0b57d0";
@@ -68,7 +71,7 @@ export class MapRenderer {
   }
 
   private get objectSize(): number {
-    return Math.round(Math.min(0.7 * this.viewport.pitch, 26));
+    return Math.round(Math.min(0.55 * this.viewport.pitch, 26));
   }
 
   private drawArea({ name, bounds, objectIndexes }: Area, counts: number[]) {
@@ -100,6 +103,15 @@ export class MapRenderer {
       context.fillRect(left, y + nameHeight, barWidth, height - nameHeight);
       left += barWidth;
     });
+    // A few stopped objects are too narrow to see in the bar.
+    const downCount = counts[DOWN_INDEX];
+    if (!hasName || downCount === 0 || height < 44) return;
+    const label = `${downCount} down`;
+    const labelWidth = context.measureText(label).width + 8;
+    context.fillStyle = STATUSES[DOWN_INDEX].color;
+    context.fillRect(x + 3, y + height - 19, labelWidth, 16);
+    context.fillStyle = "white";
+    context.fillText(label, x + 7, y + height - 7);
   }
 
   private drawLinks(indexes: number[]): void {
@@ -129,9 +141,16 @@ export class MapRenderer {
       context.fillStyle = color;
       for (const index of indexes) {
         if (this.state.statusIndexes[index] !== status) continue;
-        const { x, y } = viewport.convertToPixels(geometry.objects[index]);
+        const object = geometry.objects[index];
+        const { x, y } = viewport.convertToPixels(object);
+        const height = TRANSPORT_TYPES.has(object.type) ? size >> 1 : size;
         // Whole pixels need no antialiasing.
-        context.fillRect((x - size / 2) | 0, (y - size / 2) | 0, size, size);
+        context.fillRect(
+          (x - size / 2) | 0,
+          (y - height / 2) | 0,
+          size,
+          height,
+        );
       }
     });
   }

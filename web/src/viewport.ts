@@ -6,7 +6,7 @@ const MAX_PITCH_PIXELS = 130;
 const MIN_OBJECT_PITCH_PIXELS = 7;
 // The most that the overview stretches one axis against the other.
 const MAX_STRETCH = 12;
-const MARGIN_PIXELS = 40;
+const MARGIN_PIXELS = 56;
 
 /**
  * Maps meters to CSS pixels. The overview stretches the plant to fill the
