@@ -15,6 +15,16 @@ struct MessageTrailer {
   std::uint32_t sequence = 0;
 };
 
+// The parts of `lead` by which a clock advances.
+constexpr Duration kClockStepsPerLead = 16;
+// The ticks without an advance of its clock after which worker 0 starts a wave.
+constexpr std::size_t kStallTickCount = 3;
+
+// Returns min(time + duration, limit) without overflow.
+Time add_with_limit(Time time, Duration duration, Time limit) {
+  return time < limit && duration < limit - time ? time + duration : limit;
+}
+
 struct WaveRequest {
   std::uint64_t wave = 0;
   Time gvt = 0;
@@ -51,20 +61,33 @@ std::vector<WorkerIndex> get_tree_children(const DistributedRunPlan& plan,
 struct DistributedWorker::Core {
   void run_slice() {
     if (engine == nullptr) engine = program->create_engine();
-    for (const auto& [sender, batch] : batches) {
+    for (const auto& [sender, batch] : received_batches) {
       engine->receive_batch(sender, batch);
     }
-    batches.clear();
     commit_before_gvt();
-    const Time end_time = plan.sample_times.back();
-    const Time horizon =
-        gvt < end_time - plan.window ? gvt + plan.window : end_time;
-    executed_count = engine->run_events(horizon, plan.slice_event_count);
+    run_events();
+    outgoing_batches.clear();
     engine->flush_batches([this](WorkerIndex receiver, std::string batch) {
-      batches.emplace_back(receiver, std::move(batch));
+      outgoing_batches.emplace_back(receiver, std::move(batch));
     });
     report.reset();
     if (report_wave != 0) report = engine->report_gvt(report_wave);
+  }
+
+  void run_events() {
+    const Duration step = plan.lead / kClockStepsPerLead + 1;
+    executed_count = 0;
+    do {
+      is_waiting_for_memory =
+          clock >= gvt &&
+          engine->get_statistics().memory_bytes > plan.memory_threshold_bytes;
+      const Time target =
+          is_waiting_for_memory ? clock : add_with_limit(clock, step, horizon);
+      executed_count +=
+          engine->run_events(target, plan.slice_event_count - executed_count);
+      if (executed_count == plan.slice_event_count) return;
+      clock = target;
+    } while (clock < horizon && !is_waiting_for_memory);
   }
 
   void commit_before_gvt() {
@@ -90,8 +113,15 @@ struct DistributedWorker::Core {
   Time gvt = 0;
   // 0 if no report is due.
   std::uint64_t report_wave = 0;
-  // Received batches before a slice; batches to send after it.
-  std::vector<std::pair<WorkerIndex, std::string>> batches;
+  Time clock = 0;
+  // Not before `clock`.
+  Time horizon = 0;
+  // Each thread frees only the batches that it allocated. Otherwise the
+  // protocol thread could wait for an allocator lock that a preempted executor
+  // thread holds.
+  std::vector<std::pair<WorkerIndex, std::string>> received_batches;
+  std::vector<std::pair<WorkerIndex, std::string>> outgoing_batches;
+  bool is_waiting_for_memory = false;
   std::size_t executed_count = 0;
   std::optional<GvtReport> report;
   std::vector<std::string> child_results;
@@ -107,9 +137,14 @@ DistributedWorker::DistributedWorker(DistributedRunPlan plan, WorkerIndex self,
       executor_(executor),
       send_(std::move(send)),
       done_(std::move(done)),
+      clock_(plan_.start_time),
       sent_counts_(plan_.worker_count),
       received_counts_(plan_.worker_count),
-      gvt_(plan_.start_time) {}
+      gvt_(plan_.start_time) {
+  for (const WorkerIndex neighbor : plan_.neighbors) {
+    neighbor_clocks_[neighbor] = plan_.start_time;
+  }
+}
 
 DistributedWorker::~DistributedWorker() {
   release_in_task(executor_, std::move(core_));
@@ -118,7 +153,8 @@ DistributedWorker::~DistributedWorker() {
 void DistributedWorker::start(std::shared_ptr<WorkerProgram> program) {
   core_ = std::make_shared<Core>(Core{.plan = plan_,
                                       .program = std::move(program),
-                                      .committed_time = plan_.start_time});
+                                      .committed_time = plan_.start_time,
+                                      .clock = plan_.start_time});
   if (self_ == 0) start_wave(1, gvt_);
   submit_next_task();
 }
@@ -135,10 +171,12 @@ void DistributedWorker::handle_message(WorkerIndex sender,
     return;
   }
   switch (static_cast<MessageType>(trailer->type)) {
-    case MessageType::kBatch:
-      received_batches_.emplace_back(sender, message);
-      has_work_ = true;
+    case MessageType::kBatch: {
+      const Time clock = remove_trailer<Time>(message).value();
+      if (neighbor_clocks_.contains(sender)) neighbor_clocks_[sender] = clock;
+      if (!message.empty()) received_batches_.emplace_back(sender, message);
       break;
+    }
     case MessageType::kWave: {
       const auto request = decode_body<WaveRequest>(message);
       start_wave(request.wave, request.gvt);
@@ -154,6 +192,13 @@ void DistributedWorker::handle_message(WorkerIndex sender,
   submit_next_task();
 }
 
+void DistributedWorker::tick() {
+  if (is_finished_) return;
+  ++ticks_since_advance_;
+  start_next_wave();
+  submit_next_task();
+}
+
 void DistributedWorker::send_message(WorkerIndex receiver, MessageType type,
                                      std::string body) {
   append_trailer(MessageTrailer{static_cast<std::uint32_t>(type),
@@ -166,7 +211,6 @@ void DistributedWorker::send_message(WorkerIndex receiver, MessageType type,
 void DistributedWorker::start_wave(std::uint64_t wave, Time gvt) {
   wave_ = wave;
   gvt_ = gvt;
-  has_work_ = true;
   is_own_report_due_ = !has_reached_end();
   missing_report_count_ = children_.size() + 1;
   merged_report_ = {};
@@ -176,33 +220,69 @@ void DistributedWorker::start_wave(std::uint64_t wave, Time gvt) {
   }
 }
 
+void DistributedWorker::start_next_wave() {
+  const bool is_due = events_since_wave_ >= plan_.wave_event_count ||
+                      ticks_since_advance_ >= kStallTickCount ||
+                      is_waiting_for_memory_ ||
+                      clock_ == plan_.sample_times.back() || has_reached_end();
+  if (!is_between_waves_ || !is_due) return;
+  is_between_waves_ = false;
+  events_since_wave_ = 0;
+  ticks_since_advance_ = 0;
+  start_wave(wave_ + 1, gvt_);
+}
+
 void DistributedWorker::merge_report(const GvtReport& report) {
   merged_report_.merge(report);
   if (--missing_report_count_ > 0) return;
   if (self_ == 0) {
-    start_wave(wave_ + 1,
-               std::max(gvt_, merged_report_.get_gvt().value_or(gvt_)));
+    gvt_ = std::max(gvt_, merged_report_.get_gvt().value_or(gvt_));
+    is_between_waves_ = true;
+    start_next_wave();
   } else {
     send_message(get_parent(), MessageType::kReport,
                  encode_body(merged_report_));
   }
 }
 
+// A step shorter than half of the lead is not worth its messages. The slowest
+// worker always has the whole lead, so the run cannot deadlock.
+Time DistributedWorker::compute_horizon() const {
+  const Time limit =
+      add_with_limit(gvt_, plan_.window, plan_.sample_times.back());
+  Time horizon = limit;
+  for (const auto& [neighbor, clock] : neighbor_clocks_) {
+    horizon = add_with_limit(clock, plan_.lead, horizon);
+  }
+  const bool is_step_short =
+      horizon < limit && horizon - clock_ < plan_.lead / 2;
+  return is_step_short && !is_slice_truncated_ ? clock_
+                                               : std::max(horizon, clock_);
+}
+
 void DistributedWorker::submit_next_task() {
   if (core_ == nullptr || is_task_in_progress_ || is_finished_) return;
   if (has_reached_end()) {
     if (child_results_.size() == children_.size()) submit_merge();
-  } else if (has_work_) {
+    return;
+  }
+  const bool can_advance =
+      compute_horizon() > clock_ && !is_waiting_for_memory_;
+  // While neighbors are behind, their batches wait for the next step.
+  const bool needs_batches =
+      plan_.neighbors.empty() || clock_ == plan_.sample_times.back();
+  if (can_advance || is_slice_truncated_ || is_own_report_due_ ||
+      (needs_batches && !received_batches_.empty())) {
     submit_slice();
   }
 }
 
 void DistributedWorker::submit_slice() {
   is_task_in_progress_ = true;
-  has_work_ = false;
   core_->gvt = gvt_;
+  core_->horizon = compute_horizon();
   core_->report_wave = std::exchange(is_own_report_due_, false) ? wave_ : 0;
-  core_->batches.swap(received_batches_);
+  core_->received_batches.swap(received_batches_);
   executor_.submit_task(
       {[core = core_] { core->run_slice(); },
        lifetime_.guard_callback([this] { complete_slice(); })});
@@ -210,14 +290,32 @@ void DistributedWorker::submit_slice() {
 
 void DistributedWorker::complete_slice() {
   is_task_in_progress_ = false;
+  core_->received_batches.clear();
   if (is_finished_) return;
-  for (auto& [receiver, batch] : core_->batches) {
-    send_message(receiver, MessageType::kBatch, std::move(batch));
-  }
-  core_->batches.clear();
-  has_work_ = has_work_ || core_->executed_count > 0;
+  const bool has_advanced = std::exchange(clock_, core_->clock) < core_->clock;
+  is_slice_truncated_ = core_->executed_count == plan_.slice_event_count;
+  is_waiting_for_memory_ = core_->is_waiting_for_memory;
+  events_since_wave_ += core_->executed_count;
+  if (has_advanced) ticks_since_advance_ = 0;
+  send_batches(has_advanced);
   if (core_->report) merge_report(*core_->report);
+  start_next_wave();
   submit_next_task();
+}
+
+// Every batch carries the clock, which neighbors get even without events.
+void DistributedWorker::send_batches(bool has_advanced) {
+  std::vector<WorkerIndex> silent_neighbors;
+  if (has_advanced) silent_neighbors = plan_.neighbors;
+  const auto send_batch = [this](WorkerIndex receiver, std::string batch) {
+    append_trailer(clock_, batch);
+    send_message(receiver, MessageType::kBatch, std::move(batch));
+  };
+  for (const auto& [receiver, batch] : core_->outgoing_batches) {
+    std::erase(silent_neighbors, receiver);
+    send_batch(receiver, batch);
+  }
+  for (const WorkerIndex neighbor : silent_neighbors) send_batch(neighbor, {});
 }
 
 void DistributedWorker::submit_merge() {

@@ -58,9 +58,7 @@ struct RunHost::Run {
 };
 
 RunHost::RunHost(const ScenarioContext& context, Network& network)
-    : context_(context),
-      network_(network),
-      assignment_(context.twin.get_model()) {
+    : context_(context), network_(network), partitioner_(*context.definition) {
   register_fork_function(context.twin);
   context.twin.register_call(
       kPollRunCall,
@@ -134,9 +132,10 @@ void RunHost::tick() {
     Run& run = *(entry++)->second;
     if (now >= run.lease_end_time) {
       abort_run(run.id);
-    } else if (now >= run.poll_end_time) {
-      answer_poll(run);
+      continue;
     }
+    if (run.worker != nullptr) run.worker->tick();
+    if (now >= run.poll_end_time) answer_poll(run);
   }
 }
 
@@ -171,10 +170,10 @@ void RunHost::start_sequential_run(Run& run) {
 }
 
 void RunHost::start_distributed_run(Run& run) {
-  const DistributedRunPlan plan = {
-      .worker_count = static_cast<WorkerIndex>(run.specification.nodes_size()),
-      .start_time = run.inputs->start_time,
-      .sample_times = run.inputs->sample_times};
+  DistributedRunPlan plan =
+      partitioner_.plan_run(run.specification.nodes_size(), run.self);
+  plan.start_time = run.inputs->start_time;
+  plan.sample_times = run.inputs->sample_times;
   run.children = get_tree_children(plan, run.self);
   send_to_children(run, MessageType::kStart,
                    run.specification.SerializeAsString());
@@ -193,8 +192,8 @@ void RunHost::start_distributed_run(Run& run) {
   }
 
   PlantWorkerOptions options = {
-      .object_lps = assignment_.share_object_lps(),
-      .lp_workers = assignment_.assign_lps(plan.worker_count),
+      .object_lps = partitioner_.share_object_lps(),
+      .lp_workers = partitioner_.assign_lps(plan.worker_count),
       .self = run.self};
   std::vector<LpIndex> lps;
   for (LpIndex lp = 0; lp < options.lp_workers.size(); ++lp) {

@@ -11,6 +11,7 @@
 #include "scenario/context.h"
 #include "scenario/distributed_worker.h"
 #include "scenario/plant_worker.h"
+#include "scenario/run_partitioner.h"
 #include "scenario/scenario.pb.h"
 #include "transport/network.h"
 
@@ -70,7 +71,7 @@ class RunHost {
 
   const ScenarioContext& context_;
   Network& network_;
-  const LpAssignment assignment_;
+  const RunPartitioner partitioner_;
   std::map<std::uint64_t, std::unique_ptr<Run>> runs_;
 };
 
