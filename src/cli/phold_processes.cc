@@ -157,8 +157,7 @@ PholdResult run_phold_processes(const PholdModel& model, Time end_time,
         fmt::format("127.0.0.1:{}", ports.back().get_port()));
   }
   const DistributedRunPlan plan{.worker_count = process_count,
-                                .sample_times = {end_time},
-                                .window = kSecond / 2};
+                                .sample_times = {end_time}};
   const auto owners = std::make_shared<const std::vector<WorkerIndex>>(
       model.partition_objects(process_count));
   std::vector<Snapshot> parts =

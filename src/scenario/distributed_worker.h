@@ -3,9 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -15,36 +13,23 @@
 #include "base/status.h"
 #include "kernel/time_warp_engine.h"
 #include "scenario/executor.h"
+#include "scenario/round_exchange.h"
+#include "scenario/round_pacer.h"
 
 namespace twinwarp {
 
-// Equal on all workers of a run, apart from `neighbors`.
+// Equal on all workers of a run.
 struct DistributedRunPlan {
+  WorkerGrid create_grid() const { return {worker_count, max_grid_extent}; }
+
   WorkerIndex worker_count = 1;
   Time start_time = 0;
   // Increasing, not empty and not before start_time. The last one ends the run.
   std::vector<Time> sample_times;
-  // How far past GVT events may execute.
-  Duration window = kMaxTime;
-  // How far a worker may run past the clock of its slowest neighbor. Positive.
-  Duration lead = kMaxTime;
-  // The workers with which this one exchanges clocks. The relation must be
-  // symmetric. It only limits optimism: events may go to any worker.
-  std::vector<WorkerIndex> neighbors;
-  // A worker sends its messages when it must wait, or after this many events.
-  std::size_t slice_event_count = 2000;
-  // Worker 0 executes this many events from one GVT wave to the next, unless it
-  // must wait. A positive value requires calls of DistributedWorker::tick.
-  std::size_t wave_event_count = 0;
-  // A worker whose engine uses more than this waits for GVT.
-  std::size_t memory_threshold_bytes = SIZE_MAX;
-  // The maximum number of children in the tree of GVT waves and results.
-  WorkerIndex fan_out = 6;
+  PacingOptions pacing;
+  // A greater extent means more messages in fewer phases.
+  WorkerIndex max_grid_extent = 8;
 };
-
-// Returns the children of `worker` in the tree whose root is worker 0.
-std::vector<WorkerIndex> get_tree_children(const DistributedRunPlan& plan,
-                                           WorkerIndex worker);
 
 // What one worker simulates and reports. All calls are within executor tasks,
 // one at a time.
@@ -61,15 +46,13 @@ class WorkerProgram {
   virtual std::string merge_results(std::vector<std::string> child_results) = 0;
 };
 
-// One worker of a Time Warp run of any model over several processes. GVT waves
-// and then the results are reduced over a tree. It performs no I/O and reads no
-// clock, and all calls and callbacks are on the protocol thread.
+// One worker of a Time Warp run of any model over several processes. The run
+// proceeds in rounds: all workers execute through a common horizon, then
+// exchange events and reduce GVT over a grid. The horizon does not wait for
+// GVT, so late events cause rollbacks. See journal/distributed-what-if.md.
 //
-// A worker's clock is the time through which it has executed every event that
-// it knew of. Pacing by the neighbors' clocks costs one message latency for
-// each step, where a window above GVT costs two waves. See
-// journal/distributed-what-if.md.
-//
+// It performs no I/O and reads no clock, and all calls and callbacks are on the
+// protocol thread.
 // Messages between two workers must arrive in order. After a loss the run fails
 // or stalls, and its owner starts a new one.
 class DistributedWorker {
@@ -88,61 +71,35 @@ class DistributedWorker {
 
   void handle_message(WorkerIndex sender, std::string_view message);
 
-  // Lets worker 0 notice that the run waits for GVT. Call it every few
-  // milliseconds.
-  void tick();
-
-  // The highest GVT known here.
-  Time get_gvt() const { return gvt_; }
+  Time get_gvt() const { return pacer_.get_gvt(); }
 
  private:
-  enum class MessageType : std::uint32_t { kBatch, kWave, kReport, kResult };
+  enum class MessageType : std::uint32_t { kExchange, kResult };
   struct Core;
 
   void send_message(WorkerIndex receiver, MessageType type, std::string body);
-  void start_wave(std::uint64_t wave, Time gvt);
-  void start_next_wave();
-  void merge_report(const GvtReport& report);
-  Time compute_horizon() const;
-  void submit_next_task();
+  void start_round();
   void submit_slice();
   void complete_slice();
-  void send_batches(bool has_advanced);
+  void advance_run();
   void submit_merge();
-  WorkerIndex get_parent() const { return (self_ - 1) / plan_.fan_out; }
-  bool has_reached_end() const { return gvt_ > plan_.sample_times.back(); }
+  bool has_reached_end() const { return get_gvt() > plan_.sample_times.back(); }
 
   const DistributedRunPlan plan_;
+  const WorkerGrid grid_;
   const WorkerIndex self_;
-  const std::vector<WorkerIndex> children_;
   Executor& executor_;
   const SendFunction send_;
   const Callback<std::string> done_;
 
+  RoundExchange exchange_;
+  RoundPacer pacer_;
   // Belongs to the executor while a task is in progress.
   std::shared_ptr<Core> core_;
-  bool is_task_in_progress_ = false;
-  bool is_finished_ = false;
-  // Whether the last slice stopped at its limit of events, or of memory.
-  bool is_slice_truncated_ = false;
-  bool is_waiting_for_memory_ = false;
-  Time clock_;
-  std::map<WorkerIndex, Time> neighbor_clocks_;
-  std::vector<std::pair<WorkerIndex, std::string>> received_batches_;
+  bool is_failed_ = false;
   // Indexed by worker.
   std::vector<std::uint32_t> sent_counts_;
   std::vector<std::uint32_t> received_counts_;
-
-  Time gvt_;
-  std::uint64_t wave_ = 0;
-  // Of worker 0: whether the last wave has completed.
-  bool is_between_waves_ = false;
-  std::size_t events_since_wave_ = 0;
-  std::size_t ticks_since_advance_ = 0;
-  bool is_own_report_due_ = false;
-  // Of this worker and its children, in the current wave.
-  std::size_t missing_report_count_ = 0;
-  GvtReport merged_report_;
   std::vector<std::string> child_results_;
   Lifetime lifetime_;
 };

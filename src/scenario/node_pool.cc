@@ -93,6 +93,9 @@ std::vector<NodeIndex> NodePool::allocate_nodes(WorkerRange range,
   if (range.minimum == 1 && nodes.size() < kMinUsefulWorkerCount) {
     nodes = select_nodes(1, sizing_.estimate_worker_bytes(1), may_share);
   }
+  nodes.resize(
+      std::max<std::size_t>(round_down_to_grid(nodes.size(), kMaxGridExtent),
+                            std::min(range.minimum, nodes.size())));
   std::ranges::sort(nodes);
   add_run(nodes, /*is_shareable=*/false);
   return nodes;

@@ -58,7 +58,9 @@ struct RunHost::Run {
 };
 
 RunHost::RunHost(const ScenarioContext& context, Network& network)
-    : context_(context), network_(network), partitioner_(*context.definition) {
+    : context_(context),
+      network_(network),
+      assignment_(context.twin.get_model()) {
   register_fork_function(context.twin);
   context.twin.register_call(
       kPollRunCall,
@@ -132,10 +134,9 @@ void RunHost::tick() {
     Run& run = *(entry++)->second;
     if (now >= run.lease_end_time) {
       abort_run(run.id);
-      continue;
+    } else if (now >= run.poll_end_time) {
+      answer_poll(run);
     }
-    if (run.worker != nullptr) run.worker->tick();
-    if (now >= run.poll_end_time) answer_poll(run);
   }
 }
 
@@ -170,11 +171,9 @@ void RunHost::start_sequential_run(Run& run) {
 }
 
 void RunHost::start_distributed_run(Run& run) {
-  DistributedRunPlan plan =
-      partitioner_.plan_run(run.specification.nodes_size(), run.self);
-  plan.start_time = run.inputs->start_time;
-  plan.sample_times = run.inputs->sample_times;
-  run.children = get_tree_children(plan, run.self);
+  const DistributedRunPlan plan =
+      plan_plant_run(*run.inputs, run.specification.nodes_size());
+  run.children = plan.create_grid().list_children(run.self);
   send_to_children(run, MessageType::kStart,
                    run.specification.SerializeAsString());
   run.worker = std::make_unique<DistributedWorker>(
@@ -192,8 +191,8 @@ void RunHost::start_distributed_run(Run& run) {
   }
 
   PlantWorkerOptions options = {
-      .object_lps = partitioner_.share_object_lps(),
-      .lp_workers = partitioner_.assign_lps(plan.worker_count),
+      .object_lps = assignment_.share_object_lps(),
+      .lp_workers = assignment_.assign_lps(plan.worker_count),
       .self = run.self};
   std::vector<LpIndex> lps;
   for (LpIndex lp = 0; lp < options.lp_workers.size(); ++lp) {

@@ -11,7 +11,6 @@
 #include "scenario/context.h"
 #include "scenario/distributed_worker.h"
 #include "scenario/plant_worker.h"
-#include "scenario/run_partitioner.h"
 #include "scenario/scenario.pb.h"
 #include "transport/network.h"
 
@@ -71,7 +70,7 @@ class RunHost {
 
   const ScenarioContext& context_;
   Network& network_;
-  const RunPartitioner partitioner_;
+  const LpAssignment assignment_;
   std::map<std::uint64_t, std::unique_ptr<Run>> runs_;
 };
 

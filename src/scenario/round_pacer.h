@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "scenario/round_exchange.h"
+
+namespace twinwarp {
+
+struct PacingOptions {
+  // The simulation time that a round adds, at first and at most.
+  Duration initial_step = kSecond;
+  Duration max_step = kHour;
+  // The step shrinks when a worker executes more events in a round, which
+  // bounds the memory for undoing them.
+  std::uint64_t round_event_count = 50'000;
+};
+
+// Derives GVT and the horizon of the next round from the reports of all
+// workers, so every worker derives the same.
+class RoundPacer {
+ public:
+  RoundPacer(const PacingOptions& options, Time start_time, Time end_time);
+
+  void record_round(const RoundReport& report);
+
+  Time get_gvt() const { return gvt_; }
+  Time get_horizon() const { return horizon_; }
+
+ private:
+  void advance_horizon();
+
+  const PacingOptions options_;
+  const Time end_time_;
+  double step_;
+  Time gvt_;
+  Time horizon_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "kernel/time_warp_engine.h"
+
+namespace twinwarp {
+
+// Arranges the workers of a run in a grid. A worker talks only to its peers,
+// which differ from it in one coordinate, and a message reaches any worker in
+// one hop for each dimension.
+class WorkerGrid {
+ public:
+  // Each extent is at most `max_extent`, or else a prime factor of
+  // `worker_count`.
+  WorkerGrid(WorkerIndex worker_count, WorkerIndex max_extent);
+
+  std::size_t get_dimension_count() const { return extents_.size(); }
+
+  // Returns the workers that differ from `worker` only in `dimension`.
+  std::vector<WorkerIndex> list_peers(WorkerIndex worker,
+                                      std::size_t dimension) const;
+
+  // Returns `worker` with the coordinate that `target` has in `dimension`.
+  WorkerIndex move_toward(WorkerIndex worker, WorkerIndex target,
+                          std::size_t dimension) const;
+
+  // These describe a spanning tree of peers whose root is worker 0.
+  std::vector<WorkerIndex> list_children(WorkerIndex worker) const;
+  WorkerIndex find_parent(WorkerIndex worker) const;
+
+ private:
+  std::vector<WorkerIndex> extents_;
+  std::vector<WorkerIndex> strides_;
+};
+
+// Returns the highest count up to `worker_count` whose grid keeps `max_extent`.
+WorkerIndex round_down_to_grid(WorkerIndex worker_count,
+                               WorkerIndex max_extent);
+
+}  // namespace twinwarp
