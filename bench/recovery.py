@@ -107,7 +107,10 @@ def exhaust_disks(experiment: Experiment) -> Any:
 
     with faults.fill_disks(cluster, cluster.indices):
         wait_until(is_write_unavailable, 300)
-        report["all_full_warnings"] = cluster.get_status()["warnings"]
+        time.sleep(5)
+        reply = client.send_request("GET", "/v1/status")
+        status = reply.json.get("error") or reply.json["warnings"]
+        report["all_full_status"] = [reply.status, status]
     start = get_time()
     experiment.wait_until_current(120)
     return report | {"space_freed": experiment.observe_commit(0, start)}
