@@ -41,30 +41,29 @@ CommitDriver::CommitDriver(const NodeContext& context, Proposer& proposer,
 void CommitDriver::advance_round() {
   if (step_ != Step::kIdle) return;
   const Time now = context_.get_running_time();
-  if (close_time_ > commit_time_) {
+  const Time target = std::min(get_target_time(), commit_time_ + kMaxCloseStep);
+  const pb::Settings& settings = context_.get_settings();
+  const Duration elapsed = now - round_start_time_;
+  if (round_wave_count_ > 0) {
     if (round_wave_count_ < kUnpacedWaveCount ||
         now - step_start_time_ >= kWavePause) {
       start_wave();
     }
     return;
   }
-  const pb::Settings& settings = context_.get_settings();
-  const Duration elapsed = now - round_start_time_;
   if (elapsed < settings.round_interval()) return;
   // Frequent rounds gain little if the lag is mostly `lateness`.
-  const Time target = get_target_time();
   const bool can_advance =
-      target > commit_time_ &&
+      std::max(target, close_time_) > persisted_time_ &&
       (elapsed >= std::min(settings.lateness() / 20, kIdleWaveInterval) ||
-       target - commit_time_ > kMaxCloseStep);
+       target - persisted_time_ > kSlowBacklog);
   if (can_advance) {
-    close_time_ = std::min(target, commit_time_ + kMaxCloseStep);
+    close_time_ = std::max(close_time_, target);
   } else if (elapsed < kIdleWaveInterval && next_broadcast_waiters_.empty() &&
-             (announced_time_ == commit_time_ || target > commit_time_)) {
+             (announced_time_ == commit_time_ || target > persisted_time_)) {
     return;
   }
   round_start_time_ = now;
-  round_wave_count_ = 0;
   start_wave();
 }
 
@@ -75,16 +74,12 @@ void CommitDriver::handle_report(const pb::Report& report) {
   if (step_ == Step::kWave) return finish_wave(report);
 
   record_delay(report.last_node());
-  step_ = Step::kRegister;
-  proposer_.write_commit_time(persisted_time_, [this] {
-    commit_time_ = persisted_time_;
-    round_wave_count_ = 0;
-    if (close_time_ > commit_time_) {
-      round_start_time_ = context_.get_running_time();
-    }
-    step_ = Step::kIdle;
+  // The next round overlaps with the write to the register.
+  proposer_.write_commit_time(persisted_time_, [this, time = persisted_time_] {
+    commit_time_ = time;
     advance_round();
   });
+  finish_round();
 }
 
 void CommitDriver::notify_after_broadcast(std::function<void()> done) {
@@ -102,9 +97,7 @@ bool CommitDriver::is_stalled() const {
 
 std::string CommitDriver::describe_limit() const {
   if (is_stalled()) {
-    return step_ == Step::kRegister
-               ? "the control nodes have not accepted the commit point"
-               : "a node has not answered the current commit round";
+    return "a node has not answered the current commit round";
   }
   const Time target = get_target_time();
   if (report_ && target - commit_time_ > kSlowBacklog) {
@@ -152,17 +145,28 @@ void CommitDriver::finish_wave(const pb::Report& report) {
   in_flight_since_ =
       gvt ? std::nullopt
           : std::optional(in_flight_since_.value_or(step_start_time_));
-  const Time final_time = gvt ? *gvt - 1 : commit_time_;
+  const Time final_time = gvt ? *gvt - 1 : persisted_time_;
   record_delay(gvt && final_time < close_time_ ? report.minimum_node()
                                                : report.last_node());
   const bool is_overdue =
       context_.get_running_time() - round_start_time_ >= kPartialCommitDelay;
-  if (final_time > commit_time_ && (final_time >= close_time_ || is_overdue)) {
+  // Another wave delays what is final already, so it must promise as much
+  // again.
+  if (final_time > persisted_time_ &&
+      (final_time - persisted_time_ >= close_time_ - final_time ||
+       is_overdue)) {
     persisted_time_ = final_time;
     pb::Directive directive;
     directive.mutable_persist()->set_time(final_time);
     return send_directive(Step::kPersist, std::move(directive));
   }
+  if (close_time_ == persisted_time_) return finish_round();
+  step_ = Step::kIdle;
+  advance_round();
+}
+
+void CommitDriver::finish_round() {
+  round_wave_count_ = 0;
   step_ = Step::kIdle;
   advance_round();
 }

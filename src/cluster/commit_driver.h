@@ -43,13 +43,14 @@ class CommitDriver {
   std::string describe_limit() const;
 
  private:
-  enum class Step { kIdle, kWave, kPersist, kRegister };
+  enum class Step { kIdle, kWave, kPersist };
 
   Time get_clock_limit() const;
   // The time to which ingest could be closed now.
   Time get_target_time() const;
   void start_wave();
   void finish_wave(const pb::Report& report);
+  void finish_round();
   void send_directive(Step step, pb::Directive directive);
   void record_delay(NodeIndex node);
 
@@ -65,6 +66,7 @@ class CommitDriver {
   Time step_start_time_ = kLongAgo;
   Time round_start_time_ = kLongAgo;
   std::uint64_t wave_number_ = 0;
+  // 0 between rounds.
   std::uint32_t round_wave_count_ = 0;
   // The start of the first wave since the last one that gave a GVT.
   std::optional<Time> in_flight_since_;

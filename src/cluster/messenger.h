@@ -86,6 +86,10 @@ class Messenger : public NetworkHandler {
   void handle_message(NodeIndex sender, Lane lane,
                       std::string_view message) override;
   void handle_link_failure(NodeIndex peer, Lane lane) override;
+  // Whether flush_messages will send to `peer` on Lane::kLive.
+  bool has_buffered_messages(NodeIndex peer) const {
+    return outbox_.contains({peer, Lane::kLive});
+  }
   void expire_calls();
   void flush_messages();
 

@@ -29,7 +29,8 @@ void Proposer::tick() {
     has_failed_ = true;
   } else if (phase_ == Phase::kAccept) {
     for (NodeIndex voter = 0; voter < voters_.size(); ++voter) {
-      if (context_.get_running_time() >= voters_[voter].next_send_time) {
+      if (context_.get_running_time() >= voters_[voter].next_send_time ||
+          needs_accept(voters_[voter])) {
         send_accept(voter);
       }
     }
@@ -39,7 +40,7 @@ void Proposer::tick() {
 void Proposer::write_commit_time(Time commit_time, std::function<void()> done) {
   value_.set_commit_time(commit_time);
   value_.mutable_version()->set_sequence(value_.version().sequence() + 1);
-  confirm_leadership(std::move(done));
+  start_write(std::move(done));
 }
 
 void Proposer::write_state(pb::ControlState state, std::function<void()> done) {
@@ -47,17 +48,31 @@ void Proposer::write_state(pb::ControlState state, std::function<void()> done) {
   value_.mutable_version()->set_sequence(value_.version().sequence() + 1);
   *value_.mutable_state_version() = value_.version();
   for (VoterLink& link : voters_) link.has_state = false;
-  confirm_leadership(std::move(done));
+  start_write(std::move(done));
 }
 
 void Proposer::confirm_leadership(std::function<void()> done) {
-  waiters_.push_back({++round_, std::move(done)});
+  waiters_.push_back({++round_, context_.get_running_time(), std::move(done)});
   for (NodeIndex voter = 0; voter < voters_.size(); ++voter) {
-    // A voter that refused or failed is retried only by tick.
-    if (voters_[voter].granted_round == voters_[voter].sent_round) {
-      send_accept(voter);
-    }
+    if (needs_accept(voters_[voter])) send_accept(voter);
   }
+}
+
+void Proposer::start_write(std::function<void()> done) {
+  write_round_ = round_ + 1;
+  confirm_leadership(std::move(done));
+}
+
+bool Proposer::needs_accept(const VoterLink& link) const {
+  // A voter that refused or failed is retried only as a heartbeat.
+  if (link.granted_round != link.sent_round) return false;
+  if (link.sent_round < write_round_) return true;
+  // Reads are frequent, so they ask only a quorum unless that is slow.
+  constexpr Duration kReadHedgeDelay = 10 * kMillisecond;
+  return link.sent_round < round_ && !waiters_.empty() &&
+         (link.is_in_quorum ||
+          context_.get_running_time() - waiters_.front().start_time >=
+              kReadHedgeDelay);
 }
 
 std::vector<NodeIndex> Proposer::get_responsive_voters() const {
@@ -198,9 +213,12 @@ void Proposer::handle_accept_reply(NodeIndex voter, std::uint64_t round,
          count_grants(waiters_.front().round) >= context_.get_quorum_size()) {
     const Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
+    for (VoterLink& other : voters_) {
+      other.is_in_quorum = other.granted_round >= waiter.round;
+    }
     waiter.done();
   }
-  if (round < round_) send_accept(voter);
+  if (needs_accept(link)) send_accept(voter);
 }
 
 }  // namespace twinwarp

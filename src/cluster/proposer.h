@@ -51,11 +51,14 @@ class Proposer {
     Time grant_time = kLongAgo;
     bool has_state = false;
     bool has_call = false;
+    // It was among the first to grant the last round.
+    bool is_in_quorum = true;
     std::uint64_t sent_round = 0;
     Time next_send_time = 0;
   };
   struct Waiter {
     std::uint64_t round = 0;
+    Time start_time = 0;
     std::function<void()> done;
   };
   enum class Phase { kPoll, kPrepare, kAccept };
@@ -66,6 +69,8 @@ class Proposer {
   std::uint32_t count_grants(std::uint64_t round) const;
   void start_prepare();
   void start_accept();
+  void start_write(std::function<void()> done);
+  bool needs_accept(const VoterLink& link) const;
   void send_accept(NodeIndex voter);
   void handle_accept_reply(NodeIndex voter, std::uint64_t round,
                            absl::StatusOr<pb::VoterReply> reply);
@@ -85,6 +90,7 @@ class Proposer {
   pb::ControlState state_;
   // Counts writes and confirmations.
   std::uint64_t round_ = 0;
+  std::uint64_t write_round_ = 0;
   std::vector<VoterLink> voters_;
   std::deque<Waiter> waiters_;
   Lifetime lifetime_;

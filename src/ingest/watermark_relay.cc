@@ -8,8 +8,9 @@
 namespace twinwarp {
 namespace {
 
-// Bounds the coordinator's load, whatever the number of sources.
-constexpr Duration kSendInterval = 4 * kMillisecond;
+// While commit rounds run, watermarks share a packet with the next report. They
+// wait for one at most this long after the last.
+constexpr Duration kSendInterval = 15 * kMillisecond;
 
 }  // namespace
 
@@ -76,11 +77,15 @@ void WatermarkRelay::start_epoch(NodeIndex parent) {
 }
 
 void WatermarkRelay::flush_watermarks() {
-  if (unsent_.empty() || !parent_) return;
+  if (!parent_) return;
   const Time now = context_.get_running_time();
   const bool is_root = parent_ == context_.get_index();
-  if (now < next_send_time_ && !is_root) return;
+  if (!is_root && !context_.messenger.has_buffered_messages(*parent_) &&
+      (unsent_.empty() || now < next_send_time_)) {
+    return;
+  }
   next_send_time_ = now + kSendInterval;
+  if (unsent_.empty()) return;
   pb::Watermarks watermarks;
   for (const auto& [source, time] : std::exchange(unsent_, {})) {
     pb::Watermarks::Entry& entry = *watermarks.add_entries();
