@@ -60,7 +60,9 @@ DistributedRunPlan plan_plant_run(const RunInputs& inputs,
   return {.worker_count = worker_count,
           .start_time = inputs.start_time,
           .sample_times = inputs.sample_times,
-          .pacing = {.initial_step = 2 * kMinute, .max_step = 10 * kMinute},
+          .pacing = {.initial_step = 2 * kMinute,
+                     .max_step = 4 * kMinute,
+                     .target_rollback_ratio = 0.1},
           .max_grid_extent = kMaxGridExtent};
 }
 

@@ -5,8 +5,6 @@
 namespace twinwarp {
 namespace {
 
-// The step shrinks while a greater share of the executed events is undone.
-constexpr double kTargetRollbackRatio = 0.3;
 // How many steps the horizon may be ahead of GVT, which trails it by two.
 constexpr Duration kMaxStepsPastGvt = 4;
 
@@ -27,9 +25,16 @@ void RoundPacer::record_round(const RoundReport& report) {
   const double event_headroom =
       static_cast<double>(options_.round_event_count) /
       static_cast<double>(report.max_executed_count + 1);
+  const double rollback_ratio = static_cast<double>(report.rolled_back_count) /
+                                static_cast<double>(report.executed_count + 1);
+  // Rollbacks follow a long step only rounds later, so a step that changes
+  // quickly oscillates. It does so only to find the model's time scale.
+  has_rolled_back_ =
+      has_rolled_back_ || rollback_ratio > options_.target_rollback_ratio / 10;
   const double rollback_headroom =
-      kTargetRollbackRatio * static_cast<double>(report.executed_count + 1) /
-      static_cast<double>(report.rolled_back_count + 1);
+      has_rolled_back_
+          ? 1.05 - 0.05 * rollback_ratio / options_.target_rollback_ratio
+          : 2;
   step_ = std::clamp(
       step_ * std::clamp(std::min(event_headroom, rollback_headroom), 0.7, 2.0),
       1.0, static_cast<double>(options_.max_step));

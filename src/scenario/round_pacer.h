@@ -9,11 +9,14 @@ namespace twinwarp {
 
 struct PacingOptions {
   // The simulation time that a round adds, at first and at most.
-  Duration initial_step = kSecond;
+  Duration initial_step = kMillisecond;
   Duration max_step = kHour;
   // The step shrinks when a worker executes more events in a round, which
   // bounds the memory for undoing them.
   std::uint64_t round_event_count = 50'000;
+  // The step also shrinks while a greater share of the events is undone. The
+  // more an exchange costs, the higher the best share.
+  double target_rollback_ratio = 0.01;
 };
 
 // Derives GVT and the horizon of the next round from the reports of all
@@ -33,6 +36,7 @@ class RoundPacer {
   const PacingOptions options_;
   const Time end_time_;
   double step_;
+  bool has_rolled_back_ = false;
   Time gvt_;
   Time horizon_;
 };
