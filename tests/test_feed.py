@@ -85,10 +85,10 @@ def test_replays_valid_rows_and_names_the_others(start_cluster, tmp_path):
     cluster = start_cluster("--lateness", "0s", plant=INGEST_PLANT, node_count=1)
     path = tmp_path / "export.csv"
     path.write_text(
-        "Time;weld.current;seal.flow\n"
+        "Time;weld.current;SEAL.FLOW;weld.body\n"
         "07.01.2020 06:00:00,000;7,5;I/O Timeout\n"
         "07.01.2020 25:00:00,000;8;1\n"
-        "07.01.2020 06:00:00,250;;2,25\n"
+        "07.01.2020 06:00:00,250;;2,25;007\n"
     )
 
     result = run_twinwarp(
@@ -103,6 +103,7 @@ def test_replays_valid_rows_and_names_the_others(start_cluster, tmp_path):
     assert export_readings(cluster, t, t + SECOND) == [
         ("weld.current", t, 7.5),
         ("seal.flow", t, None),
+        ("weld.body", t + SECOND // 4, "007"),
         ("seal.flow", t + SECOND // 4, 2.25),
     ]
 

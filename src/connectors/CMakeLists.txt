@@ -7,5 +7,6 @@ twinwarp_add_layer(connectors DEPENDS
   PkgConfig::mosquitto
   PkgConfig::re2
   twinwarp_client
+  twinwarp_history
   twinwarp_plant
 )

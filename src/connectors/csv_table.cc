@@ -5,6 +5,7 @@
 #include <simdjson.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cmath>
 
@@ -150,6 +151,12 @@ std::optional<std::size_t> CsvHeader::find_column(
     if (match != names.end()) return match - names.begin();
   }
   return std::nullopt;
+}
+
+bool CsvHeader::is_comment_column(std::size_t column) const {
+  constexpr std::array<std::string_view, 7> kNames = {
+      "description", "comment", "comments", "note", "notes", "remark", "remarks"};
+  return names[column].starts_with('#') || std::ranges::count(kNames, names[column]) > 0;
 }
 
 std::string format_column(std::size_t column) {

@@ -30,6 +30,9 @@ struct CsvHeader {
   std::optional<std::size_t> find_column(
       std::initializer_list<std::string_view> names) const;
 
+  // Whether the column has a name such as "Notes", or one that starts with "#".
+  bool is_comment_column(std::size_t column) const;
+
   // Returns text such as `row 7, column C (capacity)`.
   std::string describe_cell(std::size_t row_number, std::size_t column) const;
 

@@ -80,7 +80,7 @@ class HistorianReader {
   }
 
   void read_row(const CsvRow& row) {
-    if (!format_error_.ok()) return;
+    if (!format_error_.ok() || is_units_row(row)) return;
     if (row.cells.size() > header_.names.size()) {
       return add_error(row, row.cells.size() - 1,
                        absl::InvalidArgumentError(
@@ -147,10 +147,26 @@ class HistorianReader {
     return sensor;
   }
 
+  bool is_comment_column(std::size_t column) const {
+    const std::string& tag = header_.row.cells[column];
+    return header_.is_comment_column(column) && !resolve_sensor_(tag) &&
+           !options_.tag_map.contains_tag(tag);
+  }
+
+  // Such a row follows the header, and has units in place of values.
+  bool is_units_row(const CsvRow& row) const {
+    return row.number == header_.row.number + 1 &&
+           row.get_cell(time_column_).empty() &&
+           (!layout_.is_long() || row.get_cell(*layout_.tag).empty()) &&
+           std::ranges::none_of(row.cells, [](const std::string& cell) {
+             return cell.find_first_of("-0123456789") == 0;
+           });
+  }
+
   void resolve_columns() {
     for (std::size_t column = 0; column < header_.names.size(); ++column) {
       if (column == time_column_ || column == layout_.date ||
-          header_.names[column].empty()) {
+          header_.names[column].empty() || is_comment_column(column)) {
         continue;
       }
       if (const auto sensor = resolve_tag(header_.row, column)) {
@@ -194,16 +210,16 @@ class HistorianReader {
 
   absl::StatusOr<Value> parse_value(std::string_view cell,
                                     SensorIndex sensor) const {
-    TWINWARP_ASSIGN_OR_RETURN(const Value value, parse_cell(cell));
+    TWINWARP_ASSIGN_OR_RETURN(const Value value, parse_cell(cell, options_.is_text_sensor && options_.is_text_sensor(sensor)));
     if (options_.validate_value) {
       TWINWARP_RETURN_IF_ERROR(options_.validate_value(sensor, value));
     }
     return value;
   }
 
-  absl::StatusOr<Value> parse_cell(std::string_view cell) const {
+  absl::StatusOr<Value> parse_cell(std::string_view cell, bool is_text) const {
     TWINWARP_ASSIGN_OR_RETURN(const std::optional<std::string> text,
-                              numbers_.normalize_number(cell));
+                              is_text ? std::optional<std::string>() : numbers_.normalize_number(cell));
     if (text) {
       const char* const end = text->data() + text->size();
       std::uint64_t integer = 0;

@@ -90,6 +90,11 @@ TEST(HistorianCsvTest, RepeatIsDroppedAndConflictIsAnError) {
               ElementsAre(HasSubstr("row 3: row 2 has another")));
 }
 
+TEST(HistorianCsvTest, SkipsUnitsAndComments) {
+  EXPECT_THAT(parse_text("time,a,Remarks\n,m3/h,\n1970-01-01T00:00:01Z,1,checked"),
+              ElementsAre("a@1000=1"));
+}
+
 TEST(HistorianCsvTest, TagMapRenamesAndIgnores) {
   const std::string text = "time,PLC.I,PLC.U\n1970-01-01T00:00:01Z,1,2";
   const std::string map = "tag,sensor\nPLC.I,a\n";

@@ -44,6 +44,12 @@ TEST(PlantImportTest, SpreadsheetExportEqualsCleanTable) {
             import_json({{"o", kObjects}}));
 }
 
+TEST(PlantImportTest, UnitsMayBeInTheRowBelowTheHeader) {
+  EXPECT_EQ(import_json({{"o", "name,type,next,cycle_time\n,,,[min]\n"
+                               "in,source,weld\nweld,station,out,1.5\nout,sink"}}),
+            import_json({{"o", kObjects}}));
+}
+
 TEST(PlantImportTest, ConvertsDurations) {
   for (const char* cell :
        {"90", "90 s", "1m30s", "1.5 min", "1,5 Minutes", "0:01:30"}) {

@@ -3,14 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <span>
 
 namespace twinwarp {
 namespace {
-
-constexpr std::array<std::string_view, 7> kCommentColumns = {
-    "description", "comment", "comments", "note", "notes", "remark", "remarks"};
 
 // Makes "CycleTime", "cycle time" and "cycle_time" equal.
 std::string remove_separators(std::string_view name) {
@@ -104,8 +100,7 @@ void PlantTable::match_columns(const TableOptions& options) {
           return normalize_name(ignored) == name ||
                  ignored == header_.row.cells[index];
         });
-    if (is_ignored || name.empty() || name.starts_with('#') ||
-        std::ranges::count(kCommentColumns, name) > 0) {
+    if (is_ignored || name.empty() || header_.is_comment_column(index)) {
       continue;
     }
     const auto column = std::ranges::find_if(
@@ -136,6 +131,7 @@ void PlantTable::read_rows(const std::function<void(Row&)>& handle_row) {
   }).IgnoreError();
   const absl::Status status =
       read_csv_rows(file_->text, header_, [&](const CsvRow& cells) {
+        if (apply_units_row(cells)) return;
         Row row = convert_row(cells);
         if (row.values.empty()) return;
         for (const ColumnSchema& column : get_required_columns(*schema_)) {
@@ -149,6 +145,25 @@ void PlantTable::read_rows(const std::function<void(Row&)>& handle_row) {
   errors_->push_back(
       {.path = file_->path,
        .message = file_->path + ": " + std::string(status.message())});
+}
+
+bool PlantTable::apply_units_row(const CsvRow& row) {
+  if (row.number != header_.row.number + 1) return false;
+  std::vector<std::string> units = header_.units;
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    const std::string_view cell = row.get_cell(index);
+    if (columns_[index] == nullptr || is_blank_cell(cell)) continue;
+    if (!is_quantity(columns_[index]->type) ||
+        cell.find_first_of("0123456789") != std::string_view::npos) {
+      return false;
+    }
+    const bool has_brackets = cell.size() > 1 && cell.find_first_of("([") == 0;
+    const std::string_view unit = has_brackets ? cell.substr(1, cell.size() - 2) : cell;
+    if (!units[index].empty() && units[index] != unit) return false;
+    units[index] = unit;
+  }
+  header_.units = std::move(units);
+  return true;
 }
 
 PlantTable::Row PlantTable::convert_row(const CsvRow& row) const {

@@ -64,6 +64,8 @@ class PlantTable {
              const TableOptions& options, std::vector<TableError>& errors);
 
   void match_columns(const TableOptions& options);
+  // Returns whether `row` follows the header and holds only units.
+  bool apply_units_row(const CsvRow& row);
   Row convert_row(const CsvRow& row) const;
   void add_cell_error(std::size_t row_number, std::size_t column,
                       std::string_view reason) const;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "absl/strings/ascii.h"
 #include "base/files.h"
 #include "base/status.h"
 #include "client/reading_json.h"
@@ -35,6 +36,24 @@ absl::StatusOr<std::optional<Reading>> parse_line(
     TWINWARP_RETURN_IF_ERROR(options.validate_value(*sensor, named.value));
   }
   return Reading{named.time, *sensor, named.sequence, named.value};
+}
+
+// Historians do not distinguish case in tags. A name that matches two sensors
+// only in that way has no sensor.
+SensorResolver create_case_insensitive_resolver(
+    const plant::PlantDefinition& definition) {
+  absl::flat_hash_map<std::string, std::optional<SensorIndex>> sensors;
+  for (SensorIndex index = 0; index < definition.sensors.size(); ++index) {
+    const auto [entry, is_new] = sensors.emplace(
+        absl::AsciiStrToLower(definition.sensors[index].name), index);
+    if (!is_new) entry->second.reset();
+  }
+  return [&definition, sensors = std::move(sensors)](std::string_view name) {
+    const std::optional<SensorIndex> exact = plant::find_sensor(definition, name);
+    if (exact) return exact;
+    const auto entry = sensors.find(absl::AsciiStrToLower(std::string(name)));
+    return entry == sensors.end() ? std::nullopt : entry->second;
+  };
 }
 
 }  // namespace
@@ -71,10 +90,16 @@ absl::StatusOr<std::vector<Reading>> load_plant_readings(
   options.validate_value = [&](SensorIndex sensor, const Value& value) {
     return plant::validate_value(definition, sensor, value);
   };
+  options.is_text_sensor = [&](SensorIndex sensor) {
+    return !plant::is_parameter_sensor(sensor) &&
+           definition.sensors[sensor].kind == plant::SensorKind::kBodyId;
+  };
+  // An interval without readings is exported as empty JSON Lines.
   const std::size_t first = text.find_first_not_of(" \t\r\n");
-  auto readings = first == std::string_view::npos || text[first] == '{'
-                      ? parse_readings_json_lines(text, resolve_sensor, options)
-                      : parse_readings_csv(text, resolve_sensor, options);
+  const bool is_json = first == std::string_view::npos ? path.extension() != ".csv" : text[first] == '{';
+  auto readings =
+      is_json ? parse_readings_json_lines(text, resolve_sensor, options)
+              : parse_readings_csv(text, create_case_insensitive_resolver(definition), options);
   if (readings.ok()) return readings;
   return absl::InvalidArgumentError(fmt::format(
       "{}: {}", path.string(), std::string(readings.status().message())));

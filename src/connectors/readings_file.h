@@ -30,6 +30,8 @@ struct ReadingsFileOptions {
   std::function<void(const std::string& message)> handle_invalid_row;
   // If set, decides whether a sensor accepts a value.
   std::function<absl::Status(SensorIndex, const Value&)> validate_value;
+  // If set, selects the sensors for which a CSV cell such as 007 is a string.
+  std::function<bool(SensorIndex)> is_text_sensor;
 };
 
 // Parses JSON Lines as GET /v1/readings exports them.

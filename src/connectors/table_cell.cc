@@ -287,7 +287,7 @@ absl::StatusOr<Json> convert_number(absl::StatusOr<double> number) {
 
 void CellFormat::add_sample(std::string_view cell, CellType type) {
   if (type == CellType::kDate) infer_date_order(cell, dates);
-  if (type >= CellType::kNumber && type <= CellType::kDuration) {
+  if (is_quantity(type)) {
     numbers.add_sample(split_quantity(cell, "").number);
   }
 }

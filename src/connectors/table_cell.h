@@ -37,6 +37,10 @@ enum class CellType : std::uint8_t {
   kDate,
 };
 
+constexpr bool is_quantity(CellType type) {
+  return type >= CellType::kNumber && type <= CellType::kDuration;
+}
+
 // What all cells of one table share.
 struct CellFormat {
   // Lets ambiguous numbers and dates follow the others of their table.
