@@ -10,7 +10,10 @@ namespace {
 using std::chrono::nanoseconds;
 
 constexpr Duration kAttemptTimeout = 10 * kSecond;
-constexpr Duration kSuspicionDuration = 2 * kSecond;
+// How long a node is avoided. In a failover most nodes answer 503, and they are
+// still a better choice than one that is silent.
+constexpr Duration kSilenceSuspicion = 2 * kSecond;
+constexpr Duration kErrorSuspicion = 200 * kMillisecond;
 // Routing is fetched at the short interval while the placement is likely to
 // change, which is for kFailoverDuration after a failed attempt.
 constexpr Duration kShortRoutingInterval = 500 * kMillisecond;
@@ -76,7 +79,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
       if (token.expired()) return;
       ++client_.retry_count_;
       if (!attempts_.empty()) {
-        client_.suspect_endpoint(attempts_.back().endpoint);
+        client_.suspect_endpoint(attempts_.back().endpoint, kSilenceSuspicion);
         hedge_delay_ +=
             std::min(hedge_delay_, kMaxHedgeDelay - hedge_delay_) / 8;
       }
@@ -99,7 +102,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     if (!is_decided) {
       client_.last_error_ =
           response.ok() ? convert_to_status(*response) : response.status();
-      client_.suspect_endpoint(attempt.endpoint);
+      client_.suspect_endpoint(attempt.endpoint, response.ok() ? kErrorSuspicion : kSilenceSuspicion);
       schedule_attempt(retry_delay_);
       retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
       return;
@@ -181,10 +184,10 @@ bool ClusterClient::is_usable(Endpoint endpoint) const {
          endpoints_[endpoint].suspected_until <= SteadyClock::now();
 }
 
-void ClusterClient::suspect_endpoint(Endpoint endpoint) {
+void ClusterClient::suspect_endpoint(Endpoint endpoint, Duration duration) {
   last_failure_time_ = SteadyClock::now();
   endpoints_[endpoint].suspected_until =
-      last_failure_time_ + nanoseconds(kSuspicionDuration);
+      last_failure_time_ + nanoseconds(duration);
 }
 
 std::unique_ptr<AsyncHttpClient> ClusterClient::acquire_connection(

@@ -23,7 +23,7 @@ struct ClusterClientOptions {
   std::string ca_file;
   // The minimum wait for a response before a request is also sent to another
   // node. See journal/writer-failover.md.
-  Duration hedge_delay = 250 * kMillisecond;
+  Duration hedge_delay = 100 * kMillisecond;
 };
 
 // A request in progress. Destruction cancels it, and is allowed in its
@@ -83,7 +83,7 @@ class ClusterClient {
 
   Endpoint add_endpoint(const std::string& url);
   bool is_usable(Endpoint endpoint) const;
-  void suspect_endpoint(Endpoint endpoint);
+  void suspect_endpoint(Endpoint endpoint, Duration duration);
   std::unique_ptr<AsyncHttpClient> acquire_connection(Endpoint endpoint);
   void release_connection(Endpoint endpoint,
                           std::unique_ptr<AsyncHttpClient> connection);

@@ -139,6 +139,7 @@ class PlantBuilder {
 
   void add_entry(const char* section, Row& row) {
     Entry& entry = sections_[section].emplace_back(create_entry(row));
+    entry.fields.get_ref<Json::object_t&>().reserve(row.values.size());
     for (const auto& item : row.values.items()) {
       const std::string& field = item.key();
       const std::size_t dot = field.find('.');
