@@ -105,10 +105,11 @@ void Coordinator::drain_node(const pb::DrainRequest& request,
         "draining node {} would leave {} nodes for {} copies of each LP",
         request.node(), remaining_count, context_.get_replica_count())));
   }
-  pb::ControlState state = proposer_.get_state();
-  state.mutable_drained_nodes()->Assign(drained.begin(), drained.end());
-  proposer_.write_state(std::move(state),
-                        [reply = std::move(reply)] { reply(pb::Empty()); });
+  proposer_.write_state(
+      [&drained](pb::ControlState& state) {
+        state.mutable_drained_nodes()->Assign(drained.begin(), drained.end());
+      },
+      [reply = std::move(reply)] { reply(pb::Empty()); });
 }
 
 void Coordinator::handle_report(const pb::Report& report) {
@@ -214,9 +215,10 @@ void Coordinator::block_epoch(std::string problem) {
 
 void Coordinator::activate_epoch() {
   enter_phase(Phase::kActive);
-  pb::ControlState state = proposer_.get_state();
-  *state.mutable_configuration() = configuration_;
-  proposer_.write_state(std::move(state), [this] {
+  const auto set_configuration = [this](pb::ControlState& state) {
+    *state.mutable_configuration() = configuration_;
+  };
+  proposer_.write_state(set_configuration, [this] {
     spdlog::info("epoch {} is active: coordinator={} commit_time={}",
                  configuration_.epoch(), context_.get_index(),
                  format_time(proposer_.get_commit_time()));
@@ -274,11 +276,13 @@ void Coordinator::supervise_epoch() {
 }
 
 void Coordinator::write_sources(bool has_removal, std::function<void()> done) {
-  pb::ControlState state = proposer_.get_state();
   const std::vector<std::string> holders = sources_.get_holders();
-  state.mutable_sources()->Assign(holders.begin(), holders.end());
-  if (has_removal) state.set_source_version(state.source_version() + 1);
-  proposer_.write_state(std::move(state), std::move(done));
+  proposer_.write_state(
+      [&](pb::ControlState& state) {
+        state.mutable_sources()->Assign(holders.begin(), holders.end());
+        if (has_removal) state.set_source_version(state.source_version() + 1);
+      },
+      std::move(done));
 }
 
 std::set<NodeIndex> Coordinator::get_drained_nodes() const {

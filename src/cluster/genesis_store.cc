@@ -19,6 +19,7 @@ constexpr Duration kProbeTimeout = 500 * kMillisecond;
 constexpr Duration kFetchTimeout = 20 * kSecond;
 // The definition can be large, so it spreads over a tree of the node indexes.
 constexpr NodeIndex kDistributionFanOut = 8;
+constexpr Duration kParentTimeoutPerIndex = 100 * kMillisecond;
 
 absl::StatusOr<pb::Genesis> decode_genesis(std::string_view compressed) {
   TWINWARP_ASSIGN_OR_RETURN(const std::string bytes,
@@ -67,7 +68,7 @@ void serve_genesis(Messenger& messenger, Storage& storage,
           Peer peer, pb::GenesisRequest& request,
           const Callback<pb::GenesisReply>& reply) {
         if (!may_serve(peer.index)) {
-          return reply(absl::UnavailableError("the cluster has not started"));
+          return reply(absl::NotFoundError("the cluster has not started"));
         }
         pb::GenesisReply result;
         if (!request.is_probe()) {
@@ -84,25 +85,30 @@ GenesisFetcher::GenesisFetcher(Messenger& messenger, TaskQueue& tasks,
       tasks_(tasks),
       self_(self),
       node_count_(node_count),
-      on_fetched_(std::move(on_fetched)) {
+      on_fetched_(std::move(on_fetched)),
+      parent_reply_time_(tasks.get_running_time()) {
   if (node_count > 1) probe_next_peer();
 }
 
 void GenesisFetcher::probe_next_peer() {
   const std::uint32_t voter_count = get_voter_count(node_count_);
-  const std::uint32_t attempt = attempt_count_++;
-  // Deep nodes turn to the control nodes only rarely.
-  const std::uint32_t period = 1 + self_ / kDistributionFanOut;
-  const bool asks_parent = self_ >= voter_count && (attempt + 1) % period != 0;
+  // A parent is silent while it loads the model. The deeper a node is, the
+  // longer it waits before it turns to the control nodes.
+  const bool asks_parent =
+      self_ >= voter_count && tasks_.get_running_time() - parent_reply_time_ <
+                                  self_ * kParentTimeoutPerIndex;
   const NodeIndex peer = asks_parent
                              ? (self_ - voter_count) / kDistributionFanOut
-                             : (self_ + 1 + attempt / period) % voter_count;
+                             : (self_ + ++attempt_count_) % voter_count;
   pb::GenesisRequest request;
   request.set_is_probe(true);
   messenger_.call_peer<pb::GenesisReply>(
       peer, Lane::kLive, request, kProbeTimeout,
       lifetime_.guard_callback(
           [this, peer](const absl::StatusOr<pb::GenesisReply>& reply) {
+            if (absl::IsNotFound(reply.status())) {
+              parent_reply_time_ = tasks_.get_running_time();
+            }
             if (!reply.ok()) return schedule_retry();
             fetch_genesis(peer);
           }));

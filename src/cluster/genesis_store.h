@@ -42,6 +42,7 @@ class GenesisFetcher {
   const NodeIndex self_;
   const std::uint32_t node_count_;
   const std::function<void(pb::Genesis)> on_fetched_;
+  Time parent_reply_time_;
   std::uint32_t attempt_count_ = 0;
   Lifetime lifetime_;
 };

@@ -96,8 +96,9 @@ void Membership::send_probes() {
 bool Membership::is_review_finished() const {
   const Time start_time = review_start_time_.value_or(0);
   const bool waits_for_absent =
-      is_cold_start() && context_.get_running_time() - start_time <
-                             context_.get_settings().grace_period();
+      is_cold_start() &&
+      context_.get_running_time() - std::max(start_time, arrival_time_) <
+          get_cold_start_wait();
   return std::all_of(reviewed_nodes_.begin(), reviewed_nodes_.end(),
                      [&](NodeIndex index) {
                        const auto node = nodes_.find(index);
@@ -127,6 +128,7 @@ std::vector<pb::Member> Membership::finish_review(
   }
   evict_broken_links(ignores_quarantine);
   review_start_time_.reset();
+  reviewed_nodes_.clear();
   own_epochs_.insert(epoch);
 
   std::vector<pb::Member> members;
@@ -232,20 +234,24 @@ void Membership::adopt_configuration(const pb::Configuration& configuration) {
 
 void Membership::send_probe(NodeIndex index) {
   nodes_[index].has_probe = true;
-  // Many new connections at once take longer than one.
-  const Duration timeout =
-      context_.get_failure_timeout() / 2 +
+  // Many probes at once, on new connections, take longer than one.
+  const Duration backlog =
       static_cast<Duration>(reviewed_nodes_.size()) * 2 * kMillisecond;
   context_.messenger.call_peer<pb::ProbeReply>(
-      index, Lane::kLive, pb::ProbeRequest(), timeout,
-      [this, index](absl::StatusOr<pb::ProbeReply> reply) {
+      index, Lane::kLive, pb::ProbeRequest(),
+      context_.get_failure_timeout() / 2 + backlog,
+      [this, index, backlog](absl::StatusOr<pb::ProbeReply> reply) {
         Node& node = nodes_[index];
         const Time now = context_.get_running_time();
         node.has_probe = false;
-        node.next_probe_time = now + context_.get_heartbeat_interval();
+        node.next_probe_time =
+            now + context_.get_heartbeat_interval() + backlog;
         if (!reply.ok()) {
           node.probe_failure_time = now;
           return;
+        }
+        if (node.probed.incarnation() != reply->member().incarnation()) {
+          arrival_time_ = now;
         }
         node.probed = reply->member();
         node.probe_time = now;
@@ -287,6 +293,17 @@ bool Membership::is_cold_start() const {
     ++(has_restarted ? restarted_count : running_count);
   }
   return running_count == 0 && restarted_count > 0;
+}
+
+Duration Membership::get_cold_start_wait() const {
+  const Duration grace_period = context_.get_settings().grace_period();
+  if (adopted_epoch_ != 0 || !own_epochs_.empty()) return grace_period;
+  // The genesis reaches a new cluster level by level. Starting early would put
+  // all LPs on a few nodes, and then move them again and again.
+  constexpr Duration kMaxFactor = 12;
+  return grace_period *
+         std::min<Duration>(kMaxFactor, context_.genesis.node_count() /
+                                            context_.get_voter_count());
 }
 
 void Membership::evict_node(NodeIndex index, Duration quarantine_limit) {

@@ -86,6 +86,8 @@ class Membership {
   bool is_joining(const Node& node) const;
   bool can_join(const Node& node, bool ignores_quarantine) const;
   bool is_cold_start() const;
+  // How long a cold start waits for absent nodes after the last arrival.
+  Duration get_cold_start_wait() const;
   void evict_node(NodeIndex index, Duration quarantine_limit);
   void evict_broken_links(bool is_blocked);
   void relieve_impaired_nodes();
@@ -101,6 +103,8 @@ class Membership {
   std::optional<std::uint64_t> adopted_epoch_;
   std::optional<Time> review_start_time_;
   std::set<NodeIndex> reviewed_nodes_;
+  // When a probe last found a new incarnation.
+  Time arrival_time_ = kLongAgo;
   // When each pair of responsive nodes last caused an epoch by a complaint.
   std::map<std::pair<NodeIndex, NodeIndex>, Time> link_complaint_times_;
   std::uint64_t highest_epoch_ = 0;

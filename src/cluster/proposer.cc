@@ -43,8 +43,9 @@ void Proposer::write_commit_time(Time commit_time, std::function<void()> done) {
   start_write(std::move(done));
 }
 
-void Proposer::write_state(pb::ControlState state, std::function<void()> done) {
-  state_ = std::move(state);
+void Proposer::write_state(absl::FunctionRef<void(pb::ControlState&)> modify,
+                           std::function<void()> done) {
+  modify(state_);
   value_.mutable_version()->set_sequence(value_.version().sequence() + 1);
   *value_.mutable_state_version() = value_.version();
   for (VoterLink& link : voters_) link.has_state = false;
@@ -164,13 +165,13 @@ void Proposer::start_accept() {
     }
   }
   TWINWARP_CHECK(newest != nullptr);
-  pb::ControlState state = newest->state();
+  state_ = newest->state();
   value_.set_commit_time(newest->commit_time());
   value_.mutable_version()->set_ballot(ballot_);
   phase_ = Phase::kAccept;
   phase_start_time_ = context_.get_running_time();
   voters_.assign(voters_.size(), {});
-  write_state(std::move(state), std::move(on_elected_));
+  write_state([](pb::ControlState&) {}, std::move(on_elected_));
 }
 
 void Proposer::send_accept(NodeIndex voter) {

@@ -35,7 +35,8 @@ class Proposer {
 
   // Each calls `done` once a quorum has durably accepted the change.
   void write_commit_time(Time commit_time, std::function<void()> done);
-  void write_state(pb::ControlState state, std::function<void()> done);
+  void write_state(absl::FunctionRef<void(pb::ControlState&)> modify,
+                   std::function<void()> done);
 
   // Calls `done` once a quorum has confirmed, after this call, that it has the
   // newest proposal and no higher ballot.

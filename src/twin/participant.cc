@@ -11,6 +11,8 @@ namespace {
 // Nodes that are cut off together still reach each other, so a long absence of
 // directives also counts as a lost connection.
 constexpr Duration kDirectiveTimeout = 5 * kSecond;
+// Bounds a control node's load while all nodes ask to join.
+constexpr Duration kJoinIntervalPerNode = 5 * kMillisecond;
 
 }  // namespace
 
@@ -30,8 +32,13 @@ void Participant::tick() {
   state_.view.is_connected = is_connected && epoch_->is_active();
   if (is_connected && now - directive_time_ < kDirectiveTimeout) {
     next_join_time_ = now + context_.get_failure_timeout();
+    join_interval_ = 0;
   } else if (now >= next_join_time_) {
-    next_join_time_ = now + context_.get_failure_timeout() * 4 / 5;
+    join_interval_ =
+        std::max(context_.get_failure_timeout() * 4 / 5,
+                 std::min(2 * join_interval_, context_.genesis.node_count() *
+                                                  kJoinIntervalPerNode));
+    next_join_time_ = now + join_interval_;
     request_join();
   }
 }

@@ -40,6 +40,7 @@ class Participant {
   std::unique_ptr<Epoch> epoch_;
   Time directive_time_ = kLongAgo;
   Time next_join_time_ = 0;
+  Duration join_interval_ = 0;
 };
 
 }  // namespace twinwarp

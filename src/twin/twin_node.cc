@@ -29,6 +29,12 @@ class TwinNode::Implementation {
         messenger_(network, tasks_, options_.incarnation) {}
 
   absl::Status start() {
+    // A control node that copied the genesis during `cluster init` would miss
+    // the initial register.
+    serve_genesis(messenger_, storage_, [this](NodeIndex node) {
+      return twin_ && (node >= get_voter_count(genesis_.node_count()) ||
+                       twin_->has_started());
+    });
     TWINWARP_ASSIGN_OR_RETURN(std::optional<pb::Genesis> genesis,
                               read_genesis(storage_, options_.index));
     if (genesis) {
@@ -122,12 +128,6 @@ class TwinNode::Implementation {
         storage_, messenger_, tasks_});
     messenger_.set_cluster_id(genesis_.cluster_id());
     LiveTwin& twin = twin_.emplace(*context_);
-    // A control node that copied the genesis during `cluster init` would miss
-    // the initial register.
-    serve_genesis(messenger_, storage_, [this, &twin](NodeIndex node) {
-      return node >= get_voter_count(genesis_.node_count()) ||
-             twin.has_started();
-    });
     if (options_.on_service_created) options_.on_service_created(twin);
   }
 
