@@ -141,7 +141,7 @@ def test_catalogs_describe_the_plant(line_api, fault_time):
 def test_status_and_routing_name_three_replicas_of_each_lp(line_api):
     def get_checked_status():
         status = line_api.get_json("/v1/status", node=4)
-        return status["healthy"] and status["failed_objects_time"] and status
+        return status["healthy"] and status
 
     status = wait_until(get_checked_status)
     assert [node["url"] for node in status["nodes"]] == line_api.cluster.urls

@@ -3,31 +3,11 @@
 #include <algorithm>
 
 #include "absl/strings/ascii.h"
-#include "api/plain_codec.h"
 
 namespace twinwarp {
 namespace {
 
 constexpr Duration kPollInterval = kSecond;
-constexpr Duration kCheckInterval = 10 * kSecond;
-
-// Restores nothing: a failed object never changes again.
-std::string list_failed_objects(const Segment& segment, Time /*from*/,
-                                Time time, std::string_view /*argument*/) {
-  std::string failures;
-  const auto add_if_failed = [&](const ObjectState& state) {
-    if (const std::uint32_t code = get_failure_code(state.bytes)) {
-      append_record(failures, FailedObject{state.object, code});
-    }
-  };
-  for (const ObjectState& state : segment.checkpoint.snapshot.objects) {
-    add_if_failed(state);
-  }
-  for (const StateChange& change : segment.changes) {
-    if (change.time <= time) add_if_failed(change.state);
-  }
-  return failures;
-}
 
 }  // namespace
 
@@ -41,52 +21,7 @@ double get_lag_seconds(Time now, Time time) {
 }
 
 ClusterMonitor::ClusterMonitor(ApiContext& context) : context_(context) {
-  context.service.register_history_function("failed_objects",
-                                            list_failed_objects);
-  context.service.register_call(
-      "failed_objects", [this](NodeIndex /*caller*/, std::string_view,
-                               const Callback<std::string>& reply) {
-        if (!checked_time_) return reply(absl::UnavailableError("not checked"));
-        std::string bytes = encode_record(*checked_time_);
-        for (const FailedObject& failure : failed_objects_) {
-          append_record(bytes, failure);
-        }
-        reply(std::move(bytes));
-      });
   context.workers.run_after(kPollInterval, [this] { poll_cluster(); });
-}
-
-void ClusterMonitor::refresh_failed_objects(const std::function<void()>& done) {
-  const pb::Configuration& configuration = context_.service.get_configuration();
-  const Time now = context_.clock.get_monotonic_time();
-  if (configuration.epoch() == 0 || is_coordinator() || now < next_copy_time_) {
-    return done();
-  }
-  next_copy_time_ = now + kPollInterval;
-  context_.service.call_node(
-      configuration.coordinator(), "failed_objects", "", kMaxRefreshWait,
-      [this, done](const absl::StatusOr<std::string>& reply) {
-        if (reply.ok()) {
-          checked_time_ = decode_record<Time>(*reply);
-          failed_objects_ =
-              decode_records<FailedObject>({reply->substr(sizeof(Time))});
-        }
-        done();
-      });
-}
-
-void ClusterMonitor::check_failed_objects() {
-  const Time now = context_.clock.get_monotonic_time();
-  const NodeStatistics statistics = context_.service.get_statistics();
-  if (now < next_check_time_ || !statistics.is_ready) return;
-  next_check_time_ = now + kCheckInterval;
-  query_plant(context_, {.time = statistics.commit_point},
-              {.function = "failed_objects"},
-              [this](const absl::StatusOr<PlantAnswer>& answer) {
-                if (!answer.ok()) return;
-                failed_objects_ = decode_records<FailedObject>(answer->results);
-                checked_time_ = answer->time;
-              });
 }
 
 bool ClusterMonitor::is_coordinator() const {
@@ -98,7 +33,6 @@ bool ClusterMonitor::is_coordinator() const {
 void ClusterMonitor::poll_cluster() {
   context_.workers.run_after(kPollInterval, [this] { poll_cluster(); });
   if (!is_coordinator()) return status_.reset();
-  check_failed_objects();
   context_.service.get_status([this](absl::StatusOr<pb::ClusterStatus> status) {
     status_.reset();
     if (status.ok() && status->confirmed()) status_ = *std::move(status);
@@ -154,7 +88,7 @@ void ClusterMonitor::write_cluster_metrics(MetricWriter& writer) const {
                    status_->warnings_size());
   writer.add_gauge("cluster_failed_objects",
                    "Objects whose handler failed in committed history.",
-                   failed_objects_.size());
+                   status_->failed_object_count());
   writer.add_counter("cluster_evictions_total",
                      "Evictions that this coordinator has decided.",
                      status_->eviction_count());

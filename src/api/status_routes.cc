@@ -12,8 +12,6 @@ namespace {
 using nlohmann::json;
 
 // Status lists this many; GET /v1/diagnostics lists more.
-constexpr std::size_t kMaxFailedObjectCount = 100;
-
 json describe_member(const pb::Member& member) {
   return {{"index", member.index()},
           {"url", member.url()},
@@ -86,17 +84,15 @@ json describe_settings(const pb::Settings& settings) {
           {"retention", format_duration(settings.retention())}};
 }
 
-// Returns the fields of the status that this node knows by itself.
-json describe_twin(const ApiContext& context, const ClusterMonitor& monitor) {
+// Returns the fields of the status that need the plant or the genesis.
+json describe_twin(const ApiContext& context, const pb::ClusterStatus& status) {
   const pb::Genesis& genesis = context.service.get_genesis();
   json failed_objects = json::array();
-  for (const FailedObject& failure : monitor.get_failed_objects()) {
-    if (failed_objects.size() == kMaxFailedObjectCount) break;
+  for (const pb::FailedObject& failure : status.failed_objects()) {
     failed_objects.push_back(
-        {{"name", context.plant.objects[failure.object].name},
-         {"code", failure.code}});
+        {{"name", context.plant.objects[failure.object()].name},
+         {"code", failure.code()}});
   }
-  const auto checked_time = monitor.get_checked_time();
   return {{"node", context.service.get_node_index()},
           {"cluster_id", format_digest(genesis.cluster_id())},
           {"start_time", format_time(genesis.start_time())},
@@ -106,22 +102,22 @@ json describe_twin(const ApiContext& context, const ClusterMonitor& monitor) {
           {"tolerated_node_loss", genesis.node_count() == 1 ? 0 : 2},
           {"settings", describe_settings(genesis.settings())},
           {"failed_objects", std::move(failed_objects)},
-          {"failed_objects_time",
-           checked_time ? json(format_time(*checked_time)) : json()}};
+          {"failed_object_count", status.failed_object_count()}};
 }
 
-void send_status(ApiContext& context, const ClusterMonitor& monitor,
-                 const Responder& responder) {
+absl::Status get_status(ApiContext& context, HttpRequest& /*request*/,
+                        const Responder& responder) {
   context.service.get_status(responder.on_result<pb::ClusterStatus>(
-      [&context, &monitor, responder](pb::ClusterStatus status) {
+      [&context, responder](pb::ClusterStatus status) {
+        json twin = describe_twin(context, status);
         context.workers.respond_from_worker(
-            responder, [status = std::move(status),
-                        twin = describe_twin(context, monitor)] {
+            responder, [status = std::move(status), twin = std::move(twin)] {
               json body = describe_cluster(status);
               body.update(twin);
               return create_json_response(body);
             });
       }));
+  return absl::OkStatus();
 }
 
 absl::Status get_commit(ApiContext& context, HttpRequest& /*request*/,
@@ -173,17 +169,10 @@ void add_status_routes(ApiContext& context) {
   const auto monitor = std::make_shared<ClusterMonitor>(context);
   context.metric_sources.emplace_back(
       std::bind_front(&ClusterMonitor::write_metrics, monitor));
-  context.router.add_route(
-      {.method = "GET",
-       .pattern = "/v1/status",
-       .role = Role::kAny,
-       .handler = [&context, monitor](HttpRequest& /*request*/,
-                                      const Responder& responder) {
-         monitor->refresh_failed_objects([&context, monitor, responder] {
-           send_status(context, *monitor, responder);
-         });
-         return absl::OkStatus();
-       }});
+  context.router.add_route({.method = "GET",
+                            .pattern = "/v1/status",
+                            .role = Role::kAny,
+                            .handler = bind_context(context, get_status)});
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/commit",
                             .role = Role::kAny,

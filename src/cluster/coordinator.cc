@@ -150,6 +150,8 @@ pb::ClusterStatus Coordinator::get_status() const {
   status.set_missing_segment_count(report.missing_segment_count());
   status.set_committed_event_count(report.committed_event_count());
   status.set_rolled_back_count(report.rolled_back_count());
+  *status.mutable_failed_objects() = report.failed_objects();
+  status.set_failed_object_count(report.failed_object_count());
   *status.mutable_warnings() = report.problems();
   add_warnings(status);
 

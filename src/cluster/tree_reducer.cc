@@ -19,6 +19,12 @@ void merge_report(const pb::Report& report, pb::Report& merged) {
                                    report.committed_event_count());
   merged.set_rolled_back_count(merged.rolled_back_count() +
                                report.rolled_back_count());
+  merged.set_failed_object_count(merged.failed_object_count() +
+                                 report.failed_object_count());
+  for (const pb::FailedObject& failure : report.failed_objects()) {
+    if (merged.failed_objects_size() == kMaxProblemCount) break;
+    *merged.add_failed_objects() = failure;
+  }
   for (const std::string& problem : report.problems()) {
     if (merged.problems_size() < kMaxProblemCount) merged.add_problems(problem);
   }

@@ -8,7 +8,7 @@
 
 namespace twinwarp {
 
-// The most problems that one report lists.
+// The most problems, and the most failed objects, that one report lists.
 inline constexpr int kMaxProblemCount = 16;
 
 // Forwards each directive of an epoch to this node's children, and sends the

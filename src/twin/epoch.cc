@@ -177,6 +177,8 @@ void Epoch::report_wave(std::uint64_t wave) {
   report.set_missing_segment_count(active_->maintainer.get_missing_count());
   report.set_committed_event_count(engine.committed_count);
   report.set_rolled_back_count(engine.rolled_back_count);
+  timeline_->get_failures().add_failures(state_.view.commit_point.time(),
+                                         report);
   add_warnings(report);
   tree_.add_own_report(std::move(report));
 }

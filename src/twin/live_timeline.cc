@@ -23,13 +23,34 @@ constexpr std::size_t kEventsPerClockCheck = 8;
 constexpr std::size_t kMaxSliceEventCount = 4096;
 
 Snapshot restore_lps(const std::vector<LpIndex>& lps,
-                     const ReplicaStore& replicas, Time time) {
+                     const ReplicaStore& replicas, Time time,
+                     FailureRecorder& failures) {
   std::vector<Snapshot> parts = {{.time = time}};
   for (const LpIndex lp : lps) {
     parts.push_back(restore_lp(replicas.find_replica(lp)->tail, time).snapshot);
+    for (const ObjectState& state : parts.back().objects) {
+      failures.record_state(time, state.object, state.bytes);
+    }
   }
   return merge_snapshots(std::move(parts));
 }
+
+class FailureRecordingSink : public CommitSink {
+ public:
+  FailureRecordingSink(FailureRecorder& failures, CommitSink& next)
+      : failures_(failures), next_(next) {}
+
+  void record_state(Time time, ObjectIndex object,
+                    std::string_view state) override {
+    failures_.record_state(time, object, state);
+    next_.record_state(time, object, state);
+  }
+  void record_event(const Event& event) override { next_.record_event(event); }
+
+ private:
+  FailureRecorder& failures_;
+  CommitSink& next_;
+};
 
 std::shared_ptr<const std::vector<WorkerIndex>> list_owners(
     const PartitionedModel& model, const pb::Configuration& configuration) {
@@ -54,7 +75,8 @@ LiveTimeline::LiveTimeline(const NodeContext& context,
       replicas_(replicas),
       clock_(clock),
       monitor_(monitor),
-      engine_(*context.model.model, restore_lps(lps_, replicas, commit_time),
+      engine_(*context.model.model,
+              restore_lps(lps_, replicas, commit_time, failures_),
               list_owners(context.model, configuration), context.get_index(),
               {.memory_budget_bytes = context.memory_budget_bytes / 8,
                .records_history = true,
@@ -129,7 +151,8 @@ GvtReport LiveTimeline::report_gvt(std::uint64_t wave) {
 }
 
 void LiveTimeline::commit_through(Time time, CommitSink& sink) {
-  engine_.commit_through(time, &sink);
+  FailureRecordingSink recording_sink(failures_, sink);
+  engine_.commit_through(time, &recording_sink);
   final_time_ = time;
 }
 

@@ -8,6 +8,7 @@
 #include "cluster/peer_monitor.h"
 #include "kernel/time_warp_engine.h"
 #include "replication/replica_store.h"
+#include "twin/failure_recorder.h"
 #include "twin/twin.pb.h"
 
 namespace twinwarp {
@@ -41,6 +42,7 @@ class LiveTimeline {
   // Requires: this node is the primary of `object`.
   pb::SpeculativeReply read_state(ObjectIndex object) const;
   TimeWarpStatistics get_statistics() const { return engine_.get_statistics(); }
+  const FailureRecorder& get_failures() const { return failures_; }
 
  private:
   const NodeContext& context_;
@@ -49,6 +51,7 @@ class LiveTimeline {
   const ReplicaStore& replicas_;
   const ClusterClock& clock_;
   PeerMonitor& monitor_;
+  FailureRecorder failures_;
   TimeWarpEngine engine_;
   // The engine has freed its history through this time.
   Time final_time_;
