@@ -9,6 +9,7 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.select import Select
 
 from local_cluster import wait_until
 
@@ -37,20 +38,26 @@ class Browser:
         self.driver.get(url)
 
     def find_element(self, selector: str) -> Any:
-        return wait_until(lambda: self.driver.find_elements(By.CSS_SELECTOR, selector))[
-            0
-        ]
+        find_elements = self.driver.find_elements
+        return wait_until(lambda: find_elements(By.CSS_SELECTOR, selector))[0]
 
     def get_text(self, selector: str) -> str:
         script = "return document.querySelector(arguments[0])?.textContent ?? ''"
         return self.driver.execute_script(script, selector)
 
     def wait_for_text(self, selector: str, expected: str) -> None:
-        wait_until(lambda: expected in self.get_text(selector))
+        try:
+            wait_until(lambda: expected in self.get_text(selector))
+        except TimeoutError as error:
+            error.add_note(f"expected={expected!r}; page={self.get_text('body')!r}")
+            raise
 
     def enter_text(self, selector: str, text: str) -> None:
         """Replaces the text of a field; a trailing newline submits its form."""
         self.find_element(selector).send_keys(Keys.CONTROL, "a", Keys.NULL, text)
+
+    def select_option(self, selector: str, value: str) -> None:
+        Select(self.find_element(selector)).select_by_value(value)
 
     def click_button(self, label: str) -> None:
         path = f"//button[.='{label}']"

@@ -8,7 +8,7 @@ from selenium.webdriver.common.keys import Keys
 
 from api_contract import LINE_PLANT, SECOND, ApiClient, create_reading
 from browser import start_browser
-from local_cluster import wait_until
+from local_cluster import REPOSITORY, wait_until
 
 # Markup and URL syntax, which must stay text.
 STATION = "<img src=x> #1/ü?%"
@@ -23,11 +23,39 @@ return new Uint32Array(data.buffer).filter((pixel) => pixel === arguments[0]).le
 """
 # As little-endian RGBA.
 DOWN_COLOR = 0xFF1F30D7
+# For examples/body-and-paint.json: (object or area, kind, value, start after).
+QUESTIONS = {
+    "next shift": [],
+    "framing stops": [("framing", "stop_for", "30m", "")],
+    "oven is down": [("ecoat-oven", "stop_for", "1h", "")],
+    "maintenance window": [("booth", "stop_for", "45m", "3h")],
+    "overtime and breaks": [
+        ("booth", "calendar", "late-breaks", ""),
+        ("framing", "overtime", "1h", ""),
+    ],
+    "color batches": [("color-sorter", "batch_size", "8", "")],
+    "rework doubles": [("inspection", "rework_rate", "*2", "")],
+    "fewer vehicles": [("agvs", "count", "-3", ""), ("skids", "count", "-20", "")],
+    "buffer or cycle": [
+        ("body-store", "capacity", "+10", ""),
+        ("framing", "cycle_time", "-2s", ""),
+    ],
+    "model mix": [
+        ("floors", "variant_mix", "sedan=1, suv=1", ""),
+        ("", "watch", "P0-3", ""),
+    ],
+}
 
 
 @pytest.fixture(scope="module")
 def api(start_module_cluster):
     return ApiClient(start_module_cluster("--forecast-horizon", "10m", plant=PLANT))
+
+
+@pytest.fixture(scope="module")
+def example_cluster(start_module_cluster):
+    plant = REPOSITORY / "examples/body-and-paint.json"
+    return start_module_cluster(plant=plant, node_count=1)
 
 
 @pytest.fixture(scope="module")
@@ -89,7 +117,7 @@ def test_click_on_the_map_selects_the_object(browser):
     browser.wait_for_text(f"{PANEL} h2", "queue")
 
 
-def test_what_if_shows_errors_and_the_difference_from_baseline(browser):
+def test_what_if_shows_errors_and_the_difference_from_baseline(browser, tmp_path):
     browser.find_element("a[href='#what-if']").click()
     browser.enter_text("[name=horizon]", "10m")
     browser.enter_text("[name=replications]", "2")
@@ -104,6 +132,44 @@ def test_what_if_shows_errors_and_the_difference_from_baseline(browser):
         ".tiles", "Against baseline-1,000Chance of target0.0%Chance in baseline100.0%"
     )
     browser.find_element("canvas[aria-label='Jobs per hour']")
+
+    browser.driver.execute_cdp_cmd(
+        "Page.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(tmp_path)}
+    )
+    browser.click_button("Export CSV")
+    [export] = wait_until(lambda: list(tmp_path.glob("*.csv")))
+    assert "job_count" in export.read_text()
+
+
+def test_what_if_can_be_cancelled(browser):
+    browser.find_element("a[href='#what-if']").click()
+    browser.click_button("Remove")
+    browser.enter_text("[name=horizon]", "160h")
+    browser.enter_text("[name=replications]", "20\n")
+    browser.click_button("Cancel")
+    browser.wait_for_text("[role=status]", "cancelled")
+
+
+@pytest.mark.parametrize("question", QUESTIONS)
+def test_form_asks_each_planning_question(example_cluster, browser, question):
+    browser.open_page(example_cluster.url + "/#what-if")
+    browser.click_button("Remove")
+    browser.enter_text("[name=replications]", "2")
+    for index, (target, kind, value, after) in enumerate(QUESTIONS[question]):
+        browser.click_button("Add a change")
+        editor = f"fieldset:nth-of-type({index + 1})"
+        browser.enter_text(f"{editor} [aria-label='Object or area']", target)
+        browser.enter_text(f"{editor} [name=after]", after)
+        browser.select_option(f"{editor} [name=kind]", kind)
+        browser.enter_text(f"{editor} [name=value]", value)
+    browser.enter_text("[name=name]", question + "\n")
+
+    browser.wait_for_text("[role=status]", "done")
+    browser.wait_for_text(".tiles", "Jobs, whole plant")
+    [scenario] = example_cluster.get_json("/v1/scenarios?limit=1")["scenarios"]
+    assert scenario["request"]["name"] == question
+    assert len(scenario["request"]["changes"]) == len(QUESTIONS[question])
+    assert ("leaves at" in browser.get_text(".tiles")) == (question == "model mix")
 
 
 def test_cluster_view_lists_nodes_and_refusals(api, browser):

@@ -12,7 +12,8 @@ export function formatNumber(value: number): string {
 }
 
 export function formatPercent(fraction: number): string {
-  return `${(100 * fraction).toFixed(1)}%`;
+  // Adding 0 removes the sign of -0.
+  return `${(Math.round(1000 * fraction) / 10 + 0).toFixed(1)}%`;
 }
 
 export function formatDuration(seconds: number): string {

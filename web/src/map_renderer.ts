@@ -9,7 +9,7 @@ import { STATUSES } from "./statuses";
 import type { Viewport } from "./viewport";
 
 const MIN_LINK_PITCH_PIXELS = 10;
-const MIN_NAME_PITCH_PIXELS = 90;
+const MIN_NAME_PITCH_PIXELS = 50;
 const MIN_AREA_NAME_PIXELS = 50;
 const DOWN_INDEX = STATUSES.findIndex(({ name }) => name === "down");
 // Drawn flat, so that the stations stand out.
@@ -82,7 +82,7 @@ export class MapRenderer {
     });
     const width = (bounds.right - bounds.left) * viewport.scale.x;
     const height = (bounds.bottom - bounds.top) * viewport.scale.y;
-    context.fillStyle = "#ffffffb0";
+    context.fillStyle = "#ffffff90";
     context.fillRect(x, y, width, height);
     context.strokeStyle = LINE_COLOR;
     context.strokeRect(x, y, width, height);
@@ -159,9 +159,12 @@ export class MapRenderer {
     const { context, geometry, viewport } = this;
     context.fillStyle = TEXT_COLOR;
     context.textAlign = "center";
+    const maxWidth = viewport.scale.x * geometry.spacing - 6;
     for (const object of indexes.map((index) => geometry.objects[index])) {
       const { x, y } = viewport.convertToPixels(object);
-      context.fillText(object.name, x, y + 28, viewport.pitch - 6);
+      // A longer name would be condensed until it is illegible.
+      if (context.measureText(object.name).width > 1.5 * maxWidth) continue;
+      context.fillText(object.name, x, y + 28, maxWidth);
     }
   }
 

@@ -82,9 +82,12 @@ export function KpiPanel(props: {
           <h3>Share of station time</h3>
           <Table
             rows={STATUSES.filter(({ name }) => `${name}_share` in KPIS).map(
-              ({ name }) => [
+              ({ name, color }) => [
                 <StatusLabel name={name} />,
-                <meter value={kpis[`${name}_share`] ?? 0} />,
+                <progress
+                  value={kpis[`${name}_share`] ?? 0}
+                  style={{ accentColor: color }}
+                />,
                 formatKpi(`${name}_share`, kpis[`${name}_share`]),
               ],
             )}
@@ -122,7 +125,7 @@ function ObjectDetails({ state }: { state: ObjectState }): VNode {
           formatClockTime(part.arrival_time),
         ])}
       />
-      <h3>Sensors</h3>
+      <h3>Last readings</h3>
       <Table
         rows={Object.entries(state.sensors).map(([name, { time, value }]) => [
           name,

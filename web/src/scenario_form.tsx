@@ -4,6 +4,7 @@ import { sendRequest } from "./api";
 import { Card } from "./components";
 import { NameInput } from "./name_input";
 import type { PlantGeometry } from "./plant_geometry";
+import type { Change } from "./types";
 
 /** The label and an example value of each kind of change. */
 const CHANGE_KINDS: Record<string, [string, string]> = {
@@ -55,7 +56,7 @@ function convertValue(kind: string, text: string): unknown {
     : text;
 }
 
-function convertChange(geometry: PlantGeometry, fields: ChangeFields): object {
+function convertChange(geometry: PlantGeometry, fields: ChangeFields): Change {
   const { kind } = fields;
   const target = fields.target.trim();
   const value = fields.value.trim();
@@ -78,17 +79,20 @@ function ChangeEditor(props: {
   onChange: (fields?: ChangeFields) => void;
 }): VNode {
   const { geometry, fields, onChange } = props;
-  const bindField = (name: keyof ChangeFields): object => ({
+  const bindField = (
+    name: keyof ChangeFields,
+    handler = "onInput",
+  ): object => ({
     name,
     value: fields[name],
-    onInput: (event: { currentTarget: { value: string } }) =>
+    [handler]: (event: { currentTarget: { value: string } }) =>
       onChange({ ...fields, [name]: event.currentTarget.value }),
   });
   return (
     <fieldset class="field-grid">
       <label>
         Change
-        <select {...bindField("kind")}>
+        <select {...bindField("kind", "onChange")}>
           {Object.entries(CHANGE_KINDS).map(([kind, [label]]) => (
             <option value={kind}>{label}</option>
           ))}
@@ -110,10 +114,10 @@ function ChangeEditor(props: {
             value={fields.target}
             onInput={(target) => onChange({ ...fields, target })}
           />
-          <select aria-label="Object type" {...bindField("type")}>
+          <select aria-label="Object type" {...bindField("type", "onChange")}>
             <option value="">of any type</option>
             {geometry.types.map((type) => (
-              <option>{type}</option>
+              <option value={type}>{type}</option>
             ))}
           </select>
           <input

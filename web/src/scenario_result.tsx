@@ -13,6 +13,7 @@ import { PlantLink } from "./location";
 import { type Series, TimeChart } from "./time_chart";
 import type { Bottleneck, Interval, ScenarioResult, Scope } from "./types";
 
+const ROUNDING_ERROR = 1e-9;
 const SCENARIO_COLOR = "#7a2fc4";
 const BASELINE_COLOR = "#5f6b7a";
 
@@ -27,10 +28,13 @@ function IntervalCell(props: {
 }): VNode {
   const { mean = null, low = null, high = null } = props.interval ?? {};
   const formatValue = (value: number | null): string =>
-    (props.isDifference && Number(value) > 0 ? "+" : "") +
+    (props.isDifference && Number(value) > ROUNDING_ERROR ? "+" : "") +
     formatKpi(props.kpi, value);
   const hasBounds = low !== null && high !== null;
-  const isSignificant = props.isDifference && hasBounds && low * high > 0;
+  const isSignificant =
+    props.isDifference &&
+    hasBounds &&
+    (low > ROUNDING_ERROR || high < -ROUNDING_ERROR);
   return (
     <>
       <span class={isSignificant ? "significant" : ""}>
@@ -138,7 +142,7 @@ function listAnswers(result: ScenarioResult): [string, string][] {
     answers.push(["Chance in baseline", chance]);
   }
   for (const { id, time } of result.departures) {
-    answers.push([`${id} leaves at`, formatTime(time.mean)]);
+    answers.push([`${id} leaves at`, formatTime(time?.mean)]);
   }
   return answers;
 }

@@ -148,10 +148,18 @@ export interface ScenarioResult {
   target?: { probability: number; baseline?: { probability: number } };
   departures: {
     id: string;
-    probability: number;
-    time: Interval<string | null>;
-    baseline?: { time: Interval<string | null> };
+    time: Interval<string | null> | null;
   }[];
+}
+
+export interface Change {
+  object?: string;
+  area?: string;
+  type?: string;
+  after?: string;
+  stop_for?: string;
+  set?: Record<string, unknown>;
+  watch?: string;
 }
 
 export interface Scenario {
@@ -160,7 +168,7 @@ export interface Scenario {
   progress: number;
   submitted_at: string;
   error?: string;
-  request: { name?: string; replications: number; changes: object[] };
+  request: { name?: string; replications: number; changes: Change[] };
   result?: ScenarioResult | null;
 }
 

@@ -7,7 +7,7 @@ import { formatLocation } from "./location";
 import type { PlantGeometry } from "./plant_geometry";
 import { ScenarioForm } from "./scenario_form";
 import { ResultCards } from "./scenario_result";
-import type { Forecast, Scenario } from "./types";
+import type { Change, Forecast, Scenario } from "./types";
 import { useResource } from "./use_resource";
 
 const SCENARIO_POLL_INTERVAL_MS = 400;
@@ -20,6 +20,23 @@ function formatScenarioLocation(id: string): string {
 
 function formatAreaQuery(area: string): string {
   return area && encodePath`?area=${area}`;
+}
+
+function describeChange(change: Change): string {
+  const { object, area, type, stop_for, set = {}, watch, after } = change;
+  return [
+    object ?? area,
+    type && `each ${type}`,
+    stop_for && `stop for ${stop_for}`,
+    ...Object.entries(set).map(
+      ([name, value]) =>
+        `${name} ${typeof value === "object" ? JSON.stringify(value) : value}`,
+    ),
+    watch && `departure of ${watch}`,
+    after && `after ${after}`,
+  ]
+    .filter(Boolean)
+    .join(", ");
 }
 
 /** A plain link could not send the token. */
@@ -72,7 +89,7 @@ function ScenarioDetails({ id }: { id: string }): VNode {
             </button>
           )}
           {data?.request.changes.map((change) => (
-            <code>{JSON.stringify(change)}</code>
+            <span class="change">{describeChange(change)}</span>
           ))}
           {data?.error && <span class="error">{data.error}</span>}
         </p>
