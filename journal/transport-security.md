@@ -39,8 +39,27 @@ then showed 45% of all time in `EC_POINT_mul` with generic big-number arithmetic
 which P-256 and X25519 do not use. The test machine's `openssl.cnf` lists P-384
 first.
 
-The authority's certificate is no longer sent. The group is not fixed in the code:
-that would override a site's cryptographic policy, and OpenSSL's own default is
-X25519 already. Instead the timeouts allow for the slow case. One 3 s timeout had
-covered TCP, TLS and the hello, and 1,000 simultaneous handshakes at 2.5 ms for each
-end could all have expired and started again. TCP now has 2 s, and the rest 15 s.
+The last row is the product's. At first the group was left to the system's
+configuration. It is fixed between nodes now, because the cost binds at 1,000 nodes
+and both ends are ours. The HTTPS server still follows the system.
+
+## Handshakes froze the event loop
+
+A 200-node cluster with TLS evicted healthy nodes while it started; without TLS it
+did not. A whole-plant query opens a connection to every node, and Asio runs handlers
+in order, so a heartbeat waited behind all pending handshakes.
+
+One node opened 999 connections while it exchanged pings on another; three runs each:
+
+| | Longest ping | Median ping | All connected after |
+|---|---|---|---|
+| As first written | 2,509-3,356 ms | 5.3-8.7 ms | 6.2-8.1 s |
+| One handshake step for each pass of the event loop | 118-135 ms | 1.5-1.7 ms | 7.3-8.1 s |
+| That, X25519 and shared connections | 137-161 ms | 0.4 ms | 1.1-1.2 s |
+
+`PacedExecutor` does the pacing. A limit on concurrent handshakes was the
+alternative, but paused peers would hold its slots. A handshake thread would have
+shared sockets between threads.
+
+One 3 s timeout had covered TCP, TLS and the hello, so a backlog of handshakes could
+expire as a whole and start again. TCP now has 2 s, and the rest 15 s.

@@ -16,17 +16,38 @@ The alternatives in this table were rejected by reasoning and not built.
 |---|---|---|
 | Length-prefixed frames on Asio, on the protocol thread | gRPC | Its threads would compete for the one core, and it reconnects silently, which hides a gap. |
 | One connection for each peer and lane (live, bulk, scenario) | One connection with priorities | Bytes in the kernel's send buffer cannot be overtaken. At the 44 MB/s measured between test machines, 4 MB there delay a round by 90 ms. |
-| One connection for each direction | Shared connections | No tie-break when both ends connect at once. A one-way partition breaks a TCP connection in both directions either way. |
 | No retransmission: a failure is reported, and the epoch ends | Sequence numbers and replay | Recovery has to exist anyway. Replay needs a buffer for every peer. |
-| Connect on demand, close after a minute of silence | A full mesh | A node talks to few peers; a mesh of 1,000 would be 6,000 sockets on each. |
+| Connect on demand | A full mesh | A node talks to few peers; a mesh of 1,000 would be 3,000 sockets on each. |
 
-Three details keep "in order, at most once" true across reconnections:
+## One connection for both directions
 
-- Each hello has a sequence number, and the receiver closes the older connection of
-  a lane. Otherwise a paused receiver could read the new connection before the old.
-- A close is a reset, which discards what the kernel has not sent.
-- An idle connection is closed only after the receiver has confirmed it, and its
-  successor waits for that. So an idle close is not a link failure.
+The first version had one connection for each direction, which needs no tie-break
+when both ends connect at once. That was the wrong saving. On 80 one-core machines a
+packet cost about 100 µs of CPU, and half of all packets were bare TCP
+acknowledgements: a reply on another connection cannot carry one.
+
+16 local nodes with TLS, 6,000 readings/s for 8 s, counted by `ss -ti`:
+
+| | Sockets | Packets | Bare acknowledgements |
+|---|---|---|---|
+| A connection for each direction | 656 | 191,314 | 49% |
+| A shared connection | 336 | 96,775 | 14% |
+
+A false link failure ends an epoch, so a simultaneous connect must not cause one:
+
+- Messages wait until the peer has welcomed the connection. The losing connection
+  has carried none and is dropped silently. This costs one round trip for each
+  connect.
+- If both ends have sent a hello, that of the lower index wins.
+- The loser's hello may still arrive after the winner is open, where it would look
+  like a reconnect. So each hello has a sequence number, and the welcome says which
+  numbers are obsolete.
+- A close is a reset, which discards what the kernel has not sent. Nothing old
+  arrives after a failure was reported.
+
+The first version also closed a connection after a minute of silence, with a
+confirmation so that this was no failure. For two directions that needs a three-way
+exchange, and each reopening costs a TLS handshake. Idle connections now stay open.
 
 `TCP_USER_TIMEOUT` is 5 s. Without it, TCP's exponential backoff keeps a link silent
 long after a partition has healed.
@@ -34,7 +55,7 @@ long after a partition has healed.
 ## Cost
 
 CPU time of sender and receiver together, both on one thread, over loopback on a
-shared AMD EPYC machine. The ranges cover three runs.
+shared AMD EPYC machine, before the changes to the handshake. The ranges cover three runs.
 
 | | Plain | TLS |
 |---|---|---|

@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
+#include <boost/asio/bind_executor.hpp>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/endian/conversion.hpp>
@@ -16,6 +17,7 @@ namespace {
 namespace asio = boost::asio;
 
 constexpr std::size_t kLengthBytes = 4;
+constexpr std::size_t kMaxFrameBytes = std::size_t{1} << 30;
 // Buffers start small, because a node may have thousands of connections. They
 // grow with the traffic, and past kRetainedBufferBytes only while needed.
 constexpr std::size_t kInitialBufferBytes = 4096;
@@ -31,15 +33,14 @@ constexpr Duration kHandshakeTimeout = 15 * kSecond;
 
 }  // namespace
 
-Connection::Connection(Socket socket, asio::ssl::context* tls_context,
-                       std::size_t& queued_byte_total, Callbacks callbacks)
+Connection::Connection(LinkContext& context, Socket socket)
     : socket_(std::move(socket)),
-      resolver_(socket_.get_executor()),
-      timer_(socket_.get_executor()),
-      queued_byte_total_(queued_byte_total),
-      callbacks_(std::move(callbacks)),
+      resolver_(context.io_context),
+      timer_(context.io_context),
+      paced_executor_(context.io_context),
+      queued_byte_total_(context.queued_byte_total),
       input_(kInitialBufferBytes, '\0') {
-  if (tls_context != nullptr) tls_stream_.emplace(socket_, *tls_context);
+  if (context.tls_context) tls_stream_.emplace(socket_, *context.tls_context);
 }
 
 template <typename Function>
@@ -79,11 +80,23 @@ void Connection::start_session(asio::ssl::stream_base::handshake_type role) {
   setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT,
              &kAcknowledgementTimeoutMs, sizeof(kAcknowledgementTimeoutMs));
   if (!tls_stream_) return start_transfers();
-  tls_stream_->async_handshake(role,
-                               bind_handler([this] { start_transfers(); }));
+  // A handshake takes milliseconds of CPU time, and a node that addresses the
+  // whole cluster starts thousands at once.
+  paced_executor_.execute([this, self = shared_from_this(), role] {
+    if (is_closed_) return;
+    tls_stream_->async_handshake(
+        role, asio::bind_executor(paced_executor_,
+                                  bind_handler([this] { start_transfers(); })));
+  });
+}
+
+void Connection::trust_peer() {
+  clear_timeout();
+  frame_limit_ = kMaxFrameBytes;
 }
 
 void Connection::start_transfers() {
+  is_connected_ = true;
   read_frames();
   write_frames();
 }
@@ -110,15 +123,15 @@ void Connection::deliver_frames() {
   while (unread.size() >= kLengthBytes) {
     const std::size_t length = boost::endian::load_little_u32(
         reinterpret_cast<const unsigned char*>(unread.data()));
-    if (length > frame_limit_) {
-      return fail(fmt::format("frame length={} exceeds the limit of {} bytes",
-                              length, frame_limit_));
+    if (length >= frame_limit_) {
+      return fail(fmt::format("frame length={} must be below {} bytes", length,
+                              frame_limit_));
     }
     if (unread.size() < kLengthBytes + length) {
       next_capacity = std::max(next_capacity, kLengthBytes + length);
       break;
     }
-    callbacks_.on_frame(unread.substr(kLengthBytes, length));
+    handler_->handle_frame(*this, unread.substr(kLengthBytes, length));
     if (is_closed_) return;
     unread.remove_prefix(kLengthBytes + length);
   }
@@ -131,14 +144,13 @@ void Connection::deliver_frames() {
   if (is_shrinking) input_.shrink_to_fit();
 }
 
-void Connection::send_frame(std::string_view prefix, std::string_view body) {
-  const std::size_t length = prefix.size() + body.size();
-  TWINWARP_CHECK(!is_closed_ && length <= kMaxFrameBytes);
+void Connection::send_frame(std::string_view frame) {
+  const std::size_t length = frame.size();
+  TWINWARP_CHECK(!is_closed_ && length < kMaxFrameBytes);
   const auto encoded_length =
       boost::endian::native_to_little(static_cast<std::uint32_t>(length));
   pending_.append(reinterpret_cast<const char*>(&encoded_length), kLengthBytes)
-      .append(prefix)
-      .append(body);
+      .append(frame);
   queued_byte_total_ += kLengthBytes + length;
   if (std::exchange(is_write_scheduled_, true)) return;
   asio::post(socket_.get_executor(), [self = shared_from_this()] {
@@ -197,7 +209,7 @@ void Connection::close() {
 
 void Connection::fail(const std::string& cause) {
   close();
-  callbacks_.on_failure(cause);
+  handler_->handle_failure(*this, cause);
 }
 
 }  // namespace twinwarp

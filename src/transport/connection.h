@@ -1,10 +1,8 @@
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/context.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,41 +10,48 @@
 
 #include "base/time.h"
 #include "transport/address.h"
+#include "transport/link_context.h"
+#include "transport/paced_executor.h"
 
 namespace twinwarp {
 
 // A TCP or TLS connection that carries frames: a 32-bit little-endian length
-// and that many bytes. No callback runs within a call or after close.
+// and that many bytes. The handler is not called within a call or after close.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   using Socket = boost::asio::ip::tcp::socket;
 
-  struct Callbacks {
-    std::function<void(std::string_view frame)> on_frame;
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual void handle_frame(Connection& connection,
+                              std::string_view frame) = 0;
     // The connection is closed already.
-    std::function<void(const std::string& cause)> on_failure;
+    virtual void handle_failure(Connection& connection,
+                                const std::string& cause) = 0;
   };
 
-  static constexpr std::size_t kMaxFrameBytes = std::size_t{1} << 30;
+  // `context` must stay valid until close.
+  Connection(LinkContext& context, Socket socket);
 
-  // `tls_context` may be null. `queued_byte_total` sums get_queued_bytes over
-  // several connections, and must stay valid until close.
-  Connection(Socket socket, boost::asio::ssl::context* tls_context,
-             std::size_t& queued_byte_total, Callbacks callbacks);
+  // Must precede the start, and may be called again at any time.
+  void set_handler(Handler& handler) { handler_ = &handler; }
 
-  // Call one of these once. Frames sent meanwhile are queued. Both set a
-  // timeout, which the owner clears once it has accepted the peer.
+  // Call one of these once. Frames sent meanwhile are queued. The connection
+  // times out unless trust_peer follows soon.
   void start_as_client(const HostPort& address);
   void start_as_server();
 
-  void send_frame(std::string_view prefix, std::string_view body = {});
+  // Ends the timeout and allows large frames.
+  void trust_peer();
+  // Makes any further frame fail the connection.
+  void refuse_frames() { frame_limit_ = 0; }
+
+  void send_frame(std::string_view frame);
   void close();
 
-  // Fails the connection after `timeout`, unless it is cleared or set again.
-  void set_timeout(Duration timeout);
-  void clear_timeout();
-  void set_frame_limit(std::size_t limit_bytes) { frame_limit_ = limit_bytes; }
-
+  // Whether the TCP and TLS handshakes are complete.
+  bool is_connected() const { return is_connected_; }
   std::size_t get_queued_bytes() const {
     return pending_.size() + writing_.size() - written_size_;
   }
@@ -64,14 +69,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read_frames();
   void deliver_frames();
   void write_frames();
+  void set_timeout(Duration timeout);
+  void clear_timeout();
   void fail(const std::string& cause);
 
   Socket socket_;
   std::optional<boost::asio::ssl::stream<Socket&>> tls_stream_;
   boost::asio::ip::tcp::resolver resolver_;
   boost::asio::steady_timer timer_;
+  const PacedExecutor paced_executor_;
   std::size_t& queued_byte_total_;
-  const Callbacks callbacks_;
+  Handler* handler_ = nullptr;
+  bool is_connected_ = false;
   bool is_closed_ = false;
 
   // Small until the peer is authenticated.

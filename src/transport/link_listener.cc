@@ -37,14 +37,14 @@ absl::Status validate_hello(const pb::LinkHello& hello,
 
 }  // namespace
 
-LinkListener::LinkListener(LinkContext& context, HelloCallback on_hello)
+LinkListener::LinkListener(LinkContext& context, AdoptFunction adopt_connection)
     : context_(context),
-      on_hello_(std::move(on_hello)),
+      adopt_connection_(std::move(adopt_connection)),
       acceptor_(context.io_context),
       retry_timer_(context.io_context) {}
 
 LinkListener::~LinkListener() {
-  for (const IncomingLink& link : links_) link.connection->close();
+  for (const auto& connection : connections_) connection->close();
 }
 
 absl::Status LinkListener::listen(const HostPort& address) {
@@ -68,7 +68,11 @@ void LinkListener::accept_connections() {
                                           Connection::Socket socket) {
         if (listener.expired()) return;
         if (!error) {
-          add_link(std::move(socket));
+          const auto connection =
+              std::make_shared<Connection>(context_, std::move(socket));
+          connections_.insert(connection);
+          connection->set_handler(*this);
+          connection->start_as_server();
           return accept_connections();
         }
         // Without a free file descriptor, accept fails again at once.
@@ -79,75 +83,31 @@ void LinkListener::accept_connections() {
       });
 }
 
-void LinkListener::add_link(Connection::Socket socket) {
-  const auto link = links_.emplace(links_.end());
-  link->connection = std::make_shared<Connection>(
-      std::move(socket), context_.get_tls_context(), context_.queued_byte_total,
-      Connection::Callbacks{
-          .on_frame =
-              [this, link](std::string_view frame) {
-                handle_frame(link, frame);
-              },
-          .on_failure = [this,
-                         link](const std::string&) { remove_link(link); }});
-  link->connection->start_as_server();
-}
-
-void LinkListener::remove_link(LinkIterator link) {
-  if (link->state == IncomingLink::State::kOpen) {
-    newest_links_[{link->sender, link->lane}].link.reset();
-  }
-  link->connection->close();
-  links_.erase(link);
-}
-
-// The sender closes the connection after a refusal or a confirmed close, so
-// that a reset cannot overtake the reply.
-void LinkListener::handle_frame(LinkIterator link, std::string_view frame) {
-  switch (link->state) {
-    case IncomingLink::State::kAwaitingHello:
-      if (const absl::Status status = accept_hello(link, frame); !status.ok()) {
-        link->state = IncomingLink::State::kRefused;
-        link->connection->send_frame(kRefusalTag,
-                                     std::string(status.message()));
-      }
-      return;
-    case IncomingLink::State::kOpen:
-      if (frame.starts_with(kMessageTag)) {
-        context_.handler->handle_message(link->sender, link->lane,
-                                         frame.substr(kMessageTag.size()));
-      } else if (frame == kCloseTag) {
-        link->connection->send_frame(kCloseTag);
-      } else {
-        remove_link(link);
-      }
-      return;
-    case IncomingLink::State::kRefused:
-      return;
-  }
-}
-
-absl::Status LinkListener::accept_hello(LinkIterator link,
-                                        std::string_view frame) {
+void LinkListener::handle_frame(Connection& connection,
+                                std::string_view frame) {
   pb::LinkHello hello;
-  if (!hello.ParseFromArray(frame.data(), static_cast<int>(frame.size()))) {
-    return absl::InvalidArgumentError("the first frame is not a hello");
+  const absl::Status status =
+      hello.ParseFromArray(frame.data(), static_cast<int>(frame.size()))
+          ? validate_hello(hello, context_.options)
+          : absl::InvalidArgumentError("the first frame is not a hello");
+  if (status.ok() && adopt_connection_(connection.shared_from_this(), hello)) {
+    connections_.erase(&connection);
+    return;
   }
-  TWINWARP_RETURN_IF_ERROR(validate_hello(hello, context_.options));
-  link->sender = hello.sender();
-  link->lane = static_cast<Lane>(hello.lane());
-  NewestLink& newest = newest_links_[{link->sender, link->lane}];
-  if (hello.session() == newest.session && hello.sequence() < newest.sequence) {
-    return absl::AbortedError("a newer connection supersedes this one");
+  pb::LinkReply reply;
+  if (status.ok()) {
+    reply.set_is_redundant(true);
+  } else {
+    reply.set_refusal(std::string(status.message()));
   }
-  if (newest.link) remove_link(*newest.link);
-  newest = {hello.session(), hello.sequence(), link};
-  link->state = IncomingLink::State::kOpen;
-  link->connection->clear_timeout();
-  link->connection->set_frame_limit(Connection::kMaxFrameBytes);
-  link->connection->send_frame(kWelcomeTag);
-  on_hello_(hello);
-  return absl::OkStatus();
+  // The peer closes the connection, so that a reset cannot overtake the reply.
+  connection.send_frame(reply.SerializeAsString());
+  connection.refuse_frames();
+}
+
+void LinkListener::handle_failure(Connection& connection,
+                                  const std::string& /*cause*/) {
+  connections_.erase(&connection);
 }
 
 }  // namespace twinwarp

@@ -3,60 +3,40 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
-#include <list>
 #include <memory>
-#include <utility>
 
-#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "transport/connection.h"
-#include "transport/link_protocol.h"
+#include "transport/link_context.h"
 #include "transport/transport.pb.h"
 
 namespace twinwarp {
 
-// The receiving ends of all links: accepts connections, checks their hellos and
-// delivers their messages.
-class LinkListener : public std::enable_shared_from_this<LinkListener> {
+// Accepts connections, checks their hellos and passes them on to their links.
+class LinkListener : public std::enable_shared_from_this<LinkListener>,
+                     private Connection::Handler {
  public:
-  // Called for each accepted hello, before its messages.
-  using HelloCallback = std::function<void(const pb::LinkHello&)>;
+  // As Link::adopt_connection.
+  using AdoptFunction = std::function<bool(const std::shared_ptr<Connection>&,
+                                           const pb::LinkHello&)>;
 
-  LinkListener(LinkContext& context, HelloCallback on_hello);
-  ~LinkListener();
+  LinkListener(LinkContext& context, AdoptFunction adopt_connection);
+  ~LinkListener() override;
 
   absl::Status listen(const HostPort& address);
 
-  std::size_t get_connection_count() const { return links_.size(); }
-
  private:
-  struct IncomingLink {
-    enum class State { kAwaitingHello, kOpen, kRefused };
-    State state = State::kAwaitingHello;
-    std::shared_ptr<Connection> connection;
-    NodeIndex sender = 0;
-    Lane lane = Lane::kLive;
-  };
-  using LinkIterator = std::list<IncomingLink>::iterator;
-
-  // The newest connection of one sender's lane.
-  struct NewestLink {
-    std::uint64_t session = 0;
-    std::uint64_t sequence = 0;
-    std::optional<LinkIterator> link;
-  };
-
+  void handle_frame(Connection& connection, std::string_view frame) override;
+  void handle_failure(Connection& connection,
+                      const std::string& cause) override;
   void accept_connections();
-  void add_link(Connection::Socket socket);
-  void remove_link(LinkIterator link);
-  void handle_frame(LinkIterator link, std::string_view frame);
-  absl::Status accept_hello(LinkIterator link, std::string_view frame);
 
   LinkContext& context_;
-  const HelloCallback on_hello_;
+  const AdoptFunction adopt_connection_;
   boost::asio::ip::tcp::acceptor acceptor_;
   boost::asio::steady_timer retry_timer_;
-  std::list<IncomingLink> links_;
-  absl::flat_hash_map<std::pair<NodeIndex, Lane>, NewestLink> newest_links_;
+  // Those that no link has adopted.
+  absl::flat_hash_set<std::shared_ptr<Connection>> connections_;
 };
 
 }  // namespace twinwarp

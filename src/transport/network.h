@@ -42,8 +42,8 @@ class Network {
   // Sets the "host:port" of a node that the configuration does not list.
   virtual void set_address(NodeIndex peer, const std::string& address) = 0;
 
-  // Closes the outgoing connections to `peer` and drops their queues, without
-  // calling handle_link_failure.
+  // Closes the connections with `peer` and drops their queues, without calling
+  // handle_link_failure here. The peer may see a link failure.
   virtual void reset_link(NodeIndex peer) = 0;
 
   virtual std::size_t get_queued_bytes(NodeIndex peer, Lane lane) const = 0;

@@ -7,8 +7,8 @@
 #include <random>
 
 #include "absl/container/node_hash_map.h"
+#include "transport/link.h"
 #include "transport/link_listener.h"
-#include "transport/outgoing_link.h"
 
 namespace twinwarp {
 namespace {
@@ -32,6 +32,8 @@ absl::StatusOr<asio::ssl::context> create_tls_context(const TlsFiles& files) {
   SSL_CTX_set_num_tickets(context.native_handle(), 0);
   // The peer has the authority's certificate, and parsing it is expensive.
   SSL_CTX_set_mode(context.native_handle(), SSL_MODE_NO_AUTO_CHAIN);
+  // Some systems prefer P-384, which triples the cost of a handshake.
+  SSL_CTX_set1_groups_list(context.native_handle(), "X25519:P-256");
   return context;
 }
 
@@ -40,8 +42,7 @@ class AsioNetwork : public TcpNetwork {
   AsioNetwork(asio::io_context& io_context, TcpNetworkOptions options)
       : context_{.io_context = io_context, .options = std::move(options)},
         listener_(std::make_shared<LinkListener>(
-            context_, [this](const auto& hello) { handle_hello(hello); })),
-        idle_timer_(io_context) {
+            context_, std::bind_front(&AsioNetwork::adopt_connection, this))) {
     std::random_device random;
     context_.session = std::uniform_int_distribution<std::uint64_t>(1)(random);
   }
@@ -57,7 +58,6 @@ class AsioNetwork : public TcpNetwork {
       TWINWARP_ASSIGN_OR_RETURN(context_.tls_context,
                                 create_tls_context(*options.tls));
     }
-    close_idle_links();
     return listener_->listen(
         {options.listen_host, peers_.at(options.index).addresses[0].port});
   }
@@ -74,13 +74,7 @@ class AsioNetwork : public TcpNetwork {
     if (context_.queued_byte_total > context_.options.queue_limit_bytes) {
       fail_longest_queue();
     }
-    Peer& peer = peers_[receiver];
-    auto& link = peer.links[static_cast<std::size_t>(lane)];
-    if (!link) {
-      link = links_.emplace_back(std::make_shared<OutgoingLink>(
-          context_, receiver, lane, peer.addresses));
-    }
-    link->send_message(message);
+    get_link(receiver, lane).send_message(std::move(message));
   }
 
   // The configured address stays a candidate, because either may be stale.
@@ -108,16 +102,15 @@ class AsioNetwork : public TcpNetwork {
   }
 
   std::size_t get_connection_count() const override {
-    return listener_->get_connection_count() +
-           std::count_if(links_.begin(), links_.end(), [](const auto& link) {
-             return link->has_connection();
-           });
+    return std::count_if(links_.begin(), links_.end(), [](const auto& link) {
+      return link->has_connection();
+    });
   }
 
  private:
   struct Peer {
     std::vector<HostPort> addresses;
-    std::array<std::shared_ptr<OutgoingLink>, kLaneCount> links;
+    std::array<std::shared_ptr<Link>, kLaneCount> links;
   };
 
   void send_to_self(Lane lane, std::string message) {
@@ -128,11 +121,21 @@ class AsioNetwork : public TcpNetwork {
     });
   }
 
-  void handle_hello(const pb::LinkHello& hello) {
-    set_address(hello.sender(), hello.address());
-    for (const auto& link : peers_[hello.sender()].links) {
-      if (link) link->cancel_backoff();
+  Link& get_link(NodeIndex node, Lane lane) {
+    Peer& peer = peers_[node];
+    auto& link = peer.links[static_cast<std::size_t>(lane)];
+    if (!link) {
+      link = links_.emplace_back(
+          std::make_shared<Link>(context_, node, lane, peer.addresses));
     }
+    return *link;
+  }
+
+  bool adopt_connection(const std::shared_ptr<Connection>& connection,
+                        const pb::LinkHello& hello) {
+    set_address(hello.sender(), hello.address());
+    return get_link(hello.sender(), static_cast<Lane>(hello.lane()))
+        .adopt_connection(connection, hello);
   }
 
   void fail_longest_queue() {
@@ -145,22 +148,11 @@ class AsioNetwork : public TcpNetwork {
                                  context_.options.queue_limit_bytes));
   }
 
-  void close_idle_links() {
-    for (const auto& link : links_) link->close_if_idle();
-    idle_timer_.expires_after(
-        std::chrono::nanoseconds(context_.options.idle_timeout));
-    idle_timer_.async_wait([this, lifetime = std::weak_ptr(listener_)](
-                               const boost::system::error_code&) {
-      if (!lifetime.expired()) close_idle_links();
-    });
-  }
-
   LinkContext context_;
   // Handlers detect the destruction of this object by a weak_ptr to listener_.
   const std::shared_ptr<LinkListener> listener_;
   absl::node_hash_map<NodeIndex, Peer> peers_;
-  std::vector<std::shared_ptr<OutgoingLink>> links_;
-  asio::steady_timer idle_timer_;
+  std::vector<std::shared_ptr<Link>> links_;
 };
 
 }  // namespace

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/status.h"
-#include "base/time.h"
 #include "transport/address.h"
 #include "transport/network.h"
 
@@ -37,11 +36,9 @@ struct TcpNetworkOptions {
   std::optional<TlsFiles> tls;
   // For all outgoing queues together; past it, the longest queue's link fails.
   std::size_t queue_limit_bytes = std::size_t{128} << 20;
-  // An outgoing connection that is unused for this long is closed.
-  Duration idle_timeout = kMinute;
 };
 
-// A Network with one TCP connection for each sender, receiver and lane in use.
+// A Network with one TCP connection for each pair of nodes and lane used.
 // One thread runs the io_context and makes all calls. The messages sent within
 // one Asio handler are coalesced and written by a later handler.
 class TcpNetwork : public Network {

@@ -1,13 +1,15 @@
 #include "transport/tcp_network.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
+#include <map>
 #include <random>
 
-#include "transport/connection.h"
 #include "transport/port_reservation.h"
 #include "transport/transport.pb.h"
 
@@ -62,7 +64,7 @@ class TcpNetworkTest : public testing::Test {
     }
   }
 
-  // Opens a connection to node 1 as node 0, and sends a hello and `message`.
+  // Opens a connection to node 1 as node 0, and sends a hello and any `message`.
   asio::ip::tcp::socket connect_with_sequence(std::uint64_t sequence,
                                               const std::string& message) {
     pb::LinkHello hello;
@@ -74,7 +76,7 @@ class TcpNetworkTest : public testing::Test {
     asio::ip::tcp::socket socket(io_context);
     socket.connect({asio::ip::address_v4::loopback(), ports[1].get_port()});
     write_frame(socket, hello.SerializeAsString());
-    write_frame(socket, "M" + message);
+    if (!message.empty()) write_frame(socket, message);
     return socket;
   }
 
@@ -152,20 +154,80 @@ TEST_F(TcpNetworkTest, RefusesAnotherTokenVersionOrIndex) {
   EXPECT_THAT(receiver.live_messages, IsEmpty());
 }
 
-TEST_F(TcpNetworkTest, ClosesIdleConnectionsWithoutLoss) {
-  options.idle_timeout = 200 * kMicrosecond;
-  TestNode& sender = start_node(0);
-  TestNode& receiver = start_node(1);
-  std::vector<std::string> expected;
-  for (int index = 0; index < 200; ++index) {
-    expected.push_back(std::to_string(index));
-    sender.network->send_message(1, Lane::kLive, expected.back());
-    // The next message is sent while the close is unconfirmed.
-    run_until([&] { return sender.network->get_connection_count() == 0; });
+TEST_F(TcpNetworkTest, BothEndsShareOneConnectionWhoeverConnectsFirst) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 300; ++trial) {
+    for (TestNode& node : nodes) {
+      node.network.reset();
+      node.live_messages.clear();
+    }
+    start_node(0);
+    start_node(1);
+    std::array<std::vector<std::string>, 2> expected;
+    for (int step = 0; step < 30; ++step) {
+      const NodeIndex receiver = random() % 2;
+      expected[receiver].push_back(std::to_string(step));
+      nodes[1 - receiver].network->send_message(receiver, Lane::kLive,
+                                                expected[receiver].back());
+      for (auto count = random() % 6; count > 0; --count) io_context.poll_one();
+    }
+    run_until([&] {
+      return nodes[0].live_messages.size() + nodes[1].live_messages.size() ==
+             30;
+    });
+    for (const NodeIndex node : {0, 1}) {
+      ASSERT_EQ(nodes[node].live_messages, expected[node]);
+      ASSERT_THAT(nodes[node].failed_peers, IsEmpty());
+      ASSERT_EQ(nodes[node].network->get_connection_count(), 1);
+    }
   }
-  run_until([&] { return receiver.network->get_connection_count() == 0; });
-  EXPECT_EQ(receiver.live_messages, expected);
-  EXPECT_THAT(sender.failed_peers, IsEmpty());
+}
+
+TEST_F(TcpNetworkTest, EachGapFollowsAResetOrAReportedFailure) {
+  start_node(0);
+  start_node(1);
+  std::mt19937 random(2);
+  // A message is (period, number); resets and failures begin a new period.
+  std::array<std::size_t, 2> reset_counts{};
+  std::array<std::map<std::size_t, int>, 2> sent_counts;
+  const auto get_period = [&](NodeIndex node) {
+    return reset_counts[node] + nodes[node].failed_peers.size();
+  };
+  const auto send_next = [&](NodeIndex node) {
+    const std::size_t period = get_period(node);
+    std::string text =
+        fmt::format("{:06} {}", period, sent_counts[node][period]++);
+    nodes[node].network->send_message(1 - node, Lane::kLive, text);
+    return text;
+  };
+  for (int step = 0; step < 20000; ++step) {
+    const NodeIndex node = random() % 2;
+    if (random() % 40 == 0) {
+      nodes[node].network->reset_link(1 - node);
+      ++reset_counts[node];
+    }
+    send_next(node);
+    for (auto count = random() % 4; count > 0; --count) io_context.poll_one();
+  }
+  for (const NodeIndex node : {0, 1}) {
+    const std::vector<std::string>& received = nodes[1 - node].live_messages;
+    for (bool has_arrived = false; !has_arrived;) {
+      const std::size_t period = get_period(node);
+      const std::string last = send_next(node);
+      run_until([&] {
+        has_arrived = !received.empty() && received.back() == last;
+        return has_arrived || get_period(node) != period;
+      });
+    }
+    std::pair<int, int> previous = {-1, 0};
+    for (const std::string& text : received) {
+      const std::pair current = {std::stoi(text), std::stoi(text.substr(7))};
+      ASSERT_GT(current, previous);
+      ASSERT_EQ(current.second,
+                current.first == previous.first ? previous.second + 1 : 0);
+      previous = current;
+    }
+  }
 }
 
 TEST_F(TcpNetworkTest, OverflowFailsOnlyTheLongestQueue) {
@@ -201,10 +263,11 @@ TEST_F(TcpNetworkTest, NewerConnectionSupersedesOlderInEitherArrivalOrder) {
   run_until([&] { return receiver.live_messages.size() == 1; });
   auto third = connect_with_sequence(3, "third");
   run_until([&] { return receiver.live_messages.size() == 2; });
-  write_frame(first, "Mstale");
-  auto second = connect_with_sequence(2, "second");
+  write_frame(first, "stale");
+  auto second = connect_with_sequence(2, "");
   run_until([&] { return second.available() > 0; });
-  write_frame(third, "Mlast");
+  write_frame(second, "refused");
+  write_frame(third, "last");
   run_until([&] { return receiver.live_messages.size() == 3; });
   EXPECT_THAT(receiver.live_messages, ElementsAre("first", "third", "last"));
 }
@@ -216,9 +279,9 @@ TEST_F(TcpNetworkTest, LearnsTheAddressOfAnUnlistedNodeFromItsHello) {
   original.network->send_message(2, Lane::kLive, "lost");
   added.network->send_message(0, Lane::kLive, "request");
   run_until([&] { return !original.live_messages.empty(); });
-  original.network->send_message(2, Lane::kLive, "reply");
-  run_until([&] { return !added.live_messages.empty(); });
-  EXPECT_THAT(added.live_messages, ElementsAre("reply"));
+  original.network->send_message(2, Lane::kBulk, "reply");
+  run_until([&] { return !added.messages[1].empty(); });
+  EXPECT_THAT(added.messages[1], ElementsAre("reply"));
   EXPECT_THAT(original.failed_peers, ElementsAre(2));
 }
 

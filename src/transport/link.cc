@@ -1,0 +1,174 @@
+#include "transport/link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kMinBackoff = 5 * kMillisecond;
+constexpr Duration kMaxBackoff = 200 * kMillisecond;
+
+}  // namespace
+
+Link::Link(LinkContext& context, NodeIndex peer, Lane lane,
+           const std::vector<HostPort>& addresses)
+    : context_(context),
+      peer_(peer),
+      lane_(lane),
+      addresses_(addresses),
+      backoff_timer_(context.io_context) {}
+
+Link::~Link() { reset(); }
+
+void Link::send_message(std::string message) {
+  if (is_failure_pending_) return;
+  has_sent_ = true;
+  if (is_open_) return connection_->send_frame(message);
+  if (addresses_.empty()) return fail("the node's address is unknown");
+  if (queue_.empty()) schedule_connect();
+  queue_bytes_ += message.size();
+  context_.queued_byte_total += message.size();
+  queue_.push_back(std::move(message));
+}
+
+void Link::schedule_connect() {
+  backoff_timer_.expires_after(std::chrono::nanoseconds(backoff_));
+  backoff_timer_.async_wait(
+      [this, link = weak_from_this()](const boost::system::error_code& error) {
+        if (!error && !link.expired() && !connection_ && !queue_.empty()) {
+          connect_to_peer();
+        }
+      });
+}
+
+void Link::connect_to_peer() {
+  const TcpNetworkOptions& options = context_.options;
+  pb::LinkHello hello;
+  hello.set_format_version(options.format_version);
+  hello.set_token(options.token);
+  hello.set_sender(options.index);
+  hello.set_receiver(peer_);
+  hello.set_lane(static_cast<std::uint32_t>(lane_));
+  hello.set_session(context_.session);
+  hello.set_sequence(context_.next_sequence++);
+  hello.set_address(options.addresses[options.index]);
+  connection_ = std::make_shared<Connection>(
+      context_, Connection::Socket(context_.io_context));
+  connection_->set_handler(*this);
+  connection_->send_frame(hello.SerializeAsString());
+  connection_->start_as_client(addresses_[address_index_ % addresses_.size()]);
+}
+
+bool Link::adopt_connection(const std::shared_ptr<Connection>& connection,
+                            const pb::LinkHello& hello) {
+  if (hello.session() == peer_session_ && hello.sequence() < peer_sequence_) {
+    return false;
+  }
+  // If both ends have sent a hello, that of the lower index wins.
+  if (!is_open_ && connection_ && connection_->is_connected() &&
+      context_.options.index < peer_) {
+    return false;
+  }
+  if (is_open_) fail("the peer has connected again");
+  close_connection();
+  peer_session_ = hello.session();
+  peer_sequence_ = hello.sequence();
+  connection_ = connection;
+  connection_->set_handler(*this);
+  pb::LinkReply reply;
+  reply.mutable_welcome()->set_session(context_.session);
+  reply.mutable_welcome()->set_next_sequence(context_.next_sequence);
+  connection_->send_frame(reply.SerializeAsString());
+  open_link();
+  return true;
+}
+
+void Link::handle_frame(Connection& /*connection*/, std::string_view frame) {
+  if (!is_open_) return handle_reply(frame);
+  context_.handler->handle_message(peer_, lane_, frame);
+}
+
+void Link::handle_failure(Connection& /*connection*/,
+                          const std::string& cause) {
+  fail(cause);
+}
+
+void Link::handle_reply(std::string_view frame) {
+  pb::LinkReply reply;
+  if (!reply.ParseFromArray(frame.data(), static_cast<int>(frame.size()))) {
+    reply.Clear();
+  }
+  switch (reply.outcome_case()) {
+    case pb::LinkReply::kWelcome:
+      peer_session_ = reply.welcome().session();
+      peer_sequence_ = reply.welcome().next_sequence();
+      return open_link();
+    case pb::LinkReply::kIsRedundant:
+      // The peer's connection normally arrives before the next attempt.
+      close_connection();
+      increase_backoff();
+      return schedule_connect();
+    case pb::LinkReply::kRefusal:
+      return fail("refused: " + reply.refusal());
+    case pb::LinkReply::OUTCOME_NOT_SET:
+      return fail("the peer is not a twinwarp node");
+  }
+}
+
+void Link::open_link() {
+  is_open_ = true;
+  backoff_ = 0;
+  logged_cause_.clear();
+  connection_->trust_peer();
+  for (const std::string& message : queue_) connection_->send_frame(message);
+  clear_queue();
+}
+
+void Link::increase_backoff() {
+  backoff_ = std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
+}
+
+void Link::close_connection() {
+  if (connection_) std::exchange(connection_, nullptr)->close();
+  is_open_ = false;
+}
+
+void Link::clear_queue() {
+  queue_.clear();
+  context_.queued_byte_total -= std::exchange(queue_bytes_, 0);
+}
+
+void Link::reset() {
+  close_connection();
+  clear_queue();
+  has_sent_ = false;
+}
+
+void Link::fail(const std::string& cause) {
+  if (!is_open_) {
+    increase_backoff();
+    ++address_index_;
+  }
+  if (std::exchange(logged_cause_, cause) != cause) {
+    spdlog::info("link failed: peer={} lane={} cause={}", peer_,
+                 static_cast<int>(lane_), cause);
+  }
+  const bool may_lose_message = has_sent_;
+  reset();
+  if (!may_lose_message) return;
+  is_failure_pending_ = true;
+  boost::asio::post(context_.io_context, [this, link = weak_from_this()] {
+    if (link.expired()) return;
+    is_failure_pending_ = false;
+    context_.handler->handle_link_failure(peer_, lane_);
+  });
+}
+
+std::size_t Link::get_queued_bytes() const {
+  return is_open_ ? connection_->get_queued_bytes() : queue_bytes_;
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <cstdint>
+#include <optional>
+
+#include "transport/tcp_network.h"
+
+namespace twinwarp {
+
+// The state that all links and connections of one TcpNetwork share.
+struct LinkContext {
+  boost::asio::io_context& io_context;
+  const TcpNetworkOptions options;
+  std::optional<boost::asio::ssl::context> tls_context;
+  NetworkHandler* handler = nullptr;
+  std::size_t queued_byte_total = 0;
+  // As in pb::LinkHello.
+  std::uint64_t session = 0;
+  std::uint64_t next_sequence = 1;
+};
+
+}  // namespace twinwarp
