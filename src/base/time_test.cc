@@ -1,0 +1,43 @@
+#include "base/time.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace twinwarp {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(TimeTest, ParsesOffsetsAndIntegers) {
+  EXPECT_EQ(*parse_time("1970-01-01T01:00:01.5+01:00"), 1500 * kMillisecond);
+  EXPECT_EQ(*parse_time("-7"), -7);
+  EXPECT_EQ(format_time(kSecond + 1), "1970-01-01T00:00:01.000000001Z");
+}
+
+TEST(TimeTest, RefusesTimesWithoutOffsetOrOutOfRange) {
+  for (const char* text : {"2027-01-07T10:00:00", "2500-01-01T00:00:00Z", "",
+                           "99999999999999999999", "infinite-future"}) {
+    EXPECT_THAT(parse_time(text).status().ToString(), HasSubstr("RFC 3339"))
+        << text;
+  }
+}
+
+TEST(TimeTest, RefusesInvalidDurations) {
+  EXPECT_THAT(parse_duration("-1s").status().ToString(), HasSubstr("negative"));
+  EXPECT_THAT(parse_duration("15").status().ToString(), HasSubstr("\"15\""));
+  EXPECT_THAT(parse_duration("inf").status().ToString(), HasSubstr("exceeds"));
+}
+
+TEST(TimeTest, ParsesWhatItFormats) {
+  std::mt19937_64 random(1);
+  for (int index = 0; index < 1000; ++index) {
+    const auto time = static_cast<Time>(random() >> (4 + index % 60));
+    EXPECT_EQ(*parse_time(format_time(time)), time);
+    EXPECT_EQ(*parse_duration(format_duration(time)), time);
+  }
+}
+
+}  // namespace
+}  // namespace twinwarp

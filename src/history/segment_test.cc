@@ -1,0 +1,133 @@
+#include "history/segment.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <random>
+
+#include "history/codec.h"
+#include "history/segment_layout.h"
+
+namespace twinwarp {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Time kEndTime = 100;
+constexpr std::uint32_t kObjectCount = 4;
+
+Value draw_value(std::mt19937_64& random) {
+  switch (random() % 4) {
+    case 0:
+      // Includes NaN payloads and negative zero.
+      return Value::from_number(std::bit_cast<double>(random()));
+    case 1:
+      return Value::from_boolean(random() % 2 == 0);
+    case 2:
+      return Value::from_string(
+          std::string(random() % (Value::kMaxStringSize + 1), '\xff'));
+    default:
+      return Value::from_bad_quality();
+  }
+}
+
+Segment draw_segment(std::mt19937_64& random) {
+  const auto draw_index = [&random](std::uint32_t count) {
+    return static_cast<std::uint32_t>(random() % count);
+  };
+  Segment segment;
+  for (ObjectIndex object = 0; object < kObjectCount; ++object) {
+    segment.checkpoint.snapshot.objects.push_back({object, "initial"});
+  }
+  for (Time time = 1; time <= kEndTime; ++time) {
+    segment.readings.insert({1 + draw_index(kEndTime), draw_index(5),
+                             draw_index(2), draw_value(random)});
+    segment.changes.push_back(
+        {time, {draw_index(kObjectCount), std::to_string(random())}});
+    segment.events.push_back({.time = time + 1 + draw_index(30),
+                              .send_time = time,
+                              .sender = draw_index(1000),
+                              .index = draw_index(3),
+                              .receiver = draw_index(kObjectCount),
+                              .payload = Payload::encode(random())});
+  }
+  return segment;
+}
+
+void expect_equal_states(const LpState& actual, const LpState& expected) {
+  EXPECT_EQ(actual.snapshot.objects, expected.snapshot.objects);
+  EXPECT_EQ(actual.snapshot.pending_events, expected.snapshot.pending_events);
+  EXPECT_EQ(actual.snapshot.reading_digest, expected.snapshot.reading_digest);
+  EXPECT_EQ(actual.last_readings, expected.last_readings);
+}
+
+TEST(SegmentTest, RestoresTheCutAtEachTime) {
+  const Event event{.time = 20, .send_time = 10, .receiver = 7};
+  const Reading valid{.time = 10, .value = Value::from_number(1)};
+  const Reading bad{.time = 20, .value = Value::from_bad_quality()};
+  const Segment segment{.checkpoint = {{.objects = {{7, "before"}}}},
+                        .readings = {valid, bad},
+                        .changes = {{10, {7, "after"}}},
+                        .events = {event}};
+
+  const LpState before = restore_lp(segment, 9);
+  EXPECT_EQ(before.snapshot.objects.at(0).bytes, "before");
+  EXPECT_THAT(before.snapshot.pending_events, IsEmpty());
+  EXPECT_THAT(before.last_readings, IsEmpty());
+
+  const LpState sent = restore_lp(segment, 10);
+  EXPECT_EQ(sent.snapshot.objects.at(0).bytes, "after");
+  EXPECT_THAT(sent.snapshot.pending_events, ElementsAre(event));
+  EXPECT_EQ(sent.snapshot.reading_digest, hash_reading(valid));
+
+  const LpState received = restore_lp(segment, 20);
+  EXPECT_THAT(received.snapshot.pending_events, IsEmpty());
+  EXPECT_THAT(received.last_readings, ElementsAre(valid, bad));
+}
+
+TEST(SegmentTest, EncodingKeepsEveryStateThroughItsEndTime) {
+  for (int seed = 0; seed < 20; ++seed) {
+    std::mt19937_64 random(seed);
+    const Segment segment = draw_segment(random);
+    const Time end_time = static_cast<Time>(random() % kEndTime);
+    const Segment decoded = *decode_segment(encode_segment(segment, end_time));
+    EXPECT_EQ(std::ssize(decoded.changes), end_time);
+    for (Time time = 0; time <= end_time; ++time) {
+      expect_equal_states(restore_lp(decoded, time), restore_lp(segment, time));
+    }
+  }
+}
+
+TEST(SegmentTest, DetectsEveryDamagedByte) {
+  std::mt19937_64 random(1);
+  const Segment segment = draw_segment(random);
+  const std::string encoded = encode_segment(segment, kEndTime);
+  for (std::size_t index = 0; index < encoded.size(); ++index) {
+    std::string damaged = encoded;
+    damaged[index] ^= 1;
+    // A frame has bits that do not affect its contents.
+    if (const auto decoded = decode_segment(damaged); decoded.ok()) {
+      EXPECT_EQ(encode_segment(*decoded, kEndTime), encoded) << index;
+    }
+  }
+}
+
+TEST(SegmentLayoutTest, EachTimeIsInOneSegmentOfEachLp) {
+  constexpr Time kStartTime = 1000;
+  const SegmentLayout layout(kStartTime, 30, 7);
+  for (LpIndex lp = 0; lp < 7; ++lp) {
+    EXPECT_EQ(layout.get_begin_time({lp, 0}), kStartTime);
+    EXPECT_EQ(layout.find_segment(lp, kStartTime).index, 0);
+    for (Time time = kStartTime + 1; time < kStartTime + 200; ++time) {
+      const SegmentId id = layout.find_segment(lp, time);
+      EXPECT_LT(layout.get_begin_time(id), time);
+      EXPECT_GE(layout.get_end_time(id), time);
+    }
+  }
+  EXPECT_NE(layout.get_end_time({0, 3}), layout.get_end_time({1, 3}));
+}
+
+}  // namespace
+}  // namespace twinwarp
