@@ -19,7 +19,7 @@ constexpr Duration kInitialRelief = 15 * kSecond;
 constexpr Duration kReliefLimit = 4 * kMinute;
 // A second complaint about a link within this time evicts one of its ends.
 constexpr Duration kLinkComplaintWindow = 3 * kSecond;
-constexpr std::size_t kMaxRelievedCount = 2;
+constexpr std::size_t kMaxFaultCount = 2;
 
 }  // namespace
 
@@ -95,18 +95,23 @@ void Membership::send_probes() {
 
 bool Membership::is_review_finished() const {
   const Time start_time = review_start_time_.value_or(0);
+  std::size_t absent_count = 0;
+  for (const NodeIndex index : reviewed_nodes_) {
+    const auto node = nodes_.find(index);
+    if (node == nodes_.end() || node->second.is_evicted ||
+        node->second.probe_time >= start_time) {
+      continue;
+    }
+    if (node->second.probe_failure_time < start_time) return false;
+    ++absent_count;
+  }
+  // More absences than the fault model allows usually mean that nodes are still
+  // starting, or that this node's own connections are stale.
   const bool waits_for_absent =
-      is_cold_start() &&
-      context_.get_running_time() - std::max(start_time, arrival_time_) <
-          get_cold_start_wait();
-  return std::all_of(reviewed_nodes_.begin(), reviewed_nodes_.end(),
-                     [&](NodeIndex index) {
-                       const auto node = nodes_.find(index);
-                       return node == nodes_.end() || node->second.is_evicted ||
-                              node->second.probe_time >= start_time ||
-                              (node->second.probe_failure_time >= start_time &&
-                               !waits_for_absent);
-                     });
+      absent_count > (is_cold_start() ? 0 : kMaxFaultCount);
+  return !waits_for_absent ||
+         context_.get_running_time() - std::max(start_time, arrival_time_) >=
+             get_absence_timeout();
 }
 
 std::vector<pb::Member> Membership::finish_review(
@@ -158,7 +163,7 @@ bool Membership::needs_new_epoch(const pb::Configuration& current,
 void Membership::relieve_node(NodeIndex node) {
   const Time now = context_.get_running_time();
   Quarantine& relief = nodes_[node].relief;
-  if (relief.end_time > now || count_relieved() >= kMaxRelievedCount) return;
+  if (relief.end_time > now || count_relieved() >= kMaxFaultCount) return;
   relief.start(now, kInitialRelief, kReliefLimit);
   spdlog::warn("node {} is slow or its disk is full: relieved for {}", node,
                format_duration(relief.duration));
@@ -295,7 +300,7 @@ bool Membership::is_cold_start() const {
   return running_count == 0 && restarted_count > 0;
 }
 
-Duration Membership::get_cold_start_wait() const {
+Duration Membership::get_absence_timeout() const {
   const Duration grace_period = context_.get_settings().grace_period();
   if (adopted_epoch_ != 0 || !own_epochs_.empty()) return grace_period;
   // The genesis reaches a new cluster level by level. Starting early would put
@@ -365,7 +370,7 @@ void Membership::relieve_impaired_nodes() {
     if (is_impaired(node)) impaired.push_back(index);
   }
   // Many impaired nodes have a common cause, which moving LPs would not remove.
-  if (impaired.size() > kMaxRelievedCount) return;
+  if (impaired.size() > kMaxFaultCount) return;
   for (const NodeIndex index : impaired) {
     const Node& node = nodes_[index];
     if (node.relief.end_time > now ||
@@ -375,7 +380,7 @@ void Membership::relieve_impaired_nodes() {
     // A node that may have recovered gives way to one that is impaired now.
     for (auto& [other_index, other] : nodes_) {
       if (other.relief.end_time > now && !is_impaired(other) &&
-          count_relieved() >= kMaxRelievedCount) {
+          count_relieved() >= kMaxFaultCount) {
         other.relief.end_time = now;
       }
     }

@@ -86,8 +86,8 @@ class Membership {
   bool is_joining(const Node& node) const;
   bool can_join(const Node& node, bool ignores_quarantine) const;
   bool is_cold_start() const;
-  // How long a cold start waits for absent nodes after the last arrival.
-  Duration get_cold_start_wait() const;
+  // How long a review may wait for absent nodes after the last arrival.
+  Duration get_absence_timeout() const;
   void evict_node(NodeIndex index, Duration quarantine_limit);
   void evict_broken_links(bool is_blocked);
   void relieve_impaired_nodes();
