@@ -11,6 +11,7 @@ import urllib.request
 
 import pytest
 
+import twinwarp
 from local_cluster import BINARY, run_twinwarp, run_twinwarp_json, wait_until
 
 
@@ -149,3 +150,20 @@ def test_invalid_configuration_is_refused(tmp_path, changes, node_changes, expec
     assert result.returncode == 1
     assert expected in result.stderr
     assert not (tmp_path / "data").exists()
+
+
+def test_writers_need_only_an_ingest_token(deployment):
+    token, ca_file = deployment.read_token("ingest"), deployment.credentials / "ca.pem"
+    report = run_twinwarp_json(
+        *("feed", "--url", deployment.urls[1], "--token", token, "--ca-file", ca_file),
+        *("--rate=1000", "--duration=1s"),
+    )
+    assert report["acknowledged"] > 900
+
+    client = twinwarp.Client(deployment.urls[1], token=token, ca_file=str(ca_file))
+    with twinwarp.Writer(client, "python") as writer:
+        writer.write(client.list_sensors()[0]["name"], None)
+    with pytest.raises(twinwarp.ApiError, match="forbidden"):
+        client.get_summary()
+    with pytest.raises(twinwarp.TwinwarpError, match="check ca_file"):
+        twinwarp.Client(deployment.urls[1], token=token)

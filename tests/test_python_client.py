@@ -3,8 +3,8 @@
 import math
 import os
 import signal
-import subprocess
 import shutil
+import subprocess
 import sys
 import time
 from datetime import datetime, timezone

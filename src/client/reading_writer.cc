@@ -45,7 +45,6 @@ ReadingWriter::ReadingWriter(ClusterClient& client, std::string source,
 
 void ReadingWriter::add_reading(OutgoingReading reading) {
   buffer_.push_back(std::move(reading));
-  ++pending_count_;
 }
 
 void ReadingWriter::flush_readings(std::optional<Time> watermark) {
@@ -218,7 +217,6 @@ absl::Status ReadingWriter::handle_response(const Request& request,
         "readings: {:.200}",
         request.readings.size(), response.body));
   }
-  pending_count_ -= request.readings.size();
   handle_result_(result);
   return absl::OkStatus();
 }

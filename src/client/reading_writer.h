@@ -57,8 +57,7 @@ class ReadingWriter {
   ReadingWriter(ClusterClient& client, std::string source,
                 ResultHandler handle_result);
 
-  // Buffers a reading. To bound memory, the caller stops adding while
-  // get_pending_count() is large.
+  // Buffers a reading. The caller must bound the undecided readings.
   void add_reading(OutgoingReading reading);
 
   // Starts to send the buffered readings. `watermark` promises that no reading
@@ -73,8 +72,6 @@ class ReadingWriter {
   // Flushes, waits until idle, and then stops holding the commit point.
   void close_source(StatusCallback done);
 
-  // The number of readings that are added and not decided.
-  std::size_t get_pending_count() const { return pending_count_; }
   // Not OK after a response that no retry can change, such as 401.
   const absl::Status& get_status() const { return status_; }
 
@@ -102,7 +99,6 @@ class ReadingWriter {
   std::deque<OutgoingReading> buffer_;
   // The length of the prefix of `buffer_` that is sorted by time.
   std::size_t sorted_count_ = 0;
-  std::size_t pending_count_ = 0;
   std::optional<Time> watermark_;
   std::optional<Time> sent_watermark_;
   bool is_flush_due_ = false;

@@ -1,0 +1,58 @@
+# The MQTT bridge
+
+## Acknowledging after durability
+
+A broker forgets a QoS 1 message at the PUBACK, so that must wait for the cluster.
+Neither C client in Debian 12 has a call for it. From their sources:
+
+| Client | When it acknowledges |
+|---|---|
+| Paho C 1.3.12 | Directly after it has queued the message for the application |
+| libmosquitto 2.0.11 | It queues the PUBACK *before* the message callback, and normally writes it at once |
+
+The plan was to block in libmosquitto's callback, which the second row rules out. But
+after `mosquitto_threaded_set`, queued packets leave only in `mosquitto_loop_write`.
+So the bridge runs its own loop: read a batch, make it durable, and only then write.
+Writing an MQTT client was the alternative, with TLS, properties and keepalive.
+
+This relies on behaviour of the library, so a test holds it: the nodes are paused,
+the bridge reads messages, and then all are killed. With the write allowed earlier,
+that test fails.
+
+The cost is that one batch is in progress at a time, and that keepalives wait too: in
+a long stall the broker disconnects the bridge, and redelivers later. MQTT 5 is
+required because its Receive Maximum lets a batch have 10,000 messages; Mosquitto's
+default window is 20.
+
+## The watermark
+
+| Option | Flaw |
+|---|---|
+| Clock minus `max_disorder` | After a restart it passes the backlog that waits in the broker. Tried as a mutation: the backlog test fails. |
+| Newest timestamp minus `max_disorder` | Stalls the plant when nothing is published; one fast clock makes all other devices late. Not built. |
+| **Markers through the broker** | Needs one more topic, and about 20 messages/s. |
+
+The bridge publishes its time to itself. When a marker returns, what the broker had
+queued before it has been delivered. That assumes one queue for each client, as in
+Mosquitto; MQTT itself orders only within a topic. While the broker is down no marker
+returns, and the source holds.
+
+The bridge does not close its source at SIGTERM. Closing would turn each restart's
+backlog into refusals; not closing costs a stall of `max_hold` at the last stop.
+
+## Sparkplug
+
+- An NDEATH is the will of the connect, so its timestamp is useless. The arrival time
+  is wrong too: if the bridge lags, it is after the next birth, and the sensors would
+  stay bad. The death counts just after the watermark or the last value.
+- A birth restates values. At their own timestamps they are late, and the twin would
+  never learn of a fault that began while the node was offline; so they count at the
+  payload's timestamp. For `cycle_complete`, `body_id` and `verdict` that would invent
+  an event, so births skip them.
+- Aliases are forgotten at each reconnect, since a missed birth may have changed them.
+  A refusal is better than a value on the wrong sensor.
+
+## Found by the kill tests
+
+The bridge used to exit if no node answered at its start. After a power cut it may
+start first, and the commit point waits for it, so now it waits for the cluster.

@@ -1,0 +1,63 @@
+# How a writer routes and retries
+
+## Problem
+
+Every holding source stalls the whole plant while it is stuck. With 80 or 1,000
+gateways, the stall after a failure is that of the unluckiest one. A killed node
+resets its connections, but a paused or cut-off node says nothing.
+
+## Routing
+
+A gateway sends one request for each flush, to the primary of most of its readings,
+and that node forwards the rest. The watermark rides in the same request. One
+request for each primary would need a second round trip for the watermark, which may
+follow only after the others are acknowledged. So another primary gets its own request
+only from 250 readings on. That threshold is a guess and was not measured.
+
+The synthetic gateways own consecutive LPs, so a node of the large plant sees about
+one connection and 10 requests/s.
+
+Three costs at 1,000 nodes were found by arithmetic, before any such run:
+
+| Cost | Change |
+|---|---|
+| 40 shards fetch the plant file (250 MB) from the one node in `--url` | Fetch from a random member |
+| Each shard polls the routing, over 100 KB, every second | Every 10 s, and every 0.5 s for 3 s after a failure |
+| Random retries leave idle connections to every node | Close them after 30 s |
+
+Each shard simulates the whole plant, so that shards agree without talking. One of
+30 shards of the large plant, against a server that only acknowledges, took 0.2 of a
+core, 2.1 GB at the peak, and 9 s to start.
+
+## Retries
+
+A request is idempotent, so the writer *hedges*: it leaves the first attempt open and
+starts another on a different node. Abandoning attempts at a timeout would never finish
+on a cluster that is merely slow. The delay is at least four times the smoothed
+latency, and grows with the size of the body.
+
+Eight local nodes, two of them paused, 40 gateways, `failure_timeout` 500 ms. The
+variants ran in turn on the same eight pairs of nodes, on a busy machine. Nothing was
+refused in any run.
+
+| Variant | Longest stall, ms: median (range) | Retries |
+|---|---|---|
+| Hedge after 250 ms; any failure avoids a node for 2 s | 903 (762-1029) | 42-105 |
+| The same, but a 503 avoids a node for only 200 ms | 941 (561-1009) | 48-81 |
+| **That, and hedge after 100 ms** | 809 (753-918) | 131-210 |
+
+The guess behind the second row was that in a failover every node is soon suspected,
+and the one suspected longest ago, which is tried next, is the paused one. That can
+happen, but the change alone gained nothing measurable. It stays because it costs
+nothing. The shorter delay gained about 100 ms, and cut the spread.
+
+The worry about it was a storm of retries under overload. Five nodes on one core at
+300,000 readings/s (lag over 1 s), three runs each: 0, 11 and 1 retries at 250 ms, and
+0, 6 and 20 at 100 ms. The smoothed latency takes over before the minimum matters.
+
+## A test that could not fail
+
+With the limit on the watermark removed from the writer, the end-to-end test of a
+12,000-reading MQTT backlog still passed. `reading_writer_test.cc` now checks at each
+request that no undelivered reading is at or before its watermark, and fails with that
+change.

@@ -1,0 +1,174 @@
+#include "client/reading_writer.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <list>
+#include <nlohmann/json.hpp>
+#include <numeric>
+#include <random>
+#include <set>
+
+namespace twinwarp {
+namespace {
+
+namespace http = boost::beast::http;
+using boost::asio::ip::tcp;
+using nlohmann::json;
+
+// Returns the status and body, or nothing to stay silent.
+using MockHandler = std::function<std::optional<ClientResponse>(
+    const http::request<http::string_body>&)>;
+
+// An HTTP server on a loopback port.
+class MockNode {
+ public:
+  MockNode(boost::asio::io_context& io_context, MockHandler handler)
+      : acceptor_(io_context, {boost::asio::ip::address_v4::loopback(), 0}),
+        handler_(std::move(handler)) {
+    accept_connection();
+  }
+
+  std::string get_url() const {
+    return "http://127.0.0.1:" + std::to_string(acceptor_.local_endpoint().port());
+  }
+
+ private:
+  struct Connection {
+    tcp::socket socket;
+    boost::beast::flat_buffer buffer;
+    http::request<http::string_body> request;
+  };
+
+  void accept_connection() {
+    acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
+      if (error) return;
+      connections_.push_back({std::move(socket)});
+      read_request(connections_.back());
+      accept_connection();
+    });
+  }
+
+  void read_request(Connection& connection) {
+    connection.request = {};
+    const std::function<void(boost::system::error_code, std::size_t)> respond =
+        [this, &connection](boost::system::error_code error, std::size_t /*size*/) {
+          const auto answer = error ? std::nullopt : handler_(connection.request);
+          if (!answer) return;
+          http::response<http::string_body> response(http::int_to_status(answer->status), 11, answer->body);
+          response.prepare_payload();
+          http::write(connection.socket, response, error);
+          read_request(connection);
+        };
+    http::async_read(connection.socket, connection.buffer, connection.request, respond);
+  }
+
+  tcp::acceptor acceptor_;
+  MockHandler handler_;
+  std::list<Connection> connections_;
+};
+
+// Two nodes, of which node N is the primary of the sensor "sN". Each reading
+// has its own time.
+class ReadingWriterTest : public testing::Test {
+ public:
+  ReadingWriterTest() {
+    for (int index = 0; index < 2; ++index) {
+      nodes.emplace_back(io_context, [this, index](const auto& request) {
+        return handle_request(index, request);
+      });
+    }
+    client.emplace(io_context, ClusterClientOptions{.urls = {nodes.front().get_url()}});
+    client->start_routing({{"s0", 0}, {"s1", 1}});
+    while (client->find_primary("s1") == 0) io_context.run_one();
+    writer.emplace(*client, "test", [this](const WriteResult& result) {
+      decided_count += result.readings.size();
+    });
+  }
+
+  std::optional<ClientResponse> handle_request(int node, const http::request<http::string_body>& request) {
+    if (request.method() == http::verb::get) {
+      json routing = {{"epoch", 1}, {"lp_primaries", {0, 1}}};
+      for (const MockNode& member : nodes) {
+        routing["nodes"].push_back({{"index", routing["nodes"].size()}, {"url", member.get_url()}, {"state", "active"}});
+      }
+      return ClientResponse{200, routing.dump()};
+    }
+    const int status = choose_status(node);
+    if (status == 0) return std::nullopt;
+    if (status != 200) return ClientResponse{status, ""};
+    const json body = json::parse(request.body());
+    for (const json& reading : body["readings"]) {
+      undelivered_times.erase(reading["time"].get<Time>());
+    }
+    if (body.contains("watermark")) {
+      watermark = std::max(watermark, body["watermark"].get<Time>());
+      EXPECT_TRUE(undelivered_times.empty() || *undelivered_times.begin() > watermark);
+    }
+    const json result = {{"accepted", body["readings"].size()}, {"duplicates", 0}, {"refused", json::array()}};
+    return ClientResponse{200, result.dump()};
+  }
+
+  // Adds the times 1 to `count` in random order, and flushes them.
+  absl::Status write_readings(Time count) {
+    std::vector<Time> times(count);
+    std::iota(times.begin(), times.end(), 1);
+    std::shuffle(times.begin(), times.end(), random);
+    for (const Time time : times) {
+      undelivered_times.insert(time);
+      writer->add_reading({{.sensor = time % 3 == 0 ? "s0" : "s1", .time = time}});
+    }
+    writer->flush_readings(count);
+    std::optional<absl::Status> result;
+    writer->wait_until_idle([&](const absl::Status& status) { result = status; });
+    while (!result) io_context.run_one();
+    return *result;
+  }
+
+  boost::asio::io_context io_context;
+  std::list<MockNode> nodes;
+  std::optional<ClusterClient> client;
+  std::optional<ReadingWriter> writer;
+  // 0 means no response.
+  std::function<int(int node)> choose_status;
+  std::mt19937 random{1};
+  std::set<Time> undelivered_times;
+  Time watermark = 0;
+  std::size_t decided_count = 0;
+};
+
+TEST_F(ReadingWriterTest, WatermarkNeverPassesAnUndeliveredReading) {
+  choose_status = [this](int /*node*/) { return random() % 3 == 0 ? 503 : 200; };
+
+  EXPECT_TRUE(write_readings(40000).ok());
+
+  EXPECT_EQ(decided_count, 40000);
+  EXPECT_THAT(undelivered_times, testing::IsEmpty());
+  EXPECT_EQ(watermark, 40000);
+}
+
+TEST_F(ReadingWriterTest, SilentPrimaryIsBypassed) {
+  int silent_request_count = 0;
+  choose_status = [&](int node) {
+    silent_request_count += node;
+    return node == 1 ? 0 : 200;
+  };
+
+  EXPECT_TRUE(write_readings(10).ok());
+
+  EXPECT_GE(silent_request_count, 1);
+  EXPECT_EQ(decided_count, 10);
+}
+
+TEST_F(ReadingWriterTest, PermanentErrorStopsTheWriter) {
+  choose_status = [](int /*node*/) { return 401; };
+
+  EXPECT_FALSE(write_readings(10).ok());
+
+  EXPECT_EQ(decided_count, 0);
+}
+
+}  // namespace
+}  // namespace twinwarp
