@@ -123,6 +123,15 @@ def test_node_answers_503_while_writes_fail_and_then_recovers(start_cluster):
     assert not list(Path(cluster.nodes[0]["data_dir"]).glob("damaged-*"))
 
 
+def test_genesis_of_another_format_is_refused(cluster):
+    format_version_9_and_cluster_id = b"\x08\x09\x11" + b"\x01" * 8
+    response = cluster.send_request(
+        "POST", "/v1/cluster", format_version_9_and_cluster_id
+    )
+    assert response.status == 400
+    assert "format_version=9" in response.json["error"]["message"]
+
+
 def test_data_directory_belongs_to_one_process_and_one_index(start_cluster):
     cluster = start_cluster()
     config = cluster.directory / "node-config.json"

@@ -40,7 +40,8 @@ class JsonFormatter : public spdlog::formatter {
 }  // namespace
 
 void start_json_log(NodeIndex node) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("node"));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      "node", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
   spdlog::set_formatter(std::make_unique<JsonFormatter>(node));
   spdlog::cfg::load_env_levels();
 }

@@ -134,15 +134,17 @@ absl::Status LocalNodes::launch_stopped_nodes(
 absl::Status LocalNodes::start_nodes(std::span<const NodeIndex> nodes,
                                      Duration timeout) {
   std::vector<NodeIndex> launched;
+  std::span<const NodeIndex> silent = nodes;
   // A node that was just killed appears to run, so every attempt launches.
   absl::Status status = retry_until_available(
       [&]() -> absl::Status {
         const absl::Status launch = launch_stopped_nodes(nodes, launched);
         if (!launch.ok()) return absl::AbortedError(launch.message());
-        for (const NodeIndex node : nodes) {
+        for (; !silent.empty(); silent = silent.subspan(1)) {
           // A node that answers 503 runs, but cannot open its database.
-          TWINWARP_ASSIGN_OR_RETURN(ClientOptions options,
-                                    get_admin_client_options(config_, node));
+          TWINWARP_ASSIGN_OR_RETURN(
+              ClientOptions options,
+              get_admin_client_options(config_, silent.front()));
           options.timeout = 5 * kSecond;
           TWINWARP_RETURN_IF_ERROR(
               HttpClient(options).send_request("GET", "/v1/node").status());

@@ -1,10 +1,10 @@
-#include "api/scenario_routes.h"
 #include "node/node_incarnation.h"
 
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
 
+#include "api/scenario_routes.h"
 #include "node/backup_routes.h"
 #include "node/credentials.h"
 #include "node/genesis.h"
@@ -95,22 +95,20 @@ void NodeIncarnation::attach_service(TwinService& service) {
 
 void NodeIncarnation::schedule_tick() {
   tick_timer_.expires_after(std::chrono::nanoseconds(TwinNode::kTickInterval));
-  tick_timer_.async_wait([this, lifetime = std::weak_ptr(lifetime_)](auto) {
-    if (lifetime.expired()) return;
+  tick_timer_.async_wait(lifetime_.guard_callback([this](auto) {
     schedule_tick();
     twin_->tick();
     if (scenarios_) scenarios_->tick();
-  });
+  }));
 }
 
 void NodeIncarnation::await_completions() {
   completion_descriptor_.async_wait(
       boost::asio::posix::descriptor_base::wait_read,
-      [this, lifetime = std::weak_ptr(lifetime_)](auto) {
-        if (lifetime.expired()) return;
+      lifetime_.guard_callback([this](auto) {
         executor_.run_completions();
         await_completions();
-      });
+      }));
 }
 
 NetworkHandler* NodeIncarnation::find_lane_handler(Lane lane) {

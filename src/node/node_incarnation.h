@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "api/api_server.h"
+#include "base/lifetime.h"
 #include "node/cluster_config.h"
 #include "scenario/scenario_service.h"
 #include "scenario/thread_executor.h"
@@ -54,8 +55,7 @@ class NodeIncarnation : public NetworkHandler {
   const Clock& clock_;
   ApiServer& api_server_;
   const std::uint64_t incarnation_;
-  // Expires with this object, which cancels its queued Asio handlers.
-  const std::shared_ptr<void> lifetime_ = std::make_shared<char>();
+  const Lifetime lifetime_;
 
   // Each member uses those before it.
   std::unique_ptr<DiskStorage> storage_;

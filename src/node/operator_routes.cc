@@ -39,6 +39,11 @@ absl::Status create_cluster(TwinNode& twin, const HttpRequest& request,
     return absl::InvalidArgumentError(
         "the body must be a genesis; use `twinwarp cluster init`");
   }
+  if (genesis.format_version() != kFormatVersion) {
+    return absl::InvalidArgumentError(
+        fmt::format("unknown format_version={}; this node supports version {}",
+                    genesis.format_version(), kFormatVersion));
+  }
   twin.create_cluster(genesis, respond_with_status(responder));
   return absl::OkStatus();
 }

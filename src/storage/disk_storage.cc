@@ -49,10 +49,10 @@ void DiskStorage::run_writer() {
       batches.swap(queue_);
     }
     status = database_->write(batches);
-    post_([this, lifetime = std::weak_ptr(lifetime_),
-           batch_count = batches.size(), status] {
-      if (!lifetime.expired()) finish_writes(batch_count, status);
-    });
+    post_(
+        lifetime_.guard_callback([this, batch_count = batches.size(), status] {
+          finish_writes(batch_count, status);
+        }));
   }
 }
 

@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/lifetime.h"
 #include "storage/database.h"
 #include "storage/storage.h"
 
@@ -47,8 +48,7 @@ class DiskStorage : public Storage {
   const std::filesystem::path directory_;
   const std::unique_ptr<Database> database_;
   const PostFunction post_;
-  // Expires with this object, which cancels the posted functions.
-  const std::shared_ptr<void> lifetime_ = std::make_shared<char>();
+  const Lifetime lifetime_;
 
   // Only the protocol thread uses these.
   std::deque<std::function<void()>> callbacks_;

@@ -37,11 +37,9 @@ void Link::send_message(std::string message) {
 void Link::schedule_connect() {
   backoff_timer_.expires_after(std::chrono::nanoseconds(backoff_));
   backoff_timer_.async_wait(
-      [this, link = weak_from_this()](const boost::system::error_code& error) {
-        if (!error && !link.expired() && !connection_ && !queue_.empty()) {
-          connect_to_peer();
-        }
-      });
+      lifetime_.guard_callback([this](const boost::system::error_code& error) {
+        if (!error && !connection_ && !queue_.empty()) connect_to_peer();
+      }));
 }
 
 void Link::connect_to_peer() {
@@ -160,11 +158,10 @@ void Link::fail(const std::string& cause) {
   reset();
   if (!may_lose_message) return;
   is_failure_pending_ = true;
-  boost::asio::post(context_.io_context, [this, link = weak_from_this()] {
-    if (link.expired()) return;
+  boost::asio::post(context_.io_context, lifetime_.guard_callback([this] {
     is_failure_pending_ = false;
     context_.handler->handle_link_failure(peer_, lane_);
-  });
+  }));
 }
 
 std::size_t Link::get_queued_bytes() const {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/lifetime.h"
 #include "transport/connection.h"
 #include "transport/link_context.h"
 #include "transport/transport.pb.h"
@@ -14,8 +15,7 @@ namespace twinwarp {
 // One lane between this node and a peer. Both directions share one connection,
 // so that replies carry TCP's acknowledgements. Either end opens it on demand,
 // and sends no message before the other has accepted it.
-class Link : public std::enable_shared_from_this<Link>,
-             private Connection::Handler {
+class Link : private Connection::Handler {
  public:
   // Attempts rotate through `addresses`, which the owner may change.
   Link(LinkContext& context, NodeIndex peer, Lane lane,
@@ -75,6 +75,7 @@ class Link : public std::enable_shared_from_this<Link>,
   boost::asio::steady_timer backoff_timer_;
   Duration backoff_ = 0;
   std::string logged_cause_;
+  const Lifetime lifetime_;
 };
 
 }  // namespace twinwarp

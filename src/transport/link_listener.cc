@@ -63,24 +63,21 @@ absl::Status LinkListener::listen(const HostPort& address) {
 }
 
 void LinkListener::accept_connections() {
-  acceptor_.async_accept(
-      [this, listener = weak_from_this()](const error_code& error,
-                                          Connection::Socket socket) {
-        if (listener.expired()) return;
-        if (!error) {
-          const auto connection =
-              std::make_shared<Connection>(context_, std::move(socket));
-          connections_.insert(connection);
-          connection->set_handler(*this);
-          connection->start_as_server();
-          return accept_connections();
+  acceptor_.async_accept(lifetime_.guard_callback(
+      [this](const error_code& error, Connection::Socket socket) {
+        if (error) {
+          // Without a free file descriptor, accept fails again at once.
+          retry_timer_.expires_after(kAcceptRetryDelay);
+          return retry_timer_.async_wait(lifetime_.guard_callback(
+              [this](const error_code&) { accept_connections(); }));
         }
-        // Without a free file descriptor, accept fails again at once.
-        retry_timer_.expires_after(kAcceptRetryDelay);
-        retry_timer_.async_wait([this, listener](const error_code&) {
-          if (!listener.expired()) accept_connections();
-        });
-      });
+        const auto connection =
+            std::make_shared<Connection>(context_, std::move(socket));
+        connections_.insert(connection);
+        connection->set_handler(*this);
+        connection->start_as_server();
+        accept_connections();
+      }));
 }
 
 void LinkListener::handle_frame(Connection& connection,

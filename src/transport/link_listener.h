@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "absl/container/flat_hash_set.h"
+#include "base/lifetime.h"
 #include "transport/connection.h"
 #include "transport/link_context.h"
 #include "transport/transport.pb.h"
@@ -13,8 +14,7 @@
 namespace twinwarp {
 
 // Accepts connections, checks their hellos and passes them on to their links.
-class LinkListener : public std::enable_shared_from_this<LinkListener>,
-                     private Connection::Handler {
+class LinkListener : private Connection::Handler {
  public:
   // As Link::adopt_connection.
   using AdoptFunction = std::function<bool(const std::shared_ptr<Connection>&,
@@ -37,6 +37,7 @@ class LinkListener : public std::enable_shared_from_this<LinkListener>,
   boost::asio::steady_timer retry_timer_;
   // Those that no link has adopted.
   absl::flat_hash_set<std::shared_ptr<Connection>> connections_;
+  const Lifetime lifetime_;
 };
 
 }  // namespace twinwarp

@@ -41,8 +41,8 @@ class AsioNetwork : public TcpNetwork {
  public:
   AsioNetwork(asio::io_context& io_context, TcpNetworkOptions options)
       : context_{.io_context = io_context, .options = std::move(options)},
-        listener_(std::make_shared<LinkListener>(
-            context_, std::bind_front(&AsioNetwork::adopt_connection, this))) {
+        listener_(context_,
+                  std::bind_front(&AsioNetwork::adopt_connection, this)) {
     std::random_device random;
     context_.session = std::uniform_int_distribution<std::uint64_t>(1)(random);
   }
@@ -58,7 +58,7 @@ class AsioNetwork : public TcpNetwork {
       TWINWARP_ASSIGN_OR_RETURN(context_.tls_context,
                                 create_tls_context(*options.tls));
     }
-    return listener_->listen(
+    return listener_.listen(
         {options.listen_host, peers_.at(options.index).addresses[0].port});
   }
 
@@ -114,11 +114,12 @@ class AsioNetwork : public TcpNetwork {
   };
 
   void send_to_self(Lane lane, std::string message) {
-    asio::post(context_.io_context, [this, lifetime = std::weak_ptr(listener_),
-                                     lane, message = std::move(message)] {
-      if (lifetime.expired()) return;
-      context_.handler->handle_message(context_.options.index, lane, message);
-    });
+    asio::post(
+        context_.io_context,
+        lifetime_.guard_callback([this, lane, message = std::move(message)] {
+          context_.handler->handle_message(context_.options.index, lane,
+                                           message);
+        }));
   }
 
   Link& get_link(NodeIndex node, Lane lane) {
@@ -149,10 +150,10 @@ class AsioNetwork : public TcpNetwork {
   }
 
   LinkContext context_;
-  // Handlers detect the destruction of this object by a weak_ptr to listener_.
-  const std::shared_ptr<LinkListener> listener_;
+  LinkListener listener_;
   absl::node_hash_map<NodeIndex, Peer> peers_;
   std::vector<std::shared_ptr<Link>> links_;
+  const Lifetime lifetime_;
 };
 
 }  // namespace

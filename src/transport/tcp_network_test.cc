@@ -64,7 +64,8 @@ class TcpNetworkTest : public testing::Test {
     }
   }
 
-  // Opens a connection to node 1 as node 0, and sends a hello and any `message`.
+  // Opens a connection to node 1 as node 0, and sends a hello and any
+  // `message`.
   asio::ip::tcp::socket connect_with_sequence(std::uint64_t sequence,
                                               const std::string& message) {
     pb::LinkHello hello;
