@@ -7,6 +7,7 @@ namespace {
 
 // How many steps the horizon may be ahead of GVT, which trails it by two.
 constexpr Duration kMaxStepsPastGvt = 4;
+constexpr std::uint64_t kPauseInterval = 16;
 
 }  // namespace
 
@@ -21,7 +22,9 @@ RoundPacer::RoundPacer(const PacingOptions& options, Time start_time,
 }
 
 void RoundPacer::record_round(const RoundReport& report) {
-  gvt_ = std::max(gvt_, report.gvt.get_gvt().value_or(gvt_));
+  const Time gvt = report.gvt.get_gvt().value_or(gvt_);
+  stalled_round_count_ = gvt > gvt_ ? 0 : stalled_round_count_ + 1;
+  gvt_ = std::max(gvt_, gvt);
   const double event_headroom =
       static_cast<double>(options_.round_event_count) /
       static_cast<double>(report.max_executed_count + 1);
@@ -39,6 +42,15 @@ void RoundPacer::record_round(const RoundReport& report) {
       step_ * std::clamp(std::min(event_headroom, rollback_headroom), 0.7, 2.0),
       1.0, static_cast<double>(options_.max_step));
   advance_horizon();
+}
+
+// A wrong zero-delay chain can circle a loop of objects, with its anti-messages
+// behind it at the same one hop per round. They catch up only in rounds that
+// execute nothing.
+Time RoundPacer::get_horizon() const {
+  const bool is_paused =
+      stalled_round_count_ % kPauseInterval == kPauseInterval - 1;
+  return is_paused ? gvt_ - 1 : horizon_;
 }
 
 void RoundPacer::advance_horizon() {

@@ -28,7 +28,7 @@ class RoundPacer {
   void record_round(const RoundReport& report);
 
   Time get_gvt() const { return gvt_; }
-  Time get_horizon() const { return horizon_; }
+  Time get_horizon() const;
 
  private:
   void advance_horizon();
@@ -38,6 +38,8 @@ class RoundPacer {
   double step_;
   bool has_rolled_back_ = false;
   Time gvt_;
+  // The rounds since GVT last advanced.
+  std::uint64_t stalled_round_count_ = 0;
   Time horizon_;
 };
 
