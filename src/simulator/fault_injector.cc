@@ -65,6 +65,14 @@ void FaultInjector::observe_message(NodeIndex sender, NodeIndex receiver,
                              });
 }
 
+void FaultInjector::observe_commit() {
+  if (!is_waiting_for_transition_ || !random_.draw_one_in(4)) return;
+  is_waiting_for_transition_ = false;
+  environment_.schedule_task(0, [this] {
+    if (is_injecting_) inject_fault(draw_target());
+  });
+}
+
 NodeIndex FaultInjector::draw_target() {
   const pb::Configuration& configuration = cluster_.find_newest_configuration();
   if (configuration.lps().empty()) return cluster_.draw_node();

@@ -14,7 +14,8 @@ namespace twinwarp::simulator {
 
 // Decides which faults start, where and when. Each simulation enables a random
 // subset of the fault types (Groce et al., "Swarm Testing", 2012). Half of the
-// faults wait for a rare message, and so strike during a protocol transition.
+// faults wait for a rare message or a new commit point, and so strike during a
+// protocol transition.
 class FaultInjector {
  public:
   explicit FaultInjector(SimulatedCluster& cluster);
@@ -28,6 +29,9 @@ class FaultInjector {
   // `type` is a classification of the message that is stable within a run.
   void observe_message(NodeIndex sender, NodeIndex receiver,
                        std::uint32_t type);
+
+  // A client has learned of a new commit point, which must now survive.
+  void observe_commit();
 
   bool is_injecting() const { return is_injecting_; }
   std::uint64_t get_fault_count() const { return next_fault_id_; }

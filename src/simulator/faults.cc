@@ -1,6 +1,9 @@
 #include "simulator/faults.h"
 
 #include <array>
+#include <optional>
+
+#include "cluster/placement.h"
 
 namespace twinwarp::simulator {
 namespace {
@@ -99,6 +102,46 @@ LinkPredicate select_links_of(NodeIndex node) {
 
 FaultEnd begin_isolation(FaultContext& context, NodeIndex node) {
   return begin_link_fault(context, select_links_of(node));
+}
+
+// Isolates the other replicas of one of the LPs of `node`. Recovery must wait
+// for them, so they do not count as faulty. Repeated outages could add up to
+// the grace period, so a simulation has only one.
+void isolate_partners(FaultContext& context, NodeIndex node) {
+  const pb::Configuration& configuration =
+      context.cluster.find_newest_configuration();
+  const std::vector<LpIndex> lps = list_replica_lps(configuration, node);
+  if (lps.empty() || std::exchange(context.has_isolated_partners, true)) return;
+  Environment& environment = context.cluster.get_environment();
+  for (const NodeIndex partner :
+       get_replicas(configuration, context.random.draw_element(lps))) {
+    if (partner == node) continue;
+    environment.write_trace(TraceLevel::kFaults, "node {} is briefly isolated",
+                            partner);
+    environment.schedule_task(
+        context.cluster.get_parameters().settings.grace_period() / 2,
+        begin_isolation(context, partner));
+  }
+}
+
+// The disk returns without its last few synced writes, so it still looks
+// current.
+FaultEnd begin_recent_disk(FaultContext& context, NodeIndex node) {
+  Machine& machine = context.cluster.get_machine(node);
+  Environment& environment = context.cluster.get_environment();
+  // Empty once the fault has ended.
+  const auto contents = std::make_shared<std::optional<DiskContents>>(
+      machine.get_disk().durable_contents);
+  environment.schedule_task(
+      context.random.draw_log_uniform(kMillisecond, 64 * kMillisecond),
+      [&context, &machine, node, contents] {
+        if (!*contents) return;
+        machine.begin_outage(Machine::StopMode::kKill);
+        machine.get_disk().durable_contents = **contents;
+        machine.end_outage();
+        isolate_partners(context, node);
+      });
+  return [contents] { contents->reset(); };
 }
 
 FaultEnd begin_outbound_cut(FaultContext& context, NodeIndex node) {
@@ -251,6 +294,7 @@ constexpr std::array kFaultTypes = {
     define_machine_fault("network delay", begin_network_delay, 2),
     define_disk_loss("empty disk", begin_empty_disk, 5),
     define_disk_loss("old disk", begin_old_disk, 6),
+    define_disk_loss("recent disk", begin_recent_disk, 6),
     define_disk_loss("damaged disk", begin_damaged_disk, 1),
     FaultType{.name = "connection resets",
               .begin = begin_connection_resets,

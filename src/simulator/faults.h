@@ -17,6 +17,7 @@ struct FaultContext {
   // Earlier contents of each machine's disk.
   std::map<NodeIndex, std::vector<DiskContents>> disk_copies;
   int wrong_clock_count = 0;
+  bool has_isolated_partners = false;
 };
 
 // Ends a fault.

@@ -73,7 +73,7 @@ Parameters draw_parameters(std::uint32_t node_count, Random& random) {
   parameters.max_scheduling_delay =
       random.draw_log_uniform(20 * kMicrosecond, 2 * kMillisecond);
   parameters.max_sync_duration =
-      random.draw_log_uniform(200 * kMicrosecond, 10 * kMillisecond);
+      random.draw_log_uniform(200 * kMicrosecond, 25 * kMillisecond);
   parameters.max_clock_skew =
       random.draw_choice<Duration>({0, 1, 20}) * kMillisecond;
   parameters.fault_phase_duration = random.draw_uniform(kSecond, 4 * kSecond);

@@ -49,7 +49,9 @@ void PromiseChecker::record_committed_time(NodeIndex node, Time time) {
         "P4: node {} reports commit_point={}, after wall-clock minus lateness",
         node, format_offset(time));
   }
-  commit_point_ = std::max(commit_point_, time);
+  if (time <= commit_point_) return;
+  commit_point_ = time;
+  commit_observer_();
 }
 
 void PromiseChecker::record_commit_point(const Invocation& invocation,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string_view>
 #include <tuple>
@@ -33,6 +34,11 @@ class PromiseChecker {
 
   // The highest time that any node has reported as committed.
   Time get_commit_point() const { return commit_point_; }
+
+  // `observer` is called whenever get_commit_point() has risen.
+  void set_commit_observer(std::function<void()> observer) {
+    commit_observer_ = std::move(observer);
+  }
 
   // The largest error of the median of the control nodes' clocks.
   Duration get_clock_error() const { return parameters_.max_clock_skew; }
@@ -87,6 +93,7 @@ class PromiseChecker {
   const Parameters& parameters_;
   const TestModel& model_;
   Time commit_point_ = kMinTime;
+  std::function<void()> commit_observer_ = [] {};
   std::map<Identity, ReadingRecord> readings_;
   std::vector<Answer<Reading>> reading_answers_;
   std::multimap<Time, Answer<LpSummary>> summary_answers_;

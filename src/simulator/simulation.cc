@@ -39,6 +39,7 @@ class Simulation {
                                                std::string_view message) {
       observe_message(sender, receiver, lane, message);
     });
+    checker_.set_commit_observer([this] { injector_.observe_commit(); });
   }
 
   SimulationReport run_phases() {
@@ -90,7 +91,10 @@ class Simulation {
 
   void start_clients() {
     const auto draw_interval = [this] {
-      return random_.draw_log_uniform(15 * kMillisecond, 80 * kMillisecond);
+      return random_.draw_one_in(12)
+                 ? 3 * kMillisecond
+                 : random_.draw_log_uniform(15 * kMillisecond,
+                                            80 * kMillisecond);
     };
     reader_.start_actions(draw_interval());
     plain_writer_.start_actions(draw_interval());
