@@ -2,20 +2,40 @@
 # it lacks. CMake does the building.
 BUILD_DIR ?= build
 JOBS ?= $(shell nproc)
+CMAKE_OPTIONS ?=
+CTEST_OPTIONS ?=
+PYTEST_OPTIONS ?=
 # An end-to-end test runs a five-node cluster, so it gets four cores.
 PYTEST_JOBS ?= $(shell expr \( $(JOBS) + 3 \) / 4)
-CMAKE_OPTIONS ?=
+# The end-to-end tests that reach every thread of a node.
+SANITIZED_TESTS = tests/test_deployment.py tests/test_node_changes.py
 export TWINWARP_BINARY = $(abspath $(BUILD_DIR))/bin/twinwarp
 
-.PHONY: build test demo lint package configure test-packages clean
+.PHONY: build test test-asan test-tsan demo lint package configure \
+        test-packages clean
 
 build: configure
 	cmake --build $(BUILD_DIR) -j $(JOBS) --target twinwarp
 
 test: test-packages configure
 	cmake --build $(BUILD_DIR) -j $(JOBS)
-	ctest --test-dir $(BUILD_DIR) -j $(JOBS) --output-on-failure --timeout 1200
-	/usr/bin/python3 -m pytest -n $(PYTEST_JOBS) --dist loadfile
+	ctest --test-dir $(BUILD_DIR) -j $(JOBS) --output-on-failure \
+	  --timeout 1200 $(CTEST_OPTIONS)
+	/usr/bin/python3 -m pytest -n $(PYTEST_JOBS) --dist loadfile $(PYTEST_OPTIONS)
+
+# The sanitizers may not start under the address randomization of recent kernels.
+test-asan:
+	setarch -R $(MAKE) test BUILD_DIR=build-asan \
+	  PYTEST_OPTIONS="$(SANITIZED_TESTS)" \
+	  CMAKE_OPTIONS=-DTWINWARP_SANITIZE=address,undefined
+
+# The simulator has one thread.
+test-tsan:
+	TSAN_OPTIONS="halt_on_error=1 suppressions=$(CURDIR)/tools/tsan-suppressions.txt" \
+	  setarch -R $(MAKE) test BUILD_DIR=build-tsan \
+	  PYTEST_OPTIONS="$(SANITIZED_TESTS)" \
+	  CMAKE_OPTIONS=-DTWINWARP_SANITIZE=thread \
+	  CTEST_OPTIONS="--label-exclude simulator"
 
 demo: build
 	tools/demo
@@ -34,4 +54,4 @@ test-packages:
 	tools/install-packages tools/build-packages.txt tools/test-packages.txt
 
 clean:
-	rm -rf $(BUILD_DIR)
+	rm -rf $(BUILD_DIR) build-asan build-tsan dist
