@@ -33,29 +33,29 @@ def run_build_command(tree: Path, *command: str) -> None:
         sys.exit((result.stdout + result.stderr).decode())
 
 
-def find_failure(
-    tree: Path, mutation: Mutation, options: argparse.Namespace
-) -> str | None:
-    """Returns the message of the lowest failed seed with `mutation` applied."""
+def build_simulator(tree: Path, job_count: int) -> Path:
+    target = "twinwarp_simulator_main"
+    run_build_command(tree, "ninja", "-Cbuild", f"-j{job_count}", target)
+    return tree / "build/bin/twinwarp_simulator"
+
+
+def build_mutant(tree: Path, mutation: Mutation, job_count: int) -> Path:
     path = tree / "src" / mutation.path
     source = path.read_text()
     if source.count(mutation.original) != 1:
         sys.exit(f"{mutation.name}: src/{mutation.path} no longer matches the patch")
     path.write_text(source.replace(mutation.original, mutation.replacement))
-    jobs = str(options.jobs)
-    run_build_command(tree, "ninja", "-Cbuild", "-j", jobs, "twinwarp_simulator_main")
+    simulator = build_simulator(tree, job_count)
     path.write_text(source)
-    output = subprocess.run(
-        [tree / "build/bin/twinwarp_simulator", "--max-failures", "1"]
-        + ["--count", str(options.count), "--jobs", jobs],
-        capture_output=True,
-        text=True,
-    ).stdout
+    return simulator
+
+
+def list_failures(simulator: Path, *arguments: str) -> list[tuple[int, str]]:
+    """Returns the failed seeds in ascending order, each with its message."""
+    command = [str(simulator), "--max-failures=1", *arguments]
+    output = subprocess.run(command, capture_output=True, text=True).stdout
     failures = re.findall(r"^seed (\d+) failed: (.*)", output, re.MULTILINE)
-    if not failures:
-        return None
-    seed, message = min(failures, key=lambda failure: int(failure[0]))
-    return f"seed {seed}: {message[:160]}"
+    return sorted((int(seed), message) for seed, message in failures)
 
 
 def main() -> int:
@@ -73,10 +73,21 @@ def main() -> int:
         tree = Path(directory)
         copy_working_tree(tree)
         run_build_command(tree, "cmake", "-S.", "-Bbuild", "-GNinja")
+        original = tree / "original_simulator"
+        shutil.copy(build_simulator(tree, options.jobs), original)
         for name in options.names or mutations:
-            failure = find_failure(tree, mutations[name], options)
-            print(f"{name}: {failure or 'NOT DETECTED'}", flush=True)
-            exit_status |= failure is None
+            mutant = build_mutant(tree, mutations[name], options.jobs)
+            failures = list_failures(
+                mutant, f"--count={options.count}", f"--jobs={options.jobs}"
+            )
+            if not failures:
+                print(f"{name}: NOT DETECTED", flush=True)
+                exit_status = 1
+                continue
+            seed, message = failures[0]
+            if list_failures(original, f"--seed={seed}"):
+                sys.exit(f"seed {seed} fails without a mutation")
+            print(f"{name}: seed {seed}: {message[:160]}", flush=True)
     return exit_status
 
 
