@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import os
 import shlex
 import shutil
 import signal
@@ -37,6 +38,7 @@ def add_deployment_options(parser: argparse.ArgumentParser, remote: bool) -> Non
     group.add_argument("--lps", type=int, default=400)
     group.add_argument("--lateness", default="0s")
     group.add_argument("--cluster-options", default="", help="for `cluster up`")
+    group.add_argument("--pin", action="store_true", help="each node to one core")
     parser.set_defaults(url=None)
     if remote:
         group = parser.add_argument_group("running cluster")
@@ -66,9 +68,23 @@ def open_deployment(
         stack.callback(shutil.rmtree, cluster.directory / "data", ignore_errors=True)
         stack.callback(cluster.stop)
         cluster.start()
+        if options.pin:
+            _pin_nodes(cluster)
         if disk_size_bytes:
             cluster.virtualize_devices(disk_size_bytes)
         yield Deployment(cluster.endpoints, directory, cluster.plant, cluster)
+
+
+def _pin_nodes(cluster: FaultyCluster) -> None:
+    """Gives each node a core of its own, and later clients the other cores."""
+    cores = os.sched_getaffinity(0)
+    if len(cores) <= cluster.node_count:
+        sys.exit(f"--pin needs more than {cluster.node_count} cores")
+    for node in cluster.nodes:
+        core = cores.pop()
+        for thread in os.listdir(f"/proc/{node['process_group']}/task"):
+            os.sched_setaffinity(int(thread), {core})
+    os.sched_setaffinity(0, cores)
 
 
 def _discover_nodes(options: argparse.Namespace) -> Endpoints:

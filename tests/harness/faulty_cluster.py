@@ -24,7 +24,10 @@ class FaultyCluster(LocalCluster):
 
     @property
     def endpoints(self) -> Endpoints:
-        return Endpoints(self.urls)
+        if "--tls" not in self.options:
+            return Endpoints(self.urls)
+        root = self.directory / "credentials"
+        return Endpoints(self.urls, root / "tokens/admin.token", root / "ca.pem")
 
     @property
     def indices(self) -> list[int]:
