@@ -86,31 +86,32 @@ def cut_all_power(experiment: Experiment) -> Any:
 
 
 def exhaust_disks(experiment: Experiment) -> Any:
-    """Leaves a node 3% of its disk until status warns; fills it; fills all."""
+    """Fills one disk to 97% and to 100%, then all disks, for longer than max_hold."""
     cluster = experiment.cluster
-    cluster.disks[1].fill_disk(
-        free_bytes=(experiment.options.disk_mib << 20) * 3 // 100
-    )
-    report: dict[str, Any] = {}
-    report["early_warnings"] = wait_until(lambda: cluster.get_status()["warnings"])
+    free_bytes = (experiment.options.disk_mib << 20) * 3 // 100
+    cluster.disks[1].fill_disk(free_bytes)
+    report = {"early_warnings": wait_until(lambda: cluster.get_status()["warnings"])}
     with faults.fill_disks(cluster, [1]):
         report["one_full"] = experiment.observe_commit(20)
-    cluster.wait_until_repaired()
+    for name, remaining_bytes in (("all_nearly_full", free_bytes), ("all_full", 0)):
+        cluster.wait_until_repaired()
+        with faults.fill_disks(cluster, cluster.indices, remaining_bytes):
+            time.sleep(20)
+            report[name] = _probe_full_cluster(experiment)
+        start = get_time()
+        experiment.wait_until_current(120)
+        report[name]["space_freed"] = experiment.observe_commit(0, start)
+    return report
 
+
+def _probe_full_cluster(experiment: Experiment) -> dict[str, Any]:
     client = experiment.workload.create_client("full-disk")
-
-    def is_write_unavailable() -> bool:
-        now = get_time()
-        factory, generator = experiment.workload.factory, random.Random(now)
-        batch = {"readings": factory.draw_readings(generator, 100, now - 1, now)}
-        return client.send_request("POST", "/v1/readings", batch).status == 503
-
-    with faults.fill_disks(cluster, cluster.indices):
-        wait_until(is_write_unavailable, 300)
-        time.sleep(5)
-        reply = client.send_request("GET", "/v1/status")
-        status = reply.json.get("error") or reply.json["warnings"]
-        report["all_full_status"] = [reply.status, status]
-    start = get_time()
-    experiment.wait_until_current(120)
-    return report | {"space_freed": experiment.observe_commit(0, start)}
+    now = get_time()
+    factory = experiment.workload.factory
+    batch = {"readings": factory.draw_readings(random.Random(now), 100, now - 1, now)}
+    write = client.send_request("POST", "/v1/readings", batch)
+    status = client.send_request("GET", "/v1/status").json
+    return {
+        "write": [write.status, write.json.get("error")],
+        "status": status.get("error") or [status["holding_commit"], status["warnings"]],
+    }

@@ -44,7 +44,7 @@ def test_power_cut_drops_only_unsynced_writes(tmp_path):
 
 def write_to_full_disk(parent):
     disk, path = create_disk(parent)
-    disk.fill_disk()
+    disk.fill_disk(free_bytes=0)
     path.write_bytes(bytes(64 << 10))
 
 

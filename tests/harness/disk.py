@@ -82,7 +82,7 @@ class LoopDisk:
         finally:
             subprocess.run(["fsfreeze", "--unfreeze", self._directory], check=True)
 
-    def fill_disk(self, free_bytes: int = 0) -> None:
+    def fill_disk(self, free_bytes: int) -> None:
         """Allocates all space except `free_bytes`."""
         with self._filler.open("ab") as file:
             size = shutil.disk_usage(self._directory).free - free_bytes

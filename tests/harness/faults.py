@@ -129,9 +129,11 @@ def restore_old_disks(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None
 
 
 @contextlib.contextmanager
-def fill_disks(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+def fill_disks(
+    cluster: FaultyCluster, nodes: list[int], free_bytes: int = 0
+) -> Iterator[None]:
     for node in nodes:
-        cluster.disks[node].fill_disk()
+        cluster.disks[node].fill_disk(free_bytes)
     yield
     for node in nodes:
         cluster.disks[node].free_disk()
