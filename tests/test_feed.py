@@ -110,8 +110,9 @@ def test_replays_valid_rows_and_names_the_others(start_cluster, tmp_path):
 
 def test_simulate_gives_one_digest_for_each_format(tmp_path):
     (tmp_path / "plant.json").write_text(json.dumps(INGEST_PLANT))
+    reading = {"sensor": "weld.fault", "time": "2027-01-07T05:00:10Z", "value": 1}
     files = {
-        "lines.jsonl": '{"sensor":"weld.fault","time":"2027-01-07T05:00:10Z","value":1}',
+        "lines.jsonl": json.dumps(reading),
         "long.csv": "Tag,Timestamp,Value\nweld.fault,2027-01-07 06:00:10,1\n",
         "wide.csv": "Export\r\n\r\nDate;Time;weld.fault\r\n07.01.2027;06:00:10;1\r\n",
         "later.csv": "Tag,Timestamp,Value\nweld.fault,2027-01-07 06:00:20,1\n",

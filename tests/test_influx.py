@@ -127,7 +127,8 @@ def test_shipped_configuration_holds_the_commit_point(cluster):
 
     def send_heartbeat():
         now = time.time_ns()
-        assert write_lines(cluster, f"{measurement} alive=1i {now}", query).status == 204
+        line = f"{measurement} alive=1i {now}"
+        assert write_lines(cluster, line, query).status == 204
         return now if "telegraf-1" in list_holding_sources(cluster) else None
 
     t = wait_until(send_heartbeat)

@@ -212,7 +212,8 @@ def test_follows_a_sparkplug_session(cluster, broker, peer):
 
         current = {name: b"weld.current", datatype: 10, double_value: 6.5}
         flow = {name: b"seal.flow", alias: 9, datatype: 3, int_value: 1}
-        peer.publish("spBv1.0/paint/NBIRTH/edge", encode_payload(t, 0, session, current))
+        birth = encode_payload(t, 0, session, current)
+        peer.publish("spBv1.0/paint/NBIRTH/edge", birth)
         peer.publish("spBv1.0/paint/DBIRTH/edge/seal", encode_payload(t, 1, flow))
         peer.publish("spBv1.0/paint/DDATA/edge/seal", data)
         peer.publish("spBv1.0/paint/NDEATH/edge", encode_payload(0, 0, session))

@@ -42,8 +42,9 @@ def test_written_readings_are_in_committed_queries(cluster, client):
     with twinwarp.Writer(client, "cell/7", max_pending_count=10_000) as writer:
         assert list_holding_sources(cluster) == {"cell/7"}
         readings = write_series(writer, 25_000)
-        readings += [writer.write("weld.body", "Käfer"), writer.write("seal.flow", None)]
-        assert writer.write("seal.flow", math.nan).value is None
+        readings.append(writer.write("weld.body", "Käfer"))
+        readings.append(writer.write("seal.flow", math.nan))
+        assert readings[-1].value is None
 
     assert not list_holding_sources(cluster)
     assert_stored_once(client, readings)

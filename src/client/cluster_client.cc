@@ -102,7 +102,9 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     if (!is_decided) {
       client_.last_error_ =
           response.ok() ? convert_to_status(*response) : response.status();
-      client_.suspect_endpoint(attempt.endpoint, response.ok() ? kErrorSuspicion : kSilenceSuspicion);
+      client_.suspect_endpoint(attempt.endpoint, response.ok()
+                                                     ? kErrorSuspicion
+                                                     : kSilenceSuspicion);
       schedule_attempt(retry_delay_);
       retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
       return;

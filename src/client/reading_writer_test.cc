@@ -32,7 +32,8 @@ class MockNode {
   }
 
   std::string get_url() const {
-    return "http://127.0.0.1:" + std::to_string(acceptor_.local_endpoint().port());
+    return "http://127.0.0.1:" +
+           std::to_string(acceptor_.local_endpoint().port());
   }
 
  private:
@@ -43,26 +44,31 @@ class MockNode {
   };
 
   void accept_connection() {
-    acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
-      if (error) return;
-      connections_.push_back({std::move(socket)});
-      read_request(connections_.back());
-      accept_connection();
-    });
+    acceptor_.async_accept(
+        [this](boost::system::error_code error, tcp::socket socket) {
+          if (error) return;
+          connections_.push_back({std::move(socket)});
+          read_request(connections_.back());
+          accept_connection();
+        });
   }
 
   void read_request(Connection& connection) {
     connection.request = {};
     const std::function<void(boost::system::error_code, std::size_t)> respond =
-        [this, &connection](boost::system::error_code error, std::size_t /*size*/) {
-          const auto answer = error ? std::nullopt : handler_(connection.request);
+        [this, &connection](boost::system::error_code error,
+                            std::size_t /*size*/) {
+          const auto answer =
+              error ? std::nullopt : handler_(connection.request);
           if (!answer) return;
-          http::response<http::string_body> response(http::int_to_status(answer->status), 11, answer->body);
+          http::response<http::string_body> response(
+              http::int_to_status(answer->status), 11, answer->body);
           response.prepare_payload();
           http::write(connection.socket, response, error);
           read_request(connection);
         };
-    http::async_read(connection.socket, connection.buffer, connection.request, respond);
+    http::async_read(connection.socket, connection.buffer, connection.request,
+                     respond);
   }
 
   tcp::acceptor acceptor_;
@@ -80,7 +86,8 @@ class ReadingWriterTest : public testing::Test {
         return handle_request(index, request);
       });
     }
-    client.emplace(io_context, ClusterClientOptions{.urls = {nodes.front().get_url()}});
+    client.emplace(io_context,
+                   ClusterClientOptions{.urls = {nodes.front().get_url()}});
     client->start_routing({{"s0", 0}, {"s1", 1}});
     while (client->find_primary("s1") == 0) io_context.run_one();
     writer.emplace(*client, "test", [this](const WriteResult& result) {
@@ -88,11 +95,14 @@ class ReadingWriterTest : public testing::Test {
     });
   }
 
-  std::optional<ClientResponse> handle_request(int node, const http::request<http::string_body>& request) {
+  std::optional<ClientResponse> handle_request(
+      int node, const http::request<http::string_body>& request) {
     if (request.method() == http::verb::get) {
       json routing = {{"epoch", 1}, {"lp_primaries", {0, 1}}};
       for (const MockNode& member : nodes) {
-        routing["nodes"].push_back({{"index", routing["nodes"].size()}, {"url", member.get_url()}, {"state", "active"}});
+        routing["nodes"].push_back({{"index", routing["nodes"].size()},
+                                    {"url", member.get_url()},
+                                    {"state", "active"}});
       }
       return ClientResponse{200, routing.dump()};
     }
@@ -105,9 +115,12 @@ class ReadingWriterTest : public testing::Test {
     }
     if (body.contains("watermark")) {
       watermark = std::max(watermark, body["watermark"].get<Time>());
-      EXPECT_TRUE(undelivered_times.empty() || *undelivered_times.begin() > watermark);
+      EXPECT_TRUE(undelivered_times.empty() ||
+                  *undelivered_times.begin() > watermark);
     }
-    const json result = {{"accepted", body["readings"].size()}, {"duplicates", 0}, {"refused", json::array()}};
+    const json result = {{"accepted", body["readings"].size()},
+                         {"duplicates", 0},
+                         {"refused", json::array()}};
     return ClientResponse{200, result.dump()};
   }
 
@@ -118,11 +131,13 @@ class ReadingWriterTest : public testing::Test {
     std::shuffle(times.begin(), times.end(), random);
     for (const Time time : times) {
       undelivered_times.insert(time);
-      writer->add_reading({{.sensor = time % 3 == 0 ? "s0" : "s1", .time = time}});
+      writer->add_reading(
+          {{.sensor = time % 3 == 0 ? "s0" : "s1", .time = time}});
     }
     writer->flush_readings(count);
     std::optional<absl::Status> result;
-    writer->wait_until_idle([&](const absl::Status& status) { result = status; });
+    writer->wait_until_idle(
+        [&](const absl::Status& status) { result = status; });
     while (!result) io_context.run_one();
     return *result;
   }
@@ -140,7 +155,9 @@ class ReadingWriterTest : public testing::Test {
 };
 
 TEST_F(ReadingWriterTest, WatermarkNeverPassesAnUndeliveredReading) {
-  choose_status = [this](int /*node*/) { return random() % 3 == 0 ? 503 : 200; };
+  choose_status = [this](int /*node*/) {
+    return random() % 3 == 0 ? 503 : 200;
+  };
 
   EXPECT_TRUE(write_readings(40000).ok());
 

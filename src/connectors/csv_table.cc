@@ -155,8 +155,10 @@ std::optional<std::size_t> CsvHeader::find_column(
 
 bool CsvHeader::is_comment_column(std::size_t column) const {
   constexpr std::array<std::string_view, 7> kNames = {
-      "description", "comment", "comments", "note", "notes", "remark", "remarks"};
-  return names[column].starts_with('#') || std::ranges::count(kNames, names[column]) > 0;
+      "description", "comment", "comments", "note",
+      "notes",       "remark",  "remarks"};
+  return names[column].starts_with('#') ||
+         std::ranges::count(kNames, names[column]) > 0;
 }
 
 std::string format_column(std::size_t column) {

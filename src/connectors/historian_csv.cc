@@ -210,7 +210,10 @@ class HistorianReader {
 
   absl::StatusOr<Value> parse_value(std::string_view cell,
                                     SensorIndex sensor) const {
-    TWINWARP_ASSIGN_OR_RETURN(const Value value, parse_cell(cell, options_.is_text_sensor && options_.is_text_sensor(sensor)));
+    TWINWARP_ASSIGN_OR_RETURN(
+        const Value value,
+        parse_cell(cell,
+                   options_.is_text_sensor && options_.is_text_sensor(sensor)));
     if (options_.validate_value) {
       TWINWARP_RETURN_IF_ERROR(options_.validate_value(sensor, value));
     }
@@ -219,7 +222,8 @@ class HistorianReader {
 
   absl::StatusOr<Value> parse_cell(std::string_view cell, bool is_text) const {
     TWINWARP_ASSIGN_OR_RETURN(const std::optional<std::string> text,
-                              is_text ? std::optional<std::string>() : numbers_.normalize_number(cell));
+                              is_text ? std::optional<std::string>()
+                                      : numbers_.normalize_number(cell));
     if (text) {
       const char* const end = text->data() + text->size();
       std::uint64_t integer = 0;

@@ -91,8 +91,9 @@ TEST(HistorianCsvTest, RepeatIsDroppedAndConflictIsAnError) {
 }
 
 TEST(HistorianCsvTest, SkipsUnitsAndComments) {
-  EXPECT_THAT(parse_text("time,a,Remarks\n,m3/h,\n1970-01-01T00:00:01Z,1,checked"),
-              ElementsAre("a@1000=1"));
+  EXPECT_THAT(
+      parse_text("time,a,Remarks\n,m3/h,\n1970-01-01T00:00:01Z,1,checked"),
+      ElementsAre("a@1000=1"));
 }
 
 TEST(HistorianCsvTest, TagMapRenamesAndIgnores) {

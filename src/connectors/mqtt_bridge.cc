@@ -43,7 +43,7 @@ class MqttBridge {
 
   absl::Status run_until_stopped() {
     while (!is_stopping_) {
-      const absl::Status status = run_session();
+      absl::Status status = run_session();
       if (!absl::IsUnavailable(status)) return status;
       log_warning(std::string(status.message()));
       has_lost_broker_ = true;

@@ -45,8 +45,9 @@ TEST(PlantImportTest, SpreadsheetExportEqualsCleanTable) {
 }
 
 TEST(PlantImportTest, UnitsMayBeInTheRowBelowTheHeader) {
-  EXPECT_EQ(import_json({{"o", "name,type,next,cycle_time\n,,,[min]\n"
-                               "in,source,weld\nweld,station,out,1.5\nout,sink"}}),
+  EXPECT_EQ(import_json({{"o",
+                          "name,type,next,cycle_time\n,,,[min]\n"
+                          "in,source,weld\nweld,station,out,1.5\nout,sink"}}),
             import_json({{"o", kObjects}}));
 }
 

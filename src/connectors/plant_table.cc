@@ -158,7 +158,8 @@ bool PlantTable::apply_units_row(const CsvRow& row) {
       return false;
     }
     const bool has_brackets = cell.size() > 1 && cell.find_first_of("([") == 0;
-    const std::string_view unit = has_brackets ? cell.substr(1, cell.size() - 2) : cell;
+    const std::string_view unit =
+        has_brackets ? cell.substr(1, cell.size() - 2) : cell;
     if (!units[index].empty() && units[index] != unit) return false;
     units[index] = unit;
   }
@@ -169,7 +170,8 @@ bool PlantTable::apply_units_row(const CsvRow& row) {
 PlantTable::Row PlantTable::convert_row(const CsvRow& row) const {
   Row result{row.number, nlohmann::ordered_json::object()};
   // An ordered_json object copies its values whenever it grows.
-  result.values.get_ref<nlohmann::ordered_json::object_t&>().reserve(row.cells.size());
+  result.values.get_ref<nlohmann::ordered_json::object_t&>().reserve(
+      row.cells.size());
   for (std::size_t index = 0; index < row.cells.size(); ++index) {
     const std::string& cell = row.cells[index];
     if (is_blank_cell(cell)) continue;

@@ -49,7 +49,8 @@ SensorResolver create_case_insensitive_resolver(
     if (!is_new) entry->second.reset();
   }
   return [&definition, sensors = std::move(sensors)](std::string_view name) {
-    const std::optional<SensorIndex> exact = plant::find_sensor(definition, name);
+    const std::optional<SensorIndex> exact =
+        plant::find_sensor(definition, name);
     if (exact) return exact;
     const auto entry = sensors.find(absl::AsciiStrToLower(std::string(name)));
     return entry == sensors.end() ? std::nullopt : entry->second;
@@ -96,10 +97,14 @@ absl::StatusOr<std::vector<Reading>> load_plant_readings(
   };
   // An interval without readings is exported as empty JSON Lines.
   const std::size_t first = text.find_first_not_of(" \t\r\n");
-  const bool is_json = first == std::string_view::npos ? path.extension() != ".csv" : text[first] == '{';
+  const bool is_json = first == std::string_view::npos
+                           ? path.extension() != ".csv"
+                           : text[first] == '{';
   auto readings =
-      is_json ? parse_readings_json_lines(text, resolve_sensor, options)
-              : parse_readings_csv(text, create_case_insensitive_resolver(definition), options);
+      is_json
+          ? parse_readings_json_lines(text, resolve_sensor, options)
+          : parse_readings_csv(
+                text, create_case_insensitive_resolver(definition), options);
   if (readings.ok()) return readings;
   return absl::InvalidArgumentError(fmt::format(
       "{}: {}", path.string(), std::string(readings.status().message())));

@@ -51,7 +51,7 @@ TEST(DelayDistributionTest, HasTheQuantilesOfTheReferenceLoad) {
   for (Duration& delay : delays) delay = DelayDistribution().draw_delay(random);
   std::sort(delays.begin(), delays.end());
 
-  EXPECT_NEAR(delays[200000], 10 * kMillisecond, kMillisecond / 10);
+  EXPECT_NEAR(delays[200000], 10 * kMillisecond, 100 * kMicrosecond);
   EXPECT_NEAR(delays[399600], 80 * kMillisecond, 15 * kMillisecond);
   EXPECT_NEAR(delays.back(), 950 * kMillisecond, 50 * kMillisecond);
 }
