@@ -55,6 +55,15 @@ The worry about it was a storm of retries under overload. Five nodes on one core
 300,000 readings/s (lag over 1 s), three runs each: 0, 11 and 1 retries at 250 ms, and
 0, 6 and 20 at 100 ms. The smoothed latency takes over before the minimum matters.
 
+## Backing off did not prevent a collapse
+
+Past the nodes' memory limit for unsealed readings, ingest collapsed, and retries were
+the suspect. A delay of 1 s for each MB after a 503 changed nothing, and was removed.
+Five nodes with 192 MiB each, 150,000 readings/s for 22 s, three runs each: 532,000 to
+564,000 refused without it, and 500,000 to 544,000 with it, at about 2,200 retries in
+all six runs. The lag reached 12 s in each, which is past `max_hold`: the nodes take
+nothing for so long that the holds expire, whatever the writer does.
+
 ## A test that could not fail
 
 With the limit on the watermark removed from the writer, the end-to-end test of a
