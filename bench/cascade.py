@@ -1,10 +1,13 @@
 """Failure scenarios that provoke rollback cascades."""
 
+import contextlib
 from typing import Any
 
 from experiment import Experiment
 from harness import faults
 from harness.client import Client
+from harness.workers import Workers
+from local_cluster import wait_until
 from planners import Planners
 
 FAULT_DURATION = 60
@@ -22,14 +25,18 @@ def _observe_cascade(experiment: Experiment) -> dict[str, Any]:
     planners = Planners(experiment.cluster.endpoints, options.horizon, options.seed + 1)
     before = _count_events(experiment)
     planners.submit_scenario()
-    commit = experiment.observe_commit(FAULT_DURATION)
-    planners.poll_scenarios()
-    committed, rolled_back = (b - a for a, b in zip(before, _count_events(experiment)))
+    with Workers() as workers:
+        workers.start_periodic(planners.poll_scenarios, 0.1)
+        commit = experiment.observe_commit(FAULT_DURATION)
+        after = _count_events(experiment)
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: not planners.pending, FAULT_DURATION)
+    committed, rolled_back = (b - a for a, b in zip(before, after))
     return {
         "commit": commit,
         "committed_event_count": committed,
         "rolled_back_count": rolled_back,
-        "what_if_finished": planners.cancel_scenarios()["done_count"] == 1,
+        "what_if_during_fault": planners.cancel_scenarios(),
     }
 
 
@@ -45,4 +52,5 @@ def slow_one_node(experiment: Experiment) -> Any:
 
 
 def slow_one_lp(experiment: Experiment) -> Any:
+    """Requires: the cluster options --slow-lp and --slow-event-time."""
     return _observe_cascade(experiment)

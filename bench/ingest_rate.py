@@ -1,7 +1,8 @@
 """Finds the highest sustained ingest rate, for each skew, and prints JSON.
 
 A rate is sustained if p99 commit lag is under 2 s, at most 0.2% of the readings
-are refused, and every other reading that was due is acknowledged.
+are refused, and every other reading that was due is acknowledged. One second
+of each rate is verified against sequential replay.
 """
 
 import argparse
@@ -11,9 +12,10 @@ import sys
 import time
 from typing import Any
 
+from checker.audit import run_verify
 from commit_sampler import CommitSampler
-from harness.client import MILLISECOND, Client, Endpoints, get_time
-from harness.deployment import add_deployment_options, open_deployment
+from harness.client import MILLISECOND, SECOND, Client, get_time
+from harness.deployment import Deployment, add_deployment_options, open_deployment
 from harness.feed import run_feed
 from percentiles import compute_percentiles
 
@@ -26,8 +28,9 @@ SKEWS: dict[str, list[str]] = {
 
 
 def measure_rate(
-    endpoints: Endpoints, rate: int, skew: str, duration: float
+    deployment: Deployment, rate: int, skew: str, duration: float
 ) -> dict[str, Any]:
+    endpoints = deployment.endpoints
     Client(endpoints).wait_for_commit(get_time())
     with run_feed(endpoints, rate, *SKEWS[skew]) as feed:
         with CommitSampler(endpoints) as sampler:
@@ -35,6 +38,10 @@ def measure_rate(
             time.sleep(duration)
             lags = sampler.list_lags(start, get_time())
     lag = compute_percentiles(lags, MILLISECOND)
+    middle = start + int(duration * SECOND / 2)
+    verification = run_verify(deployment, middle, middle + SECOND)
+    if verification["exit_status"]:
+        raise RuntimeError(f"verify failed at rate={rate}: {verification}")
     step = {
         "rate": rate,
         "is_sustained": lag["p99"] < 2000
@@ -49,12 +56,12 @@ def measure_rate(
     return step
 
 
-def search_rate(endpoints: Endpoints, skew: str, options: argparse.Namespace) -> Any:
+def search_rate(deployment: Deployment, skew: str, options: argparse.Namespace) -> Any:
     """Doubles the rate until it fails, then bisects to within 15%."""
     sustained_rate, failed_rate, rate = 0, 0, options.first_rate
     steps = []
     while rate >= 1000 and not 0 < failed_rate <= 1.15 * sustained_rate:
-        steps.append(measure_rate(endpoints, rate, skew, options.duration))
+        steps.append(measure_rate(deployment, rate, skew, options.duration))
         if steps[-1]["is_sustained"]:
             sustained_rate = rate
         else:
@@ -71,9 +78,7 @@ def main() -> None:
     parser.add_argument("--duration", type=float, default=30, help="seconds per rate")
     options = parser.parse_args()
     with open_deployment(options) as deployment:
-        report = {
-            x: search_rate(deployment.endpoints, x, options) for x in options.skews
-        }
+        report = {x: search_rate(deployment, x, options) for x in options.skews}
     print(json.dumps(report))
 
 
