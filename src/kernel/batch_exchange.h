@@ -6,6 +6,7 @@
 #include <cstring>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -57,6 +58,11 @@ class BatchExchange {
   // `pending_time` is the time of the earliest local unprocessed event.
   GvtReport report_gvt(std::uint64_t wave, Time pending_time);
 
+  // Returns the earliest due time of the messages sent since the last call.
+  Time take_minimum_due_time() {
+    return std::exchange(minimum_due_time_, kMaxTime);
+  }
+
   std::size_t get_unsent_bytes() const { return unsent_bytes_; }
 
  private:
@@ -78,6 +84,7 @@ class BatchExchange {
     bytes.append(reinterpret_cast<const char*>(&message), sizeof(message));
     unsent_bytes_ += sizeof(message);
     minimum_send_time_ = std::min(minimum_send_time_, message.send_time);
+    minimum_due_time_ = std::min(minimum_due_time_, message.time);
   }
 
   std::int64_t& get_balance(std::uint64_t wave) {
@@ -87,6 +94,7 @@ class BatchExchange {
   absl::flat_hash_map<WorkerIndex, std::size_t> outbox_indexes_;
   std::vector<Outbox> outboxes_;
   std::size_t unsent_bytes_ = 0;
+  Time minimum_due_time_ = kMaxTime;
 
   std::uint64_t wave_ = 0;
   // Over the messages sent since the report for wave_.

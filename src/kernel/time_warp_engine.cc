@@ -163,6 +163,12 @@ GvtReport TimeWarpEngine::report_gvt(std::uint64_t wave) {
       wave, first == nullptr ? kMaxTime : first->time);
 }
 
+Time TimeWarpEngine::report_barrier_gvt() {
+  const QueueEntry* first = implementation_->find_first_uncancelled();
+  return std::min(first == nullptr ? kMaxTime : first->time,
+                  implementation_->exchange_.take_minimum_due_time());
+}
+
 void TimeWarpEngine::commit_through(Time time, CommitSink* sink) {
   Implementation& engine = *implementation_;
   const QueueEntry* first = engine.find_first_uncancelled();

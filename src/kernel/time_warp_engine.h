@@ -98,6 +98,11 @@ class TimeWarpEngine {
   // flush_batches was called after the last other non-const call.
   GvtReport report_gvt(std::uint64_t wave);
 
+  // Replaces report_gvt if the workers exchange all flushed batches at a
+  // barrier. The minimum of all workers' results is GVT once those batches have
+  // been received; it counts them at their due time, so it does not trail.
+  Time report_barrier_gvt();
+
   // Frees the history at or before `time`, after passing it to `sink` unless
   // that is null. Requires: time < GVT, and not below an earlier call's. At
   // the memory budget, progress requires that `time` reaches GVT - 1.

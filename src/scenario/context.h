@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "plant/definition.h"
 #include "scenario/executor.h"
+#include "scenario/node_speeds.h"
 #include "twin/twin_service.h"
 
 namespace twinwarp {
@@ -42,6 +43,7 @@ struct ScenarioContext {
   // Starts at a random value.
   std::uint64_t last_id = 0;
   std::map<std::string, ForecastFunction> forecast_functions;
+  NodeSpeeds node_speeds;
 };
 
 }  // namespace twinwarp

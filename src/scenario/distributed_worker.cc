@@ -24,12 +24,7 @@ constexpr std::size_t kSliceEventCount = 30'000;
 struct DistributedWorker::Core {
   void run_slice() {
     if (engine == nullptr) engine = program->create_engine();
-    if (std::exchange(is_round_new, false)) {
-      for (const RoutedBatch& batch : received_batches) {
-        engine->receive_batch(batch.sender, batch.bytes);
-      }
-      commit_before_gvt();
-    }
+    if (std::exchange(is_round_new, false)) receive_batches();
     const std::size_t count = engine->run_events(horizon, kSliceEventCount);
     // The limit keeps a burst of events from delaying GVT indefinitely.
     is_round_complete =
@@ -37,6 +32,13 @@ struct DistributedWorker::Core {
         engine->get_statistics().executed_count - statistics.executed_count >
             2 * plan.pacing.round_event_count;
     if (is_round_complete) complete_round();
+  }
+
+  void receive_batches() {
+    for (const RoutedBatch& batch : received_batches) {
+      engine->receive_batch(batch.sender, batch.bytes);
+    }
+    commit_before_gvt();
   }
 
   void complete_round() {
@@ -48,7 +50,7 @@ struct DistributedWorker::Core {
         std::exchange(statistics, engine->get_statistics());
     const std::uint64_t executed_count =
         statistics.executed_count - previous.executed_count;
-    report = {.gvt = engine->report_gvt(++round_count),
+    report = {.gvt = engine->report_barrier_gvt(),
               .executed_count = executed_count,
               .rolled_back_count =
                   statistics.rolled_back_count - previous.rolled_back_count,
@@ -75,7 +77,6 @@ struct DistributedWorker::Core {
   std::unique_ptr<TimeWarpEngine> engine;
   Time committed_time = 0;
   std::size_t sample_count = 0;
-  std::uint64_t round_count = 0;
   // At the end of the previous round.
   TimeWarpStatistics statistics;
 
@@ -106,7 +107,7 @@ DistributedWorker::DistributedWorker(DistributedRunPlan plan, WorkerIndex self,
                   send_message(peer, MessageType::kExchange,
                                std::move(message));
                 }),
-      pacer_(plan_.pacing, plan_.start_time, plan_.sample_times.back()),
+      pacer_(plan_.pacing, plan_.start_time, plan_.sample_times),
       sent_counts_(plan_.worker_count),
       received_counts_(plan_.worker_count) {}
 
@@ -181,10 +182,11 @@ void DistributedWorker::advance_run() {
 }
 
 void DistributedWorker::submit_merge() {
+  core_->received_batches = exchange_.take_batches();
   const auto merge_results = [core = core_, gvt = get_gvt(),
                               child_results = std::move(child_results_)] {
     core->gvt = gvt;
-    core->commit_before_gvt();
+    core->receive_batches();
     core->result = core->program->merge_results(child_results);
   };
   const auto deliver_result = [this] {

@@ -14,8 +14,8 @@ namespace {
 // A forecast is due this long after its predecessor started, less twice the
 // time that the predecessor took. The remainder of 60 s covers the commit lag.
 constexpr Duration kRefreshPeriod = 50 * kSecond;
-// Few workers waste the least CPU time; these take about 15 s for a shift.
-constexpr std::size_t kObjectsPerWorker = 20'000;
+// Few workers waste the least CPU time; these take about 10 s for a shift.
+constexpr std::size_t kObjectsPerWorker = 6000;
 constexpr std::size_t kCheckpointBytesPerObject = 100;
 constexpr std::size_t kMaxRunningQueryCount = 2;
 constexpr std::size_t kMaxQueryCount = 64;
@@ -116,7 +116,9 @@ void Forecaster::start_run(NodePool& pool) {
   last_error_ = range.status();
   if (!range.ok()) return;
   const std::vector<NodeIndex> nodes = pool.allocate_nodes(
-      *range, context_.definition->objects.size() / kObjectsPerWorker,
+      *range,
+      std::min(context_.definition->objects.size() / kObjectsPerWorker,
+               (pool.count_threads() + 1) / 2),
       /*may_share=*/true);
   if (nodes.empty()) return;
   next_->start_run(nodes, choose_checkpoint_stride(

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "scenario/arithmetic.h"
 #include "scenario/plant_worker.h"
@@ -15,8 +16,10 @@ namespace {
 constexpr std::size_t kBytesPerObject = 1200;
 // With fewer objects a worker spends more time on messages than it saves.
 constexpr std::size_t kMinObjectsPerWorker = 750;
-// Time Warp on fewer nodes is no faster than the sequential engine.
-constexpr std::size_t kMinUsefulWorkerCount = 3;
+// The exchanges of a worker take as long as this many objects.
+constexpr std::size_t kExchangeCost = 500;
+// A smaller plant simulates a shift on one node faster than its rounds take.
+constexpr std::size_t kMinDistributedObjectCount = 8000;
 
 }  // namespace
 
@@ -25,15 +28,16 @@ std::size_t RunSizing::estimate_worker_bytes(std::size_t worker_count) const {
          (worker_count > 1 ? kSpeculationBudgetBytes : 0);
 }
 
-NodePool::NodePool(const RunSizing& sizing, const std::vector<NodeIndex>& nodes,
+NodePool::NodePool(const RunSizing& sizing,
+                   const std::map<NodeIndex, double>& slowdowns,
                    std::uint32_t cluster_node_count)
     : sizing_(sizing),
       group_size_(divide_rounding_up(
           cluster_node_count,
           divide_rounding_up(cluster_node_count, kMaxWorkerCount))) {
   std::map<std::uint32_t, std::size_t> group_node_counts;
-  for (const NodeIndex node : nodes) {
-    loads_[node] = {};
+  for (const auto& [node, slowdown] : slowdowns) {
+    loads_[node].slowdown = slowdown;
     max_group_node_count_ = std::max(max_group_node_count_,
                                      ++group_node_counts[node / group_size_]);
   }
@@ -73,9 +77,11 @@ absl::StatusOr<WorkerRange> NodePool::get_worker_range(
                                 sizing_.memory_budget_bytes / 2) {
     ++minimum;
   }
-  return WorkerRange{
-      minimum,
-      std::clamp(sizing_.object_count / kMinObjectsPerWorker, minimum, limit)};
+  const std::size_t useful_count =
+      is_time_warp || sizing_.object_count >= kMinDistributedObjectCount
+          ? sizing_.object_count / kMinObjectsPerWorker
+          : 1;
+  return WorkerRange{minimum, std::clamp(useful_count, minimum, limit)};
 }
 
 std::vector<NodeIndex> NodePool::allocate_nodes(WorkerRange range,
@@ -83,19 +89,14 @@ std::vector<NodeIndex> NodePool::allocate_nodes(WorkerRange range,
                                                 bool may_share) {
   const std::size_t count =
       std::clamp(fair_count, range.minimum, range.maximum);
-  const std::size_t least_count = std::max(range.minimum, count / 2);
+  const std::size_t least_count = std::max(range.minimum, (count + 1) / 2);
   const std::size_t worker_bytes = sizing_.estimate_worker_bytes(least_count);
   std::vector<NodeIndex> nodes = select_nodes(count, worker_bytes, false);
   if (nodes.size() < least_count && may_share) {
     nodes = select_nodes(count, worker_bytes, true);
   }
   if (nodes.size() < least_count) return {};
-  if (range.minimum == 1 && nodes.size() < kMinUsefulWorkerCount) {
-    nodes = select_nodes(1, sizing_.estimate_worker_bytes(1), may_share);
-  }
-  nodes.resize(
-      std::max<std::size_t>(round_down_to_grid(nodes.size(), kMaxGridExtent),
-                            std::min(range.minimum, nodes.size())));
+  nodes.resize(choose_worker_count(nodes, least_count));
   std::ranges::sort(nodes);
   add_run(nodes, /*is_shareable=*/false);
   return nodes;
@@ -116,12 +117,38 @@ std::vector<NodeIndex> NodePool::select_nodes(std::size_t count,
   for (auto& [group, candidates] : groups) {
     if (candidates.size() > nodes.size()) nodes = std::move(candidates);
   }
-  // The highest indexes come first, because the control nodes have the lowest.
+  // Ties go to the highest index, because the control nodes have the lowest.
   std::ranges::sort(nodes, {}, [this](NodeIndex node) {
-    return std::pair(loads_.at(node).run_count, ~node);
+    return std::pair(estimate_slowdown(node), ~node);
   });
   nodes.resize(std::min(count, nodes.size()));
   return nodes;
+}
+
+double NodePool::estimate_slowdown(NodeIndex node) const {
+  const Load& load = loads_.at(node);
+  return load.slowdown *
+         std::max(1.0, static_cast<double>(load.run_count + 1) /
+                           static_cast<double>(sizing_.thread_count));
+}
+
+// A run takes as long as the share of its slowest worker, and the exchanges add
+// to that.
+std::size_t NodePool::choose_worker_count(const std::vector<NodeIndex>& nodes,
+                                          std::size_t minimum) const {
+  std::size_t best_count = minimum;
+  double best_cost = INFINITY;
+  for (std::size_t count = minimum; count <= nodes.size(); ++count) {
+    const std::size_t object_count =
+        sizing_.object_count / count + kExchangeCost;
+    const double cost =
+        estimate_slowdown(nodes[count - 1]) * static_cast<double>(object_count);
+    if (cost < best_cost && has_small_extents(count, kMaxGridExtent)) {
+      best_count = count;
+      best_cost = cost;
+    }
+  }
+  return best_count;
 }
 
 }  // namespace twinwarp

@@ -33,7 +33,9 @@ struct WorkerRange {
 // The load of the nodes that can run scenarios, at one moment.
 class NodePool {
  public:
-  NodePool(const RunSizing& sizing, const std::vector<NodeIndex>& nodes,
+  // `slowdowns` has the value of NodeSpeeds for each node of the pool.
+  NodePool(const RunSizing& sizing,
+           const std::map<NodeIndex, double>& slowdowns,
            std::uint32_t cluster_node_count);
 
   // `is_shareable` lets allocate_nodes add a second run to these threads.
@@ -55,15 +57,21 @@ class NodePool {
 
  private:
   struct Load {
+    double slowdown = 1;
     std::size_t run_count = 0;
     std::size_t shareable_run_count = 0;
     std::size_t memory_bytes = 0;
   };
 
-  // Returns at most `count` nodes of one group, preferring the least loaded.
+  // Returns at most `count` nodes of one group, the fastest first.
   std::vector<NodeIndex> select_nodes(std::size_t count,
                                       std::size_t worker_bytes,
                                       bool may_share) const;
+
+  double estimate_slowdown(NodeIndex node) const;
+  // Returns the length of the prefix of `nodes` that would finish first.
+  std::size_t choose_worker_count(const std::vector<NodeIndex>& nodes,
+                                  std::size_t minimum) const;
 
   const RunSizing sizing_;
   const std::uint32_t group_size_;

@@ -37,6 +37,10 @@ class PlantWorker : public WorkerProgram {
     own.set_rolled_back_count(statistics_.rolled_back_count);
     own.set_remote_event_count(statistics_.remote_event_count);
     own.set_remote_anti_message_count(statistics_.remote_anti_message_count);
+    pb::RunResult::Worker& worker = *own.add_workers();
+    worker.set_node(options_.node);
+    worker.set_busy_duration(*options_.busy_duration);
+    worker.set_executed_count(statistics_.executed_count);
     for (const std::string& child_result : child_results) {
       parts.push_back(parse_message<pb::RunResult>(child_result));
     }
@@ -60,7 +64,7 @@ DistributedRunPlan plan_plant_run(const RunInputs& inputs,
   return {.worker_count = worker_count,
           .start_time = inputs.start_time,
           .sample_times = inputs.sample_times,
-          .pacing = {.initial_step = 2 * kMinute,
+          .pacing = {.initial_step = 4 * kMinute,
                      .max_step = 4 * kMinute,
                      .target_rollback_ratio = 0.1},
           .max_grid_extent = kMaxGridExtent};

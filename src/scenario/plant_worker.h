@@ -6,6 +6,7 @@
 
 #include "scenario/distributed_worker.h"
 #include "scenario/run_program.h"
+#include "scenario/timed_executor.h"
 
 // The plant's side of a distributed run.
 namespace twinwarp {
@@ -41,6 +42,8 @@ struct PlantWorkerOptions {
   std::shared_ptr<const std::vector<LpIndex>> object_lps;
   std::vector<WorkerIndex> lp_workers;
   WorkerIndex self = 0;
+  NodeIndex node = 0;
+  TimedExecutor::Total busy_duration;
 };
 
 // The results are serialized pb::RunResult messages.

@@ -17,7 +17,7 @@ struct BatchTrailer {
 }  // namespace
 
 void RoundReport::merge(const RoundReport& other) {
-  gvt.merge(other.gvt);
+  gvt = std::min(gvt, other.gvt);
   executed_count += other.executed_count;
   rolled_back_count += other.rolled_back_count;
   max_executed_count = std::max(max_executed_count, other.max_executed_count);

@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "kernel/gvt.h"
+#include "base/time.h"
 #include "scenario/worker_grid.h"
 
 namespace twinwarp {
@@ -18,7 +18,7 @@ namespace twinwarp {
 struct RoundReport {
   void merge(const RoundReport& other);
 
-  GvtReport gvt;
+  Time gvt = kMaxTime;
   std::uint64_t executed_count = 0;
   std::uint64_t rolled_back_count = 0;
   // Of the busiest worker.

@@ -2,19 +2,21 @@
 
 #include <algorithm>
 
+#include "scenario/arithmetic.h"
+
 namespace twinwarp {
 namespace {
 
-// How many steps the horizon may be ahead of GVT, which trails it by two.
+// How many steps the horizon may be ahead of GVT.
 constexpr Duration kMaxStepsPastGvt = 4;
 constexpr std::uint64_t kPauseInterval = 16;
 
 }  // namespace
 
 RoundPacer::RoundPacer(const PacingOptions& options, Time start_time,
-                       Time end_time)
+                       std::vector<Time> sample_times)
     : options_(options),
-      end_time_(end_time),
+      sample_times_(std::move(sample_times)),
       step_(static_cast<double>(options.initial_step)),
       gvt_(start_time),
       horizon_(start_time) {
@@ -22,9 +24,8 @@ RoundPacer::RoundPacer(const PacingOptions& options, Time start_time,
 }
 
 void RoundPacer::record_round(const RoundReport& report) {
-  const Time gvt = report.gvt.get_gvt().value_or(gvt_);
-  stalled_round_count_ = gvt > gvt_ ? 0 : stalled_round_count_ + 1;
-  gvt_ = std::max(gvt_, gvt);
+  stalled_round_count_ = report.gvt > gvt_ ? 0 : stalled_round_count_ + 1;
+  gvt_ = std::max(gvt_, report.gvt);
   const double event_headroom =
       static_cast<double>(options_.round_event_count) /
       static_cast<double>(report.max_executed_count + 1);
@@ -56,9 +57,14 @@ Time RoundPacer::get_horizon() const {
 void RoundPacer::advance_horizon() {
   const auto step = static_cast<Duration>(step_);
   // GVT passes the horizon when no event is pending before it.
-  const Time gvt = std::min(gvt_, end_time_);
-  horizon_ = std::min({std::max(horizon_, gvt) + step,
-                       gvt + kMaxStepsPastGvt * step, end_time_});
+  const Time final_time = std::min(gvt_ - 1, sample_times_.back());
+  horizon_ = std::max(horizon_, final_time);
+  const auto sample_time = std::ranges::upper_bound(sample_times_, horizon_);
+  if (sample_time != sample_times_.end()) {
+    const Duration remainder = *sample_time - horizon_;
+    horizon_ += remainder / divide_rounding_up(remainder, step);
+  }
+  horizon_ = std::min(horizon_, final_time + kMaxStepsPastGvt * step);
 }
 
 }  // namespace twinwarp

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/time.h"
 #include "scenario/round_exchange.h"
@@ -23,7 +24,10 @@ struct PacingOptions {
 // workers, so every worker derives the same.
 class RoundPacer {
  public:
-  RoundPacer(const PacingOptions& options, Time start_time, Time end_time);
+  // Rounds end at `sample_times`, where a snapshot then needs no undoing. The
+  // last one ends the run.
+  RoundPacer(const PacingOptions& options, Time start_time,
+             std::vector<Time> sample_times);
 
   void record_round(const RoundReport& report);
 
@@ -34,7 +38,7 @@ class RoundPacer {
   void advance_horizon();
 
   const PacingOptions options_;
-  const Time end_time_;
+  const std::vector<Time> sample_times_;
   double step_;
   bool has_rolled_back_ = false;
   Time gvt_;

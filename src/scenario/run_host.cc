@@ -47,6 +47,7 @@ struct RunHost::Run {
   WorkerIndex self = 0;
   std::vector<WorkerIndex> children;
   std::unique_ptr<SequentialRun> sequential_run;
+  std::optional<TimedExecutor> executor;
   std::unique_ptr<DistributedWorker> worker;
   // Of a forecast. Belongs to the executor until the run has a result.
   std::shared_ptr<Checkpoints> checkpoints;
@@ -177,7 +178,7 @@ void RunHost::start_distributed_run(Run& run) {
   send_to_children(run, MessageType::kStart,
                    run.specification.SerializeAsString());
   run.worker = std::make_unique<DistributedWorker>(
-      plan, run.self, context_.executor,
+      plan, run.self, run.executor.emplace(context_.executor, context_.clock),
       [this, &run](WorkerIndex receiver, std::string message) {
         send_message(run, run.specification.nodes(receiver),
                      MessageType::kWorker, std::move(message));
@@ -193,7 +194,9 @@ void RunHost::start_distributed_run(Run& run) {
   PlantWorkerOptions options = {
       .object_lps = assignment_.share_object_lps(),
       .lp_workers = assignment_.assign_lps(plan.worker_count),
-      .self = run.self};
+      .self = run.self,
+      .node = context_.twin.get_node_index(),
+      .busy_duration = run.executor->share_total()};
   std::vector<LpIndex> lps;
   for (LpIndex lp = 0; lp < options.lp_workers.size(); ++lp) {
     if (options.lp_workers[lp] == run.self) lps.push_back(lp);

@@ -26,6 +26,7 @@ constexpr std::uint32_t kMaxUnaggregatedRunCount = 128;
 struct ScenarioJob::Aggregation {
   void add_results() {
     if (!aggregator) aggregator.emplace(definition, request);
+    timings.clear();
     std::vector<pb::RunResult> replication;
     for (const std::string& result : results) {
       const pb::RunResult& run =
@@ -33,6 +34,7 @@ struct ScenarioJob::Aggregation {
       rolled_back_count += run.rolled_back_count();
       remote_event_count += run.remote_event_count();
       remote_anti_message_count += run.remote_anti_message_count();
+      *timings.emplace_back().mutable_workers() = run.workers();
       if (replication.size() < count_runs_per_replication(request)) continue;
       aggregator->add_replication(replication);
       replication.clear();
@@ -46,6 +48,8 @@ struct ScenarioJob::Aggregation {
   std::vector<std::string> results;
   std::optional<ResultAggregator> aggregator;
   pb::ScenarioRecord output;
+  // Only the workers of `results`.
+  std::vector<pb::RunResult> timings;
   std::uint64_t rolled_back_count = 0;
   std::uint64_t remote_event_count = 0;
   std::uint64_t remote_anti_message_count = 0;
@@ -199,6 +203,9 @@ void ScenarioJob::submit_aggregation() {
 void ScenarioJob::complete_aggregation() {
   is_aggregating_ = false;
   aggregation_->results.clear();
+  for (const pb::RunResult& timing : aggregation_->timings) {
+    context_.node_speeds.record_run(timing, context_.get_monotonic_time());
+  }
   if (is_finished()) return;
   record_.set_result(aggregation_->output.result());
   record_.set_area_series(aggregation_->output.area_series());

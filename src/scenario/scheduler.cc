@@ -229,19 +229,22 @@ void Scheduler::suspect_nodes(const std::vector<NodeIndex>& nodes) {
 
 NodePool Scheduler::create_pool(bool excludes_suspects) const {
   const pb::Configuration& configuration = context_.twin.get_configuration();
-  std::vector<NodeIndex> nodes = list_worker_nodes(configuration);
+  const std::vector<NodeIndex> nodes = list_worker_nodes(configuration);
   const NodeIndex node_count = nodes.empty() ? 1 : nodes.back() + 1;
+  const Time now = context_.get_monotonic_time();
+  std::map<NodeIndex, double> slowdowns;
+  for (const NodeIndex node : nodes) {
+    slowdowns[node] = context_.node_speeds.get_slowdown(node, now);
+  }
   for (const auto& [node, end_time] : suspicion_end_times_) {
-    if (excludes_suspects && context_.get_monotonic_time() < end_time) {
-      std::erase(nodes, node);
-    }
+    if (excludes_suspects && now < end_time) slowdowns.erase(node);
   }
   return {{.object_count = context_.definition->objects.size(),
            .lp_count = context_.definition->lp_count,
            .thread_count = context_.executor.get_thread_count(),
            .memory_budget_bytes = context_.memory_budget_bytes -
                                   context_.get_checkpoint_budget_bytes()},
-          nodes,
+          slowdowns,
           node_count};
 }
 

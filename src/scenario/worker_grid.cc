@@ -70,13 +70,9 @@ WorkerIndex WorkerGrid::find_parent(WorkerIndex worker) const {
   return move_toward(worker, 0, dimension);
 }
 
-WorkerIndex round_down_to_grid(WorkerIndex worker_count,
-                               WorkerIndex max_extent) {
-  while (worker_count > 1 &&
-         list_extents(worker_count, max_extent).back() > max_extent) {
-    --worker_count;
-  }
-  return worker_count;
+bool has_small_extents(WorkerIndex worker_count, WorkerIndex max_extent) {
+  return worker_count == 1 ||
+         list_extents(worker_count, max_extent).back() <= max_extent;
 }
 
 }  // namespace twinwarp

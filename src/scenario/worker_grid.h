@@ -35,8 +35,7 @@ class WorkerGrid {
   std::vector<WorkerIndex> strides_;
 };
 
-// Returns the highest count up to `worker_count` whose grid keeps `max_extent`.
-WorkerIndex round_down_to_grid(WorkerIndex worker_count,
-                               WorkerIndex max_extent);
+// Returns whether the grid of `worker_count` workers keeps `max_extent`.
+bool has_small_extents(WorkerIndex worker_count, WorkerIndex max_extent);
 
 }  // namespace twinwarp
