@@ -79,6 +79,24 @@ The p99 was dominated by the other load (19-45 ms and 24-53 ms). The zeros cost 
 to one more disk write for each byte of log; the write amplification table above was
 measured without them.
 
+## Bytes for each reading
+
+The target is 24 bytes for each reading and copy, state history included. A backup
+holds exactly one copy of the segments, so it shows their size without RocksDB's
+pending garbage. Two full 30 s intervals of the reference load:
+
+| zstd level | Bytes for each reading | Compression time for each reading |
+|---|---|---|
+| 1, as first written | 24.6 | 190 ns |
+| 3 | 23.5 | 217 ns |
+| 6 | 22.7 | 709 ns |
+| 9 | 22.4 | 1,007 ns |
+
+Level 3 is used, because sealing runs on the protocol thread. Compressed apart at
+level 1, the parts are: readings 12.6 (value 7.5, time 3.6, sensor 0.7), state
+changes 6.8, checkpoint 6.5 and events 0.5. The values and times are noise and will
+not shrink. A longer `segment_duration` shrinks the checkpoint's share.
+
 ## Other settings
 
 | Setting | Why |

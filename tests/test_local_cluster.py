@@ -116,7 +116,9 @@ def test_node_answers_503_while_writes_fail_and_then_recovers(start_cluster):
     original = resource.prlimit(process, resource.RLIMIT_FSIZE)
     resource.prlimit(process, resource.RLIMIT_FSIZE, (0, original[1]))
     wait_until(lambda: cluster.send_request("GET", "/v1/node").status == 503)
-    assert cluster.send_request("GET", path).status == 503
+    response = cluster.send_request("GET", path)
+    assert response.status == 503
+    assert "File too large" in response.json["error"]["message"]
     time.sleep(1.5)  # Lets an attempt to reopen fail too.
     resource.prlimit(process, resource.RLIMIT_FSIZE, original)
     assert cluster.get_json(path) == expected

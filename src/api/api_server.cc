@@ -161,6 +161,7 @@ class ApiServer::Implementation : public RequestDispatcher {
   Router router;
   std::vector<MetricSource> metric_sources;
   std::shared_ptr<Attachment> attachment;
+  std::string detached_cause;
   HttpServer server;
 
  private:
@@ -184,7 +185,11 @@ class ApiServer::Implementation : public RequestDispatcher {
   }
 
   HttpResponse refuse_unknown_route(const HttpRequest& request) const {
-    if (!attachment) return create_error_response(create_detached_error());
+    if (!attachment) {
+      return create_error_response(
+          detached_cause.empty() ? create_detached_error()
+                                 : absl::UnavailableError(detached_cause));
+    }
     auto methods = attachment->router.get_allowed_methods(request.path);
     if (methods.empty()) methods = router.get_allowed_methods(request.path);
     if (methods.empty()) {
@@ -260,6 +265,10 @@ ApiContext& ApiServer::attach_service(TwinService& service) {
   implementation_->attachment = std::make_shared<Attachment>(
       service, implementation_->io_context, implementation_->clock);
   return implementation_->attachment->context;
+}
+
+void ApiServer::set_detached_cause(std::string cause) {
+  implementation_->detached_cause = std::move(cause);
 }
 
 void ApiServer::detach_service() { implementation_->attachment.reset(); }

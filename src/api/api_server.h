@@ -62,6 +62,10 @@ class ApiServer {
   // progress get 503. Does nothing if no service is attached.
   void detach_service();
 
+  // Sets what the 503 says while no service is attached, in place of "not part
+  // of a cluster yet". An empty `cause` restores that.
+  void set_detached_cause(std::string cause);
+
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

@@ -9,7 +9,8 @@
 
 namespace twinwarp {
 
-constexpr int kCompressionLevel = 1;
+// journal/storage-engine.md compares the levels.
+constexpr int kCompressionLevel = 3;
 
 std::string compress_bytes(std::string_view bytes) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>

@@ -127,7 +127,10 @@ class NodeProcess {
           rename_durably(config_.nodes[index_].get_database_directory(), target)
               .ToString());
     }
+    api_server_.set_detached_cause("this node's storage has failed: " +
+                                   std::string(failure.message()));
     io_context_.run_for(kReopenDelay);
+    api_server_.set_detached_cause("");
     return absl::OkStatus();
   }
 
