@@ -16,3 +16,8 @@ set_target_properties(twinwarp_plant PROPERTIES
 set_source_files_properties(
   availability.cc flow.cc jobs.cc plant_model.cc routing.cc
   PROPERTIES UNITY_GROUP handler)
+
+if(TWINWARP_BUILD_TESTS)
+  target_compile_definitions(plant_test PRIVATE
+    TWINWARP_EXAMPLES_DIRECTORY="${PROJECT_SOURCE_DIR}/examples")
+endif()

@@ -37,6 +37,21 @@ void add_blocked_waits(ObjectIndex index, const ObjectDefinition& object,
   waits.insert(waits.end(), candidates.begin(), candidates.end());
 }
 
+// Returns whether an empty object refuses a part for lack of space beyond its
+// exit.
+bool awaits_exit_slot(const ObjectDefinition& object, const StateView& state) {
+  if (state.get_core().granted_count > 0) return false;
+  if (object.reserves_exit) return true;
+  if (get_current_parameters(object, state).capacity > 0) return false;
+  for (std::size_t input = 0; input < object.inputs.size(); ++input) {
+    if (state.get_inputs()[input].request_order != 0 ||
+        object.inputs[input].credit_mode != CreditMode::kOnRequest) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void add_object_waits(ObjectIndex index, const ObjectDefinition& object,
                       const StateView& state, std::vector<Wait>& waits) {
   const Core& core = state.get_core();
@@ -45,10 +60,7 @@ void add_object_waits(ObjectIndex index, const ObjectDefinition& object,
   }
   if (core.activity != Activity::kStarved || !object.can_hold_parts()) return;
   if (core.part_count == 0) {
-    // Without a grant, it is waiting for space beyond its exit.
-    const bool is_admitting =
-        core.granted_count > 0 ||
-        (!object.reserves_exit && object.parameters.capacity > 0);
+    const bool is_admitting = !awaits_exit_slot(object, state);
     for (const Link& link : is_admitting ? object.inputs : object.outputs) {
       if (is_admitting && link.credit_mode == CreditMode::kComponent) continue;
       waits.push_back(

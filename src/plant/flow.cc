@@ -14,6 +14,8 @@ namespace {
 
 using Request = OutputState::Request;
 
+constexpr std::uint64_t kMaxBurstSize = 1024;
+
 // Speculation can deliver more parts and releases than there were grants.
 void settle_credits(Step& step, std::uint16_t input, std::uint32_t count) {
   InputState& state = step.get_input(input);
@@ -165,6 +167,15 @@ void queue_request(Step& step, const Message& message) {
   }
 }
 
+// Delays the next part by 1 ns if it would leave now. The kernel limits the
+// events of one instant, which filling or draining a large buffer would exceed.
+void interrupt_burst(Step& step) {
+  if (!finish_first_job(step) || is_station(step.get_object().type)) return;
+  Slot& next = step.modify_slot(0);
+  next.stage = Stage::kInProgress;
+  next.ready_clock = step.get_core().work_clock + 1;
+}
+
 // Returns whether a finished part has left.
 bool release_part(Step& step) {
   const ObjectDefinition& object = step.get_object();
@@ -183,9 +194,10 @@ bool release_part(Step& step) {
   if (is_batching) count_batch_part(step, slot.part);
   OutputState& state = step.get_output(*output);
   --state.credit_count;
-  ++state.sent_count;
+  const std::uint64_t sent_count = ++state.sent_count;
   step.send_over_link(object.outputs[*output],
                       create_part_message(step, MessageKind::kPart, slot));
+  if (sent_count % kMaxBurstSize == 0) interrupt_burst(step);
   return true;
 }
 

@@ -8,10 +8,17 @@
 namespace twinwarp::plant {
 namespace {
 
+// Keeps the IDs that a forecast generates apart from those that were read.
+constexpr std::uint64_t kForecastSerialOffset = 1000000000;
+
 // Replaces with samples what the live plant would learn from readings.
 void begin_forecast(Step& step) {
   schedule_failure(step);
   schedule_sensors_clear(step);
+  if (step.get_object().type == ObjectType::kSource &&
+      step.get_object().has_body_id_sensor) {
+    step.get_core().admitted_count += kForecastSerialOffset;
+  }
   if (step.get_core().part_count > 0 &&
       step.get_slot(0).stage == Stage::kAwaitingReading) {
     step.modify_slot(0).ready_clock = step.get_core().work_clock;

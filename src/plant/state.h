@@ -183,6 +183,10 @@ class StateView {
   std::span<const OutputState> get_outputs() const {
     return {&get_field<OutputState>(sizeof(Core)), get_core().output_count};
   }
+  std::span<const InputState> get_inputs() const {
+    return {&get_field<InputState>(get_core().get_inputs_offset()),
+            get_core().input_count};
+  }
   const Slot& get_slot(std::uint32_t position) const {
     return get_field<Slot>(get_core().get_slot_offset(position));
   }
