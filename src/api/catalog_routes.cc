@@ -18,11 +18,11 @@ constexpr std::size_t kChunkBytes = 256 << 10;
 using ChunkGenerator = std::function<std::string()>;
 
 // Generates an object that starts with `prefix` and ends with an array.
-template <typename Entries, typename Function>
+template <typename Entry, typename Function>
 ChunkGenerator generate_document(std::string prefix,
-                                 const Entries& entries,
+                                 std::span<const Entry> entries,
                                  Function append_entry) {
-  return [prefix = std::move(prefix) + '[', &entries, append_entry,
+  return [prefix = std::move(prefix) + '[', entries, append_entry,
           index = std::size_t{0}]() mutable {
     std::string chunk = std::exchange(prefix, {});
     for (; index < entries.size() && chunk.size() < kChunkBytes; ++index) {
@@ -63,7 +63,7 @@ void append_object(const plant::ObjectDefinition& object, std::string& text) {
 
 ChunkGenerator generate_sensors(const ApiContext& context) {
   return generate_document(
-      R"({"sensors":)", context.plant.sensors,
+      R"({"sensors":)", std::span(context.plant.sensors),
       std::bind_front(append_sensor, std::cref(context.plant)));
 }
 
@@ -73,7 +73,8 @@ ChunkGenerator generate_layout(const ApiContext& context) {
       fmt::format(R"({{"areas":{},"variants":{},"colors":{},"objects":)",
                   serialize_json(plant.areas), serialize_json(plant.variants),
                   serialize_json(plant.colors)),
-      plant.objects, append_object);
+      std::span(plant.objects).first(plant.declared_object_count),
+      append_object);
 }
 
 ChunkGenerator generate_plant_file(const ApiContext& context) {

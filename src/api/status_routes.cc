@@ -98,7 +98,7 @@ json describe_twin(const ApiContext& context, const pb::ClusterStatus& status) {
           {"start_time", format_time(genesis.start_time())},
           {"seed", genesis.seed()},
           {"model_version", genesis.model_version()},
-          {"object_count", context.plant.objects.size()},
+          {"object_count", context.plant.declared_object_count},
           {"tolerated_node_loss", genesis.node_count() == 1 ? 0 : 2},
           {"settings", describe_settings(genesis.settings())},
           {"failed_objects", std::move(failed_objects)},

@@ -34,10 +34,12 @@ struct ObjectStatus {
   std::uint32_t letter = 0;
 };
 
-std::string list_statuses(const Snapshot& snapshot,
+std::string list_statuses(const plant::PlantDefinition& plant,
+                          const Snapshot& snapshot,
                           std::string_view /*argument*/) {
   std::string statuses;
   for (const ObjectState& state : snapshot.objects) {
+    if (state.object >= plant.declared_object_count) break;
     const std::string_view name = plant::get_status_name(state.bytes);
     // "starved" has the initial of "setup".
     const unsigned char letter = name == "setup" ? 'u' : name.front();
@@ -66,7 +68,9 @@ void add_summary_routes(ApiContext& context) {
                                        plant::count_parts(plant, snapshot)});
       },
       reduce_summary);
-  add_reduction_route(context, "map", list_statuses, reduce_map);
+  add_reduction_route(context, "map",
+                      std::bind_front(list_statuses, std::cref(context.plant)),
+                      reduce_map);
 }
 
 }  // namespace twinwarp

@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
     twinwarp::add_mqtt_bridge_command(app);
     twinwarp::add_status_command(app);
     twinwarp::add_query_command(app);
+    twinwarp::add_change_command(app);
     twinwarp::add_what_if_command(app);
     twinwarp::add_verify_command(app);
     twinwarp::add_cluster_command(app);

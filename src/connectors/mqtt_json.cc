@@ -103,8 +103,8 @@ class JsonDecoder {
   void add_reading(const std::string& tag, const std::string& short_name,
                    element entry, element value,
                    std::optional<element> outer_time) {
-    const auto* const sensor = resolver_.resolve_tag(tag, short_name, result_);
-    if (sensor == nullptr) return;
+    const auto sensor = resolver_.resolve_tag(tag, short_name, result_);
+    if (!sensor) return;
     NamedReading reading{.sensor = sensor->name};
     const absl::Status status = fill_reading(entry, value, outer_time, reading);
     if (status.ok()) return result_.readings.push_back(std::move(reading));

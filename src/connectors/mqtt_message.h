@@ -40,11 +40,11 @@ class TagResolver {
       : plant_(plant), tag_map_(tag_map) {}
 
   // Returns the sensor that the tag map or the plant has for `tag`, or else for
-  // `short_name`. Returns null for an ignored tag, and for an unknown one,
+  // `short_name`. Returns nothing for an ignored tag, and for an unknown one,
   // which it refuses in `result`.
-  const plant::SensorDefinition* resolve_tag(const std::string& tag,
-                                             const std::string& short_name,
-                                             DecodedMessage& result) const;
+  std::optional<plant::SensorDefinition> resolve_tag(
+      const std::string& tag, const std::string& short_name,
+      DecodedMessage& result) const;
 
  private:
   const plant::PlantDefinition& plant_;

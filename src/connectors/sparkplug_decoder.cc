@@ -220,9 +220,8 @@ class SparkplugDecoder::PayloadDecoder {
       }
       return;
     }
-    const auto* const sensor =
-        resolver_.resolve_tag(path + name, name, result_);
-    if (sensor == nullptr || (is_restated && is_event_sensor(*sensor))) return;
+    const auto sensor = resolver_.resolve_tag(path + name, name, result_);
+    if (!sensor || (is_restated && is_event_sensor(*sensor))) return;
     const absl::Status status =
         add_reading(metric, device.datatypes[name], timestamp, *sensor, device);
     if (status.ok()) return;

@@ -50,7 +50,7 @@ Outlook get_outlook(const Step& step) {
   if (core.part_count > 0) return get_job_outlook(step);
   const ObjectDefinition& object = step.get_object();
   const bool is_working =
-      object.is_device() ||
+      (object.is_device() && !core.has_condition(kIsRemoved)) ||
       (is_pool(object.type) && state.copy_record<LoanRecord>().count > 0);
   return {is_working ? Activity::kWorking : Activity::kStarved};
 }
@@ -113,12 +113,12 @@ void update_conditions(Step& step) {
   const StateView state = step.get_view();
   Core& core = step.get_core();
   const bool was_stopped = core.has_condition(kStopped);
-  core.conditions &= kOffShift | kHasOverrides;
-  state.visit_records<ActiveSensorRecord>([&](SensorIndex sensor,
-                                              const ActiveSensorRecord&) {
-    core.conditions |= kHasActiveSensor |
-                       get_sensor_condition(step.get_plant().sensors[sensor]);
-  });
+  core.conditions &= ~(kStopped | kSlowed | kMarksRework | kHasActiveSensor);
+  state.visit_records<ActiveSensorRecord>(
+      [&](SensorIndex sensor, const ActiveSensorRecord&) {
+        core.conditions |=
+            kHasActiveSensor | get_sensor_condition(*step.find_sensor(sensor));
+      });
   const auto stoppage = state.copy_record<StoppageRecord>();
   if (std::max(stoppage.stop_until, stoppage.repair_time) > step.get_time() ||
       stoppage.stopped_device_count > 0) {

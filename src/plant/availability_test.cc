@@ -111,11 +111,10 @@ TEST(AnalogTest, EachEffectLastsUntilAValueInRange) {
 }
 
 std::string format_calendar_station(std::string_view calendar) {
-  return format_station(
-      "", "",
-      fmt::format(R"("calendar":"c","calendars":[{{"name":"c",
+  return format_station("", "",
+                        fmt::format(R"("calendar":"c","calendars":[{{"name":"c",
                      "time_zone":"Europe/Berlin",{}}}],)",
-                  calendar));
+                                    calendar));
 }
 
 Duration get_offset(std::string_view time) {
@@ -160,9 +159,8 @@ TEST(DistributionTest, SamplesHaveTheDeclaredMeanAndDeviation) {
     double sum = 0;
     double square_sum = 0;
     for (int index = 0; index < kSampleCount; ++index) {
-      const double seconds =
-          1e-9 * distribution.draw_sample(
-                     draw_random_bits(1, 0, Purpose::kProcessTime, index));
+      const double seconds = 1e-9 * distribution.draw_sample(draw_random_bits(
+                                        1, 0, Purpose::kProcessTime, index));
       sum += seconds;
       square_sum += (seconds - 60) * (seconds - 60);
     }

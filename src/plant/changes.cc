@@ -17,8 +17,9 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t kMaxReadingCount = 2000000;
-constexpr std::array<std::string_view, 7> kChangeFields = {
-    "object", "area", "type", "after", "stop_for", "set", "watch"};
+constexpr std::array<std::string_view, 11> kChangeFields = {
+    "object", "area",  "type",   "sensor", "after",     "stop_for",
+    "set",    "watch", "insert", "remove", "add_sensor"};
 
 absl::Status create_field_error(std::string_view field, const Json& value,
                                 std::string_view reason) {
@@ -27,8 +28,9 @@ absl::Status create_field_error(std::string_view field, const Json& value,
       value.dump(-1, ' ', true, Json::error_handler_t::replace), reason));
 }
 
-// Returns "" unless `json` is a string.
+// Returns "" unless `json` is a string or a boolean.
 std::string get_text(const Json& json) {
+  if (json.is_boolean()) return json.dump();
   return json.is_string() ? json.get<std::string>() : "";
 }
 
@@ -62,12 +64,16 @@ absl::StatusOr<std::vector<ObjectIndex>> select_objects(
           fmt::format("must be one of {}", fmt::join(kTypeNames, ", ")));
     }
   }
+  if ((change.contains("insert") || change.contains("add_sensor"))) {
+    return absl::InvalidArgumentError(
+        "object: must name one object for insert and add_sensor");
+  }
   if (!area && !type && !change.contains("watch")) {
     return absl::InvalidArgumentError(
         "object: is required, unless area or type is given");
   }
   std::vector<ObjectIndex> objects;
-  for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
+  for (ObjectIndex index = 0; index < plant.declared_object_count; ++index) {
     const ObjectDefinition& object = plant.objects[index];
     if (object.area == area.value_or(object.area) &&
         object.type == type.value_or(object.type)) {
@@ -116,13 +122,17 @@ absl::StatusOr<std::vector<std::string>> format_mix(
   return texts;
 }
 
-absl::StatusOr<std::vector<Value>> convert_values(const PlantDefinition& plant,
-                                                  Parameter parameter,
-                                                  const Json& json) {
-  if (json.is_number())
-    return std::vector{Value::from_number(json.get<double>())};
+absl::StatusOr<std::vector<Value>> convert_values(
+    const PlantDefinition& plant, const ObjectDefinition& object,
+    Parameter parameter, const Json& json) {
   std::vector<std::string> texts = {get_text(json)};
-  if (json.is_object() && parameter == Parameter::kVariantMix) {
+  if (parameter == Parameter::kInsert) {
+    TWINWARP_ASSIGN_OR_RETURN(texts[0], format_insertion(plant, json));
+  } else if (parameter == Parameter::kAddSensor) {
+    TWINWARP_ASSIGN_OR_RETURN(texts[0], format_sensor_addition(object, json));
+  } else if (json.is_number()) {
+    return std::vector{Value::from_number(json.get<double>())};
+  } else if (json.is_object() && parameter == Parameter::kVariantMix) {
     TWINWARP_ASSIGN_OR_RETURN(texts, format_mix(plant.variants, json));
   } else if (json.is_object() && parameter == Parameter::kColorMix) {
     TWINWARP_ASSIGN_OR_RETURN(texts, format_mix(plant.colors, json));
@@ -132,8 +142,8 @@ absl::StatusOr<std::vector<Value>> convert_values(const PlantDefinition& plant,
   std::vector<Value> values;
   for (const std::string& text : texts) {
     if (text.size() > Value::kMaxStringSize) {
-      return absl::InvalidArgumentError(
-          fmt::format("exceeds {} bytes as text", Value::kMaxStringSize));
+      return absl::InvalidArgumentError(fmt::format(
+          "its text \"{:.80}\" exceeds {} bytes", text, Value::kMaxStringSize));
     }
     values.push_back(Value::from_string(text));
   }
@@ -142,7 +152,6 @@ absl::StatusOr<std::vector<Value>> convert_values(const PlantDefinition& plant,
 
 std::string describe_parameters(const PlantDefinition& plant,
                                 const std::vector<ObjectIndex>& objects) {
-  if (objects.empty()) return "the change selects no object";
   std::set<std::string_view> names;
   for (const ObjectIndex object : objects) {
     for (std::size_t index = 0; index < kParameterNames.size(); ++index) {
@@ -163,7 +172,11 @@ absl::Status append_readings(const PlantDefinition& plant,
                              std::vector<Reading>& readings) {
   const Parameter parameter =
       find_name<Parameter>(kParameterNames, name).value_or(Parameter::kFork);
-  const auto values = convert_values(plant, parameter, json);
+  if (objects.empty()) {
+    return absl::InvalidArgumentError("the change selects no object");
+  }
+  const auto values =
+      convert_values(plant, plant.objects[objects[0]], parameter, json);
   const std::size_t initial_size = readings.size();
   for (const ObjectIndex index : objects) {
     const ObjectDefinition& object = plant.objects[index];
@@ -186,6 +199,38 @@ absl::Status append_readings(const PlantDefinition& plant,
              : absl::InvalidArgumentError(describe_parameters(plant, objects));
 }
 
+// Converts {"sensor": NAME, "remove": BOOLEAN} to a change of its object.
+absl::StatusOr<Json> rewrite_sensor_change(const PlantDefinition& plant,
+                                           Json change) {
+  const Json name = change["sensor"];
+  const std::optional<SensorIndex> sensor = find_sensor(plant, get_text(name));
+  if (!sensor || is_parameter_sensor(*sensor)) {
+    return create_field_error("sensor", name, "no sensor has this name");
+  }
+  if (!change["remove"].is_boolean() ||
+      change.size() != 2 + change.count("after")) {
+    return create_field_error(
+        "sensor", name, "requires remove=true or false, and allows only after");
+  }
+  change["object"] = plant.objects[get_sensor_object(plant, *sensor)].name;
+  change["set"]["remove_sensor"] =
+      fmt::format("{} {}", *sensor, get_text(change["remove"]));
+  change.erase("sensor");
+  change.erase("remove");
+  return change;
+}
+
+// Conveyors and ovens keep running outside the shifts, so a calendar for a
+// whole area applies only to the objects that follow the plant's default
+// calendar.
+std::vector<ObjectIndex> select_shift_objects(
+    const PlantDefinition& plant, std::vector<ObjectIndex> objects) {
+  std::erase_if(objects, [&](ObjectIndex object) {
+    return !follows_shifts(plant.objects[object].type);
+  });
+  return objects;
+}
+
 absl::Status convert_change(const PlantDefinition& plant, const Json& change,
                             Time time, std::vector<Reading>& readings) {
   for (const auto& item : change.items()) {
@@ -193,6 +238,11 @@ absl::Status convert_change(const PlantDefinition& plant, const Json& change,
     return create_field_error(item.key(), item.value(),
                               fmt::format("is unknown; expected one of {}",
                                           fmt::join(kChangeFields, ", ")));
+  }
+  if (change.contains("sensor")) {
+    TWINWARP_ASSIGN_OR_RETURN(const Json rewritten,
+                              rewrite_sensor_change(plant, change));
+    return convert_change(plant, rewritten, time, readings);
   }
   TWINWARP_ASSIGN_OR_RETURN(const auto objects, select_objects(plant, change));
   if (change.contains("after")) {
@@ -205,14 +255,19 @@ absl::Status convert_change(const PlantDefinition& plant, const Json& change,
   }
   const auto set_parameter = [&](const std::string& prefix,
                                  const std::string& name, const Json& json) {
-    const absl::Status status =
-        append_readings(plant, objects, name, json, time, readings);
+    const bool is_area_calendar =
+        name == "calendar" && objects.size() > 1 && !change.contains("type");
+    const absl::Status status = append_readings(
+        plant,
+        is_area_calendar ? select_shift_objects(plant, objects) : objects, name,
+        json, time, readings);
     return status.ok() ? status
                        : create_field_error(prefix + name, json,
                                             std::string(status.message()));
   };
   const std::size_t initial_size = readings.size();
-  for (const char* const field : {"stop_for", "watch"}) {
+  for (const char* const field :
+       {"stop_for", "watch", "insert", "remove", "add_sensor"}) {
     if (change.contains(field))
       TWINWARP_RETURN_IF_ERROR(set_parameter("", field, change[field]));
   }
@@ -226,7 +281,8 @@ absl::Status convert_change(const PlantDefinition& plant, const Json& change,
   return readings.size() > initial_size
              ? absl::OkStatus()
              : absl::InvalidArgumentError(
-                   "stop_for: is required, unless set or watch is given");
+                   "stop_for: is required, unless set, watch, insert, remove "
+                   "or add_sensor is given");
 }
 
 }  // namespace
@@ -261,7 +317,7 @@ std::vector<Reading> create_fork_readings(const PlantDefinition& definition,
         (object.type == ObjectType::kSource && object.has_body_id_sensor) ||
         StateView(state.bytes)
             .get_core()
-            .has_condition(kHasActiveSensor | kHasOverrides)) {
+            .has_condition(kHasActiveSensor | kHasOverrides | kIsRevised)) {
       readings.push_back(
           {snapshot.time + 1,
            get_parameter_sensor(state.object, Parameter::kFork)});

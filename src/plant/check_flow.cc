@@ -123,6 +123,21 @@ void assign_initial_carriers(PlantDraft& draft) {
   }
 }
 
+void mark_avoidable_objects(PlantDefinition& plant) {
+  for (ObjectDefinition& object : plant.objects) {
+    const auto has_alternative = [&](const Link& input) {
+      const std::size_t count =
+          plant.objects[input.peer].count_regular_outputs();
+      return input.credit_mode == CreditMode::kComponent ||
+             (count > 1 && input.peer_link < count);
+    };
+    object.is_avoidable = object.type == ObjectType::kSink ||
+                          (!is_pool(object.type) &&
+                           std::all_of(object.inputs.begin(),
+                                       object.inputs.end(), has_alternative));
+  }
+}
+
 }  // namespace
 
 void check_flow(PlantDraft& draft) {
@@ -130,6 +145,7 @@ void check_flow(PlantDraft& draft) {
   check_zero_time_paths(draft);
   assign_initial_carriers(draft);
   mark_feeders(plant);
+  mark_avoidable_objects(plant);
   plant.area_profiles.resize(plant.areas.size());
   for (const ObjectDefinition& object : plant.objects) {
     if (!object.can_hold_parts()) continue;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "kernel/threaded_engine.h"
+#include "plant/current_object.h"
 #include "plant/generator.h"
 #include "plant/held_parts.h"
 #include "plant/random_plant.h"
@@ -63,6 +64,23 @@ void check_loans(const PlantDefinition& plant, const Snapshot& snapshot) {
   ASSERT_EQ(count, 0);
 }
 
+// A credit that a rewired link lost or duplicated would stall or overfill it.
+void check_credits(const PlantDefinition& plant, const Snapshot& snapshot) {
+  for (const ObjectState& state : snapshot.objects) {
+    const StateView view(state.bytes);
+    const CurrentObject object(plant, state.object, view);
+    const Links& outputs = object.get_definition().outputs;
+    for (std::size_t output = 0; output < outputs.size(); ++output) {
+      const Link& link = outputs[output];
+      if (link.delay > 0) continue;
+      ASSERT_EQ(view.get_outputs()[output].credit_count,
+                StateView(snapshot.objects[link.peer].bytes)
+                    .get_inputs()[link.peer_link]
+                    .granted_count);
+    }
+  }
+}
+
 TEST(ConservationTest, EachPartIsInOneLocationUnderArbitraryReadings) {
   PartTotals sum;
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
@@ -75,6 +93,7 @@ TEST(ConservationTest, EachPartIsInOneLocationUnderArbitraryReadings) {
       const Snapshot snapshot = engine.take_snapshot();
       ASSERT_NO_FATAL_FAILURE(check_parts(run.plant, snapshot));
       ASSERT_NO_FATAL_FAILURE(check_loans(run.plant, snapshot));
+      ASSERT_NO_FATAL_FAILURE(check_credits(run.plant, snapshot));
     }
     const Snapshot live = engine.take_snapshot();
     sum += count_parts(run.plant, live);
@@ -92,31 +111,49 @@ TEST(ConservationTest, EachPartIsInOneLocationUnderArbitraryReadings) {
   EXPECT_GT(sum.unlocated, 300);
 }
 
+// Many of these insertions are simultaneous, and some follow each other.
+std::vector<Reading> draw_insertions(RandomRun& run) {
+  std::vector<Reading> readings;
+  for (ObjectIndex spare = run.plant.declared_object_count;
+       spare < run.plant.objects.size(); ++spare) {
+    const Time time =
+        kTestStartTime + (1 + run.random.draw_index(4)) * 5 * kSecond;
+    readings.push_back(
+        {time, get_parameter_sensor(spare, Parameter::kInsert), 0,
+         Value::from_string(run.random.draw_insertion(run.plant))});
+  }
+  std::sort(readings.begin(), readings.end(), ReadingOrder());
+  return readings;
+}
+
 // A plant stands still only in a reported deadlock, and a reported deadlock
 // never dissolves.
 TEST(LivenessTest, StandstillAndDeadlockReportAgree) {
   int deadlock_count = 0;
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    const RandomRun run(seed, 0);
+    RandomRun run(seed, 0);
     const PlantModel model(run.model.share_definition(), seed, Mode::kForecast);
     const Snapshot early =
         simulate_plant(model, create_initial_snapshot(model, kTestStartTime),
-                       {}, kEndTime)
+                       draw_insertions(run), kEndTime)
             .snapshot;
+    ASSERT_NO_FATAL_FAILURE(check_credits(run.plant, early));
     const Snapshot late =
         simulate_plant(model, early, {}, kEndTime + kDuration).snapshot;
     const auto cycles = find_deadlocks(run.plant, list_waits(run.plant, early));
     for (const auto& cycle : cycles) {
       for (const ObjectIndex object : cycle) {
-        ASSERT_EQ(StateView(early.objects[object].bytes).get_core().admitted_count,
-                  StateView(late.objects[object].bytes).get_core().admitted_count);
+        ASSERT_EQ(
+            StateView(early.objects[object].bytes).get_core().admitted_count,
+            StateView(late.objects[object].bytes).get_core().admitted_count);
       }
     }
     deadlock_count += cycles.empty() ? 0 : 1;
     if (count_parts(run.plant, early).handoff_count ==
         count_parts(run.plant, late).handoff_count) {
-      EXPECT_FALSE(find_deadlocks(run.plant, list_waits(run.plant, late)).empty());
+      EXPECT_FALSE(
+          find_deadlocks(run.plant, list_waits(run.plant, late)).empty());
     }
   }
   EXPECT_GT(deadlock_count, 30);

@@ -122,11 +122,15 @@ void apply_occupancy(Step& step, SensorIndex sensor, double value) {
 
 bool has_effect(const PlantDefinition& plant, const Reading& reading,
                 const EventContext& context) {
-  const SensorDefinition& sensor = plant.sensors[reading.sensor];
-  if (reading.value.get_type() == Value::Type::kBadQuality ||
-      !is_valid_value(sensor.kind, reading.value)) {
+  const StateView state(context);
+  const CurrentObject object(plant, context.get_object(), state);
+  const SensorDefinition* const found = object.find_sensor(reading.sensor);
+  if (found == nullptr ||
+      reading.value.get_type() == Value::Type::kBadQuality ||
+      !is_valid_value(found->kind, reading.value)) {
     return false;
   }
+  const SensorDefinition& sensor = *found;
   if (sensor.kind == SensorKind::kCycleComplete) {
     return reading.value.get_number() != 0;
   }
@@ -134,7 +138,6 @@ bool has_effect(const PlantDefinition& plant, const Reading& reading,
     return parse_body_id(reading.value).has_value();
   }
   if (!is_status_sensor(sensor.kind)) return true;
-  const StateView state(context);
   const bool was_active =
       state.get_core().has_condition(kHasActiveSensor) &&
       state.find_record<ActiveSensorRecord>(reading.sensor) != nullptr;
@@ -142,7 +145,7 @@ bool has_effect(const PlantDefinition& plant, const Reading& reading,
 }
 
 void apply_reading(Step& step, const Reading& reading) {
-  const SensorDefinition& sensor = step.get_plant().sensors[reading.sensor];
+  const SensorDefinition& sensor = *step.find_sensor(reading.sensor);
   const Value& value = reading.value;
   switch (sensor.kind) {
     case SensorKind::kAnalog:

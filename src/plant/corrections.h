@@ -6,8 +6,9 @@
 
 namespace twinwarp::plant {
 
-// Returns false if the reading is invalid, has bad quality, or only confirms a
-// fault or alarm status. Such a reading must not modify the state.
+// Returns false if the reading is invalid, has bad quality, is from a removed
+// sensor, or only confirms a fault or alarm status. Such a reading must not
+// modify the state.
 bool has_effect(const PlantDefinition& plant, const Reading& reading,
                 const EventContext& context);
 

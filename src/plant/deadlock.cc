@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plant/current_object.h"
 #include "plant/held_parts.h"
 
 namespace twinwarp::plant {
@@ -59,6 +60,7 @@ void add_object_waits(ObjectIndex index, const ObjectDefinition& object,
     return add_blocked_waits(index, object, state, waits);
   }
   if (core.activity != Activity::kStarved || !object.can_hold_parts()) return;
+  if (core.has_condition(kIsRemoved) && object.is_avoidable) return;
   if (core.part_count == 0) {
     const bool is_admitting = !awaits_exit_slot(object, state);
     for (const Link& link : is_admitting ? object.inputs : object.outputs) {
@@ -111,8 +113,9 @@ std::vector<Wait> list_waits(const PlantDefinition& definition,
                              const Snapshot& snapshot) {
   std::vector<Wait> waits;
   for (const ObjectState& state : snapshot.objects) {
-    add_object_waits(state.object, definition.objects[state.object],
-                     StateView(state.bytes), waits);
+    const StateView view(state.bytes);
+    const CurrentObject object(definition, state.object, view);
+    add_object_waits(state.object, object.get_definition(), view, waits);
   }
   visit_parts(snapshot, [&](ObjectIndex object, const Slot& slot, Holding) {
     if (slot.part.carrier_pool != kNoIndex) {
@@ -129,6 +132,9 @@ std::vector<Wait> list_waits(const PlantDefinition& definition,
     if (kind == MessageKind::kTimer || kind == MessageKind::kShiftTimer)
       continue;
     waits.push_back({event.receiver, event.receiver, Reason::kNone});
+    if (kind == MessageKind::kLend) {
+      waits.push_back({event.sender, event.receiver, Reason::kReturn});
+    }
   }
   return waits;
 }

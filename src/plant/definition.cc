@@ -7,6 +7,7 @@
 namespace twinwarp::plant {
 
 std::string_view get_type_name(ObjectType type) {
+  if (type == ObjectType::kSpare) return "spare";
   return kTypeNames[static_cast<std::size_t>(type)];
 }
 

@@ -37,6 +37,8 @@ enum class ObjectType : std::uint8_t {
   kAgv,
   kAgvFleet,
   kCarrierPool,
+  // Reserved for insertion into the running plant; not in a plant file.
+  kSpare,
 };
 
 enum class SensorKind : std::uint8_t {
@@ -73,7 +75,12 @@ constexpr bool is_station(ObjectType type) {
 }
 // Whether objects of `type` lend vehicles or carriers.
 constexpr bool is_pool(ObjectType type) {
-  return type >= ObjectType::kAgvFleet;
+  return type == ObjectType::kAgvFleet || type == ObjectType::kCarrierPool;
+}
+
+// Whether objects of `type` use the plant's default calendar.
+constexpr bool follows_shifts(ObjectType type) {
+  return is_station(type) || type == ObjectType::kSource;
 }
 
 // Whether objects of `type` may have sampled failures.
@@ -82,12 +89,21 @@ constexpr bool can_fail(ObjectType type) {
          type == ObjectType::kOven || type == ObjectType::kAgv;
 }
 
+constexpr bool reports_faults(SensorKind kind) {
+  return kind == SensorKind::kFault || kind == SensorKind::kRunning;
+}
+constexpr bool reports_completions(SensorKind kind) {
+  return kind == SensorKind::kCycleComplete || kind == SensorKind::kCounter;
+}
+
 // For an object without an MTTR.
 inline constexpr Distribution kDefaultRepairTime = {
     Distribution::Kind::kExponential, 5 * kMinute};
 
 // The most parts that may enter an object in one instant.
 inline constexpr std::uint32_t kMaxInstantCapacity = 100000;
+// A full queue of this size fits into kMaxStateSize.
+inline constexpr std::uint32_t kMaxQueueCapacity = 1000000;
 inline constexpr std::uint32_t kMaxVehicleCount = 1000;
 // The most inputs or outputs of an object.
 inline constexpr std::size_t kMaxLinkCount = 10000;
@@ -149,7 +165,13 @@ using Links = absl::InlinedVector<Link, 1>;
 struct alignas(kCacheLineSize) ObjectDefinition {
   // Whether this is a robot that holds no parts and serves `station`.
   bool is_device() const { return station != kNoObject; }
-  bool can_hold_parts() const { return !is_device() && !is_pool(type); }
+  bool can_hold_parts() const {
+    return !is_device() && type <= ObjectType::kAgv;
+  }
+  // Without the rework link.
+  std::size_t count_regular_outputs() const {
+    return outputs.size() - (has_rework_output ? 1 : 0);
+  }
   // The credits that the sender on inputs[input] has at the start.
   std::uint32_t count_initial_credits(std::size_t input) const;
 
@@ -186,6 +208,9 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   std::uint16_t initial_carrier_pool = kNoIndex;
   // Whether every part here ends as a component of an assembly.
   bool is_feeder = false;
+  // Whether the flow can do without this object: each predecessor has another
+  // successor, or it is a source, a sink or a device.
+  bool is_avoidable = false;
   std::vector<SensorIndex> sensors;
   // How long a station waits for a completion reading after the predicted time.
   Duration completion_timeout = 0;
@@ -248,7 +273,9 @@ struct PlantDefinition {
   std::optional<std::uint16_t> find_calendar(std::string_view name) const;
   std::vector<std::uint32_t> list_object_lps() const;
 
+  // The objects of the plant file, followed by the spares.
   ObjectDefinitions objects;
+  ObjectIndex declared_object_count = 0;
   // The declared sensors. See plant/sensors.h for the implicit ones.
   std::vector<SensorDefinition> sensors;
   // Not empty: an object without an area is in the area "plant".

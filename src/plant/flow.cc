@@ -68,9 +68,15 @@ std::optional<std::size_t> find_next_request(Step& step) {
   return next;
 }
 
+bool is_admitting(Step& step) {
+  const Core& core = step.get_core();
+  return !core.has_condition(kStopped) &&
+         !(core.has_condition(kIsRemoved) && step.get_object().is_avoidable);
+}
+
 // Returns how many parts may be here or have a credit to come here.
 std::uint32_t compute_slot_limit(Step& step) {
-  if (step.get_core().has_condition(kStopped)) return 0;
+  if (!is_admitting(step)) return 0;
   const std::uint32_t capacity = step.get_parameters().capacity;
   if (capacity != 0 && !step.get_object().reserves_exit) return capacity;
 
@@ -127,7 +133,7 @@ void grant_credits(Step& step) {
 // the one that it gets. Returns whether it needs its credits.
 bool forward_requests(Step& step) {
   const Core& core = step.get_core();
-  if (step.get_parameters().capacity != 0 || core.has_condition(kStopped)) {
+  if (step.get_parameters().capacity != 0 || !is_admitting(step)) {
     return false;
   }
   const bool is_expecting_part =

@@ -105,15 +105,14 @@ TEST(FlowTest, AssemblyWaitsForItsComponentAndCountsIt) {
 }
 
 std::string format_split(std::string_view routing) {
-  return format_plant_file(
-      fmt::format(R"(
+  return format_plant_file(fmt::format(R"(
       {{"name":"in","type":"source","interval":"10s","next":["a","b"]{}}},
       {{"name":"a","type":"buffer","capacity":2000,"next":["never"]}},
       {{"name":"b","type":"buffer","capacity":2000,"next":["never"]}},
       {{"name":"never","type":"station","cycle_time":"1000h","initial_parts":1,"next":["out"]}},
       {{"name":"out","type":"sink"}})",
-                  routing),
-      "", kTwoColors);
+                                       routing),
+                           "", kTwoColors);
 }
 
 TEST(RoutingTest, FirstFreeOverflowsToTheNextSuccessor) {
@@ -166,14 +165,13 @@ TEST(RoutingTest, MergePriorityPrefersTheListedPredecessor) {
 }
 
 std::string format_booth(int batch_size, std::string_view changeover) {
-  return format_plant_file(
-      fmt::format(R"(
+  return format_plant_file(fmt::format(R"(
       {{"name":"in","type":"source","next":["sorter"]}},
       {{"name":"sorter","type":"buffer","capacity":40,"batch_size":{},"next":["booth"]}},
       {{"name":"booth","type":"robot","cycle_time":"50s","changeover":{{"by":"color",{}}},"next":["out"]}},
       {{"name":"out","type":"sink"}})",
-                  batch_size, changeover),
-      "", kTwoColors);
+                                       batch_size, changeover),
+                           "", kTwoColors);
 }
 
 double measure_cycle_seconds(const std::string& text) {

@@ -35,6 +35,7 @@ Part create_next_part(Step& step) {
 bool prepare_source_part(Step& step) {
   const ObjectDefinition& object = step.get_object();
   if (object.type != ObjectType::kSource ||
+      step.get_core().has_condition(kIsRemoved) ||
       (object.has_body_id_sensor && step.is_live())) {
     return false;
   }

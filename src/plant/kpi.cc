@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "plant/current_object.h"
 #include "plant/held_parts.h"
 
 namespace twinwarp::plant {
@@ -93,7 +94,9 @@ void assign_bottlenecks(const PlantDefinition& plant, const KpiTotals& from,
                         const KpiTotals& to, KpiReport& report) {
   if (from.stations.size() != to.stations.size()) return;
   std::vector<std::int64_t> active_times(plant.objects.size());
+  std::vector<AreaIndex> areas(plant.objects.size());
   for (const ActiveTime& entry : to.stations) {
+    areas.at(entry.object) = entry.area;
     active_times.at(entry.object) += entry.milliseconds;
   }
   for (const ActiveTime& entry : from.stations) {
@@ -101,8 +104,7 @@ void assign_bottlenecks(const PlantDefinition& plant, const KpiTotals& from,
   }
   for (ObjectIndex object = 0; object < active_times.size(); ++object) {
     if (active_times[object] <= 0) continue;
-    for (Kpis* kpis :
-         {&report.plant, &report.areas[plant.objects[object].area]}) {
+    for (Kpis* kpis : {&report.plant, &report.areas.at(areas[object])}) {
       if (!kpis->bottleneck ||
           active_times[object] > active_times[*kpis->bottleneck]) {
         kpis->bottleneck = object;
@@ -162,14 +164,19 @@ KpiTotals count_kpis(const PlantDefinition& definition,
                      const Snapshot& snapshot) {
   KpiTotals totals = {.time = snapshot.time};
   for (const ObjectState& state : snapshot.objects) {
-    const ObjectDefinition& object = definition.objects[state.object];
-    const ObjectCounters own =
-        read_counters(object, StateView(state.bytes), snapshot.time);
+    const StateView view(state.bytes);
+    const CurrentObject current(definition, state.object, view);
+    const ObjectDefinition& object = current.get_definition();
+    const ObjectCounters own = read_counters(object, view, snapshot.time);
     add_object(definition, object, own, totals);
-    if (!is_station(object.type) || object.is_device()) continue;
     const auto& times = own.counters.activity_milliseconds;
-    totals.stations.push_back(
-        {state.object, times[kWorking] + times[kDown] + times[kSetup]});
+    if (is_station(object.type) && !object.is_device()) {
+      totals.stations.push_back(
+          {state.object, object.area,
+           times[kWorking] + times[kDown] + times[kSetup]});
+    } else if (state.object >= definition.declared_object_count) {
+      totals.stations.push_back({state.object, object.area});
+    }
   }
   for (const Event& event : snapshot.pending_events) {
     if (const auto milliseconds =
@@ -186,8 +193,10 @@ KpiCounters count_object_kpis(const PlantDefinition& definition,
   const auto state = std::partition_point(
       snapshot.objects.begin(), snapshot.objects.end(),
       [&](const ObjectState& entry) { return entry.object < object; });
-  ObjectCounters own = read_counters(definition.objects[object],
-                                     StateView(state->bytes), snapshot.time);
+  const StateView view(state->bytes);
+  ObjectCounters own =
+      read_counters(CurrentObject(definition, object, view).get_definition(),
+                    view, snapshot.time);
   own.counters.job_count += own.sent_count;
   for (const Event& event : snapshot.pending_events) {
     if (event.receiver != object) continue;

@@ -42,7 +42,8 @@ struct KpiCounters {
 struct ActiveTime {
   bool operator==(const ActiveTime&) const = default;
 
-  std::int64_t object = 0;
+  ObjectIndex object = 0;
+  AreaIndex area = 0;
   // Working, down or in setup.
   std::int64_t milliseconds = 0;
 };
@@ -57,8 +58,8 @@ struct KpiTotals {
   Time time = kMinTime;
   KpiCounters plant;
   std::map<AreaIndex, KpiCounters> areas;
-  // For each station, in any order. May be cleared to save space, in which
-  // case there is no bottleneck.
+  // For each station and spare, in any order. May be cleared to save space, in
+  // which case there is no bottleneck.
   std::vector<ActiveTime> stations;
 };
 

@@ -14,7 +14,8 @@ const ObjectDefinition& get_pool(const Step& step) {
 }
 
 // Half of the approach time passes on the way to the pool and half on the way
-// back, so that neither message has zero delay.
+// back, so that neither message has zero delay. The first half counts only as
+// far as the vehicle was idle.
 void request_loans(Step& step, std::uint64_t needed_count) {
   for (std::uint64_t count = step.get_view().copy_record<LoanRecord>().count;
        count < needed_count; ++count) {
@@ -59,6 +60,7 @@ void receive_return(Step& step, const LoanMessage& message) {
   const ObjectDefinition& fleet = step.get_object();
   auto& vehicle = step.upsert_record<VehicleRecord>(message.vehicle);
   vehicle.route = kNoObject;
+  vehicle.idle_since = step.get_time();
   if (fleet.battery_time == 0) return;
   vehicle.driving_time += message.driving_time;
   if (vehicle.driving_time < fleet.battery_time) return;
@@ -120,7 +122,8 @@ void handle_loan_message(Step& step, const Event& event) {
     case MessageKind::kPosition:
       return receive_position(step, message);
     default:
-      step.upsert_record<VehicleRecord>(message.vehicle).is_charging = 0;
+      step.upsert_record<VehicleRecord>(message.vehicle) = {
+          .idle_since = step.get_time()};
   }
 }
 
@@ -138,11 +141,16 @@ void serve_borrowers(Step& step) {
     const auto borrower = static_cast<ObjectIndex>(request->object);
     step.erase_record(request);
     ++step.upsert_record<LoanRecord>().count;
+    Duration delay = 0;
     if (*vehicle != kNoIndex) {
-      step.upsert_record<VehicleRecord>(*vehicle).route = borrower;
+      auto& record = step.upsert_record<VehicleRecord>(*vehicle);
+      record.route = borrower;
+      delay =
+          pool.approach_time -
+          std::min(pool.approach_time / 2, step.get_time() - record.idle_since);
     }
     step.send_message(
-        borrower, pool.approach_time - pool.approach_time / 2,
+        borrower, delay,
         LoanMessage{.kind = MessageKind::kLend, .vehicle = *vehicle});
   }
 }

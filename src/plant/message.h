@@ -55,6 +55,16 @@ enum class MessageKind : std::uint8_t {
   kRelocatedPart,
   // To the object that sighted it: create it if `flag`, else report the ID.
   kUnknownId,
+
+  // See StructureMessage.
+  // From the spare `object`: lead the output `link` to it.
+  kDivert,
+  // The reply. With `flag`, it describes the link that the spare takes over.
+  kAttach,
+  // The sender of the input `link` is now `object`.
+  kRelink,
+  // `flag` is whether the receiver of the output `link` has been removed.
+  kOutputStatus,
 };
 
 struct Message {
@@ -76,6 +86,22 @@ struct LoanMessage {
   double position = 0;
 };
 
-static_assert(sizeof(Message) == sizeof(Payload) && sizeof(LoanMessage) == 24);
+struct StructureMessage {
+  MessageKind kind = MessageKind::kDivert;
+  bool flag = false;
+  std::uint16_t link = 0;
+  ObjectIndex object = 0;
+  // The rest is for kAttach.
+  AreaIndex area = 0;
+  std::uint32_t credit_count = 0;
+  OutputState::Request request = OutputState::Request::kNone;
+  CreditMode credit_mode = CreditMode::kBatched;
+  bool reserves_exit = false;
+  bool is_feeder = false;
+  std::uint8_t reserved = 0;
+};
+
+static_assert(sizeof(Message) == sizeof(Payload) && sizeof(LoanMessage) == 24 &&
+              std::has_unique_object_representations_v<StructureMessage>);
 
 }  // namespace twinwarp::plant

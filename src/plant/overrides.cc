@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "plant/availability.h"
-#include "plant/parameters.h"
+#include "plant/structure.h"
+#include "plant/tracking.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -26,9 +27,14 @@ void begin_forecast(Step& step) {
 }
 
 void apply_change(Step& step, const Parameters& parameters) {
+  if (step.get_core().has_condition(kIsRemoved) &&
+      step.get_object().type != ObjectType::kSpare) {
+    return record_discrepancy(step, Discrepancy::kRejectedChange);
+  }
   const bool has_new_mtbf = parameters.mtbf != step.get_parameters().mtbf;
   step.upsert_record<OverrideRecord>().parameters = parameters;
   step.set_condition(kHasOverrides, true);
+  if (step.get_core().has_condition(kIsRevised)) step.reload_object();
   if (has_new_mtbf) schedule_failure(step);
   update_shift(step);
 }
@@ -59,7 +65,9 @@ void apply_change(Step& step, const PartId& id) {
 void apply_parameter_reading(Step& step, const Reading& reading) {
   const Parameter parameter = get_parameter(reading.sensor);
   if (parameter == Parameter::kFork) return begin_forecast(step);
-  if (!has_parameter(step.get_object(), parameter)) return;
+  if (!has_parameter(step.get_object(), parameter)) {
+    return record_discrepancy(step, Discrepancy::kRejectedChange);
+  }
   const auto change =
       interpret_change(step.get_plant(), step.get_object(),
                        step.get_parameters(), parameter, reading.value);

@@ -162,7 +162,7 @@ absl::Status update_parameters(const PlantDefinition& plant, ObjectType type,
           current.capacity, value,
           {.min = type == ObjectType::kBuffer || is_pool(type) ? 0.0 : 1.0,
            .max = type == ObjectType::kAgvFleet ? double{kMaxVehicleCount}
-                                                : double{kMaxInstantCapacity},
+                                                : double{kMaxQueueCapacity},
            .is_integer = true});
     case Parameter::kBatchSize:
       return update_field(current.batch_size, value,
@@ -184,26 +184,38 @@ absl::Status update_parameters(const PlantDefinition& plant, ObjectType type,
 
 bool has_parameter(const ObjectDefinition& object, Parameter parameter) {
   const ObjectType type = object.type;
+  const bool is_spare = type == ObjectType::kSpare;
   switch (parameter) {
     case Parameter::kStopFor:
     case Parameter::kCalendar:
     case Parameter::kOvertime:
+    case Parameter::kAddSensor:
+    case Parameter::kRemoveSensor:
       return true;
+    case Parameter::kInsert:
+      return is_spare;
+    case Parameter::kRemove:
+      // Bypassing an object changes neither its loans nor the delay of a link.
+      return object.is_avoidable ||
+             (object.pool == kNoObject && !is_pool(type) &&
+              type != ObjectType::kTransfer);
     case Parameter::kCycleTime:
-      return is_station(type) && !object.is_device();
+      return is_spare || (is_station(type) && !object.is_device());
     case Parameter::kInterval:
     case Parameter::kVariantMix:
     case Parameter::kColorMix:
       return type == ObjectType::kSource;
     case Parameter::kTravelTime:
-      return type == ObjectType::kConveyor || type == ObjectType::kAgv;
+      return is_spare || type == ObjectType::kConveyor ||
+             type == ObjectType::kAgv;
     case Parameter::kDwellTime:
-      return type == ObjectType::kOven;
+      return is_spare || type == ObjectType::kOven;
     case Parameter::kMtbf:
     case Parameter::kMttr:
-      return can_fail(type);
+      return is_spare || can_fail(type);
     case Parameter::kCapacity:
-      return type >= ObjectType::kBuffer && type <= ObjectType::kAgv;
+      return is_spare ||
+             (type >= ObjectType::kBuffer && type <= ObjectType::kAgv);
     case Parameter::kCount:
       return is_pool(type);
     case Parameter::kBatchSize:
@@ -242,6 +254,14 @@ absl::StatusOr<ParameterChange> interpret_change(const PlantDefinition& plant,
       if (const auto id = PartId::parse_text(text)) return *id;
       return absl::InvalidArgumentError(
           fmt::format("must be a body ID of {}", PartId::kSyntax));
+    case Parameter::kInsert:
+      return parse_insertion(plant, text);
+    case Parameter::kRemove:
+      return parse_removal(text);
+    case Parameter::kAddSensor:
+      return parse_sensor_addition(text);
+    case Parameter::kRemoveSensor:
+      return parse_sensor_removal(plant, object, text);
     default:
       TWINWARP_RETURN_IF_ERROR(
           update_parameters(plant, object.type, current, parameter, value));

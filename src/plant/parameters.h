@@ -10,6 +10,7 @@
 #include "kernel/reading.h"
 #include "plant/part_id.h"
 #include "plant/sensors.h"
+#include "plant/structure_values.h"
 
 namespace twinwarp::plant {
 
@@ -33,12 +34,17 @@ enum class Parameter : std::uint32_t {
   kVariantMix,
   kColorMix,
   kWatch,
+  kInsert,
+  kRemove,
+  kAddSensor,
+  kRemoveSensor,
 };
-inline constexpr std::array<std::string_view, 18> kParameterNames = {
-    "fork",        "stop_for",    "cycle_time", "interval", "travel_time",
-    "dwell_time",  "mtbf",        "mttr",       "capacity", "count",
-    "batch_size",  "rework_rate", "scrap_rate", "calendar", "overtime",
-    "variant_mix", "color_mix",   "watch"};
+inline constexpr std::array<std::string_view, 22> kParameterNames = {
+    "fork",        "stop_for",     "cycle_time", "interval", "travel_time",
+    "dwell_time",  "mtbf",         "mttr",       "capacity", "count",
+    "batch_size",  "rework_rate",  "scrap_rate", "calendar", "overtime",
+    "variant_mix", "color_mix",    "watch",      "insert",   "remove",
+    "add_sensor",  "remove_sensor"};
 
 inline constexpr SensorIndex kSensorsPerObject = 32;
 
@@ -55,7 +61,8 @@ constexpr Parameter get_parameter(SensorIndex sensor) {
   return static_cast<Parameter>(sensor % kSensorsPerObject);
 }
 
-// Whether users can set `parameter` on `object`, which excludes kFork.
+// Whether users can set `parameter` on `object`, which excludes kFork. A spare
+// has the parameters of every type that it can become.
 bool has_parameter(const ObjectDefinition& object, Parameter parameter);
 
 struct StopChange {
@@ -68,7 +75,8 @@ struct WeightChange {
 };
 // The new parameters, or a change to something else. A PartId is to be watched.
 using ParameterChange =
-    std::variant<Parameters, StopChange, WeightChange, PartId>;
+    std::variant<Parameters, StopChange, WeightChange, PartId, InsertionChange,
+                 RemovalChange, SensorAdditionChange, SensorRemovalChange>;
 
 // Interprets `value`, which may be relative to `current`. Whether it fails does
 // not depend on `current`. Requires: has_parameter(object, parameter).

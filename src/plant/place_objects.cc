@@ -90,6 +90,23 @@ void assign_lps(PlantDraft& draft) {
   }
 }
 
+// Skips a name that an object of the file has.
+void append_spares(PlantDraft& draft) {
+  PlantDefinition& plant = draft.plant;
+  plant.declared_object_count = plant.objects.size();
+  std::uint32_t number = 0;
+  for (std::uint64_t index = 0; index < draft.spare_count; ++index) {
+    std::string name;
+    do {
+      name = "spare-" + std::to_string(++number);
+    } while (!plant.object_indexes.emplace(name, plant.objects.size()).second);
+    plant.objects.push_back({.type = ObjectType::kSpare,
+                             .name = std::move(name),
+                             .lp = static_cast<std::uint32_t>(
+                                 index * plant.lp_count / draft.spare_count)});
+  }
+}
+
 // Each area becomes a band below the positioned objects, flowing rightward.
 void assign_positions(PlantDraft& draft) {
   PlantDefinition& plant = draft.plant;

@@ -39,6 +39,7 @@ struct PlantDraft {
   std::vector<PlantError> errors;
   std::uint16_t default_calendar = kNoIndex;
   std::optional<std::uint32_t> lp_count;
+  std::uint32_t spare_count = 0;
   // Whether a calendar has used this machine's tzdata.
   bool has_loaded_time_zone = false;
 };
@@ -53,6 +54,11 @@ void link_objects(PlantDraft& draft);
 void check_flow(PlantDraft& draft);
 void assign_lps(PlantDraft& draft);
 void assign_positions(PlantDraft& draft);
+void append_spares(PlantDraft& draft);
+
+// Reads "min", "max" and "effect".
+void read_analog_fields(FieldReader& reader, SensorDefinition& sensor,
+                        const ObjectDefinition& object);
 
 // Reads a field that names a calendar or is "none".
 std::optional<std::uint16_t> read_calendar_name(FieldReader& reader,

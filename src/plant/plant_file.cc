@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::size_t kMaxNestingDepth = 32;
 constexpr std::size_t kMaxReportedErrorCount = 20;
+constexpr std::uint32_t kDefaultSpareCount = 16;
+constexpr std::uint32_t kMaxSpareCount = 10000;
 
 // simdjson does not say where a syntax error is, so another parser looks again.
 std::string describe_syntax_error(std::string_view text,
@@ -55,6 +57,8 @@ PlantDraft build_draft(std::string_view text) {
   if (!draft.errors.empty()) return draft;
   file.read_string("name");
   draft.lp_count = file.read_integer("lp_count", 1, 1000000);
+  draft.spare_count = file.read_integer("spare_objects", 0, kMaxSpareCount)
+                          .value_or(kDefaultSpareCount);
   read_calendars(file, draft);
   read_objects(file, draft);
   read_sensors(file, draft);
@@ -93,9 +97,12 @@ std::string PlantError::format_message() const {
   } else if (index) {
     message = fmt::format("{}[{}]", section, *index);
   }
-  if (!field.empty()) message += ": " + field;
-  if (!value.empty()) message += (field.empty() ? ": " : "=") + value;
-  return message + ": " + reason;
+  if (!field.empty()) return message + ": " + format_field_message();
+  return message + (value.empty() ? "" : ": ") + value + ": " + reason;
+}
+
+std::string PlantError::format_field_message() const {
+  return field + (value.empty() ? "" : "=") + value + ": " + reason;
 }
 
 std::vector<PlantError> validate_plant(std::string_view text) {
@@ -106,6 +113,7 @@ absl::StatusOr<std::shared_ptr<const PlantDefinition>> parse_plant(
     std::string_view text) {
   absl::StatusOr<PlantDraft> draft = build_valid_draft(text);
   if (!draft.ok()) return draft.status();
+  append_spares(*draft);
   return std::make_shared<const PlantDefinition>(std::move(draft->plant));
 }
 

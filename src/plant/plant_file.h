@@ -16,6 +16,8 @@ namespace twinwarp::plant {
 struct PlantError {
   // Returns text such as `object "weld": cycle_time="-5s": must be ...`.
   std::string format_message() const;
+  // The same from the field on. Requires: a field.
+  std::string format_field_message() const;
 
   // "objects", "sensors" or "calendars"; empty for a top-level field.
   std::string section;

@@ -9,6 +9,7 @@
 #include "plant/loans.h"
 #include "plant/overrides.h"
 #include "plant/sensors.h"
+#include "plant/structure.h"
 #include "plant/tracking.h"
 
 namespace twinwarp::plant {
@@ -57,7 +58,16 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kRelocatedPart:
     case MessageKind::kUnknownId:
       return handle_relocation_message(step, message);
+    case MessageKind::kDivert:
+    case MessageKind::kAttach:
+    case MessageKind::kRelink:
+    case MessageKind::kOutputStatus:
+      return handle_structure_message(step, event);
     default:
+      if (step.get_core().has_condition(kIsRevised) &&
+          intercept_link_message(step, event, message)) [[unlikely]] {
+        return;
+      }
       return handle_link_message(step, event, message);
   }
 }
@@ -105,6 +115,10 @@ void PlantModel::initialize_object(EventContext& context) const {
   context.modify_state<Core>() = core;
 
   Step step(*this, context);
+  if (object.type == ObjectType::kSpare) {
+    step.set_condition(kIsRemoved, true);
+    step.reload_object();
+  }
   initialize_credits(step);
   if (is_pool(object.type)) {
     step.append_record(LoanRecord{object.initial_loan_count});
@@ -116,7 +130,8 @@ void PlantModel::initialize_object(EventContext& context) const {
 }
 
 // Inlining pays; see journal/plant-handler-speed.md.
-[[gnu::flatten]] void PlantModel::handle_event(const Event& event, EventContext& context) const {
+[[gnu::flatten]] void PlantModel::handle_event(const Event& event,
+                                               EventContext& context) const {
   if (event.is_reading()) {
     return handle_reading(*this, convert_to_reading(event), context);
   }

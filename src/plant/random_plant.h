@@ -30,12 +30,7 @@ class RandomPlant {
                                      Duration duration) {
     std::vector<Reading> readings;
     while (std::ssize(readings) < count) {
-      const SensorIndex sensor =
-          draw_index(8) > 0
-              ? draw_index(plant.sensors.size())
-              : get_parameter_sensor(
-                    draw_index(plant.objects.size()),
-                    static_cast<Parameter>(draw_index(kParameterNames.size())));
+      const SensorIndex sensor = draw_sensor(plant);
       if (!has_sensor(plant, sensor)) continue;
       readings.push_back(
           {kTestStartTime + (1 + draw_index(duration / kSecond)) * kSecond,
@@ -44,6 +39,13 @@ class RandomPlant {
     }
     std::sort(readings.begin(), readings.end(), ReadingOrder());
     return readings;
+  }
+
+  std::string draw_insertion(const PlantDefinition& plant) {
+    const char* const type = draw_text({"station", "buffer", "conveyor"});
+    const int sender = draw_index(plant.objects.size());
+    return fmt::format("{} {} {} 1 {}s", type, sender, draw_index(4) / 3,
+                       type[0] == 'b' ? 0 : 2);
   }
 
   int draw_index(std::size_t count) { return random_() % count; }
@@ -59,13 +61,39 @@ class RandomPlant {
   }
   static std::string get_name(int index) { return fmt::format("o{}", index); }
 
+  SensorIndex draw_sensor(const PlantDefinition& plant) {
+    const ObjectIndex object = draw_index(plant.objects.size());
+    const int choice = draw_index(20);
+    if (choice > 4) return draw_index(plant.sensors.size());
+    if (choice == 4) return get_slot_sensor(object, 0);
+    return get_parameter_sensor(
+        object, choice == 3 ? Parameter::kInsert
+                            : static_cast<Parameter>(
+                                  draw_index(kParameterNames.size())));
+  }
+
+  std::string draw_change(const PlantDefinition& plant, Parameter parameter) {
+    switch (parameter) {
+      case Parameter::kInsert:
+        return draw_insertion(plant);
+      case Parameter::kRemove:
+        return draw_text({"true", "false"});
+      case Parameter::kAddSensor:
+        return draw_text({"1 fault stop - -", "1 analog slow - 0.5"});
+      case Parameter::kRemoveSensor:
+        return fmt::format("{} true", draw_index(plant.sensors.size()));
+      default:
+        return draw_text(
+            {"1s", "7s", "0", "3", "+1", "-1", "*2", "0.5", "red=3"});
+    }
+  }
+
   Value draw_value(const PlantDefinition& plant, SensorIndex sensor) {
     if (is_parameter_sensor(sensor)) {
-      return Value::from_string(
-          draw_text({"1s", "7s", "0", "3", "+1", "-1", "*2", "0.5", "red=3"}));
+      return Value::from_string(draw_change(plant, get_parameter(sensor)));
     }
     if (draw_index(20) == 0) return Value::from_bad_quality();
-    switch (plant.sensors[sensor].kind) {
+    switch (copy_sensor(plant, sensor).kind) {
       case SensorKind::kBodyId:
         return Value::from_string(
             draw_index(3) == 0
@@ -151,8 +179,9 @@ class RandomPlant {
                        {"effect", draw_text({"slow", "stop", "rework"})}});
     const char* kind = draw_text({"fault", "running"});
     if (object.contains("cycle_time")) {
-      kind = draw_text({kind, "cycle_complete", "counter", "presence", "body_id",
-                        object.contains("rework") ? "verdict" : "body_id"});
+      kind =
+          draw_text({kind, "cycle_complete", "counter", "presence", "body_id",
+                     object.contains("rework") ? "verdict" : "body_id"});
     } else if (object.contains("capacity")) {
       kind = draw_text({kind, "count", "body_id"});
     } else if (object.contains("next") || object["type"] == "sink") {

@@ -80,11 +80,10 @@ class ObjectReader {
       object_.station =
           read_object_name(reader_, "station", plant_).value_or(kNoObject);
     }
-    const bool follows_shifts =
-        is_station(object_.type) || object_.type == ObjectType::kSource;
     parameters_.calendar =
         read_calendar_name(reader_, plant_)
-            .value_or(follows_shifts ? default_calendar : kNoIndex);
+            .value_or(follows_shifts(object_.type) ? default_calendar
+                                                   : kNoIndex);
     read_location();
     if (can_fail(object_.type)) read_failures();
     if (is_pool(object_.type)) {
@@ -305,8 +304,8 @@ class ObjectReader {
     parameters_.capacity =
         reader_
             .read_integer("capacity", type == ObjectType::kBuffer ? 0 : 1,
-                          kMaxCapacity)
-            .value_or(kMaxCapacity);
+                          kMaxQueueCapacity)
+            .value_or(kMaxQueueCapacity);
     if (type == ObjectType::kBuffer) {
       parameters_.batch_size =
           reader_.read_integer("batch_size", 1, 1000).value_or(1);
@@ -361,6 +360,7 @@ void read_objects(FieldReader& file, PlantDraft& draft) {
     return file.add_error(
         "objects", fmt::format("must list 1 to {} objects", kMaxObjectCount));
   }
+  plant.objects.reserve(object_count + draft.spare_count);
   plant.objects.resize(object_count);
   draft.objects.resize(object_count);
   plant.object_indexes.reserve(object_count);

@@ -37,23 +37,6 @@ std::string_view find_unmet_requirement(SensorKind kind,
   }
 }
 
-void read_analog_fields(FieldReader& reader, SensorDefinition& sensor,
-                        const ObjectDefinition& object) {
-  constexpr double kMax = std::numeric_limits<double>::max();
-  sensor.min = reader.read_number("min", -kMax, kMax);
-  sensor.max = reader.read_number("max", -kMax, kMax);
-  if (sensor.min && sensor.max && *sensor.min > *sensor.max) {
-    reader.add_error("min", fmt::format("exceeds max={}", *sensor.max));
-  }
-  // An object that takes no time cannot be slowed.
-  const bool takes_time = object.parameters.process_time.mean > 0 ||
-                          object.type == ObjectType::kAgv;
-  const auto effect = reader.read_choice("effect", kAlarmEffectNames);
-  sensor.effect = effect
-                      ? static_cast<AlarmEffect>(*effect)
-                      : (takes_time ? AlarmEffect::kSlow : AlarmEffect::kStop);
-}
-
 void read_kind_fields(FieldReader& reader, SensorDefinition& sensor,
                       ObjectDefinition& object) {
   switch (sensor.kind) {
@@ -126,6 +109,23 @@ void read_sensor(FieldReader& reader, PlantDefinition& plant) {
 }
 
 }  // namespace
+
+void read_analog_fields(FieldReader& reader, SensorDefinition& sensor,
+                        const ObjectDefinition& object) {
+  constexpr double kMax = std::numeric_limits<double>::max();
+  sensor.min = reader.read_number("min", -kMax, kMax);
+  sensor.max = reader.read_number("max", -kMax, kMax);
+  if (sensor.min && sensor.max && *sensor.min > *sensor.max) {
+    reader.add_error("min", fmt::format("exceeds max={}", *sensor.max));
+  }
+  // An object that takes no time cannot be slowed.
+  const bool takes_time = object.parameters.process_time.mean > 0 ||
+                          object.type == ObjectType::kAgv;
+  const auto effect = reader.read_choice("effect", kAlarmEffectNames);
+  sensor.effect = effect
+                      ? static_cast<AlarmEffect>(*effect)
+                      : (takes_time ? AlarmEffect::kSlow : AlarmEffect::kStop);
+}
 
 void read_sensors(FieldReader& file, PlantDraft& draft) {
   const std::vector<JsonElement> elements = file.read_array("sensors");

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cstdint>
+#include <limits>
 #include <string_view>
 
 #include "plant/state.h"
@@ -124,11 +125,12 @@ enum class Discrepancy : std::uint64_t {
   kEarlyCompletion,
   kMissingCompletion,
   kOccupancy,
+  kRejectedChange,
 };
-inline constexpr std::array<std::string_view, 7> kDiscrepancyNames = {
+inline constexpr std::array<std::string_view, 8> kDiscrepancyNames = {
     "relocated",  "adopted",          "displaced",
     "unknown_id", "early_completion", "missing_completion",
-    "occupancy"};
+    "occupancy",  "rejected_change"};
 
 // The count and the last of the disagreements between sensors and the model.
 struct DiscrepancyRecord {
@@ -191,14 +193,76 @@ struct VehicleRecord {
 
   // Since the last charge.
   Duration driving_time = 0;
+  // When it last returned or finished charging.
+  Time idle_since = 0;
   ObjectIndex route = kNoObject;
   std::uint32_t is_charging = 0;
 };
 
-// Returns the parameters of `object` with the changes recorded in `state`.
+// Turns a spare into an object of `type`.
+struct InsertionRecord {
+  static constexpr std::uint16_t kKind = 20;
+
+  Link input;
+  Link output;
+  AreaIndex area = 0;
+  ObjectType type = ObjectType::kSpare;
+  // False until the sender of `input` has agreed.
+  bool is_attached = false;
+  bool is_feeder = false;
+  std::uint8_t reserved = 0;
+};
+
+// Replaces an output or an input, whose index is the key.
+struct OutputRecord {
+  static constexpr std::uint16_t kKind = 21;
+
+  Link link;
+};
+struct InputRecord {
+  static constexpr std::uint16_t kKind = 22;
+
+  Link link;
+};
+
+// When an output of this object last changed its receiver.
+struct RewiringRecord {
+  static constexpr std::uint16_t kKind = 23;
+
+  Time time = kMinTime;
+};
+
+// Marks the output whose index is the key: its receiver has been removed.
+struct ClosedOutputRecord {
+  static constexpr std::uint16_t kKind = 24;
+
+  std::uint64_t reserved = 0;
+};
+
+// Defines a sensor slot. The key is the sensor.
+struct AddedSensorRecord {
+  static constexpr std::uint16_t kKind = 25;
+
+  double min = -std::numeric_limits<double>::infinity();
+  double max = std::numeric_limits<double>::infinity();
+  SensorKind sensor_kind = SensorKind::kAnalog;
+  AlarmEffect effect = AlarmEffect::kStop;
+  std::array<std::uint8_t, 6> reserved{};
+};
+
+// Marks the sensor that is the key.
+struct RemovedSensorRecord {
+  static constexpr std::uint16_t kKind = 26;
+
+  std::uint64_t reserved = 0;
+};
+
+// Returns the parameters of `object`, which comes from CurrentObject, with the
+// changes recorded in `state`.
 inline const Parameters& get_current_parameters(const ObjectDefinition& object,
                                                 const StateView& state) {
-  return state.get_core().has_condition(kHasOverrides)
+  const Core& core = state.get_core();
+  return core.has_condition(kHasOverrides) && !core.has_condition(kIsRemoved)
              ? state.find_record<OverrideRecord>()->parameters
              : object.parameters;
 }

@@ -5,10 +5,6 @@ namespace {
 
 using Request = OutputState::Request;
 
-std::size_t count_regular_outputs(const ObjectDefinition& object) {
-  return object.outputs.size() - (object.has_rework_output ? 1 : 0);
-}
-
 // Returns whether `output` has a credit; if not, makes sure that one will come.
 bool acquire_credit(Step& step, std::size_t output, bool needs_reply) {
   OutputState& state = step.get_output(output);
@@ -33,21 +29,22 @@ std::size_t select_fixed_output(Step& step, const Part& part) {
   if (object.routing == Routing::kColor) {
     return object.attribute_outputs[part.color];
   }
-  const std::size_t output_count = count_regular_outputs(object);
+  const std::size_t output_count = object.count_regular_outputs();
   std::uint64_t sent_count = 0;
   for (std::size_t output = 0; output < output_count; ++output) {
     sent_count += step.get_output(output).sent_count;
   }
-  return object.routing == Routing::kRoundRobin
-             ? sent_count % output_count
-             : select_by_weight(object.output_weights,
-                                step.draw_bits(Purpose::kRouting, sent_count));
+  if (object.routing == Routing::kPercentage) {
+    return select_by_weight(object.output_weights,
+                            step.draw_bits(Purpose::kRouting, sent_count));
+  }
+  return sent_count % output_count;
 }
 
 }  // namespace
 
 std::optional<std::size_t> select_free_output(Step& step) {
-  const std::size_t output_count = count_regular_outputs(step.get_object());
+  const std::size_t output_count = step.get_object().count_regular_outputs();
   for (std::size_t output = 0; output < output_count; ++output) {
     if (acquire_credit(step, output, output + 1 < output_count)) return output;
     // The reply arrives in this instant, and decides whether to look further.
@@ -64,6 +61,10 @@ std::optional<std::size_t> select_output(Step& step, const Slot& slot) {
   }
   const std::size_t output = is_rework ? object.outputs.size() - 1
                                        : select_fixed_output(step, slot.part);
+  if (step.get_core().has_condition(kIsRevised) && !is_rework &&
+      step.get_view().find_record<ClosedOutputRecord>(output) != nullptr) {
+    return select_free_output(step);
+  }
   if (!acquire_credit(step, output, false)) return std::nullopt;
   return output;
 }

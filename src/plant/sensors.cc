@@ -9,6 +9,9 @@
 namespace twinwarp::plant {
 namespace {
 
+constexpr std::array<std::string_view, kSensorSlotCount> kSlotNames = {
+    "sensor1", "sensor2", "sensor3", "sensor4"};
+
 std::string format_value(const Value& value) {
   switch (value.get_type()) {
     case Value::Type::kNumber:
@@ -31,34 +34,49 @@ std::optional<SensorIndex> find_sensor(const PlantDefinition& definition,
   const std::size_t separator = name.rfind(':');
   if (separator == std::string_view::npos) return std::nullopt;
   const auto object = definition.find_object(name.substr(0, separator));
-  const auto parameter =
-      find_name<Parameter>(kParameterNames, name.substr(separator + 1));
-  if (!object || !parameter ||
-      !has_parameter(definition.objects[*object], *parameter)) {
+  if (!object) return std::nullopt;
+  name.remove_prefix(separator + 1);
+  if (const auto slot = find_name<std::uint32_t>(kSlotNames, name)) {
+    return get_slot_sensor(*object, *slot);
+  }
+  const auto parameter = find_name<Parameter>(kParameterNames, name);
+  if (!parameter || !has_parameter(definition.objects[*object], *parameter)) {
     return std::nullopt;
   }
   return get_parameter_sensor(*object, *parameter);
 }
 
 bool has_sensor(const PlantDefinition& definition, SensorIndex sensor) {
-  if (!is_parameter_sensor(sensor)) return sensor < definition.sensors.size();
-  const ObjectIndex object = get_parameter_object(sensor);
+  if (sensor < kFirstSlotSensor) return sensor < definition.sensors.size();
+  const ObjectIndex object = get_sensor_object(definition, sensor);
   return object < definition.objects.size() &&
-         has_parameter(definition.objects[object], get_parameter(sensor));
+         (!is_parameter_sensor(sensor) ||
+          has_parameter(definition.objects[object], get_parameter(sensor)));
 }
 
 std::string get_sensor_name(const PlantDefinition& definition,
                             SensorIndex sensor) {
-  if (!is_parameter_sensor(sensor)) return definition.sensors[sensor].name;
+  if (sensor < kFirstSlotSensor) return definition.sensors[sensor].name;
   return fmt::format(
-      "{}:{}", definition.objects[get_parameter_object(sensor)].name,
-      kParameterNames[static_cast<std::size_t>(get_parameter(sensor))]);
+      "{}:{}", definition.objects[get_sensor_object(definition, sensor)].name,
+      is_parameter_sensor(sensor)
+          ? kParameterNames[static_cast<std::size_t>(get_parameter(sensor))]
+          : kSlotNames[sensor % kSensorSlotCount]);
 }
 
 ObjectIndex get_sensor_object(const PlantDefinition& definition,
                               SensorIndex sensor) {
-  return is_parameter_sensor(sensor) ? get_parameter_object(sensor)
-                                     : definition.sensors[sensor].object;
+  if (sensor < kFirstSlotSensor) return definition.sensors[sensor].object;
+  return is_parameter_sensor(sensor)
+             ? get_parameter_object(sensor)
+             : (sensor - kFirstSlotSensor) / kSensorSlotCount;
+}
+
+SensorDefinition copy_sensor(const PlantDefinition& definition,
+                             SensorIndex sensor) {
+  if (sensor < kFirstSlotSensor) return definition.sensors[sensor];
+  return {.object = get_sensor_object(definition, sensor),
+          .name = get_sensor_name(definition, sensor)};
 }
 
 absl::Status validate_value(const PlantDefinition& definition,
@@ -72,7 +90,9 @@ absl::Status validate_value(const PlantDefinition& definition,
     if (change.ok()) return absl::OkStatus();
     reason = std::string(change.status().message());
   } else {
-    const SensorKind kind = definition.sensors[sensor].kind;
+    const SensorKind kind = sensor < kFirstSlotSensor
+                                ? definition.sensors[sensor].kind
+                                : SensorKind::kAnalog;
     if (is_valid_value(kind, value)) return absl::OkStatus();
     reason = fmt::format("kind {} requires {}", get_kind_name(kind),
                          describe_valid_values(kind));

@@ -13,8 +13,17 @@ namespace twinwarp::plant {
 // Besides its declared sensors, a plant has an implicit sensor named
 // OBJECT:PARAMETER for each parameter that can change, such as
 // "weld:cycle_time" or "weld:stop_for". Their indexes are sparse and start
-// here. The functions below accept both kinds.
+// here. The functions below accept all kinds.
 inline constexpr SensorIndex kFirstParameterSensor = 1U << 30;
+
+// Each object also has the sensors OBJECT:sensor1 and so on, which have no
+// effect until a change defines them.
+inline constexpr SensorIndex kFirstSlotSensor = 1U << 29;
+inline constexpr std::uint32_t kSensorSlotCount = 4;
+
+constexpr SensorIndex get_slot_sensor(ObjectIndex object, std::uint32_t slot) {
+  return kFirstSlotSensor + object * kSensorSlotCount + slot;
+}
 
 constexpr bool is_parameter_sensor(SensorIndex sensor) {
   return sensor >= kFirstParameterSensor;
@@ -30,6 +39,11 @@ std::string get_sensor_name(const PlantDefinition& definition,
                             SensorIndex sensor);
 ObjectIndex get_sensor_object(const PlantDefinition& definition,
                               SensorIndex sensor);
+
+// A slot is described as an analog sensor without limits.
+// Requires: !is_parameter_sensor(sensor).
+SensorDefinition copy_sensor(const PlantDefinition& definition,
+                             SensorIndex sensor);
 
 // Returns an error that names the sensor and the value unless the sensor's kind
 // accepts `value`. The model ignores a reading that fails this check.

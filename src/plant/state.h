@@ -38,6 +38,10 @@ enum Condition : std::uint8_t {
   kMarksRework = 8,
   kHasActiveSensor = 16,
   kHasOverrides = 32,
+  // The state differs in structure from the plant file; see CurrentObject.
+  kIsRevised = 64,
+  // Also set on a spare that has not been inserted.
+  kIsRemoved = 128,
 };
 
 struct Part {
@@ -123,7 +127,9 @@ struct Core {
 
   // Adds the time since updated_at to activity_times and part_microseconds.
   void accumulate_until(Time time) {
-    activity_times[static_cast<std::size_t>(activity)] += time - updated_at;
+    if (!has_condition(kIsRemoved)) {
+      activity_times[static_cast<std::size_t>(activity)] += time - updated_at;
+    }
     part_microseconds += std::uint64_t{part_count} *
                          static_cast<std::uint64_t>(time / kMicrosecond -
                                                     updated_at / kMicrosecond);

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "plant/current_object.h"
 #include "plant/held_parts.h"
 #include "plant/kpi.h"
 #include "plant/parameters.h"
@@ -90,7 +91,7 @@ void add_conditions(const PlantDefinition& plant, const StateView& state,
   Json& alarms = result["alarms"] = Json::array();
   state.visit_records<ActiveSensorRecord>(
       [&](SensorIndex sensor, const ActiveSensorRecord& record) {
-        alarms.push_back({{"sensor", plant.sensors[sensor].name},
+        alarms.push_back({{"sensor", get_sensor_name(plant, sensor)},
                           {"since", format_time(record.since)}});
       });
   const auto stoppage = state.copy_record<StoppageRecord>();
@@ -124,6 +125,32 @@ void add_loans(const PlantDefinition& plant, const StateView& state,
       });
 }
 
+// Describes an object that differs from the plant file.
+void add_structure(const PlantDefinition& plant, const CurrentObject& current,
+                   const StateView& state, Json& result) {
+  const ObjectDefinition& object = current.get_definition();
+  const auto* const insertion = state.find_record<InsertionRecord>();
+  if (insertion != nullptr && insertion->is_attached) {
+    result["type"] = get_type_name(insertion->type);
+    result["area"] = plant.areas[object.area];
+  }
+  Json& structure = result["structure"] = {
+      {"removed", state.get_core().has_condition(kIsRemoved)},
+      {"next", Json::array()},
+      {"sensors", Json::array()}};
+  for (const Link& link : object.outputs) {
+    structure["next"].push_back(plant.objects[link.peer].name);
+  }
+  for (const SensorIndex index : object.sensors) {
+    const SensorDefinition& sensor = *current.find_sensor(index);
+    Json& entry = structure["sensors"].emplace_back(
+        Json{{"name", get_sensor_name(plant, index)},
+             {"kind", get_kind_name(sensor.kind)}});
+    if (sensor.min) entry["min"] = *sensor.min;
+    if (sensor.max) entry["max"] = *sensor.max;
+  }
+}
+
 }  // namespace
 
 Json convert_state_to_json(const PlantDefinition& definition,
@@ -142,7 +169,12 @@ Json convert_state_to_json(const PlantDefinition& definition,
   add_parts(definition, object, view, result);
   add_conditions(definition, view, result);
   if (is_pool(fields.type)) add_loans(definition, view, result);
-  result["parameters"] = list_parameters(definition, fields, view);
+  const CurrentObject current(definition, object, view);
+  result["parameters"] =
+      list_parameters(definition, current.get_definition(), view);
+  if (view.get_core().has_condition(kIsRevised)) {
+    add_structure(definition, current, view, result);
+  }
   return result;
 }
 

@@ -4,6 +4,17 @@
 
 namespace twinwarp::plant {
 
+void Step::reload_object() {
+  set_condition(kIsRevised, true);
+  object_ = CurrentObject(get_plant(), get_index(), get_view());
+}
+
+void Step::create_link_states() {
+  insert_bytes(sizeof(Core), sizeof(OutputState) + sizeof(InputState));
+  get_core().output_count = get_core().input_count = 1;
+  open_core();
+}
+
 void Step::grow_ring() {
   const Core core = get_core();
   const auto slots = context_.modify_state_array<Slot>(core.get_ring_offset(),

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "kernel/event_context.h"
+#include "plant/current_object.h"
 #include "plant/message.h"
 #include "plant/plant_model.h"
 #include "plant/random.h"
@@ -21,17 +22,28 @@ class Step {
   Step(const PlantModel& model, EventContext& context)
       : model_(model),
         context_(context),
-        object_(model.get_definition().objects[context.get_object()]) {
+        object_(model.get_definition(), context.get_object(),
+                StateView(context)) {
     open_core();
   }
 
   const PlantDefinition& get_plant() const { return model_.get_definition(); }
-  const ObjectDefinition& get_object() const { return object_; }
+  const ObjectDefinition& get_object() const {
+    return object_.get_definition();
+  }
+  const SensorDefinition* find_sensor(SensorIndex sensor) const {
+    return object_.find_sensor(sensor);
+  }
+  // Follows a structural change. Invalidates the results of the two above.
+  void reload_object();
+  // Adds the states of one output and one input to a spare.
+  void create_link_states();
+
   ObjectIndex get_index() const { return context_.get_object(); }
   Time get_time() const { return context_.get_time(); }
   bool is_live() const { return model_.get_mode() == Mode::kLive; }
   const Parameters& get_parameters() const {
-    return get_current_parameters(object_, get_view());
+    return get_current_parameters(get_object(), get_view());
   }
 
   std::uint64_t draw_bits(Purpose purpose, std::uint64_t counter) const {
@@ -134,7 +146,7 @@ class Step {
 
   const PlantModel& model_;
   EventContext& context_;
-  const ObjectDefinition& object_;
+  CurrentObject object_;
   std::byte* data_ = nullptr;
 };
 

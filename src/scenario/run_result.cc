@@ -75,9 +75,8 @@ void KpiRecorder::record_bottlenecks(const std::vector<plant::ActiveTime>& from,
     candidate.set_object(to[index].object);
     candidate.set_milliseconds(to[index].milliseconds -
                                from[index].milliseconds);
-    const plant::AreaIndex area = definition_->objects[to[index].object].area;
     keep_longest_active(candidate,
-                        (*interval.mutable_area_bottlenecks())[area]);
+                        (*interval.mutable_area_bottlenecks())[to[index].area]);
   }
 }
 
