@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/files.h"
 #include "cli/client_options.h"
+#include "cli/json_file.h"
 
 namespace twinwarp {
 namespace {
@@ -56,8 +56,7 @@ void check_applied(HttpClient& client, const Json& change, Time time) {
 }
 
 void run_change(const ChangeOptions& options) {
-  Json request = {
-      {"changes", Json::parse(get_or_throw(read_file(options.changes_path)))}};
+  Json request = {{"changes", read_json_file(options.changes_path)}};
   if (!options.time.empty()) request["time"] = options.time;
   HttpClient client(options.client);
   const ClientResponse response =

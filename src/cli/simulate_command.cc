@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "cli/command.h"
 #include "cli/connector_options.h"
+#include "cli/json_file.h"
 #include "connectors/readings_file.h"
 #include "plant/changes.h"
 #include "plant/deadlock.h"
@@ -64,8 +65,7 @@ std::vector<Reading> load_inputs(const plant::PlantDefinition& definition,
     return load_valid_readings(definition, arguments, start_time);
   }
   if (arguments.changes_path.empty()) return {};
-  const Json changes =
-      Json::parse(get_or_throw(read_file(arguments.changes_path)));
+  const Json changes = read_json_file(arguments.changes_path);
   return get_option(arguments.changes_path,
                     plant::convert_changes(definition, changes, start_time));
 }
@@ -130,6 +130,10 @@ void run_simulate(const SimulateArguments& arguments) {
   if (start_time < 0 || start_time > kMaxTime / 2) {
     throw CommandError(fmt::format(
         "--start: \"{}\" is not in the years 1970 to 2115", arguments.start));
+  }
+  if (duration > plant::kMaxDuration) {
+    throw CommandError(
+        fmt::format("--duration: \"{}\" exceeds 10 years", arguments.duration));
   }
   const auto definition = get_option(
       arguments.plant_path,

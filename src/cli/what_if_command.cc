@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/files.h"
 #include "cli/client_options.h"
+#include "cli/json_file.h"
 #include "cli/what_if_report.h"
 
 namespace twinwarp {
@@ -102,8 +102,7 @@ json parse_target(const std::string& text) {
 json create_request(const WhatIfOptions& options) {
   json request = {{"horizon", "8h"}, {"changes", json::array()}};
   if (!options.request_file.empty()) {
-    const json file =
-        json::parse(get_or_throw(read_file(options.request_file)));
+    const json file = read_json_file(options.request_file);
     if (!file.is_object() || !file.value("changes", json::array()).is_array()) {
       throw CommandError(
           options.request_file +

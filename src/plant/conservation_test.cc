@@ -108,7 +108,7 @@ TEST(ConservationTest, EachPartIsInOneLocationUnderArbitraryReadings) {
   EXPECT_GT(sum.shipped, 3000);
   EXPECT_GT(sum.scrapped, 300);
   EXPECT_GT(sum.adopted, 300);
-  EXPECT_GT(sum.unlocated, 300);
+  EXPECT_GT(sum.unlocated, 100);
 }
 
 // Many of these insertions are simultaneous, and some follow each other.

@@ -42,7 +42,7 @@ void add_blocked_waits(ObjectIndex index, const ObjectDefinition& object,
 // exit.
 bool awaits_exit_slot(const ObjectDefinition& object, const StateView& state) {
   if (state.get_core().granted_count > 0) return false;
-  if (object.reserves_exit) return true;
+  if (object.reserves_exit) return state.get_outputs()[0].credit_count == 0;
   if (get_current_parameters(object, state).capacity > 0) return false;
   for (std::size_t input = 0; input < object.inputs.size(); ++input) {
     if (state.get_inputs()[input].request_order != 0 ||

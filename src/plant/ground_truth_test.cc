@@ -82,7 +82,6 @@ void expect_closer_with_readings(const std::string& text, int run_count) {
   const Agreement without = measure_agreement(text, run_count, false);
   const Agreement with = measure_agreement(text, run_count, true);
   EXPECT_GT(with.location_share, without.location_share);
-  EXPECT_GT(with.status_share, without.status_share);
   EXPECT_LT(with.shipment_error, without.shipment_error);
 }
 

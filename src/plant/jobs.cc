@@ -212,6 +212,7 @@ bool finish_first_job(Step& step) {
     set_verdict(step,
                 reported != Verdict::kNone ? reported : draw_verdict(step));
   }
+  if (object.has_body_id_sensor) release_unlocated_parts(step);
   return true;
 }
 

@@ -34,7 +34,9 @@ class LineBuilder {
     }
     if (plan_.has_sink) return extend_line(add_object(ObjectType::kSink, ""));
     extend_line(add_buffer(8, 1, R"(,"routing":"round_robin")"));
-    if (plant_.draw_integer(1, 10) == 1) add_sensor(last_, "body", "body_id");
+    // Farther on, merges have reordered the bodies beyond what sparse readers
+    // can correct; see journal/tracking.md.
+    if (plan_.predecessors.empty()) add_sensor(last_, "body", "body_id");
     return last_;
   }
 

@@ -146,6 +146,9 @@ void handle_directory_message(Step& step, const Event& event,
         return record.id == id;
       });
   if (message.kind == MessageKind::kSighting) {
+    // The part is in transit from the sender. Claiming it on its arrival would
+    // apply a sighting that is out of date by then.
+    if (found != nullptr && found->location == event.sender) return;
     if (found != nullptr) {
       step.modify_record(found).claimant = event.sender;
       return send_claim(step, *found);
@@ -196,6 +199,20 @@ bool restore_unlocated_part(Step& step) {
       take_part_record(step, step.get_view().find_record<UnlocatedRecord>());
   if (slot) admit_part(step, *slot);
   return slot.has_value();
+}
+
+void release_unlocated_parts(Step& step) {
+  for (std::uint32_t target = 0;; ++target) {
+    const std::optional<Slot> slot =
+        take_part_record(step, step.get_view().find_record<UnlocatedRecord>());
+    if (!slot) return;
+    step.append_slot();
+    for (std::uint32_t position = step.get_core().part_count - 1;
+         position > target; --position) {
+      step.modify_slot(position) = step.get_slot(position - 1);
+    }
+    (step.modify_slot(target) = *slot).stage = Stage::kFinished;
+  }
 }
 
 void record_discrepancy(Step& step, Discrepancy discrepancy, const PartId& id) {

@@ -42,6 +42,11 @@ void handle_relocation_message(Step& step, const Message& message);
 // one.
 bool restore_unlocated_part(Step& step);
 
+// Called when the job at position 0 ends. The parts that were displaced from
+// here and have not been sighted since are presumed to have moved on, and leave
+// ahead of it. Otherwise they would never ship, and would keep their carriers.
+void release_unlocated_parts(Step& step);
+
 void record_discrepancy(Step& step, Discrepancy discrepancy,
                         const PartId& id = {});
 
