@@ -20,6 +20,8 @@ constexpr Duration kPartialCommitDelay = 100 * kMillisecond;
 // work.
 constexpr std::uint32_t kUnpacedWaveCount = 3;
 constexpr Duration kWavePause = 4 * kMillisecond;
+// How long a report of blocked ingest holds; longer than until the next wave.
+constexpr Duration kBlockedDuration = 5 * kIdleWaveInterval;
 constexpr Duration kStallDuration = kSecond;
 constexpr Duration kSlowBacklog = kSecond;
 constexpr Duration kSlowNodeWindow = 3 * kSecond;
@@ -100,6 +102,9 @@ std::string CommitDriver::describe_limit() const {
   if (is_stalled()) {
     return "a node has not answered the current commit round";
   }
+  if (report_ && report_->is_ingest_blocked()) {
+    return "a full disk, because of which readings are refused";
+  }
   const Time target = get_target_time();
   if (report_ && target - commit_time_ > kSlowBacklog) {
     return fmt::format(
@@ -147,6 +152,13 @@ void CommitDriver::start_wave() {
 
 void CommitDriver::finish_wave(const pb::Report& report) {
   report_ = report;
+  // Readings must not become late while we refuse them.
+  if (report.is_ingest_blocked()) {
+    const Time now = context_.get_running_time();
+    sources_.extend_holds(now);
+    reopen_end_time_ =
+        now + kBlockedDuration + context_.get_settings().lateness();
+  }
   for (const auto& [lp, load] : report.loads()) {
     loads_.resize(context_.model.lp_count);
     loads_[lp] = load;

@@ -62,9 +62,9 @@ class CommitDriver {
   Proposer& proposer_;
   const ClusterClock& clock_;
   SourceTable& sources_;
-  // Before this running time, writers that waited for the epoch can still
-  // write.
-  const Time reopen_end_time_;
+  // Before this running time, writers that waited for the epoch, or for disk
+  // space, can still write.
+  Time reopen_end_time_;
 
   Step step_ = Step::kIdle;
   Time step_start_time_ = kLongAgo;

@@ -255,9 +255,7 @@ void Membership::send_probe(NodeIndex index) {
           node.probe_failure_time = now;
           return;
         }
-        if (node.probed.incarnation() != reply->member().incarnation()) {
-          arrival_time_ = now;
-        }
+        if (node.probe_time < review_start_time_) arrival_time_ = now;
         node.probed = reply->member();
         node.probe_time = now;
         highest_epoch_ = std::max(highest_epoch_, reply->epoch());

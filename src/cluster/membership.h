@@ -103,7 +103,7 @@ class Membership {
   std::optional<std::uint64_t> adopted_epoch_;
   std::optional<Time> review_start_time_;
   std::set<NodeIndex> reviewed_nodes_;
-  // When a probe last found a new incarnation.
+  // When a node last answered its first probe of a review.
   Time arrival_time_ = kLongAgo;
   // When each pair of responsive nodes last caused an epoch by a complaint.
   std::map<std::pair<NodeIndex, NodeIndex>, Time> link_complaint_times_;

@@ -14,8 +14,6 @@ namespace {
 
 // A Reading and its share of a B-tree node.
 constexpr std::size_t kBytesPerReading = 64;
-// Readings this close to the commit point may use the last part of the budget,
-// because the commit point, which frees memory, may be waiting for them.
 constexpr Duration kUrgentWindow = 5 * kSecond;
 
 }  // namespace
@@ -98,19 +96,28 @@ void PrimaryAdmission::abort_requests(Time start_time) {
   }
 }
 
+bool PrimaryAdmission::is_over_budget() const {
+  // The engine has an eighth, and what-ifs have half.
+  return get_memory_bytes() > context_.memory_budget_bytes / 8 * 3;
+}
+
+std::size_t PrimaryAdmission::get_memory_bytes() const {
+  return replicas_.get_reading_count() * kBytesPerReading;
+}
+
 absl::Status PrimaryAdmission::check_request(
     const std::vector<Reading>& readings) const {
   const auto refuse = [this](std::string_view reason) {
     return absl::FailedPreconditionError(
         fmt::format("node {} {}", context_.get_index(), reason));
   };
-  Time latest_time = kMinTime;
+  Time earliest_time = kMaxTime;
   for (const Reading& reading : readings) {
     const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
     if (get_primary(view_.configuration, lp) != context_.get_index()) {
       return refuse(fmt::format("is not the primary of LP {}", lp));
     }
-    latest_time = std::max(latest_time, reading.time);
+    earliest_time = std::min(earliest_time, reading.time);
   }
   if (!writer_.get_status().ok()) {
     return absl::FailedPreconditionError(writer_.get_status().message());
@@ -118,11 +125,12 @@ absl::Status PrimaryAdmission::check_request(
   if (is_disk_full(context_.storage.get_space())) {
     return refuse("has a full disk");
   }
-  // In eighths of the process's budget. The engine has one more.
-  const std::size_t share = latest_time <= closed_time_ + kUrgentWindow ? 3 : 2;
-  if (replicas_.get_reading_count() * kBytesPerReading >
-      context_.memory_budget_bytes / 8 * share) {
-    return refuse("has reached its memory budget for unsealed readings");
+  // Memory is freed only as the commit point advances, which may wait for the
+  // readings just after it. Refusing those would lose them.
+  const bool is_urgent = earliest_time <= closed_time_ + kUrgentWindow;
+  if (is_urgent ? get_memory_bytes() > context_.memory_budget_bytes
+                : is_over_budget()) {
+    return refuse("has reached its memory_budget with unsealed readings");
   }
   return absl::OkStatus();
 }

@@ -36,6 +36,9 @@ class PrimaryAdmission {
   // Fails the requests that started before the running time `start_time`.
   void abort_requests(Time start_time);
 
+  // Whether only readings close to the commit point are still admitted.
+  bool is_over_budget() const;
+
  private:
   using RequestId = std::uint64_t;
   struct Request {
@@ -53,6 +56,7 @@ class PrimaryAdmission {
     Reading reading;
   };
 
+  std::size_t get_memory_bytes() const;
   absl::Status check_request(const std::vector<Reading>& readings) const;
   Admission decide_reading(const Reading& reading, const ReadingSet& stored,
                            ReadingSet& admitted, Request& request) const;

@@ -26,10 +26,8 @@ LpRecovery::LpRecovery(const NodeContext& context,
       monitor_(monitor),
       lp_(lp),
       done_(std::move(done)) {
-  context.tasks.post_task(lifetime_.guard_callback([this] {
-    if (directive_.recover().previous().epoch() == 0) return create_history();
-    fence_replicas();
-  }));
+  context.tasks.post_task(
+      lifetime_.guard_callback([this] { fence_replicas(); }));
 }
 
 template <typename Reply, typename Request>
@@ -76,7 +74,15 @@ void LpRecovery::create_history() {
 
 void LpRecovery::fence_replicas() {
   const pb::Directive::Recover& recover = directive_.recover();
-  for (const NodeIndex node : get_replicas(recover.previous(), lp_)) {
+  // A next replica is valid too if an earlier attempt installed it, so repeated
+  // attempts make progress.
+  const auto& next_replicas = get_replicas(recover.next(), lp_);
+  std::set<NodeIndex> nodes(next_replicas.begin(), next_replicas.end());
+  if (!is_first_epoch()) {
+    const auto& previous_replicas = get_replicas(recover.previous(), lp_);
+    nodes.insert(previous_replicas.begin(), previous_replicas.end());
+  }
+  for (const NodeIndex node : nodes) {
     if (!is_participant(recover.next(), node)) continue;
     // After the activation, a former replica drops its tail even if a restart
     // has lost the segments sealed from it. A next replica syncs them with its
@@ -90,10 +96,10 @@ void LpRecovery::fence_replicas() {
         [this, node](pb::FenceReply& reply) { fences_[node] = reply; },
         &LpRecovery::fetch_tails);
   }
-  if (call_count_ == 0) done_(check_replicas());
 }
 
 absl::Status LpRecovery::check_replicas() const {
+  if (is_first_epoch()) return absl::OkStatus();
   std::vector<NodeIndex> absent;
   std::vector<NodeIndex> invalid;
   bool has_valid = false;
@@ -137,6 +143,7 @@ void LpRecovery::fetch_tails() {
       get_replicas(directive_.recover().next(), lp_),
       [this](NodeIndex node) { return has_valid_replica(node); });
   if (!needs_history && sources.size() == 1) return install_replicas();
+  if (is_first_epoch()) return create_history();
 
   has_readings_ = true;
   for (const auto& [digest, node] : sources) {

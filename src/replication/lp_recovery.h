@@ -29,6 +29,9 @@ class LpRecovery {
                     std::function<void(Reply&)> on_reply,
                     void (LpRecovery::*on_step_finished)());
 
+  bool is_first_epoch() const {
+    return directive_.recover().previous().epoch() == 0;
+  }
   void create_history();
   void fence_replicas();
   absl::Status check_replicas() const;

@@ -52,7 +52,6 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   is_history_complete_ = directive.is_history_complete();
   if (!active_) {
     view.configuration = get_configuration();
-    recoveries_.clear();
     active_.emplace(*this);
   }
   active_->admission.record_commit(directive.commit_time());
@@ -105,7 +104,6 @@ void Epoch::tick() {
                 state_.replicas.get_write_delay() >
                     context_.get_failure_timeout());
   if (!active_) return;
-  timeline_->advance_horizon();
   active_->admission.abort_requests(context_.get_running_time() -
                                     kRequestTimeout);
   active_->maintainer.tick(is_history_complete_);
@@ -152,10 +150,21 @@ void Epoch::start_recovery() {
   for (const LpIndex lp :
        list_primary_lps(get_configuration(), context_.get_index())) {
     ++recovering_count_;
-    recoveries_.emplace_back(context_, recover_, monitor_, lp,
-                             std::bind_front(&Epoch::finish_lp_recovery, this));
+    recoveries_.emplace_back(
+        context_, recover_, monitor_, lp,
+        std::bind_front(&Epoch::restore_recovered_lp, this, lp));
   }
   finish_lp_recovery(absl::OkStatus());
+}
+
+// Restoring hundreds of LPs in one step would look like a failure to the peers.
+void Epoch::restore_recovered_lp(LpIndex lp, const absl::Status& status) {
+  if (!status.ok()) return finish_lp_recovery(status);
+  context_.tasks.post_task(lifetime_.guard_callback([this, lp] {
+    snapshots_.push_back(restore_snapshot(
+        state_.replicas.find_replica(lp)->tail, recover_.commit_time()));
+    finish_lp_recovery(absl::OkStatus());
+  }));
 }
 
 void Epoch::finish_lp_recovery(const absl::Status& status) {
@@ -164,9 +173,11 @@ void Epoch::finish_lp_recovery(const absl::Status& status) {
   }
   if (--recovering_count_ > 0) return;
   if (recovery_report_.problems().empty()) {
-    timeline_ = std::make_unique<LiveTimeline>(
-        context_, get_configuration(), state_.replicas, state_.clock, monitor_,
-        recover_.commit_time());
+    Snapshot snapshot = merge_snapshots(std::move(snapshots_));
+    snapshot.time = recover_.commit_time();
+    timeline_ = std::make_unique<LiveTimeline>(context_, get_configuration(),
+                                               state_.replicas, state_.clock,
+                                               monitor_, std::move(snapshot));
   }
   tree_.add_own_report(std::move(recovery_report_));
 }
@@ -186,6 +197,8 @@ void Epoch::report_wave(std::uint64_t wave) {
     report.mutable_loads()->insert(loads_.begin(), loads_.end());
     loads_.clear();
   }
+  report.set_is_ingest_blocked(!recoveries_.empty() &&
+                               is_disk_full(context_.storage.get_space()));
   add_warnings(report);
   tree_.add_own_report(std::move(report));
 }
@@ -196,6 +209,11 @@ void Epoch::add_warnings(pb::Report& report) const {
     report.add_problems(fmt::format(
         "the disk of node {} is {}: {} MiB are free", context_.get_index(),
         is_disk_full(space) ? "full" : "nearly full", space.free_bytes >> 20));
+  }
+  if (active_->admission.is_over_budget()) {
+    report.add_problems(fmt::format(
+        "node {} holds more unsealed readings than memory_budget provides for",
+        context_.get_index()));
   }
   if (!active_->maintainer.get_problem().empty()) {
     report.add_problems(active_->maintainer.get_problem());

@@ -63,6 +63,7 @@ class Epoch {
   }
   void watch_partners();
   void start_recovery();
+  void restore_recovered_lp(LpIndex lp, const absl::Status& status);
   void finish_lp_recovery(const absl::Status& status);
   void report_wave(std::uint64_t wave);
   void add_warnings(pb::Report& report) const;
@@ -76,7 +77,9 @@ class Epoch {
   PeerMonitor monitor_;
   TreeReducer tree_;
 
+  // One for each LP of which this node is the primary.
   std::list<LpRecovery> recoveries_;
+  std::vector<Snapshot> snapshots_;
   std::size_t recovering_count_ = 0;
   pb::Report recovery_report_;
 
@@ -89,6 +92,7 @@ class Epoch {
   std::map<LpIndex, std::uint64_t> loads_;
   bool is_history_complete_ = false;
   Time next_probe_time_ = 0;
+  Lifetime lifetime_;
 };
 
 }  // namespace twinwarp

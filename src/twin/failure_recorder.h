@@ -12,6 +12,12 @@ namespace twinwarp {
 // with each wave, so that status needs no query of the whole plant.
 class FailureRecorder {
  public:
+  explicit FailureRecorder(const Snapshot& snapshot) {
+    for (const ObjectState& state : snapshot.objects) {
+      record_state(snapshot.time, state.object, state.bytes);
+    }
+  }
+
   // A failed object never changes again, so each is recorded once.
   void record_state(Time time, ObjectIndex object, std::string_view state) {
     if (const std::uint32_t code = get_failure_code(state); code != 0) {

@@ -9,9 +9,8 @@ TEST(FailureRecorderTest, ListsTheFirstCommittedFailuresAndCountsAll) {
   const std::string healthy(kStateHeaderSize, '\0');
   std::string failed = healthy;
   failed[0] = 9;
-  FailureRecorder recorder;
-  recorder.record_state(1, 99, healthy);
-  for (ObjectIndex object = 1; object <= 30; ++object) {
+  FailureRecorder recorder(Snapshot{.objects = {{0, healthy}, {1, failed}}});
+  for (ObjectIndex object = 2; object <= 30; ++object) {
     recorder.record_state(object, object, failed);
   }
   pb::Report report;

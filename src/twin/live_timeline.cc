@@ -22,17 +22,8 @@ constexpr Duration kSliceDuration = kMillisecond;
 constexpr std::size_t kEventsPerClockCheck = 8;
 constexpr std::size_t kMaxSliceEventCount = 4096;
 
-Snapshot restore_lps(const std::vector<LpIndex>& lps,
-                     const ReplicaStore& replicas, Time time,
-                     FailureRecorder& failures) {
-  std::vector<Snapshot> parts = {{.time = time}};
-  for (const LpIndex lp : lps) {
-    parts.push_back(restore_lp(replicas.find_replica(lp)->tail, time).snapshot);
-    for (const ObjectState& state : parts.back().objects) {
-      failures.record_state(time, state.object, state.bytes);
-    }
-  }
-  return merge_snapshots(std::move(parts));
+std::size_t get_engine_budget(const NodeContext& context) {
+  return context.memory_budget_bytes / 8;
 }
 
 class FailureRecordingSink : public CommitSink {
@@ -68,22 +59,22 @@ LiveTimeline::LiveTimeline(const NodeContext& context,
                            const pb::Configuration& configuration,
                            const ReplicaStore& replicas,
                            const ClusterClock& clock, PeerMonitor& monitor,
-                           Time commit_time)
+                           Snapshot snapshot)
     : context_(context),
       epoch_(configuration.epoch()),
       lps_(list_primary_lps(configuration, context.get_index())),
       replicas_(replicas),
       clock_(clock),
       monitor_(monitor),
-      engine_(*context.model.model,
-              restore_lps(lps_, replicas, commit_time, failures_),
+      final_time_(snapshot.time),
+      closed_time_(snapshot.time),
+      horizon_(snapshot.time),
+      failures_(snapshot),
+      engine_(*context.model.model, std::move(snapshot),
               list_owners(context.model, configuration), context.get_index(),
-              {.memory_budget_bytes = context.memory_budget_bytes / 8,
+              {.memory_budget_bytes = get_engine_budget(context),
                .records_history = true,
-               .cancels_aggressively = context.has_unbounded_optimism}),
-      final_time_(commit_time),
-      closed_time_(commit_time),
-      horizon_(commit_time) {}
+               .cancels_aggressively = context.has_unbounded_optimism}) {}
 
 void LiveTimeline::add_reading(const Reading& reading) {
   if (reading.time <= horizon_) engine_.add_reading(reading);
@@ -91,17 +82,21 @@ void LiveTimeline::add_reading(const Reading& reading) {
 
 void LiveTimeline::close_time(Time time) {
   closed_time_ = std::max(closed_time_, time);
-  advance_horizon();
 }
 
-void LiveTimeline::advance_horizon() {
+// The engine's queue so holds one step's readings, however long the backlog.
+bool LiveTimeline::advance_horizon() {
   const Time now = clock_.get_time();
-  const Time target =
-      std::max(closed_time_,
-               context_.has_unbounded_optimism
-                   ? now + kUnboundedLead
-                   : std::min(now + kLead, closed_time_ + kMaxSpeculation));
-  if (horizon_ >= closed_time_ && target < horizon_ + kHorizonStep) return;
+  const Time limit =
+      context_.has_unbounded_optimism
+          ? now + kUnboundedLead
+          : std::min(now + kLead, closed_time_ + kMaxSpeculation);
+  const Time target = horizon_ + kHorizonStep;
+  if ((horizon_ >= closed_time_ && target > limit) ||
+      (horizon_ > final_time_ + kLead && engine_.get_statistics().memory_bytes >
+                                             get_engine_budget(context_) / 2)) {
+    return false;
+  }
   for (const LpIndex lp : lps_) {
     for (const Reading& reading : get_readings_after(
              replicas_.find_replica(lp)->tail.readings, horizon_)) {
@@ -110,6 +105,7 @@ void LiveTimeline::advance_horizon() {
     }
   }
   horizon_ = target;
+  return true;
 }
 
 void LiveTimeline::receive_batch(NodeIndex sender,
@@ -131,7 +127,8 @@ bool LiveTimeline::run_slice() {
                               context_.clock.get_monotonic_time() < end_time;
        count += kEventsPerClockCheck) {
     has_work = engine_.run_events(horizon_, kEventsPerClockCheck) ==
-               kEventsPerClockCheck;
+                   kEventsPerClockCheck ||
+               advance_horizon();
   }
   engine_.flush_batches([this](WorkerIndex receiver, std::string messages) {
     pb::EventBatch batch;
@@ -146,7 +143,8 @@ bool LiveTimeline::run_slice() {
 
 GvtReport LiveTimeline::report_gvt(std::uint64_t wave) {
   GvtReport report = engine_.report_gvt(wave);
-  report.minimum_time = std::min(report.minimum_time, closed_time_ + 1);
+  report.minimum_time =
+      std::min(report.minimum_time, std::min(closed_time_, horizon_) + 1);
   return report;
 }
 

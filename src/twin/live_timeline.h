@@ -18,17 +18,16 @@ namespace twinwarp {
 // engine only when the horizon reaches them.
 class LiveTimeline {
  public:
-  // Starts from the replicas, which must be installed, at `commit_time`.
+  // Starts from `snapshot`, the committed state of the installed replicas.
   LiveTimeline(const NodeContext& context,
                const pb::Configuration& configuration,
                const ReplicaStore& replicas, const ClusterClock& clock,
-               PeerMonitor& monitor, Time commit_time);
+               PeerMonitor& monitor, Snapshot snapshot);
 
   // Call for each reading that is added to a tail.
   void add_reading(const Reading& reading);
   // No further reading at or before `time` will be added.
   void close_time(Time time);
-  void advance_horizon();
 
   void receive_batch(NodeIndex sender, const pb::EventBatch& batch);
   // Executes about a millisecond of events and sends their messages. Returns
@@ -45,19 +44,22 @@ class LiveTimeline {
   const FailureRecorder& get_failures() const { return failures_; }
 
  private:
+  // Adds one step of readings to the engine, if it may run that far.
+  bool advance_horizon();
+
   const NodeContext& context_;
   const std::uint64_t epoch_;
   const std::vector<LpIndex> lps_;
   const ReplicaStore& replicas_;
   const ClusterClock& clock_;
   PeerMonitor& monitor_;
-  FailureRecorder failures_;
-  TimeWarpEngine engine_;
   // The engine has freed its history through this time.
   Time final_time_;
   Time closed_time_;
   // The engine has every reading through this time.
   Time horizon_;
+  FailureRecorder failures_;
+  TimeWarpEngine engine_;
   std::map<NodeIndex, std::uint64_t> sent_counts_;
   std::map<NodeIndex, std::uint64_t> received_counts_;
 };
