@@ -10,7 +10,7 @@ Neither C client in Debian 12 has a call for it. From their sources:
 | Paho C 1.3.12 | Directly after it has queued the message for the application |
 | libmosquitto 2.0.11 | It queues the PUBACK *before* the message callback, and normally writes it at once |
 
-The plan was to block in libmosquitto's callback, which the second row rules out. But
+So blocking in the message callback does not help with either. But in libmosquitto,
 after `mosquitto_threaded_set`, queued packets leave only in `mosquitto_loop_write`.
 So the bridge runs its own loop: read a batch, make it durable, and only then write.
 Writing an MQTT client was the alternative, with TLS, properties and keepalive.

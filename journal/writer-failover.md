@@ -61,8 +61,8 @@ Past the nodes' memory limit for unsealed readings, ingest collapsed, and retrie
 the suspect. A delay of 1 s for each MB after a 503 changed nothing, and was removed.
 Five nodes with 192 MiB each, 150,000 readings/s for 22 s, three runs each: 532,000 to
 564,000 refused without it, and 500,000 to 544,000 with it, at about 2,200 retries in
-all six runs. The lag reached 12 s in each, which is past `max_hold`: the nodes take
-nothing for so long that the holds expire, whatever the writer does.
+all six runs. The lag reached 12 s in each, which is past `max_hold`: so the holds
+expired, and that is why readings were refused.
 
 ## A test that could not fail
 
