@@ -47,3 +47,8 @@ another client's copy may have taken its place.
 four partners at any cluster size, and one sync and one connection serve many LPs. The price is
 that two neighbors inherit a dead node's work, where random placement would spread it.
 Three particular neighbors must fail to lose an LP, not any three nodes.
+
+**A livelock.** With 625 LPs per node on an overloaded machine, no epoch was activated in 978 attempts,
+and each log grew by 6 GB. Restoring all LPs was one step that took longer than the failure timeout, so
+the node was suspected; and the next attempt installed every tail again. Each LP is now restored in its
+own task, and the next replicas are fenced as well, so that an attempt reuses what the last one installed.

@@ -30,6 +30,11 @@ stored and not deltas. The figures are in [docs/performance.md](../docs/performa
 **The cost.** Tails stay in memory until sealed, at about 64 bytes per reading and copy. On five nodes
 with the default 512 MiB, 300,000 readings/s ran cleanly. At 330,000/s the tails reached their share
 of the budget; requests got 503, holds expired, and 27% were refused. The first guess was that retries
-multiplied the CPU load, but the arithmetic of the limit fits: 330,000 x 3/5 x 15 s x 64 B = 190 MB,
-of 201 MB. Committed readings could be packed to a fifth of that; we left it, because it binds at ten
-times the reference load and `memory_budget` or `segment_duration` moves it.
+multiplied the CPU load, but backing off changed nothing, and the arithmetic of the limit fits:
+330,000 x 3/5 x 15 s x 64 B = 190 MB, of 201 MB.
+
+Backpressure cannot help there. Memory is freed when the commit point passes a segment's end, and the
+commit point waits for exactly the readings that were refused. So a batch that starts within 5 s of the
+closed time is now admitted past that share, up to the whole budget, and status warns. Packing committed
+readings to a fifth of their size would be the real cure. We left it, because the limit binds at ten times
+the reference load, and `memory_budget` or `segment_duration` moves it.

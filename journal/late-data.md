@@ -24,3 +24,6 @@ the rest. The allowance trades lag for refusals, which is why both are always re
 - A node that is cut off must not answer a heartbeat with 200. The gateway would stay with it, the
   coordinator would hear nothing, and the hold would expire through our fault.
 - `max_hold` starts afresh after each epoch change and each stall of a round.
+- A full disk stops the commit point. At first it only gave 503 while rounds went on. The shared test
+  machine's disk then filled up by accident during a checker run: all 80 retrying sources expired after
+  10 s, and 738,000 readings were refused as late. Each refusal was explicit, but the fault was ours.

@@ -19,3 +19,9 @@ The horizon moves in steps of 100 ms, so that speculative events to other nodes 
 
 `unbounded_optimism` removes these limits (a minute ahead, aggressive cancellation, no relief of slow
 nodes). It exists only so that `bench/` can show the rollback storm that they prevent.
+
+**A trap at the memory budget.** At first, closing 5 s of a backlog put all of its readings into the
+engine's queue at once. With a small budget the queue left no room for saved states, so only the event
+at GVT could run: one instant per commit round. The simulator found it (seed 59 of that version: 8 s
+committed in 84 s). The horizon now advances one step at a time, only when the engine has run out of
+events, and GVT reports are capped at it.

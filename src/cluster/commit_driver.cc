@@ -38,8 +38,7 @@ CommitDriver::CommitDriver(const NodeContext& context, Proposer& proposer,
                        context.get_settings().lateness()),
       commit_time_(proposer.get_commit_time()),
       persisted_time_(commit_time_),
-      close_time_(commit_time_),
-      load_request_time_(context.get_running_time()) {}
+      close_time_(commit_time_) {}
 
 void CommitDriver::advance_round() {
   if (step_ != Step::kIdle) return;
@@ -141,12 +140,6 @@ void CommitDriver::start_wave() {
   directive.mutable_wave()->set_has_lost_messages(
       in_flight_since_ && context_.get_running_time() - *in_flight_since_ >
                               2 * context_.get_heartbeat_interval());
-  if (const Duration interval = context_.get_settings().balance_interval();
-      interval > 0 &&
-      context_.get_running_time() - load_request_time_ > interval) {
-    load_request_time_ = context_.get_running_time();
-    directive.mutable_wave()->set_requests_loads(true);
-  }
   send_directive(Step::kWave, std::move(directive));
 }
 
@@ -158,10 +151,6 @@ void CommitDriver::finish_wave(const pb::Report& report) {
     sources_.extend_holds(now);
     reopen_end_time_ =
         now + kBlockedDuration + context_.get_settings().lateness();
-  }
-  for (const auto& [lp, load] : report.loads()) {
-    loads_.resize(context_.model.lp_count);
-    loads_[lp] = load;
   }
   const std::optional<Time> gvt =
       GvtReport{report.minimum_time(), report.in_flight_count()}.get_gvt();

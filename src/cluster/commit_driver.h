@@ -5,7 +5,6 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "cluster/cluster_clock.h"
@@ -38,9 +37,6 @@ class CommitDriver {
 
   // Returns a node that has kept the commit point from catching up, once.
   std::optional<NodeIndex> take_slow_node();
-
-  // Returns the load of each LP, once in each balance_interval; else empty.
-  std::vector<std::uint64_t> take_loads() { return std::exchange(loads_, {}); }
 
   bool is_stalled() const;
   // Says in one line what limits the commit point.
@@ -87,9 +83,6 @@ class CommitDriver {
   Duration initial_backlog_ = 0;
   std::map<NodeIndex, Duration> delays_;
   std::optional<NodeIndex> slow_node_;
-
-  Time load_request_time_;
-  std::vector<std::uint64_t> loads_;
 };
 
 }  // namespace twinwarp

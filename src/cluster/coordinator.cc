@@ -7,7 +7,6 @@
 #include <cstdlib>
 #include <utility>
 
-#include "cluster/load_balancer.h"
 #include "cluster/placement.h"
 
 namespace twinwarp {
@@ -253,15 +252,6 @@ void Coordinator::supervise_epoch() {
     if (const auto slow = driver_->take_slow_node();
         slow && !context_.has_unbounded_optimism) {
       membership_.relieve_node(*slow);
-    }
-    if (const auto loads = driver_->take_loads();
-        !loads.empty() && balance_homes(loads, configuration_)) {
-      spdlog::info("moving LPs to balance the load");
-      proposer_.write_state(
-          [this](pb::ControlState& state) {
-            *state.mutable_configuration() = configuration_;
-          },
-          [this] { has_ended_ = true; });
     }
   }
   membership_.send_probes();

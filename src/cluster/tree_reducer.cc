@@ -19,7 +19,6 @@ void merge_report(const pb::Report& report, pb::Report& merged) {
                                    report.committed_event_count());
   merged.set_rolled_back_count(merged.rolled_back_count() +
                                report.rolled_back_count());
-  merged.mutable_loads()->insert(report.loads().begin(), report.loads().end());
   if (report.is_ingest_blocked()) merged.set_is_ingest_blocked(true);
   merged.set_failed_object_count(merged.failed_object_count() +
                                  report.failed_object_count());

@@ -25,7 +25,7 @@ struct SettingField {
   Duration minimum;
 };
 
-inline constexpr std::array<SettingField, 9> kSettingFields = {{
+inline constexpr std::array<SettingField, 8> kSettingFields = {{
     {"lateness", "How late a writer that sends no watermarks may be", 0},
     {"max_hold", "How long a lagging source holds the commit point", 0},
     {"max_ahead", "How far ahead of wall-clock a reading may be", kSecond},
@@ -34,7 +34,6 @@ inline constexpr std::array<SettingField, 9> kSettingFields = {{
     {"grace_period", "How long recovery waits for absent disks", 0},
     {"segment_duration", "The length of a history segment", 100 * kMillisecond},
     {"retention", "The age at which history is deleted; 0s keeps it", 0},
-    {"balance_interval", "How often LPs are moved off busy nodes", 0},
     {"round_interval", "The minimum time between commit rounds", kMillisecond},
 }};
 

@@ -11,14 +11,12 @@ namespace twinwarp {
 Epoch::Active::Active(Epoch& epoch)
     : writer(epoch.context_, epoch.get_configuration(), epoch.state_.replicas,
              epoch.monitor_),
-      admission(
-          epoch.context_, epoch.state_.view, epoch.state_.clock,
-          epoch.state_.replicas, epoch.state_.loader, writer,
-          [&epoch](const Reading& reading) {
-            ++epoch.statistics_.admitted_reading_count;
-            ++epoch.loads_[epoch.context_.model.get_sensor_lp(reading.sensor)];
-            epoch.timeline_->add_reading(reading);
-          }),
+      admission(epoch.context_, epoch.state_.view, epoch.state_.clock,
+                epoch.state_.replicas, epoch.state_.loader, writer,
+                [&epoch](const Reading& reading) {
+                  ++epoch.statistics_.admitted_reading_count;
+                  epoch.timeline_->add_reading(reading);
+                }),
       maintainer(epoch.context_, epoch.state_.view, epoch.state_.replicas,
                  epoch.state_.segments, epoch.state_.loader) {}
 
@@ -59,7 +57,6 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   if (directive.has_wave()) {
     active_->admission.close_time(directive.wave().close_time());
     timeline_->close_time(directive.wave().close_time());
-    must_report_loads_ = directive.wave().requests_loads();
     unanswered_wave_ = directive.wave().number();
     return;
   }
@@ -193,10 +190,6 @@ void Epoch::report_wave(std::uint64_t wave) {
   report.set_rolled_back_count(engine.rolled_back_count);
   timeline_->get_failures().add_failures(state_.view.commit_point.time(),
                                          report);
-  if (must_report_loads_) {
-    report.mutable_loads()->insert(loads_.begin(), loads_.end());
-    loads_.clear();
-  }
   report.set_is_ingest_blocked(!recoveries_.empty() &&
                                is_disk_full(context_.storage.get_space()));
   add_warnings(report);

@@ -88,8 +88,6 @@ class Epoch {
   std::optional<Active> active_;
   // A wave is answered after the next slice, which usually finishes its work.
   std::optional<std::uint64_t> unanswered_wave_;
-  bool must_report_loads_ = false;
-  std::map<LpIndex, std::uint64_t> loads_;
   bool is_history_complete_ = false;
   Time next_probe_time_ = 0;
   Lifetime lifetime_;
