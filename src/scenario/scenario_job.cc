@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 
 #include "scenario/messages.h"
@@ -18,6 +19,9 @@ constexpr Duration kMaxStallTimeout = 4 * kMinute;
 constexpr Duration kRetryDelay = 100 * kMillisecond;
 // A run of this age no longer keeps other scenarios off its nodes.
 constexpr Duration kShareableAge = 3 * kSecond;
+// A restart must offer this many times the workers that would break even,
+// since a wider run is less efficient.
+constexpr double kRestartGain = 3;
 // Bounds the results that wait in memory for an earlier replication.
 constexpr std::uint32_t kMaxUnaggregatedRunCount = 128;
 
@@ -118,6 +122,32 @@ void ScenarioJob::start_run(const std::vector<NodeIndex>& nodes,
   runs_[index] = std::make_unique<RunMonitor>(
       context_, std::move(specification), stall_timeout_);
   record_.set_is_started(true);
+}
+
+void ScenarioJob::spread_slowest_run(NodePool& pool) {
+  if (!pending_runs_.empty()) return;
+  std::optional<std::uint32_t> slowest_index;
+  double least_worker_count = INFINITY;
+  for (const auto& [index, run] : runs_) {
+    const double worker_count = kRestartGain *
+                                static_cast<double>(run->get_nodes().size()) /
+                                (1 - run->get_status().progress());
+    if (run->get_age() >= kShareableAge && worker_count < least_worker_count) {
+      slowest_index = index;
+      least_worker_count = std::ceil(worker_count);
+    }
+  }
+  const auto range = pool.get_worker_range(get_request());
+  if (!slowest_index || !range.ok() ||
+      least_worker_count > static_cast<double>(range->maximum)) {
+    return;
+  }
+  const std::vector<NodeIndex> nodes = pool.allocate_nodes(
+      {static_cast<std::size_t>(least_worker_count), range->maximum},
+      pool.count_threads() / runs_.size(), /*may_share=*/false);
+  if (nodes.empty()) return;
+  pending_runs_.insert(*slowest_index);
+  start_run(nodes);
 }
 
 void ScenarioJob::finish_job(pb::ScenarioRecord::State state,
@@ -224,7 +254,8 @@ void ScenarioJob::update_progress() {
   auto completed = static_cast<double>(run_count - count_incomplete_runs());
   for (const auto& [index, run] : runs_)
     completed += run->get_status().progress();
-  record_.set_progress(completed / run_count);
+  // A restart does not move it back.
+  record_.set_progress(std::max(record_.progress(), completed / run_count));
 }
 
 }  // namespace twinwarp

@@ -28,6 +28,10 @@ class ScenarioJob {
   void start_run(const std::vector<NodeIndex>& nodes,
                  std::uint32_t checkpoint_stride = 0);
 
+  // Restarts the run that would gain most from the idle nodes of `pool`, if one
+  // would finish sooner on them.
+  void spread_slowest_run(NodePool& pool);
+
   // Aborts the runs and keeps the result so far. Does nothing if finished.
   void finish_job(pb::ScenarioRecord::State state, std::string error = {});
 

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kAdoptionInterval = 500 * kMillisecond;
 // Between attempts to start a run that waits for nodes.
 constexpr Duration kStartInterval = 20 * kMillisecond;
+// Between searches for a run that idle nodes would finish sooner.
+constexpr Duration kRestartInterval = 100 * kMillisecond;
 constexpr Duration kSuspicionDuration = 2 * kSecond;
 // Each of these holds its statistics in memory.
 constexpr std::size_t kMaxStartedReplicatedCount = 16;
@@ -52,8 +54,10 @@ void Scheduler::tick() {
     can_start_run = can_start_run || entry.job->can_start_run();
     if (entry.job->is_finished()) write_final_record(id, entry);
   }
-  if (can_start_run && context_.get_monotonic_time() >= next_start_time_) {
-    next_start_time_ = context_.get_monotonic_time() + kStartInterval;
+  const Duration interval = can_start_run ? kStartInterval : kRestartInterval;
+  if ((can_start_run || !entries_.empty()) &&
+      context_.get_monotonic_time() >= last_start_time_ + interval) {
+    last_start_time_ = context_.get_monotonic_time();
     start_runs();
   }
 }
@@ -312,6 +316,7 @@ void Scheduler::start_runs() {
     planner.worker_count += nodes.size();
     planner.last_start = entry->last_start = ++start_count_;
   }
+  for (auto& [id, entry] : entries_) entry.job->spread_slowest_run(pool);
 }
 
 }  // namespace twinwarp

@@ -80,7 +80,7 @@ class Scheduler {
   bool is_synchronizing_ = false;
   bool is_synchronized_ = false;
   Time next_adoption_time_ = 0;
-  Time next_start_time_ = 0;
+  Time last_start_time_ = 0;
   Lifetime lifetime_;
 };
 
