@@ -23,7 +23,7 @@ struct SyntheticOptions {
   std::uint32_t hot_sensor_count = 50;
   // The share of `rate` with which an analog value leaves or re-enters its
   // range.
-  double transition_share = 0.01;
+  double transition_share = 0.011;
   std::uint64_t seed = 1;
 };
 

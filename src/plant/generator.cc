@@ -34,6 +34,9 @@ constexpr std::uint32_t kLinesPerArea = 38;
 constexpr std::uint32_t kTransfersPerLine = 3;
 // How far across a shop a transfer can lead, in lines.
 constexpr std::uint32_t kTransferReach = 300;
+// Keeps adjacent lines on one node, which halves the peers of a node. See
+// journal/reference-plant.md.
+constexpr int kAdjacencyWeight = 5;
 // A smaller plant has shorter times, so that its flow shows within seconds.
 constexpr std::uint32_t kRealTimeObjectCount = 2000;
 
@@ -101,6 +104,9 @@ void build_shops(GeneratedPlant& plant, std::uint32_t object_count) {
           plan.predecessors.push_back(previous_exits[(line + offset) % width]);
       }
       exits.push_back(build_line(plant, plan));
+      if (line == 0) continue;
+      plant.couplings.push_back(
+          {exits[line - 1], exits[line], kMaxTime, kAdjacencyWeight});
     }
   }
 }

@@ -84,7 +84,8 @@ TEST(GeneratorTest, ReferencePlantHasEveryTypeAndTheRequiredTraffic) {
   EXPECT_EQ(types.size(), static_cast<std::size_t>(ObjectType::kSpare) + 1);
   const std::uint64_t handoff_count = plant.get_totals().handoff_count;
   EXPECT_GE(handoff_count * (8 * kHour / kDuration), 25000000);
-  EXPECT_GE(100 * remote_count, 3 * handoff_count);
+  // The share in the first minutes exceeds that of a shift, which must be 3%.
+  EXPECT_GE(100 * remote_count, 4 * handoff_count);
 }
 
 }  // namespace

@@ -67,7 +67,8 @@ std::vector<idx_t> call_metis(const std::vector<idx_t>& vertices,
     const idx_t first = vertices[coupling.first];
     const idx_t second = vertices[coupling.second];
     if (first == second) continue;
-    const idx_t weight = coupling.delay < kShortDelay ? kShortDelayWeight : 1;
+    const idx_t weight = coupling.weight *
+                         (coupling.delay < kShortDelay ? kShortDelayWeight : 1);
     neighbors[first][second] += weight;
     neighbors[second][first] += weight;
   }

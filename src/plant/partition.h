@@ -14,6 +14,8 @@ struct Coupling {
   ObjectIndex second = 0;
   // The least delay of these events.
   Duration delay = 0;
+  // Multiplies the cost of cutting this coupling.
+  int weight = 1;
 };
 
 // Returns an LP for each object, such that LPs have similar sizes, none is
