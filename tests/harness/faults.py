@@ -140,6 +140,14 @@ def fill_disks(
 
 
 @contextlib.contextmanager
+def block_ingest(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    """Leaves the disks too full for readings, for longer than max_hold's default."""
+    with fill_disks(cluster, nodes, free_bytes=30 << 20):
+        time.sleep(13)
+        yield
+
+
+@contextlib.contextmanager
 def freeze_disks(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         for node in nodes:
@@ -204,11 +212,12 @@ DEVICE_FAULTS: dict[str, Fault] = {
     "drop-outbound": drop_outbound,
     "cut-link": cut_one_link,
     "full-disk": fill_disks,
+    "all-disks-full": block_ingest,
     "frozen-disk": freeze_disks,
     "power-cut": cut_power,
 }
 FAULTS = PROCESS_FAULTS | DEVICE_FAULTS
-WHOLE_CLUSTER_FAULTS = {"kill-all", "power-cut"}
+WHOLE_CLUSTER_FAULTS = {"kill-all", "all-disks-full", "power-cut"}
 
 
 def select_victims(cluster: FaultyCluster, generator: random.Random) -> list[int]:
