@@ -25,9 +25,9 @@ def find_source(api, name):
 def start_holding(api, name):
     def send_heartbeat():
         api.post_readings([], source=name, watermark=time.time_ns())
-        return (source := find_source(api, name)) and source["holding"] and source
+        return (source := find_source(api, name)) and source["holding"]
 
-    return parse_time(wait_until(send_heartbeat)["watermark"])
+    wait_until(send_heartbeat)
 
 
 def test_readings_are_stored_exactly_and_exported_in_time_order(line_api):
@@ -133,7 +133,8 @@ def test_silent_source_holds_the_commit_point_until_it_is_closed(line_api):
 
 
 def test_max_disorder_derives_the_watermark(line_api):
-    newest = start_holding(line_api, "plc") + 100 * MILLISECOND
+    start_holding(line_api, "plc")
+    newest = time.time_ns() + 100 * MILLISECOND
     wait_until(lambda: time.time_ns() > newest)
     readings = [create_reading("weld.current", newest, 1)]
     line_api.post_readings(readings, source="plc", max_disorder="10ms")
@@ -146,7 +147,8 @@ def test_max_disorder_derives_the_watermark(line_api):
 
 
 def test_batch_of_many_slices_is_stored_completely(line_api):
-    start = start_holding(line_api, "backlog") + 2 * SECOND
+    start_holding(line_api, "backlog")
+    start = get_future_time()
     count = 10_000
     readings = [create_reading("weld.current", start + i, i) for i in range(count)]
     readings[5000]["sensor"] = "unknown"

@@ -4,6 +4,8 @@ import { sendRequest } from "./api";
 const RETRY_INTERVAL_MS = 2000;
 // A node decides within 3 s, so a request this old went to a paused node.
 const POLL_TIMEOUT_MS = 10_000;
+// A costly request, such as the map of a large plant, is repeated less often.
+const IDLE_FACTOR = 5;
 
 export interface Resource<T> {
   /** The last successful response, possibly to an earlier path. */
@@ -33,10 +35,15 @@ export function useResource<T>(
             AbortSignal.timeout(POLL_TIMEOUT_MS),
           ])
         : controller.signal;
+      const startTime = performance.now();
       let delay = pollIntervalMs;
       try {
         const data: T = await (await sendRequest(path, { signal })).json();
         setResource({ data });
+        delay &&= Math.max(
+          delay,
+          IDLE_FACTOR * (performance.now() - startTime),
+        );
       } catch (error) {
         if (controller.signal.aborted) return;
         setResource(({ data }) => ({ data, error: error as Error }));
