@@ -19,7 +19,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers
 add_link_options(-fuse-ld=mold)
 
 if(TWINWARP_SANITIZE)
-  add_compile_options(-fsanitize=${TWINWARP_SANITIZE}
+  add_compile_options(-O1 -fsanitize=${TWINWARP_SANITIZE}
                       -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${TWINWARP_SANITIZE})
 endif()

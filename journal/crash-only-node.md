@@ -51,3 +51,24 @@ what-if threads would then compete with another node's live thread.
 
 Ports come from outside the ephemeral range. Otherwise an outgoing connection could
 take a node's port while the node is down.
+
+## Threads and the allocator
+
+A node has one protocol thread for HTTP, messages and the live simulation, one
+storage writer, two API workers, and what-if threads under `SCHED_IDLE`.
+
+`malloc` and `free` were 7% of a profile, and an idle-priority thread that holds an
+arena lock could block the protocol thread. So mimalloc looked promising. Five nodes,
+each on one core of an idle machine, 30,000 readings/s with what-ifs; three
+alternating runs, with mimalloc preloaded:
+
+| Allocator | Acknowledgement p99 | Commit lag p99 | Largest memory |
+|---|---|---|---|
+| glibc | 8.6, 9.1, 9.5 ms | 172, 174, 173 ms | 368, 391, 368 MiB |
+| mimalloc | 8.5, 8.5, 9.1 ms | 175, 171, 177 ms | 346, 337, 330 MiB |
+
+The guess about locks was wrong: latency did not change. A tenth less memory was not
+worth a dependency that the sanitizer builds would have to leave out.
+
+At 125,000 readings/s a node uses 31-40% of its core, against 25-33% at 30,000. Most
+of the cost is for each request, message and sync, not for each reading.

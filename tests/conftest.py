@@ -41,7 +41,12 @@ def create_cluster_factory(tmp_path_factory, default_plant):
             )
             cleanup.callback(cluster.check_for_crashes)
             cleanup.callback(cluster.stop)
-            cluster.start(*(["--backup", backup] if backup else []))
+            if backup:
+                cluster.run_command(
+                    "up", "--backup", backup, "--nodes", node_count, *options
+                )
+            else:
+                cluster.start()
             return cluster
 
         yield start_cluster

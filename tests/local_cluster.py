@@ -139,12 +139,10 @@ class LocalCluster:
     def run_command(self, name: str, *arguments: object) -> None:
         run_twinwarp("cluster", name, "--data-dir", self.directory, *arguments)
 
-    def start(self, *options: object) -> None:
+    def start(self) -> None:
         """Creates or restarts the cluster, and waits until it commits."""
         plant = ("--plant", self.plant) if self.plant else ()
-        self.run_command(
-            "up", *plant, "--nodes", self.node_count, *self.options, *options
-        )
+        self.run_command("up", *plant, "--nodes", self.node_count, *self.options)
 
     def stop(self) -> None:
         if (self.directory / "cluster.json").exists():

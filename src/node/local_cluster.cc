@@ -42,7 +42,7 @@ absl::Status restore_cluster(LocalNodes& nodes,
   TWINWARP_RETURN_IF_ERROR(create_config(nodes, std::move(document), options));
   const RestoreOptions restore = {.label = generate_token()};
   for (const NodeIndex node : nodes.list_nodes()) {
-    const absl::Status status =
+    absl::Status status =
         restore_node(archive, restore, nodes.get_config(), node);
     if (status.ok()) continue;
     fs::remove_all(nodes.get_directory() / "data");

@@ -197,7 +197,7 @@ absl::Status restore_node(const BackupArchive& archive,
   }
   const fs::path temporary = data_directory / "restoring";
   fs::remove_all(temporary);
-  const absl::Status status =
+  absl::Status status =
       HistoryWriter(archive, time)
           .write_database(temporary,
                           list_replica_lps(state.configuration(), node),
