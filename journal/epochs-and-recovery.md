@@ -52,3 +52,9 @@ Three particular neighbors must fail to lose an LP, not any three nodes.
 and each log grew by 6 GB. Restoring all LPs was one step that took longer than the failure timeout, so
 the node was suspected; and the next attempt installed every tail again. Each LP is now restored in its
 own task, and the next replicas are fenced as well, so that an attempt reuses what the last one installed.
+
+That uncovered a second one. Epochs were now activated, but the first commit batch held the initial
+events of 94,000 objects per node, and building it again took longer than the timeout. Capping a batch
+at 20,000 events, which we kept for catching up, did not help: those events share one instant. So the
+failure timeout now doubles once two epochs have failed to commit the same interval. The same cluster
+then started in 32 s, of which about 15 s load the plant.

@@ -161,7 +161,8 @@ void CommitDriver::finish_wave(const pb::Report& report) {
   record_delay(gvt && final_time < close_time_ ? report.minimum_node()
                                                : report.last_node());
   const bool is_overdue =
-      context_.get_running_time() - round_start_time_ >= kPartialCommitDelay;
+      context_.get_running_time() - round_start_time_ >= kPartialCommitDelay ||
+      close_time_ - persisted_time_ > kSlowBacklog;
   // Another wave delays what is final already, so it must promise as much
   // again.
   if (final_time > persisted_time_ &&

@@ -9,6 +9,7 @@
 #include "cluster/messenger.h"
 #include "cluster/partitioned_model.h"
 #include "cluster/settings.h"
+#include "cluster/timeout_backoff.h"
 #include "history/segment_layout.h"
 #include "storage/storage.h"
 
@@ -27,7 +28,7 @@ struct NodeContext {
   NodeIndex get_index() const { return self.index(); }
   const pb::Settings& get_settings() const { return genesis.settings(); }
   Duration get_failure_timeout() const {
-    return get_settings().failure_timeout();
+    return get_settings().failure_timeout() * backoff.get_factor();
   }
   Duration get_heartbeat_interval() const { return get_failure_timeout() / 5; }
   std::uint32_t get_voter_count() const {
@@ -62,6 +63,7 @@ struct NodeContext {
   Storage& storage;
   Messenger& messenger;
   TaskQueue& tasks;
+  TimeoutBackoff& backoff;
 };
 
 }  // namespace twinwarp

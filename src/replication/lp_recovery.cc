@@ -55,7 +55,10 @@ void LpRecovery::call_replica(NodeIndex node, Lane lane, Request request,
               context_.get_heartbeat_interval(), repeat_call);
         }
         on_reply(*reply);
-        if (--call_count_ == 0) (this->*on_step_finished)();
+        if (--call_count_ > 0) return;
+        // One envelope may carry the replies for hundreds of LPs.
+        context_.tasks.post_task(
+            lifetime_.guard_callback(std::bind_front(on_step_finished, this)));
       }));
 }
 

@@ -47,6 +47,7 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   view.record_commit(get_number(), directive.commit_time());
   view.source_version = directive.source_version();
   state_.replicas.record_commit_time(directive.commit_time());
+  context_.backoff.record_commit(directive.commit_time());
   is_history_complete_ = directive.is_history_complete();
   if (!active_) {
     view.configuration = get_configuration();
@@ -60,7 +61,10 @@ void Epoch::handle_directive(const pb::Directive& directive) {
     unanswered_wave_ = directive.wave().number();
     return;
   }
-  ++statistics_.commit_round_count;
+  if (statistics_.commit_round_count++ ==
+      initial_statistics_.commit_round_count) {
+    context_.backoff.record_attempt(directive.commit_time());
+  }
   timeline_->commit_through(directive.persist().time(), active_->writer);
   active_->writer.write_commit_batch(directive.persist().time());
   active_->writer.await_durable([this](const absl::Status& status) {
@@ -156,12 +160,11 @@ void Epoch::start_recovery() {
 
 // Restoring hundreds of LPs in one step would look like a failure to the peers.
 void Epoch::restore_recovered_lp(LpIndex lp, const absl::Status& status) {
-  if (!status.ok()) return finish_lp_recovery(status);
-  context_.tasks.post_task(lifetime_.guard_callback([this, lp] {
+  if (status.ok()) {
     snapshots_.push_back(restore_snapshot(
         state_.replicas.find_replica(lp)->tail, recover_.commit_time()));
-    finish_lp_recovery(absl::OkStatus());
-  }));
+  }
+  finish_lp_recovery(status);
 }
 
 void Epoch::finish_lp_recovery(const absl::Status& status) {

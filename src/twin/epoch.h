@@ -90,7 +90,6 @@ class Epoch {
   std::optional<std::uint64_t> unanswered_wave_;
   bool is_history_complete_ = false;
   Time next_probe_time_ = 0;
-  Lifetime lifetime_;
 };
 
 }  // namespace twinwarp

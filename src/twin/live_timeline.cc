@@ -18,6 +18,10 @@ constexpr Duration kUnboundedLead = kMinute;
 // The horizon moves in steps, so that a peer gets few and large batches.
 constexpr Duration kHorizonStep = 100 * kMillisecond;
 
+// A commit batch is built in one piece, which must take far less than the
+// failure timeout.
+constexpr std::uint64_t kMaxBatchEventCount = 20000;
+
 constexpr Duration kSliceDuration = kMillisecond;
 constexpr std::size_t kEventsPerClockCheck = 8;
 constexpr std::size_t kMaxSliceEventCount = 4096;
@@ -104,8 +108,23 @@ bool LiveTimeline::advance_horizon() {
       engine_.add_reading(reading);
     }
   }
+  const std::uint64_t executed_count = engine_.get_statistics().executed_count;
+  steps_.emplace_back(
+      horizon_,
+      executed_count - std::exchange(step_start_count_, executed_count));
   horizon_ = target;
   return true;
+}
+
+Time LiveTimeline::get_batch_limit() const {
+  std::uint64_t event_count = 0;
+  for (const auto& [end_time, count] : steps_) {
+    event_count += count;
+    if (end_time > final_time_ && event_count > kMaxBatchEventCount) {
+      return end_time;
+    }
+  }
+  return horizon_;
 }
 
 void LiveTimeline::receive_batch(NodeIndex sender,
@@ -143,8 +162,8 @@ bool LiveTimeline::run_slice() {
 
 GvtReport LiveTimeline::report_gvt(std::uint64_t wave) {
   GvtReport report = engine_.report_gvt(wave);
-  report.minimum_time =
-      std::min(report.minimum_time, std::min(closed_time_, horizon_) + 1);
+  report.minimum_time = std::min(report.minimum_time,
+                                 std::min(closed_time_, get_batch_limit()) + 1);
   return report;
 }
 
@@ -152,6 +171,7 @@ void LiveTimeline::commit_through(Time time, CommitSink& sink) {
   FailureRecordingSink recording_sink(failures_, sink);
   engine_.commit_through(time, &recording_sink);
   final_time_ = time;
+  while (!steps_.empty() && steps_.front().first <= time) steps_.pop_front();
 }
 
 pb::SpeculativeReply LiveTimeline::read_state(ObjectIndex object) const {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "cluster/cluster_clock.h"
@@ -46,6 +48,8 @@ class LiveTimeline {
  private:
   // Adds one step of readings to the engine, if it may run that far.
   bool advance_horizon();
+  // The latest time to which the next commit batch may extend.
+  Time get_batch_limit() const;
 
   const NodeContext& context_;
   const std::uint64_t epoch_;
@@ -58,6 +62,9 @@ class LiveTimeline {
   Time closed_time_;
   // The engine has every reading through this time.
   Time horizon_;
+  // The earlier horizons after final_time_, with the events executed in each.
+  std::deque<std::pair<Time, std::uint64_t>> steps_;
+  std::uint64_t step_start_count_ = 0;
   FailureRecorder failures_;
   TimeWarpEngine engine_;
   std::map<NodeIndex, std::uint64_t> sent_counts_;

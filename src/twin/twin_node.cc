@@ -125,7 +125,7 @@ class TwinNode::Implementation {
     context_.emplace(NodeContext{
         std::move(self), options_.node_count, options_.memory_budget_bytes,
         options_.has_unbounded_optimism, genesis_, model_, clock_, network_,
-        storage_, messenger_, tasks_});
+        storage_, messenger_, tasks_, backoff_});
     messenger_.set_cluster_id(genesis_.cluster_id());
     LiveTwin& twin = twin_.emplace(*context_);
     if (options_.on_service_created) options_.on_service_created(twin);
@@ -137,6 +137,7 @@ class TwinNode::Implementation {
   Storage& storage_;
   TaskQueue tasks_;
   Messenger messenger_;
+  TimeoutBackoff backoff_;
   std::optional<GenesisFetcher> fetcher_;
   // Its cluster_id is 0 until it is known.
   pb::Genesis genesis_;
