@@ -119,7 +119,7 @@ void Forecaster::start_run(NodePool& pool) {
       *range,
       std::min(context_.definition->objects.size() / kObjectsPerWorker,
                (pool.count_threads() + 1) / 2),
-      /*may_share=*/true);
+      Sharing::kAlways);
   if (nodes.empty()) return;
   next_->start_run(nodes, choose_checkpoint_stride(
                               context_, next_->get_request(), nodes.size()));

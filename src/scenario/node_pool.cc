@@ -43,12 +43,12 @@ NodePool::NodePool(const RunSizing& sizing,
   }
 }
 
-void NodePool::add_run(const std::vector<NodeIndex>& nodes, bool is_shareable) {
+void NodePool::add_run(const std::vector<NodeIndex>& nodes, bool is_long) {
   for (const NodeIndex node : nodes) {
     const auto load = loads_.find(node);
     if (load == loads_.end()) continue;
     ++load->second.run_count;
-    load->second.shareable_run_count += is_shareable ? 1 : 0;
+    load->second.long_run_count += is_long ? 1 : 0;
     load->second.memory_bytes += sizing_.estimate_worker_bytes(nodes.size());
   }
 }
@@ -86,29 +86,34 @@ absl::StatusOr<WorkerRange> NodePool::get_worker_range(
 
 std::vector<NodeIndex> NodePool::allocate_nodes(WorkerRange range,
                                                 std::size_t fair_count,
-                                                bool may_share) {
+                                                Sharing sharing) {
   const std::size_t count =
       std::clamp(fair_count, range.minimum, range.maximum);
   const std::size_t least_count = std::max(range.minimum, (count + 1) / 2);
   const std::size_t worker_bytes = sizing_.estimate_worker_bytes(least_count);
-  std::vector<NodeIndex> nodes = select_nodes(count, worker_bytes, false);
-  if (nodes.size() < least_count && may_share) {
-    nodes = select_nodes(count, worker_bytes, true);
+  std::vector<NodeIndex> nodes =
+      select_nodes(count, worker_bytes, Sharing::kNever);
+  if (nodes.size() < least_count && sharing != Sharing::kNever) {
+    nodes = select_nodes(count, worker_bytes, sharing);
   }
   if (nodes.size() < least_count) return {};
   nodes.resize(choose_worker_count(nodes, least_count));
   std::ranges::sort(nodes);
-  add_run(nodes, /*is_shareable=*/false);
+  add_run(nodes, /*is_long=*/false);
   return nodes;
 }
 
 std::vector<NodeIndex> NodePool::select_nodes(std::size_t count,
                                               std::size_t worker_bytes,
-                                              bool may_share) const {
+                                              Sharing sharing) const {
   std::map<std::uint32_t, std::vector<NodeIndex>> groups;
   for (const auto& [node, load] : loads_) {
-    const bool is_shared = may_share && load.shareable_run_count > 0;
-    if (load.run_count < sizing_.thread_count + (is_shared ? 1 : 0) &&
+    const bool is_shared =
+        sharing == Sharing::kWithLongRun && load.long_run_count > 0;
+    const bool has_thread =
+        sharing == Sharing::kAlways ||
+        load.run_count < sizing_.thread_count + (is_shared ? 1 : 0);
+    if (has_thread &&
         load.memory_bytes + worker_bytes <= sizing_.memory_budget_bytes) {
       groups[node / group_size_].push_back(node);
     }

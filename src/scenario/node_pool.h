@@ -30,6 +30,9 @@ struct WorkerRange {
   std::size_t maximum = 1;
 };
 
+// Whether a run may start on a node whose threads are all busy.
+enum class Sharing : std::uint8_t { kNever, kWithLongRun, kAlways };
+
 // The load of the nodes that can run scenarios, at one moment.
 class NodePool {
  public:
@@ -38,8 +41,7 @@ class NodePool {
            const std::map<NodeIndex, double>& slowdowns,
            std::uint32_t cluster_node_count);
 
-  // `is_shareable` lets allocate_nodes add a second run to these threads.
-  void add_run(const std::vector<NodeIndex>& nodes, bool is_shareable);
+  void add_run(const std::vector<NodeIndex>& nodes, bool is_long);
 
   std::size_t count_threads() const {
     return loads_.size() * sizing_.thread_count;
@@ -53,20 +55,21 @@ class NodePool {
   // Returns the nodes of a new run in increasing order, and adds it. Returns
   // none if the run should wait: if it would get under half of `fair_count`.
   std::vector<NodeIndex> allocate_nodes(WorkerRange range,
-                                        std::size_t fair_count, bool may_share);
+                                        std::size_t fair_count,
+                                        Sharing sharing);
 
  private:
   struct Load {
     double slowdown = 1;
     std::size_t run_count = 0;
-    std::size_t shareable_run_count = 0;
+    std::size_t long_run_count = 0;
     std::size_t memory_bytes = 0;
   };
 
   // Returns at most `count` nodes of one group, the fastest first.
   std::vector<NodeIndex> select_nodes(std::size_t count,
                                       std::size_t worker_bytes,
-                                      bool may_share) const;
+                                      Sharing sharing) const;
 
   double estimate_slowdown(NodeIndex node) const;
   // Returns the length of the prefix of `nodes` that would finish first.

@@ -86,7 +86,14 @@ absl::Status validate_changes(const plant::PlantDefinition& definition,
                               pb::ScenarioRequest request) {
   // The validity of a change does not depend on the fork time.
   request.set_fork_time(0);
-  return convert_request_changes(definition, request).status();
+  TWINWARP_ASSIGN_OR_RETURN(const auto readings,
+                            convert_request_changes(definition, request));
+  if (readings.empty() || readings.back().time <= request.horizon())
+    return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("changes: after={} must be less than horizon={}",
+                  format_duration(readings.back().time - 1),
+                  format_duration(request.horizon())));
 }
 
 }  // namespace

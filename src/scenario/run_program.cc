@@ -51,9 +51,6 @@ std::vector<Reading> RunInputs::list_readings(const Snapshot& start) const {
       readings.push_back(change);
     }
   }
-  std::erase_if(readings, [this](const Reading& reading) {
-    return reading.time > get_end_time();
-  });
   return readings;
 }
 

@@ -18,7 +18,7 @@ constexpr Duration kInitialStallTimeout = 15 * kSecond;
 constexpr Duration kMaxStallTimeout = 4 * kMinute;
 constexpr Duration kRetryDelay = 100 * kMillisecond;
 // A run of this age no longer keeps other scenarios off its nodes.
-constexpr Duration kShareableAge = 3 * kSecond;
+constexpr Duration kLongRunAge = 3 * kSecond;
 // A restart must offer this many times the workers that would break even,
 // since a wider run is less efficient.
 constexpr double kRestartGain = 3;
@@ -132,7 +132,7 @@ void ScenarioJob::spread_slowest_run(NodePool& pool) {
     const double worker_count = kRestartGain *
                                 static_cast<double>(run->get_nodes().size()) /
                                 (1 - run->get_status().progress());
-    if (run->get_age() >= kShareableAge && worker_count < least_worker_count) {
+    if (run->get_age() >= kLongRunAge && worker_count < least_worker_count) {
       slowest_index = index;
       least_worker_count = std::ceil(worker_count);
     }
@@ -144,7 +144,7 @@ void ScenarioJob::spread_slowest_run(NodePool& pool) {
   }
   const std::vector<NodeIndex> nodes = pool.allocate_nodes(
       {static_cast<std::size_t>(least_worker_count), range->maximum},
-      pool.count_threads() / runs_.size(), /*may_share=*/false);
+      pool.count_threads() / runs_.size(), Sharing::kNever);
   if (nodes.empty()) return;
   pending_runs_.insert(*slowest_index);
   start_run(nodes);
@@ -165,7 +165,7 @@ void ScenarioJob::finish_job(pb::ScenarioRecord::State state,
 
 void ScenarioJob::add_runs_to_pool(NodePool& pool) const {
   for (const auto& [index, run] : runs_) {
-    pool.add_run(run->get_nodes(), run->get_age() >= kShareableAge);
+    pool.add_run(run->get_nodes(), run->get_age() >= kLongRunAge);
   }
 }
 

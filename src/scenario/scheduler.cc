@@ -13,10 +13,10 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kAdoptionInterval = 500 * kMillisecond;
-// Between attempts to start a run that waits for nodes.
-constexpr Duration kStartInterval = 20 * kMillisecond;
-// Between searches for a run that idle nodes would finish sooner.
-constexpr Duration kRestartInterval = 100 * kMillisecond;
+// Between attempts to start runs while no run arrives, starts or ends.
+constexpr Duration kStartInterval = 100 * kMillisecond;
+// Bounds the time that a tick takes from the live twin.
+constexpr std::size_t kMaxStartsPerTick = 8;
 constexpr Duration kSuspicionDuration = 2 * kSecond;
 // Each of these holds its statistics in memory.
 constexpr std::size_t kMaxStartedReplicatedCount = 16;
@@ -47,19 +47,28 @@ void Scheduler::tick() {
   if (!is_synchronized_) return synchronize_store();
   adopt_stored_scenarios();
   suspect_nodes(forecaster_.tick());
-  bool can_start_run = forecaster_.can_start_run();
   for (auto next = entries_.begin(); next != entries_.end();) {
     auto& [id, entry] = *next++;
     suspect_nodes(entry.job->tick());
-    can_start_run = can_start_run || entry.job->can_start_run();
     if (entry.job->is_finished()) write_final_record(id, entry);
   }
-  const Duration interval = can_start_run ? kStartInterval : kRestartInterval;
-  if ((can_start_run || !entries_.empty()) &&
-      context_.get_monotonic_time() >= last_start_time_ + interval) {
-    last_start_time_ = context_.get_monotonic_time();
+  if (entries_.empty() && !forecaster_.can_start_run()) return;
+  const Time now = context_.get_monotonic_time();
+  if (now >= last_start_time_ + kStartInterval ||
+      measure_total_load() != last_total_load_) {
+    last_start_time_ = now;
+    last_total_load_ = measure_total_load();
     start_runs();
   }
+}
+
+Scheduler::TotalLoad Scheduler::measure_total_load() const {
+  TotalLoad load;
+  for (const auto& [id, entry] : entries_) {
+    load.run_count += entry.job->count_incomplete_runs();
+    load.worker_count += entry.job->count_busy_workers();
+  }
+  return load;
 }
 
 void Scheduler::handle_command(const pb::ScenarioCommand& command,
@@ -300,17 +309,23 @@ void Scheduler::start_runs() {
   for (const auto& [id, entry] : entries_) entry.job->add_runs_to_pool(pool);
   forecaster_.start_run(pool);
   PlannerLoads planners = measure_planner_loads();
+  std::size_t started_count = 0;
   while (Entry* const entry = choose_next_entry(planners)) {
+    if (started_count++ == kMaxStartsPerTick) return;
     ScenarioJob& job = *entry->job;
     PlannerLoad& planner = planners.at(job.get_request().planner());
     // It fitted at submission, so it waits for the missing nodes.
     const auto range = pool.get_worker_range(job.get_request());
     if (!range.ok()) return;
+    // Unnamed scenarios may belong to different people.
+    const bool is_waiting = job.get_request().planner().empty()
+                                ? job.count_busy_workers() == 0
+                                : planner.worker_count == 0;
     const std::size_t thread_count =
         pool.count_threads() / planners.size() / planner.scenario_count;
     const std::vector<NodeIndex> nodes = pool.allocate_nodes(
         *range, compute_fair_worker_count(job, thread_count),
-        /*may_share=*/job.count_busy_workers() == 0);
+        is_waiting ? Sharing::kWithLongRun : Sharing::kNever);
     if (nodes.empty()) return;
     job.start_run(nodes);
     planner.worker_count += nodes.size();

@@ -46,6 +46,12 @@ class Scheduler {
     std::size_t worker_count = 0;
     std::uint64_t last_start = 0;
   };
+  struct TotalLoad {
+    bool operator==(const TotalLoad&) const = default;
+
+    std::size_t run_count = 0;
+    std::size_t worker_count = 0;
+  };
   using PlannerLoads = std::map<std::string, PlannerLoad>;
 
   void submit_scenario(const pb::ScenarioRequest& request,
@@ -66,6 +72,7 @@ class Scheduler {
   void suspect_nodes(const std::vector<NodeIndex>& nodes);
 
   NodePool create_pool(bool excludes_suspects) const;
+  TotalLoad measure_total_load() const;
   PlannerLoads measure_planner_loads() const;
   Entry* choose_next_entry(const PlannerLoads& planners);
   void start_runs();
@@ -81,6 +88,7 @@ class Scheduler {
   bool is_synchronized_ = false;
   Time next_adoption_time_ = 0;
   Time last_start_time_ = 0;
+  TotalLoad last_total_load_;
   Lifetime lifetime_;
 };
 

@@ -1,0 +1,81 @@
+"""What-ifs and the rolling forecast while nodes fail."""
+
+import signal
+
+import pytest
+
+from api_contract import SECOND, ApiClient
+from local_cluster import run_twinwarp, wait_until
+from what_if_support import run_scenario, submit_scenario, wait_for_scenario
+
+
+def find_scheduler(cluster):
+    return 3 if cluster.get_json("/v1/status")["coordinator"] == 4 else 4
+
+
+def start_distributed_scenario(api):
+    """Returns the path of a run that is in progress on every node."""
+    path = submit_scenario(api, horizon="36h", engine="time_warp", workers=5)
+    wait_until(lambda: api.cluster.get_json(path)["progress"] > 0)
+    return path
+
+
+def check_against_sequential_engine(api, scenario):
+    request = scenario["request"] | {"engine": "sequential"}
+    del request["workers"]
+    assert run_scenario(api, **request)["result"] == scenario["result"]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize("loses_scheduler", [False, True])
+def test_scenario_that_loses_nodes_has_the_same_result(
+    start_cluster, signal_number, loses_scheduler
+):
+    api = ApiClient(start_cluster("--forecast-horizon", "0s"))
+    nodes = [2, find_scheduler(api.cluster)] if loses_scheduler else [2]
+    path = start_distributed_scenario(api)
+    for node in nodes:
+        api.cluster.signal_node(node, signal_number)
+    scenario = wait_for_scenario(api, path)
+    assert scenario["execution"]["worker_count"] < 5
+    check_against_sequential_engine(api, scenario)
+    if signal_number == signal.SIGSTOP:
+        for node in nodes:
+            api.cluster.signal_node(node, signal.SIGCONT)
+        path = f"/v1/scenarios/{scenario['id']}"
+        wait_until(lambda: api.cluster.get_json("/v1/status")["healthy"])
+        assert api.get_json(path, node=nodes[-1])["result"] == scenario["result"]
+
+
+def test_records_survive_a_crash_of_all_nodes_and_two_lost_disks(start_cluster):
+    api = ApiClient(start_cluster("--forecast-horizon", "0s"))
+    finished = run_scenario(api, horizon="10m", replications=2)
+    path = start_distributed_scenario(api)
+    for node in range(5):
+        api.cluster.kill_node(node)
+    api.cluster.erase_node_disk(3)
+    api.cluster.erase_node_disk(4)
+    api.cluster.start()
+    for node in range(5):
+        assert api.get_json(f"/v1/scenarios/{finished['id']}", node=node) == finished
+    check_against_sequential_engine(api, wait_for_scenario(api, path))
+
+
+def test_distributed_forecast_is_recomputed_after_a_node_fails(start_cluster, tmp_path):
+    plant = tmp_path / "plant.json"
+    run_twinwarp("generate", "--objects", 12000, "--lps", 20, "--output", plant)
+    api = ApiClient(start_cluster("--forecast-horizon", "20m", plant=plant))
+    name = api.get_json("/v1/sensors")["sensors"][-1]["object"]
+
+    def read_future_state():
+        time = api.cluster.get_commit_point() + 600 * SECOND
+        query = {"consistency": "speculative", "at": time}
+        assert api.get_json(f"/v1/objects/{name}", **query)["state"]["name"] == name
+        return api.get_json("/v1/summary", **query)
+
+    before = read_future_state()
+    # The forecast prefers the nodes with the highest indexes.
+    api.cluster.kill_node(3)
+    wait_until(lambda: read_future_state()["commit_point"] > before["commit_point"])
+    parts = read_future_state()["parts"]
+    assert parts["entered"] == parts["present"] + parts["shipped"] + parts["scrapped"]
