@@ -45,8 +45,9 @@ void validate_arguments(const PholdArguments& arguments) {
        {std::pair("--remote", parameters.remote_probability),
         std::pair("--lookahead", arguments.lookahead_seconds),
         std::pair("--end", arguments.end_seconds)}) {
-    if (std::isnan(value))
+    if (std::isnan(value)) {
       throw CommandError(fmt::format("{}: nan is not a number", name));
+    }
   }
   if (std::uint64_t{parameters.object_count} * parameters.events_per_object >
       kMaxPendingEventCount) {

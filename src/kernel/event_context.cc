@@ -6,8 +6,9 @@
 namespace twinwarp {
 
 void EventContext::resize_state(std::size_t size) {
-  if (size > kMaxStateSize)
+  if (size > kMaxStateSize) {
     throw std::length_error("size exceeds kMaxStateSize");
+  }
   if (size == get_state_size()) return;
   if (log_ != nullptr) log_->save_size(*state_, kStateHeaderSize + size);
   state_->resize_bytes(kStateHeaderSize + size);

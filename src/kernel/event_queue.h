@@ -32,8 +32,7 @@ class EventQueue {
   [[gnu::always_inline]] void push_item(const Item& item,
                                         std::uint32_t object) {
     QueueEntry entry{item.time, 0, object};
-    if (free_slots_.empty()) [[unlikely]]
-      add_slot();
+    if (free_slots_.empty()) add_slot();
     entry.slot = free_slots_.back();
     free_slots_.pop_back();
     pool_[entry.slot] = item;

@@ -41,14 +41,15 @@ struct TimeWarpOptions {
   // Required in order to pass a CommitSink.
   bool records_history = false;
   // Cancels the outputs of an undone event at once, instead of waiting for its
-  // re-execution. This stops wrong events sooner, and suits a model in which a
-  // straggler changes nearly every later output. It is off because most
-  // stragglers of the plant change none. See journal/cancellation.md.
+  // re-execution. This stops wrong events sooner: turn it on for a model in
+  // which a straggler changes nearly every later output. It is off because on
+  // the plant it sends at least twice the anti-messages and is no faster. See
+  // journal/cancellation.md.
   bool cancels_aggressively = false;
   // Executes, undoes and re-executes every event, and aborts if a state or an
   // output differs. Finds writes that bypass modify_state, and nondeterminism.
-  // It is off because it is several times slower; turn it on to test a model.
-  // See journal/state-saving.md.
+  // It is off because it runs each handler three times; turn it on to test a
+  // model. See journal/state-saving.md.
   bool verifies_rollback = false;
 };
 

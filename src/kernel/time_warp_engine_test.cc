@@ -110,6 +110,17 @@ TEST_F(TwoWorkerTest, AntiMessageSparesReplacementWithEqualKey) {
   EXPECT_EQ(get_value(second_, 1, 1000), 1);
 }
 
+TEST_F(TwoWorkerTest, AntiMessageUndoesOriginalAndSparesReplacement) {
+  execute_reading(20, kSendState);
+  deliver_batches(first_, second_);
+  second_.run_events(1000, 1000);
+  for (Time time = 10; time < 13; ++time) execute_reading(time, kIncrement);
+  deliver_batches(first_, second_);
+
+  EXPECT_EQ(second_.run_events(1000, 1000), 1);
+  EXPECT_EQ(get_value(second_, 1, 1000), 3);
+}
+
 TEST_F(TwoWorkerTest, CancellingCauseCancelsHeldOutputsWithoutExecution) {
   execute_reading(20, kSendState);
   deliver_batches(first_, second_);
@@ -135,6 +146,15 @@ TEST_F(TwoWorkerTest, GvtCountsMessageInFlightAtItsSendTime) {
   EXPECT_EQ(run_wave(2), std::nullopt);
   second_.receive_batch(0, in_flight);
   EXPECT_EQ(run_wave(3), 120);
+}
+
+TEST_F(TwoWorkerTest, BarrierGvtCountsMessageOnceAtItsDueTime) {
+  execute_reading(20, kSendConstant);
+
+  EXPECT_EQ(first_.report_barrier_gvt(), 120);
+  deliver_batches(first_, second_);
+  EXPECT_EQ(first_.report_barrier_gvt(), kMaxTime);
+  EXPECT_EQ(second_.report_barrier_gvt(), 120);
 }
 
 TEST(TimeWarpEngineTest, StalledGvtKeepsMemoryWithinBudget) {
