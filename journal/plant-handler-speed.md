@@ -11,8 +11,8 @@ five files.
 ## Measurements
 
 Seconds, median (range) of three alternating runs on a busy machine, sequential engine, before
-the kernel prefetched anything for the model. Each row includes those above it. Identical
-binaries differed by up to 40% on the small plant and 35% on the large one.
+the kernel prefetched anything for the model. Each row includes those above it. Twelve
+earlier runs of one binary took 0.70-1.26 s on the small plant and 1.65-2.26 s on the large one.
 
 | Change | 3,000 objects, 15 h | 60,000 objects, 20 min |
 |---|---|---|

@@ -103,7 +103,7 @@ class RandomPlant {
         return Value::from_string(draw_text({"pass", "rework", "scrap", "?"}));
       case SensorKind::kFault:
       case SensorKind::kAnalog:
-        return Value::from_number(draw_index(5) / 4);
+        return Value::from_boolean(draw_index(5) == 4);
       case SensorKind::kRunning:
         return Value::from_boolean(draw_index(5) > 0);
       default:
