@@ -44,8 +44,22 @@ unless a sensor reports it first.
 after a few shops the twin has the right number of bodies everywhere but the wrong ones. A reader
 on one line in ten then pulls in the bodies that it sees, on top of those that the twin sends
 anyway, and doubles the flow on that line. This is a limit of the model, not a fixed bug: such a
-plant needs a reader after every merge, or none. Exchanging the identities of the two bodies would
-leave the flow alone, and is the next thing to try.
+plant needs readers nearly everywhere, or none behind its first split.
+
+Sending the displaced body to where the sighted one had been should keep the flow of each line. It
+was built (commit "Send a displaced body to where the sighted one was") and removed: it halves the
+error with sparse readers, which leaves it ten times that without readings, and it harms the example,
+whose discrepancies are in timing and not in identity. Location and error:
+
+| Readers | Displaced body moves on (kept) | Displaced body is exchanged |
+|---|---|---|
+| The example's two | 0.84, 2.8 | 0.72, 12.9 |
+| Generated, also on 2% of the stations | 0.11, 108 | 0.11, 47 |
+| On 10% | 0.18, 65 | 0.17, 36 |
+| On 66% | 0.61, 6.8 | 0.51, 1.4 |
+
+A full solution must tell the two kinds of discrepancy apart, and exchange a body even when the
+reader's object is empty.
 
 **Stale claims.** If the twin was a moment ahead, the body was already in a transfer. The claim
 caught it five minutes later and pulled it back to the reader.

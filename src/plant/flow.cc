@@ -240,7 +240,7 @@ void admit_part(Step& step, const Slot& arrival) {
       step.append_slot() = {.part = arrival.part,
                             .arrival_time = arrival.arrival_time,
                             .previous_object = arrival.previous_object};
-  slot.part.is_overdue = slot.part.is_sighted = false;
+  slot.part.is_overdue = false;
   ++step.get_core().admitted_count;
   begin_stay(step, slot);
   report_location(step, arrival.part.id, step.get_index());

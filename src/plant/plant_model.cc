@@ -57,7 +57,7 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kClaim:
     case MessageKind::kRelocatedPart:
     case MessageKind::kUnknownId:
-      return handle_relocation_message(step, event, message);
+      return handle_relocation_message(step, message);
     case MessageKind::kDivert:
     case MessageKind::kAttach:
     case MessageKind::kRelink:

@@ -93,9 +93,7 @@ struct ComponentRecord {
   Slot slot;
 };
 
-// A part that a sighting of another part displaced from this object. The key is
-// the object that the other part came from if the model has probably confused
-// the two, or else kNoObject.
+// A part that a sighting of another part displaced from this object.
 struct UnlocatedRecord {
   static constexpr std::uint16_t kKind = 10;
 

@@ -52,9 +52,7 @@ struct Part {
   std::uint32_t is_inspected : 1 = 0;
   std::uint32_t is_adopted : 1 = 0;
   std::uint32_t is_overdue : 1 = 0;
-  // Whether a sensor has seen it in its current object.
-  std::uint32_t is_sighted : 1 = 0;
-  std::uint32_t reserved : 3 = 0;
+  std::uint32_t reserved : 4 = 0;
   // The index in PlantDefinition::pools of its carrier.
   std::uint16_t carrier_pool = kNoIndex;
   std::uint8_t variant = 0;

@@ -70,18 +70,15 @@ std::optional<Slot> take_part(Step& step, const PartId& id) {
 }
 
 // Believes the sensor: if there is no free slot, the first part is displaced.
-void force_admission(Step& step, const Slot& arrival,
-                     ObjectIndex origin = kNoObject) {
+void force_admission(Step& step, const Slot& arrival) {
   const std::uint32_t part_count = step.get_core().part_count;
   if (step.get_object().type != ObjectType::kSource && part_count > 0 &&
       part_count >= step.get_parameters().capacity) {
     const Slot displaced = take_slot(step, 0);
-    step.append_record(UnlocatedRecord{displaced},
-                       displaced.part.is_sighted ? kNoObject : origin);
+    step.append_record(UnlocatedRecord{displaced});
     record_discrepancy(step, Discrepancy::kDisplaced, displaced.part.id);
   }
   admit_part(step, arrival);
-  step.modify_slot(step.get_core().part_count - 1).part.is_sighted = true;
 }
 
 void adopt_part(Step& step, const PartId& id) {
@@ -132,9 +129,7 @@ void handle_sighting(Step& step, const PartId& id) {
     return;
   }
   if (const auto position = find_position(state, id)) {
-    Part& part = step.modify_slot(*position).part;
-    part.is_overdue = false;
-    part.is_sighted = true;
+    step.modify_slot(*position).part.is_overdue = false;
   } else if (const auto slot = take_part(step, id)) {
     force_admission(step, *slot);
   } else {
@@ -178,8 +173,7 @@ void handle_directory_message(Step& step, const Event& event,
   if (record.claimant != kNoObject) send_claim(step, record);
 }
 
-void handle_relocation_message(Step& step, const Event& event,
-                               const Message& message) {
+void handle_relocation_message(Step& step, const Message& message) {
   const PartId& id = message.part.id;
   if (message.kind == MessageKind::kClaim) {
     if (message.number == step.get_index()) return;
@@ -189,12 +183,10 @@ void handle_relocation_message(Step& step, const Event& event,
           create_part_message(step, MessageKind::kRelocatedPart, *slot));
     }
   } else if (message.kind == MessageKind::kRelocatedPart) {
-    const Slot arrival = {.part = message.part,
-                          .arrival_time = step.get_time(),
-                          .previous_object = message.number};
-    if (message.flag) return admit_part(step, arrival);
     record_discrepancy(step, Discrepancy::kRelocated, id);
-    force_admission(step, arrival, event.sender);
+    force_admission(step, {.part = message.part,
+                           .arrival_time = step.get_time(),
+                           .previous_object = message.number});
   } else if (message.flag) {
     adopt_part(step, id);
   } else {
@@ -204,36 +196,22 @@ void handle_relocation_message(Step& step, const Event& event,
 
 bool restore_unlocated_part(Step& step) {
   const std::optional<Slot> slot =
-      take_part_record(step, step.get_view().search_records<UnlocatedRecord>(
-                                 [](auto, const auto&) { return true; }));
+      take_part_record(step, step.get_view().find_record<UnlocatedRecord>());
   if (slot) admit_part(step, *slot);
   return slot.has_value();
 }
 
 void release_unlocated_parts(Step& step) {
-  std::uint32_t target = 0;
-  while (true) {
-    ObjectIndex origin = kNoObject;
-    const std::optional<Slot> slot = take_part_record(
-        step, step.get_view().search_records<UnlocatedRecord>(
-                  [&](ObjectIndex key, const UnlocatedRecord&) {
-                    origin = key;
-                    return true;
-                  }));
+  for (std::uint32_t target = 0;; ++target) {
+    const std::optional<Slot> slot =
+        take_part_record(step, step.get_view().find_record<UnlocatedRecord>());
     if (!slot) return;
-    if (origin != kNoObject) {
-      Message message =
-          create_part_message(step, MessageKind::kRelocatedPart, *slot);
-      message.flag = true;
-      step.send_message(origin, 0, message);
-      continue;
-    }
     step.append_slot();
     for (std::uint32_t position = step.get_core().part_count - 1;
          position > target; --position) {
       step.modify_slot(position) = step.get_slot(position - 1);
     }
-    (step.modify_slot(target++) = *slot).stage = Stage::kFinished;
+    (step.modify_slot(target) = *slot).stage = Stage::kFinished;
   }
 }
 

@@ -36,8 +36,7 @@ void handle_directory_message(Step& step, const Event& event,
                               const Message& message);
 
 // Handles kClaim, kRelocatedPart and kUnknownId.
-void handle_relocation_message(Step& step, const Event& event,
-                               const Message& message);
+void handle_relocation_message(Step& step, const Message& message);
 
 // Moves one unlocated part back into this object. Returns whether there was
 // one.
