@@ -47,7 +47,11 @@ zero-delay limits, which fails the object, and a failed object loses the parts s
 Refusing such files would not cover a live change of capacity, so every 1,024th part of a
 burst now waits 1 ns.
 
-Afterwards 6,000 seeds passed the conservation and deadlock properties, and 1,200 the
+That delay turned a failure into a hang. A run of 6,000 seeds never ended, and did once files
+were refused in which a source without an interval reaches an inspection in zero time: a change
+can make that inspection scrap every part, 1,024 of them in each nanosecond.
+
+Afterwards 30,000 seeds passed the conservation and deadlock properties, and 6,000 the
 comparison of shuffled stragglers with the sequential digest. The suite runs 300 and 100.
 
 The example plant deadlocked for real when a what-if put a whole area on other breaks: its ovens

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "plant/plant_draft.h"
 
@@ -35,6 +36,10 @@ void check_zero_time_paths(PlantDraft& draft) {
       if (link.credit_mode == CreditMode::kComponent) continue;
       intakes[index] +=
           objects[link.peer].parameters.capacity + intakes[link.peer];
+    }
+    // A change or an alarm can make an inspection scrap every part.
+    if (object.type == ObjectType::kInspection) {
+      intakes[index] = std::numeric_limits<double>::infinity();
     }
     if (object.type == ObjectType::kSource &&
         intakes[index] > 2 * kMaxInstantCapacity) {

@@ -75,6 +75,15 @@ TEST(PlantFileTest, RejectsALoopThatTakesNoTime) {
               HasSubstr("no object takes time"));
 }
 
+TEST(PlantFileTest, RejectsASourceWhosePartsCanBeScrappedInZeroTime) {
+  EXPECT_THAT(get_error(format_plant_file(R"(
+      {"name":"in","type":"source","next":["check"]},
+      {"name":"check","type":"inspection","cycle_time":"0s","next":["weld"]},
+      {"name":"weld","type":"station","cycle_time":"1m","next":["out"]},
+      {"name":"out","type":"sink"})")),
+              HasSubstr(R"(object "in": interval: must be positive)"));
+}
+
 TEST(PlantFileTest, ListsEveryMistake) {
   EXPECT_EQ(validate_plant(format_plant_file(R"(
       {"name":"a","type":"buffer","capacity":-1,"next":["c"]},
