@@ -7,7 +7,7 @@ All figures are from an idle 32-core virtual machine at 2.6 GHz, which has no pe
 
 | Bound | Seconds for 8 h | Measured |
 |---|---|---|
-| Sequential, if everything were in cache: 105 ns an event, from a plant of 750 objects | 9.2 | 15.4 |
+| Sequential, if everything were in cache: 87 ns an event, from a plant of 750 objects | 7.6 | 15.4 |
 | 16 threads, each as fast as one Time Warp worker alone with 1/16 of the plant | 0.78 | |
 | The same, as 16 independent processes at once: the mean | 0.94-1.08 | |
 | The same: the slowest process | 1.25-1.33 | 1.56-1.62 |
