@@ -10,8 +10,6 @@ from harness.workers import Workers
 from local_cluster import wait_until
 from planners import Planners
 
-FAULT_DURATION = 60
-
 
 def _count_events(experiment: Experiment) -> list[float]:
     client = Client(experiment.cluster.endpoints)
@@ -27,10 +25,10 @@ def _observe_cascade(experiment: Experiment) -> dict[str, Any]:
     planners.submit_scenario()
     with Workers() as workers:
         workers.start_periodic(planners.poll_scenarios, 0.1)
-        commit = experiment.observe_commit(FAULT_DURATION)
+        commit = experiment.observe_commit(options.fault_seconds)
         after = _count_events(experiment)
         with contextlib.suppress(TimeoutError):
-            wait_until(lambda: not planners.pending, FAULT_DURATION)
+            wait_until(lambda: not planners.pending)
     committed, rolled_back = (b - a for a, b in zip(before, after))
     return {
         "commit": commit,

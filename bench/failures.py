@@ -42,6 +42,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--planners", type=int, default=2)
     parser.add_argument("--horizon", default="8h", help="of each what-if")
     parser.add_argument("--trials", type=int, default=21, help="for two-nodes")
+    parser.add_argument("--fault-seconds", type=int, default=60, help="for slow-*")
     parser.add_argument("--stall-seconds", type=int, default=600, help="for stall")
     parser.add_argument("--disk-mib", type=int, default=4096, help="of each node")
     return parser.parse_args()

@@ -9,12 +9,16 @@ from harness.markers import requires_virtual_devices
 from local_cluster import REPOSITORY
 
 
-def assert_promises_hold(directory, faults, *options):
+def run_checker(directory, faults, *options):
     command = [sys.executable, "-m", "checker", "--output", str(directory), *options]
     command += ["--duration=0", "--rate=300", "--ignore-lag", "--faults", *faults]
     result = subprocess.run(command, cwd=REPOSITORY / "tests", stdout=subprocess.PIPE)
     assert result.stdout, f"the checker exited with {result.returncode}"
-    report = json.loads(result.stdout)
+    return json.loads(result.stdout)
+
+
+def assert_promises_hold(directory, faults, *options):
+    report = run_checker(directory, faults, *options)
     assert report["violations"] == {}
     coverage = report["coverage"]
     assert set(coverage["faults"]) == set(faults)
@@ -30,3 +34,9 @@ def test_promises_hold_under_process_faults(tmp_path):
 @requires_virtual_devices
 def test_promises_hold_under_network_and_disk_faults(tmp_path):
     assert_promises_hold(tmp_path, DEVICE_FAULTS, "--seed=2", "--nodes=6")
+
+
+@requires_virtual_devices
+def test_detects_nodes_that_skip_fsync(tmp_path, monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", "libeatmydata.so.1")
+    assert "P2 outcomes" in run_checker(tmp_path, ["power-cut"])["violations"]
