@@ -98,6 +98,7 @@ class QueryBenchmark:
         for paths, path_count in ((object_paths, count), (other_paths, count // 50)):
             for name, draw_path in paths.items():
                 report[name] = self.measure_latency(draw_path, path_count)
+                print(name, report[name], file=sys.stderr)
         return report | self.measure_commands()
 
 
@@ -116,7 +117,6 @@ def main() -> None:
         for age in options.ages:
             time.sleep(max(0, age - (get_time() - benchmark.start_time) / SECOND))
             reports.append(benchmark.measure_reads(options.count))
-            print(json.dumps(reports[-1]), file=sys.stderr)
     print(json.dumps({"measurements": reports}))
 
 

@@ -121,3 +121,4 @@ def test_export_is_complete_if_a_few_of_many_lps_are_busy(start_cluster, tmp_pat
     times = [line["time"] for line in exported]
     assert times == sorted(times)
     assert sorted(line["value"] for line in exported) == list(range(len(readings)))
+    run_twinwarp("verify", "--url", cluster.url, "--from", start + 1000)

@@ -31,6 +31,7 @@ struct Attachment {
     add_object_routes(context);
     add_summary_routes(context);
     add_export_routes(context);
+    add_snapshot_routes(context);
     add_catalog_routes(context);
     add_kpi_routes(context);
     add_part_routes(context);

@@ -278,25 +278,6 @@ absl::Status get_readings(ApiContext& context, HttpRequest& request,
       });
 }
 
-absl::Status get_snapshot(ApiContext& context, HttpRequest& request,
-                          const Responder& responder) {
-  TWINWARP_ASSIGN_OR_RETURN(const TimeSelection selection,
-                            parse_time_selection(request));
-  TWINWARP_ASSIGN_OR_RETURN(
-      const auto lp,
-      parse_integer_parameter(request, "lp", 0,
-                              context.service.get_model().lp_count - 1));
-  if (!lp) return absl::InvalidArgumentError("query parameter lp is missing");
-  query_plant(
-      context, selection,
-      {.function = "snapshot", .lps = {static_cast<LpIndex>(*lp)}},
-      responder.on_result<PlantAnswer>([responder](PlantAnswer answer) {
-        responder.send_response({.content_type = "application/x-protobuf",
-                                 .body = std::move(answer.results.at(0))});
-      }));
-  return absl::OkStatus();
-}
-
 }  // namespace
 
 void add_export_routes(ApiContext& context) {
@@ -308,17 +289,6 @@ void add_export_routes(ApiContext& context) {
        .role = Role::kRead,
        .query_parameters = {"from", "to", "sensor", "object"},
        .handler = bind_context(context, get_readings)});
-
-  register_snapshot_function(
-      context, "snapshot",
-      [](const Snapshot& snapshot, std::string_view /*argument*/) {
-        return pack_snapshot(snapshot).SerializeAsString();
-      });
-  context.router.add_route({.method = "GET",
-                            .pattern = "/v1/snapshot",
-                            .role = Role::kRead,
-                            .query_parameters = {"lp", "at"},
-                            .handler = bind_context(context, get_snapshot)});
 }
 
 }  // namespace twinwarp

@@ -16,7 +16,7 @@ namespace {
 void query_committed(ApiContext& context, Time time, PlantQuery query,
                      Callback<PlantAnswer> done) {
   const auto reservation = context.queried_objects.reserve_amount(
-      query.lps.empty() ? context.plant.objects.size() : 0);
+      query.lps.size() == 1 ? 0 : context.plant.objects.size());
   if (!reservation) {
     return done(absl::UnavailableError(fmt::format(
         "the whole-plant queries in progress on this node exceed {} objects",

@@ -14,6 +14,7 @@ void add_kpi_routes(ApiContext& context);
 void add_object_routes(ApiContext& context);
 void add_part_routes(ApiContext& context);
 void add_refusal_routes(ApiContext& context);
+void add_snapshot_routes(ApiContext& context);
 void add_static_routes(Router& router);
 void add_status_routes(ApiContext& context);
 void add_summary_routes(ApiContext& context);

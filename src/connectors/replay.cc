@@ -30,10 +30,13 @@ absl::StatusOr<Time> parse_time_field(const nlohmann::json& object,
 absl::StatusOr<Snapshot> fetch_snapshot(HttpClient& client, LpIndex lp_count,
                                         Time time) {
   std::vector<Snapshot> parts;
-  for (LpIndex lp = 0; lp < lp_count; ++lp) {
+  constexpr LpIndex kLpsPerRequest = 64;
+  for (LpIndex lp = 0; lp < lp_count; lp += kLpsPerRequest) {
     TWINWARP_ASSIGN_OR_RETURN(
         const std::string body,
-        fetch_body(client, fmt::format("/v1/snapshot?lp={}&at={}", lp, time)));
+        fetch_body(client,
+                   fmt::format("/v1/snapshot?lp={}&lp_count={}&at={}", lp,
+                               std::min(kLpsPerRequest, lp_count - lp), time)));
     pb::Snapshot packed;
     if (!packed.ParseFromString(body)) {
       return absl::DataLossError(
