@@ -143,6 +143,13 @@ void ReplicatedStore::synchronize_indexes(StatusCallback done) {
   }
 }
 
+bool ReplicatedStore::is_finished(const std::string& id) const {
+  const auto missing = missing_records_.find(id);
+  return store_.contains_record(id, pb::ScenarioRecord::FAILED) ||
+         (missing != missing_records_.end() &&
+          missing->second.state != pb::ScenarioRecord::UNFINISHED);
+}
+
 std::vector<std::string> ReplicatedStore::list_unfinished_ids() const {
   std::vector<std::string> ids;
   for (const auto& [id, entry] : store_.get_index()) {

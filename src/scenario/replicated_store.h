@@ -35,6 +35,9 @@ class ReplicatedStore {
     return store_.get_index().contains(id) || missing_records_.contains(id);
   }
 
+  // Whether any known record of the scenario has a final state.
+  bool is_finished(const std::string& id) const;
+
   // Returns the scenarios that no known record shows as finished.
   std::vector<std::string> list_unfinished_ids() const;
 

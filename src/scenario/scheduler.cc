@@ -17,6 +17,7 @@ constexpr Duration kAdoptionInterval = 500 * kMillisecond;
 constexpr Duration kStartInterval = 100 * kMillisecond;
 // Bounds the time that a tick takes from the live twin.
 constexpr std::size_t kMaxStartsPerTick = 8;
+constexpr Duration kSynchronizationRetryDelay = 50 * kMillisecond;
 constexpr Duration kSuspicionDuration = 2 * kSecond;
 // Each of these holds its statistics in memory.
 constexpr std::size_t kMaxStartedReplicatedCount = 16;
@@ -44,8 +45,13 @@ Scheduler::Scheduler(ScenarioContext& context, ReplicatedStore& store,
       forecaster_(context, forecast_horizon) {}
 
 void Scheduler::tick() {
-  if (!is_synchronized_) return synchronize_store();
-  adopt_stored_scenarios();
+  detect_absence();
+  drop_superseded_entries();
+  if (is_synchronized()) {
+    adopt_stored_scenarios();
+  } else {
+    synchronize_store();
+  }
   suspect_nodes(forecaster_.tick());
   for (auto next = entries_.begin(); next != entries_.end();) {
     auto& [id, entry] = *next++;
@@ -73,10 +79,12 @@ Scheduler::TotalLoad Scheduler::measure_total_load() const {
 
 void Scheduler::handle_command(const pb::ScenarioCommand& command,
                                Callback<std::string> reply) {
-  if (!is_synchronized_) {
+  detect_absence();
+  if (!is_synchronized()) {
     return reply(absl::UnavailableError(
         "the scenario scheduler is waiting for the control nodes"));
   }
+  drop_superseded_entries();
   auto reply_with_record = serialize_reply<pb::ScenarioRecord>(reply);
   switch (command.command_case()) {
     case pb::ScenarioCommand::kSubmit:
@@ -188,12 +196,35 @@ pb::ScenarioRecord Scheduler::copy_visible_record(
   return record;
 }
 
+// While this node was paused or cut off, another scheduler may have finished
+// its scenarios.
+void Scheduler::detect_absence() {
+  const Time now = context_.get_monotonic_time();
+  const bool was_paused =
+      now - std::exchange(last_presence_time_, now) >
+      context_.twin.get_genesis().settings().failure_timeout();
+  if (was_paused || !context_.twin.get_statistics().is_ready)
+    last_absence_time_ = now;
+}
+
+void Scheduler::drop_superseded_entries() {
+  std::erase_if(entries_, [this](const auto& entry) {
+    return !entry.second.job->is_finished() && store_.is_finished(entry.first);
+  });
+}
+
 void Scheduler::synchronize_store() {
-  if (std::exchange(is_synchronizing_, true)) return;
+  const Time now = context_.get_monotonic_time();
+  if (now < next_synchronization_time_ ||
+      !context_.twin.get_statistics().is_ready) {
+    return;
+  }
+  next_synchronization_time_ = kMaxTime;
   store_.synchronize_indexes(
-      lifetime_.guard_callback([this](const absl::Status& status) {
-        is_synchronizing_ = false;
-        is_synchronized_ = status.ok();
+      lifetime_.guard_callback([this, now](const absl::Status& status) {
+        next_synchronization_time_ =
+            context_.get_monotonic_time() + kSynchronizationRetryDelay;
+        if (status.ok()) last_synchronization_time_ = now;
       }));
 }
 

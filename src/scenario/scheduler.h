@@ -65,6 +65,11 @@ class Scheduler {
   static pb::ScenarioRecord copy_visible_record(
       const Entry& entry, pb::ScenarioRead::Detail detail);
 
+  bool is_synchronized() const {
+    return last_synchronization_time_ >= last_absence_time_;
+  }
+  void detect_absence();
+  void drop_superseded_entries();
   void synchronize_store();
   void adopt_stored_scenarios();
   Entry& add_entry(const pb::ScenarioRequest& request);
@@ -84,8 +89,11 @@ class Scheduler {
   // The time until which each node gets no new run.
   std::map<NodeIndex, Time> suspicion_end_times_;
   std::uint64_t start_count_ = 0;
-  bool is_synchronizing_ = false;
-  bool is_synchronized_ = false;
+  // When the last successful synchronization started.
+  Time last_synchronization_time_ = kMinTime;
+  Time next_synchronization_time_ = 0;
+  Time last_absence_time_ = 0;
+  Time last_presence_time_ = 0;
   Time next_adoption_time_ = 0;
   Time last_start_time_ = 0;
   TotalLoad last_total_load_;
