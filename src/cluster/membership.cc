@@ -346,11 +346,11 @@ void Membership::evict_broken_links(bool is_blocked) {
     }
     degrees.erase(context_.get_index());
     // The last choice may have the only copy of an LP, so a blocked cluster
-    // tries the other end.
+    // tries the other end. An impaired node is the smaller loss.
     const auto get_priority = [&](const auto& entry) {
       const auto& [candidate, degree] = entry;
       return std::tuple(is_blocked ? -nodes_[candidate].absent_since : 0,
-                        degree, candidate);
+                        is_impaired(nodes_[candidate]), degree, candidate);
     };
     const NodeIndex index =
         std::ranges::max_element(degrees, {}, get_priority)->first;
