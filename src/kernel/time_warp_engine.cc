@@ -8,6 +8,10 @@
 namespace twinwarp {
 namespace {
 
+// A received event of at least this zero-delay depth waits for the next GVT
+// report.
+constexpr std::uint32_t kDeferredDepth = 128;
+
 // Set in the serial numbers that a receiver gives to readings and to the events
 // of its snapshot, to keep them apart from those that senders give.
 constexpr std::uint64_t kExternalSerialFlag = std::uint64_t{1} << 63;
@@ -101,6 +105,26 @@ std::size_t TimeWarpEngine::Implementation::run_events(
   return statistics_.executed_count - initial_count;
 }
 
+// A wrong zero-delay chain can circle a loop of workers up to
+// kMaxZeroDelayDepth, with its anti-messages behind it in the same batches.
+// They catch up only if the chain waits.
+inline void TimeWarpEngine::Implementation::receive_transmission(
+    const Transmission& transmission) {
+  if (transmission.depth < kDeferredDepth) [[likely]] {
+    return enqueue_transmission(transmission,
+                                get_local_index(transmission.receiver));
+  }
+  deferred_events_.push_back(transmission);
+  if (options_.records_history) history_.add_transmission(transmission);
+}
+
+void TimeWarpEngine::Implementation::release_deferred_events() {
+  for (const Transmission& event : deferred_events_) {
+    queue_.push_item(event, get_local_index(event.receiver));
+  }
+  deferred_events_.clear();
+}
+
 std::size_t TimeWarpEngine::Implementation::get_memory_bytes() const {
   return log_.get_memory_bytes() + queue_.get_memory_bytes() +
          exchange_.get_unsent_bytes() + history_.get_memory_bytes() +
@@ -130,8 +154,7 @@ void TimeWarpEngine::receive_batch(WorkerIndex /*sender*/,
   BatchContents::visit_messages<Transmission>(
       contents.transmissions, [&](const Transmission& transmission) {
         TWINWARP_CHECK(transmission.send_time > engine.committed_time_);
-        engine.enqueue_transmission(
-            transmission, engine.get_local_index(transmission.receiver));
+        engine.receive_transmission(transmission);
       });
   // Queuing executes nothing, so the anti-messages still take effect first.
   BatchContents::visit_messages<AntiMessage>(
@@ -158,12 +181,14 @@ void TimeWarpEngine::flush_batch_views(
 }
 
 GvtReport TimeWarpEngine::report_gvt(std::uint64_t wave) {
+  implementation_->release_deferred_events();
   const QueueEntry* first = implementation_->find_first_uncancelled();
   return implementation_->exchange_.report_gvt(
       wave, first == nullptr ? kMaxTime : first->time);
 }
 
 Time TimeWarpEngine::report_barrier_gvt() {
+  implementation_->release_deferred_events();
   const QueueEntry* first = implementation_->find_first_uncancelled();
   return std::min(first == nullptr ? kMaxTime : first->time,
                   implementation_->exchange_.take_minimum_due_time());

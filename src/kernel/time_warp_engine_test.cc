@@ -262,5 +262,34 @@ TEST(TimeWarpEngineDeathTest, VerificationDetectsWriteThatBypassesLog) {
   EXPECT_DEATH(engine.run_events(1, 1), "undo_restored_state");
 }
 
+TEST(TimeWarpEngineTest, AntiMessagesCatchUpWithAnEndlessZeroDelayChain) {
+  // Unless it was incremented, object 0 starts a chain that never ends.
+  const FunctionModel model([](const Event& event, EventContext& context) {
+    if (event.is_reading() && event.index == kIncrement) {
+      ++context.modify_state<std::int64_t>();
+    } else if (!event.is_reading() || context.read_state<std::int64_t>() == 0) {
+      context.send_event(1 - context.get_object(), 0, {});
+    }
+  });
+  TimeWarpEngine first = create_engine(model, {0, 1}, 0);
+  TimeWarpEngine second = create_engine(model, {0, 1}, 1);
+  first.add_reading({.time = 20, .sensor = 0, .sequence = kSendConstant});
+
+  GvtReport report;
+  for (std::uint64_t wave = 1; wave <= 200; ++wave) {
+    if (wave == 10) {
+      first.add_reading({.time = 10, .sensor = 0, .sequence = kIncrement});
+    }
+    first.run_events(kHour, 1000);
+    deliver_batches(first, second);
+    report = first.report_gvt(wave);
+    second.run_events(kHour, 1000);
+    deliver_batches(second, first);
+    report.merge(second.report_gvt(wave));
+  }
+
+  EXPECT_EQ(report.get_gvt(), kMaxTime);
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -54,6 +54,8 @@ class TimeWarpEngine::Implementation {
                                    std::uint32_t index, RecordLink& link);
   void send_output(const Event& event, std::uint32_t sender_index,
                    Transmission& output);
+  void receive_transmission(const Transmission& transmission);
+  void release_deferred_events();
   std::size_t get_memory_bytes() const;
 
   // time_warp_rollback.cc
@@ -93,13 +95,15 @@ class TimeWarpEngine::Implementation {
 
   // Never iterated, because its order differs between processes.
   absl::flat_hash_map<TransmissionId, Annotation> annotations_;
-  // The number of cancelled events that are still in queue_.
+  // The number of cancelled events that are not yet dequeued.
   std::size_t cancelled_count_ = 0;
   // To local objects. Empty between calls of the interface.
   std::vector<AntiMessage> anti_messages_;
   // Scratch space for ObjectTimeline::rewind_state.
   std::vector<ExecutionRecord*> undone_;
   EventQueue<Transmission> queue_;
+  // Received, and queued at the next GVT report.
+  std::vector<Transmission> deferred_events_;
 };
 
 inline void TimeWarpEngine::Implementation::enqueue_transmission(

@@ -9,7 +9,6 @@ namespace {
 
 // How many steps the horizon may be ahead of GVT.
 constexpr Duration kMaxStepsPastGvt = 4;
-constexpr std::uint64_t kPauseInterval = 16;
 
 }  // namespace
 
@@ -24,7 +23,6 @@ RoundPacer::RoundPacer(const PacingOptions& options, Time start_time,
 }
 
 void RoundPacer::record_round(const RoundReport& report) {
-  stalled_round_count_ = report.gvt > gvt_ ? 0 : stalled_round_count_ + 1;
   gvt_ = std::max(gvt_, report.gvt);
   const double event_headroom =
       static_cast<double>(options_.round_event_count) /
@@ -43,15 +41,6 @@ void RoundPacer::record_round(const RoundReport& report) {
       step_ * std::clamp(std::min(event_headroom, rollback_headroom), 0.7, 2.0),
       1.0, static_cast<double>(options_.max_step));
   advance_horizon();
-}
-
-// A wrong zero-delay chain can circle a loop of objects, with its anti-messages
-// behind it at the same one hop per round. They catch up only in rounds that
-// execute nothing.
-Time RoundPacer::get_horizon() const {
-  const bool is_paused =
-      stalled_round_count_ % kPauseInterval == kPauseInterval - 1;
-  return is_paused ? gvt_ - 1 : horizon_;
 }
 
 void RoundPacer::advance_horizon() {

@@ -32,7 +32,7 @@ class RoundPacer {
   void record_round(const RoundReport& report);
 
   Time get_gvt() const { return gvt_; }
-  Time get_horizon() const;
+  Time get_horizon() const { return horizon_; }
 
  private:
   void advance_horizon();
@@ -42,8 +42,6 @@ class RoundPacer {
   double step_;
   bool has_rolled_back_ = false;
   Time gvt_;
-  // The rounds since GVT last advanced.
-  std::uint64_t stalled_round_count_ = 0;
   Time horizon_;
 };
 
