@@ -4,3 +4,18 @@ set_target_properties(twinwarp_simulator_main PROPERTIES
                       OUTPUT_NAME twinwarp_simulator)
 target_link_libraries(twinwarp_simulator_main PRIVATE
                       CLI11::CLI11 twinwarp_simulator)
+
+if(TWINWARP_BUILD_TESTS)
+  # 2,000 fixed seeds, in groups so that CTest runs them in parallel.
+  set(group_size 100)
+  if(TWINWARP_SANITIZE)
+    set(group_size 10)
+  endif()
+  foreach(first_seed RANGE 0 1900 100)
+    add_test(NAME simulator.seeds_from_${first_seed}
+             COMMAND twinwarp_simulator_main --seed ${first_seed}
+                     --count ${group_size})
+    set_tests_properties(simulator.seeds_from_${first_seed}
+                         PROPERTIES LABELS simulator)
+  endforeach()
+endif()

@@ -1,0 +1,35 @@
+#include "simulator/simulation.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace twinwarp::simulator {
+namespace {
+
+constexpr std::uint64_t kSeedCount = 20;
+
+TEST(SimulationTest, SeedDeterminesEveryMessage) {
+  std::set<std::uint64_t> fingerprints;
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    const std::uint64_t fingerprint =
+        run_simulation({.seed = seed}).fingerprint;
+    EXPECT_EQ(run_simulation({.seed = seed}).fingerprint, fingerprint)
+        << "seed=" << seed;
+    fingerprints.insert(fingerprint);
+  }
+  EXPECT_EQ(fingerprints.size(), kSeedCount);
+}
+
+// From 12 nodes the tree of directives has interior nodes.
+TEST(SimulationTest, FortyNodesRollBackAcrossNodesAndKeepThePromises) {
+  const SimulationReport report = run_simulation({.node_count = 40});
+
+  EXPECT_GT(report.fault_count, 0U);
+  EXPECT_GT(report.reading_count, 0U);
+  EXPECT_GT(report.rolled_back_count, 0U);
+  EXPECT_GT(report.remote_anti_message_count, 0U);
+}
+
+}  // namespace
+}  // namespace twinwarp::simulator
