@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import signal
 import socket
 import ssl
@@ -25,10 +26,7 @@ class Deployment:
             "plant": str(plant),
             "credentials": "credentials",
             "data_dir": "node-{index}",
-            "nodes": [
-                {"address": self.reserve_address(), "url": self.reserve_url()}
-                for _ in range(5)
-            ],
+            "nodes": [self.reserve_node() for _ in range(5)],
         }
         self.urls = [node["url"] for node in self.config["nodes"]]
         self.config_file.write_text(json.dumps(self.config))
@@ -41,8 +39,16 @@ class Deployment:
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         return f"127.0.0.1:{reservation.getsockname()[1]}"
 
-    def reserve_url(self):
-        return "https://" + self.reserve_address()
+    def reserve_node(self):
+        url = "https://" + self.reserve_address()
+        return {"address": self.reserve_address(), "url": url}
+
+    def get_client_options(self, index, token_name):
+        return (
+            *("--url", self.config["nodes"][index]["url"]),
+            *("--token", self.read_token(token_name)),
+            *("--ca-file", self.credentials / "ca.pem"),
+        )
 
     def start_node(self, index, config_file):
         log = self.cleanup.enter_context(open(f"{config_file}.{index}.log", "w"))
@@ -79,11 +85,7 @@ def deployment(tmp_path_factory, generated_plant):
 
 
 def test_cluster_commits_over_tls_and_is_created_once(deployment):
-    result = run_twinwarp_json(
-        "verify",
-        *("--url", deployment.urls[3], "--token", deployment.read_token("read")),
-        *("--ca-file", deployment.credentials / "ca.pem"),
-    )
+    result = run_twinwarp_json("verify", *deployment.get_client_options(3, "read"))
     assert result["cluster_digest"] == result["replay_digest"]
     repeated = deployment.run_command("cluster", "init", check=False)
     assert repeated.returncode == 1
@@ -126,6 +128,29 @@ def test_peer_port_requires_a_client_certificate(deployment):
             with context.wrap_socket(connection, server_hostname=host) as stream:
                 stream.sendall(bytes(4))  # An empty hello, which has a reply.
                 stream.recv(1)
+
+
+def test_nodes_join_at_addresses_that_the_others_do_not_list(deployment, monkeypatch):
+    # A relative path in a client's variable must not affect other commands.
+    monkeypatch.setenv("TWINWARP_CA_FILE", "missing.pem")
+    deployment.processes[2].kill()
+    deployment.processes[2].wait()
+    shutil.rmtree(deployment.config_file.parent / "node-2")
+    nodes = deployment.config["nodes"]
+    nodes[2] = deployment.reserve_node()
+    nodes.append(deployment.reserve_node())
+    deployment.config_file.write_text(json.dumps(deployment.config))
+    deployment.run_command("credentials", "create")
+    for index in (2, 5):
+        deployment.start_node(index, deployment.config_file)
+
+    def list_active_urls():
+        status = run_twinwarp_json("status", *deployment.get_client_options(0, "read"))
+        return [node["url"] for node in status["nodes"] if node["state"] == "active"]
+
+    wait_until(lambda: list_active_urls() == [node["url"] for node in nodes])
+    run_twinwarp("cluster", "wait", *deployment.get_client_options(2, "read"))
+    run_twinwarp("verify", *deployment.get_client_options(5, "read"))
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,13 @@ import json
 import signal
 import subprocess
 
-from local_cluster import BINARY, parse_time, run_twinwarp, run_twinwarp_json
+from local_cluster import (
+    BINARY,
+    parse_time,
+    run_twinwarp,
+    run_twinwarp_json,
+    wait_until,
+)
 
 
 def list_replica_holders(cluster):
@@ -43,3 +49,16 @@ def test_node_changes_under_load_lose_no_reading(start_cluster):
     assert result["cluster_digest"] == result["replay_digest"]
     assert result["reading_count"] == report["acknowledged"] > 0
     assert cluster.get_json(early, 5) == expected
+
+
+def test_removed_node_does_not_block_maintenance(start_cluster):
+    cluster = start_cluster(node_count=7)
+    run_twinwarp("cluster", "drain", "--url", cluster.url, "--node", 5)
+    cluster.kill_node(5)
+    wait_until(lambda: cluster.get_json("/v1/status")["nodes"][5]["state"] == "evicted")
+    run_twinwarp("cluster", "wait", "--url", cluster.url)
+
+    cluster.kill_node(6)
+    wait_until(lambda: cluster.get_json("/v1/status")["nodes"][6]["state"] == "evicted")
+    command = ("cluster", "wait", "--url", cluster.url, "--timeout", "0s")
+    assert run_twinwarp(*command, check=False).returncode == 1

@@ -31,6 +31,8 @@ json describe_nodes(const pb::ClusterStatus& status) {
     node["address"] = member.address();
     node["voter"] = std::count(status.voters().begin(), status.voters().end(),
                                member.index()) > 0;
+    node["drained"] =
+        std::ranges::count(status.drained_nodes(), member.index()) > 0;
     node["primary_count"] = primary_counts[member.index()];
     node["replica_count"] = replica_counts[member.index()];
   }

@@ -26,8 +26,8 @@ inline void add_credential_options(CLI::App& command, std::string& token,
   command
       .add_option("--ca-file", ca_file,
                   "PEM file of the cluster's certificate authority")
-      ->envname("TWINWARP_CA_FILE")
-      ->check(CLI::ExistingFile);
+      // No check here: CLI11 would apply it to the variable in every command.
+      ->envname("TWINWARP_CA_FILE");
 }
 
 // Adds --url and the credential options, which store into `options`.

@@ -133,6 +133,7 @@ pb::ClusterStatus Coordinator::get_status() const {
   status.set_eviction_count(membership_.get_eviction_count());
   const std::vector<NodeIndex> voters = proposer_.get_responsive_voters();
   status.mutable_voters()->Assign(voters.begin(), voters.end());
+  *status.mutable_drained_nodes() = proposer_.get_state().drained_nodes();
   for (pb::SourceStatus& source : sources_.get_statuses(status.now())) {
     *status.add_sources() = std::move(source);
   }

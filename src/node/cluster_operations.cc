@@ -40,7 +40,7 @@ absl::StatusOr<json> fetch_repaired_status(HttpClient& client) {
 absl::Status check_full_redundancy(HttpClient& client) {
   TWINWARP_ASSIGN_OR_RETURN(const json status, fetch_repaired_status(client));
   for (const json& node : status.at("nodes")) {
-    if (node.at("state") == "evicted") {
+    if (node.at("state") == "evicted" && node.at("drained") != true) {
       return absl::UnavailableError(
           fmt::format("node {} is evicted", node.at("index").dump()));
     }

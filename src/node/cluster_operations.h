@@ -32,8 +32,8 @@ absl::Status initialize_cluster(const ClusterConfig& config, Duration timeout);
 
 absl::Status wait_for_commit_advance(HttpClient& client, Duration timeout);
 
-// Waits until one more node may be stopped: no node is evicted, every control
-// node votes, and all history has its copies.
+// Waits until one more node may be stopped: only drained nodes are evicted,
+// every control node votes, and all history has its copies.
 absl::Status wait_for_full_redundancy(HttpClient& client, Duration timeout);
 
 // Drains `node` and waits until it holds no LP, or lets it take LPs again.
