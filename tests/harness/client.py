@@ -3,6 +3,8 @@
 import http.client
 import json
 import re
+import select
+import socket
 import ssl
 import time
 from collections import defaultdict
@@ -149,6 +151,14 @@ class Client:
                 self._connections[node] = http.client.HTTPConnection(url.netloc)
         connection = self._connections[node]
         connection.timeout = timeout
+        if connection.sock and _is_closed_by_server(connection.sock):
+            connection.close()
         if connection.sock:
             connection.sock.settimeout(timeout)
         return connection
+
+
+def _is_closed_by_server(idle_socket: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(idle_socket, select.POLLIN)
+    return bool(poller.poll(0))
