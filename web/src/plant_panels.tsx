@@ -84,10 +84,14 @@ export function KpiPanel(props: {
             rows={STATUSES.filter(({ name }) => `${name}_share` in KPIS).map(
               ({ name, color }) => [
                 <StatusLabel name={name} />,
-                <progress
-                  value={kpis[`${name}_share`] ?? 0}
-                  style={{ accentColor: color }}
-                />,
+                <div class="share-bar">
+                  <div
+                    style={{
+                      width: `${100 * (kpis[`${name}_share`] ?? 0)}%`,
+                      background: color,
+                    }}
+                  />
+                </div>,
                 formatKpi(`${name}_share`, kpis[`${name}_share`]),
               ],
             )}
