@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <memory>
-#include <ranges>
 
 #include "cluster/settings.h"
 #include "scenario/messages.h"
@@ -164,9 +163,10 @@ std::vector<std::string> ReplicatedStore::list_unfinished_ids() const {
 pb::ScenarioRecords ReplicatedStore::list_records(std::size_t limit) {
   pb::ScenarioRecords list;
   pb::ScenarioRead read;
-  for (const auto& [id, entry] :
-       store_.get_index() | std::views::reverse | std::views::take(limit)) {
-    read.set_id(id);
+  const ScenarioStore::Index& index = store_.get_index();
+  for (auto entry = index.rbegin(); entry != index.rend() && limit > 0;
+       ++entry, --limit) {
+    read.set_id(entry->first);
     *list.add_records() = store_.read_record(read).value();
   }
   return list;
