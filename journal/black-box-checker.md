@@ -1,0 +1,60 @@
+# The black-box checker
+
+## Problem
+
+The simulator runs the protocol on a simulated network and disk. It cannot show that
+RocksDB really syncs, that the HTTP layer reports what the protocol decided, or what
+the real clients do when a node is slow. Something had to test P1-P5 on processes,
+from outside, and without trusting the product's own `verify` alone.
+
+## Design
+
+Clients record every request and response with start and end times; a separate pass
+checks the record. No general linearizability search is needed: the commit point is
+one monotonic value and each reading has a unique identity, so every check is a scan.
+
+Faults are real ones. Each node gets an ext4 loop device and a group ID in a private
+namespace. A power cut is the ext4 shutdown ioctl without a log flush, because
+`SIGKILL` keeps the page cache and so tests no `fsync`. nftables matches connections
+by group ID, which gives one-way partitions on loopback. A TUN device gives delay.
+
+## Can it fail?
+
+- Each check has a doctored record that it must reject.
+- With `fsync` disabled by libeatmydata, one power cut gave 1,220 lost or altered
+  acknowledgements, 24 changed answers and 4 commit reads that went backward. That
+  run is now a test.
+- One check could not fail at first. "Lag under 2 s while healthy" used the status
+  field `healthy`, and the coordinator clears that field when the lag passes 2 s. The
+  check now derives health from the injected faults, the epoch and the sources.
+
+## What it found
+
+No run has shown a wrong, lost or changed committed answer. What it found was
+readings refused, and time lost, through the cluster's own fault.
+
+| Finding | Evidence | Cause |
+|---|---|---|
+| Full disks made retrying sources late | 738,000 readings refused when the test machine's disk really filled; 1.25 of 2.5 million in the reproduction | Writes got 503 while commit rounds still ran, so `max_hold` expired. Afterwards: 0.05% refused, the normal rate. |
+| Overload did the same | 27% refused at 330,000 readings/s, 0.07% at 300,000 | The same path, at the memory limit. I blamed client retries; backing off changed nothing. |
+| A slow node kept its LPs | Lag of 1-3 s for all 60 s of the fault | Slowness was judged against the watermarks, which the slow node itself held back. Afterwards: under 2 s after 2.5 s. |
+| All five healthy nodes were evicted when three control nodes resumed | 37 s of catch-up on three nodes | A review with many absent nodes did not wait for them. |
+| Healthy nodes were relieved one after another | 75 epochs in 21 trials and a 9.5 s stall, at load average 55-77 on 32 cores | Each failover made the next node look slow. |
+
+The first full-disk benchmark missed the first finding: it freed the disks after the
+first 503, about 2 s in. A fault must outlast every timeout that it could trip. The
+fault `all-disks-full` now lasts longer than `max_hold`.
+
+## Mistakes in the harness
+
+- The holding writers had a fixed timeout of 300 ms. Next to a slow node, responses
+  took 200-300 ms, and the writers' retries held the commit point back. The timeout
+  now follows the last latency. The lag stayed at 1-3 s after that, which is how I
+  knew that the slow-node finding was the cluster's.
+- A planner's connection idled past the server's 2 minutes, and 14 of 61 what-ifs
+  were counted as failed. The client now reconnects.
+- Exporting all readings does not scale: 30,000/s is about 180 MB of JSON a minute.
+  On a large plant the checker writes to and exports 2,000 sampled objects, and takes
+  the count of all readings from `verify`. A 30 s record is then about 3 MB.
+- Timings on a shared machine are useless for recovery targets. The worst failover
+  stall was 1.27 s at load average 20-47 and 2.63 s at 55-77.
