@@ -67,3 +67,12 @@ shared AMD EPYC machine, before the changes to the handshake. The ranges cover t
 A message costs its system calls, not its bytes, so the frames that one pass of the
 event loop produces for a peer leave in one write. The cost of a connection is the
 subject of [transport-security.md](transport-security.md).
+
+## A node that moves
+
+A replacement machine may have another address than the other nodes' configuration
+files. The first version learned addresses from hellos, and from an epoch's members
+only for indexes that the file did not list. That passed on six nodes, where every
+pair connects. On 14 nodes, a peer that had to connect first used the old address,
+and the moved node was evicted again in every epoch that it joined. Now each epoch
+teaches the addresses of its participants, and the newest is tried first.

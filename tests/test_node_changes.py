@@ -2,6 +2,7 @@
 
 import json
 import signal
+import socket
 import subprocess
 
 from local_cluster import (
@@ -16,6 +17,13 @@ from local_cluster import (
 def list_replica_holders(cluster):
     lps = cluster.get_json("/v1/status")["lps"]
     return {node for lp in lps for node in lp["replicas"]}
+
+
+def kill_and_evict(cluster, index):
+    cluster.kill_node(index)
+    wait_until(
+        lambda: cluster.get_json("/v1/status")["nodes"][index]["state"] == "evicted"
+    )
 
 
 def test_node_changes_under_load_lose_no_reading(start_cluster):
@@ -54,11 +62,23 @@ def test_node_changes_under_load_lose_no_reading(start_cluster):
 def test_removed_node_does_not_block_maintenance(start_cluster):
     cluster = start_cluster(node_count=7)
     run_twinwarp("cluster", "drain", "--url", cluster.url, "--node", 5)
-    cluster.kill_node(5)
-    wait_until(lambda: cluster.get_json("/v1/status")["nodes"][5]["state"] == "evicted")
+    kill_and_evict(cluster, 5)
     run_twinwarp("cluster", "wait", "--url", cluster.url)
 
-    cluster.kill_node(6)
-    wait_until(lambda: cluster.get_json("/v1/status")["nodes"][6]["state"] == "evicted")
+    kill_and_evict(cluster, 6)
     command = ("cluster", "wait", "--url", cluster.url, "--timeout", "0s")
     assert run_twinwarp(*command, check=False).returncode == 1
+
+
+def test_node_rejoins_at_another_port_while_the_others_run(start_cluster):
+    cluster = start_cluster(node_count=10)
+    old_port = cluster.nodes[7]["peer_port"]
+    kill_and_evict(cluster, 7)
+    with socket.socket() as blocker:
+        blocker.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        blocker.bind(("127.0.0.1", old_port))
+        blocker.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
+        cluster.start_node(7)
+        assert cluster.nodes[7]["peer_port"] != old_port
+        run_twinwarp("cluster", "wait", "--url", cluster.url, "--timeout", "1m")
+    assert 7 in list_replica_holders(cluster)

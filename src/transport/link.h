@@ -29,6 +29,9 @@ class Link : private Connection::Handler {
   bool adopt_connection(const std::shared_ptr<Connection>& connection,
                         const pb::LinkHello& hello);
 
+  // Makes the next attempt use the first address.
+  void restart_address_rotation() { address_index_ = 0; }
+
   // Drops the connection and the queue without notifying the handler.
   void reset();
   // Like reset, and notifies the handler later if a message may be lost. Until

@@ -39,7 +39,7 @@ class Network {
   virtual void send_message(NodeIndex receiver, Lane lane,
                             std::string message) = 0;
 
-  // Sets the "host:port" of a node that the configuration does not list.
+  // Sets the "host:port" of a node that was added or has moved.
   virtual void set_address(NodeIndex peer, const std::string& address) = 0;
 
   // Closes the connections with `peer` and drops their queues, without calling

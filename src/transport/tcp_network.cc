@@ -83,9 +83,12 @@ class AsioNetwork : public TcpNetwork {
     if (!parsed.ok()) return;
     std::vector<HostPort>& addresses = peers_[peer].addresses;
     if (std::count(addresses.begin(), addresses.end(), *parsed) != 0) return;
-    // The configured address and the two latest announcements are kept.
+    // The two latest announcements are kept, in front of the configured one.
     if (addresses.size() == 3) addresses.erase(addresses.begin() + 1);
-    addresses.push_back(*parsed);
+    addresses.insert(addresses.begin(), *parsed);
+    for (const auto& link : peers_[peer].links) {
+      if (link) link->restart_address_rotation();
+    }
   }
 
   void reset_link(NodeIndex peer) override {

@@ -133,7 +133,10 @@ bool Participant::start_epoch(pb::Directive& directive) {
     return false;
   }
   for (const pb::Member& member : next.members()) {
-    context_.learn_address(member);
+    // A replacement may have another address than this node's configuration.
+    if (member.state() != pb::Member::EVICTED) {
+      context_.network.set_address(member.index(), member.address());
+    }
   }
   epoch_ = std::make_unique<Epoch>(context_, state_, std::move(directive),
                                    statistics_);
