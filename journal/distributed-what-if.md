@@ -72,6 +72,3 @@ the packets.
 rollbacks. It oscillated, undid 26 million events to commit 24 million, and took 6.8-7.4 s against 0.52-0.56 s for the
 asynchronous version. With at most 5% growth for each round and a target of 1% undone, alternating runs on a busy
 server took 0.70, 1.10 and 1.06 s against 0.76, 1.02 and 1.08 s.
-
-Lockstep also let a wrong zero-delay chain circle a loop with its anti-messages one lap behind, so every 16th round
-without GVT progress executes nothing.

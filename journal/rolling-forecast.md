@@ -17,7 +17,7 @@ plant. A read on five local nodes takes 0.1 to 1.9 s. On one node of a busy serv
 over the limit of 10 s; we left that, since one node is for development.
 
 **Wrong guess.** We first gave the forecast three workers, expecting 15 s. On one-core machines under load it was
-67 s old when we looked, because the three were the busiest nodes and the snapshots still undid events. It now gets one
+67 s old when we looked, probably because the three were the busiest nodes and the snapshots still undid events. It now gets one
 worker for each 6,000 objects, at most half of the cluster, and may share any node, so that long what-ifs cannot delay
 it. The next one starts 50 s after the last, less twice the time that the last one took. On five local nodes of a busy
 server, the greatest age in 70 s of samples was 41 s.

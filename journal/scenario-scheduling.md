@@ -29,7 +29,8 @@ and so does the live load. The first rule preferred the highest indexes, to spar
 to be among the busiest.
 
 Workers now report their time for each event. The scheduler sorts nodes by that and takes the prefix that minimizes
-the slowest node's time. That alone took a single run from 3.4 s to 2.6-2.7 s. An estimate decays with a half-life of
+the slowest node's time. A run took 3.4 s before there were estimates, and 2.6-2.7 s with them; the
+first run also opened the connections. An estimate decays with a half-life of
 5 minutes, so a node that was slow is tried again. The first run of a new scheduler has no estimates.
 
 ## Effect on the live twin
