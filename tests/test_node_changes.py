@@ -74,10 +74,7 @@ def test_node_rejoins_at_another_port_while_the_others_run(start_cluster):
     cluster = start_cluster(node_count=10)
     old_port = cluster.nodes[7]["peer_port"]
     kill_and_evict(cluster, 7)
-    with socket.socket() as blocker:
-        blocker.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        blocker.bind(("127.0.0.1", old_port))
-        blocker.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
+    with socket.create_server(("127.0.0.1", old_port)):
         cluster.start_node(7)
         assert cluster.nodes[7]["peer_port"] != old_port
         run_twinwarp("cluster", "wait", "--url", cluster.url, "--timeout", "1m")
