@@ -22,6 +22,10 @@ With one node each, the slowest machine set the time. Once nothing waits, a run 
 number three times what would break even. 17 of the 60 runs ended that way. Runs are deterministic, so a restart needs
 no care.
 
+Spreading needs delay between the LPs. We replaced the transfers of a 12,000-object plant with buffers, which take no
+time. A 2 h run on ten local nodes then took 1.5 and 1.7 s, against 1.0 s on one node, and a round between real machines
+costs far more than on loopback. Such a plant now runs on one node unless the request names the engine.
+
 ## Slow nodes
 
 In one run on 75 nodes, the executor's wall time ranged from 0.37 to 2.28 s, with a median near 0.7 s. Processors differ,

@@ -39,6 +39,8 @@ struct ScenarioContext {
   const Clock& clock;
   Executor& executor;
   SharedDefinition definition;
+  // The result of benefits_from_distribution.
+  bool prefers_distribution = false;
   std::size_t memory_budget_bytes = 0;
   // Starts at a random value.
   std::uint64_t last_id = 0;

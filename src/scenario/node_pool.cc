@@ -20,8 +20,25 @@ constexpr std::size_t kMinObjectsPerWorker = 750;
 constexpr std::size_t kExchangeCost = 500;
 // A smaller plant simulates a shift on one node faster than its rounds take.
 constexpr std::size_t kMinDistributedObjectCount = 8000;
+// Each short link between two workers limits how far a round advances GVT.
+constexpr Duration kShortLinkDelay = 30 * kSecond;
+constexpr std::size_t kMaxShortLinkPercentage = 10;
 
 }  // namespace
+
+bool benefits_from_distribution(const plant::PlantDefinition& definition) {
+  if (definition.objects.size() < kMinDistributedObjectCount) return false;
+  std::size_t link_count = 0;
+  std::size_t short_link_count = 0;
+  for (const plant::ObjectDefinition& object : definition.objects) {
+    for (const plant::Link& link : object.outputs) {
+      if (definition.objects[link.peer].lp == object.lp) continue;
+      ++link_count;
+      if (link.delay < kShortLinkDelay) ++short_link_count;
+    }
+  }
+  return 100 * short_link_count <= kMaxShortLinkPercentage * link_count;
+}
 
 std::size_t RunSizing::estimate_worker_bytes(std::size_t worker_count) const {
   return object_count * kBytesPerObject / worker_count +
@@ -78,7 +95,7 @@ absl::StatusOr<WorkerRange> NodePool::get_worker_range(
     ++minimum;
   }
   const std::size_t useful_count =
-      is_time_warp || sizing_.object_count >= kMinDistributedObjectCount
+      is_time_warp || sizing_.prefers_distribution
           ? sizing_.object_count / kMinObjectsPerWorker
           : 1;
   return WorkerRange{minimum, std::clamp(useful_count, minimum, limit)};

@@ -6,12 +6,17 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "plant/definition.h"
 #include "scenario/scenario.pb.h"
 #include "transport/network.h"
 
 // Decides how many nodes a run gets, and which. See
 // journal/scenario-scheduling.md.
 namespace twinwarp {
+
+// Whether Time Warp on many nodes is likely to beat the sequential engine: the
+// plant is large, and its LPs are linked mostly by transfers that take long.
+bool benefits_from_distribution(const plant::PlantDefinition& definition);
 
 // The capacity of each node, and the size of the plant.
 struct RunSizing {
@@ -20,6 +25,7 @@ struct RunSizing {
 
   std::size_t object_count = 0;
   std::size_t lp_count = 0;
+  bool prefers_distribution = false;
   std::size_t thread_count = 1;
   std::size_t memory_budget_bytes = 0;
 };

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "plant/generator.h"
+#include "plant/plant_file.h"
 #include "scenario/node_speeds.h"
 #include "scenario/request.h"
 
@@ -19,6 +21,7 @@ NodePool create_pool(NodeIndex node_count, std::size_t object_count,
     slowdowns.emplace(node, 1);
   return {{.object_count = object_count,
            .lp_count = object_count / 150,
+           .prefers_distribution = object_count >= 60'000,
            .memory_budget_bytes = std::size_t{192} << 20},
           slowdowns,
           node_count};
@@ -28,6 +31,20 @@ std::vector<NodeIndex> allocate_run(NodePool& pool, std::size_t fair_count,
                                     Sharing sharing = Sharing::kNever) {
   return pool.allocate_nodes(pool.get_worker_range({}).value(), fair_count,
                              sharing);
+}
+
+bool benefits_when_generated(std::uint32_t object_count,
+                             std::uint32_t lp_count) {
+  const std::string text =
+      plant::generate_plant({object_count, lp_count}).value();
+  return benefits_from_distribution(*plant::parse_plant(text).value());
+}
+
+TEST(DistributionTest, NeedsLargePlantWithLongLinksBetweenLps) {
+  EXPECT_TRUE(benefits_when_generated(9000, 60));
+  EXPECT_FALSE(benefits_when_generated(3000, 20));
+  // These LPs are smaller than a line.
+  EXPECT_FALSE(benefits_when_generated(9000, 2000));
 }
 
 TEST(NodePoolTest, RunsSmallPlantOnOneNode) {

@@ -47,6 +47,8 @@ class ScenarioService::Implementation {
         host(context, network),
         store(context, storage),
         forecast_horizon_(options.forecast_horizon) {
+    context.prefers_distribution =
+        benefits_from_distribution(*context.definition);
     twin.register_call(
         kCommandCall, [this](NodeIndex /*caller*/, std::string_view request,
                              Callback<std::string> reply) {

@@ -285,6 +285,7 @@ NodePool Scheduler::create_pool(bool excludes_suspects) const {
   }
   return {{.object_count = context_.definition->objects.size(),
            .lp_count = context_.definition->lp_count,
+           .prefers_distribution = context_.prefers_distribution,
            .thread_count = context_.executor.get_thread_count(),
            .memory_budget_bytes = context_.memory_budget_bytes -
                                   context_.get_checkpoint_budget_bytes()},
