@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "cluster/placement.h"
 
@@ -203,6 +204,7 @@ void Membership::record_complaint(NodeIndex sender,
   }
   node.complaint = complaint;
   node.complaint_time = now;
+  if (complaint.is_only_slow()) node.slow_time = now;
 }
 
 void Membership::record_join(const pb::Member& member) {
@@ -363,9 +365,22 @@ void Membership::evict_broken_links(bool is_blocked) {
 
 void Membership::relieve_impaired_nodes() {
   const Time now = context_.get_running_time();
+  // Under overload nodes are slow in turn, and each relief makes the next one
+  // slower.
+  constexpr Duration kOverloadWindow = 30 * kSecond;
+  const bool is_overloaded = std::cmp_greater(
+      std::ranges::count_if(nodes_,
+                            [now](const auto& entry) {
+                              return now - entry.second.slow_time <
+                                     kOverloadWindow;
+                            }),
+      kMaxFaultCount);
   std::vector<NodeIndex> impaired;
   for (const auto& [index, node] : nodes_) {
-    if (is_impaired(node)) impaired.push_back(index);
+    if (is_impaired(node) &&
+        !(is_overloaded && node.complaint.is_only_slow())) {
+      impaired.push_back(index);
+    }
   }
   // Many impaired nodes have a common cause, which moving LPs would not remove.
   if (impaired.size() > kMaxFaultCount) return;

@@ -67,6 +67,7 @@ class Membership {
     pb::Complaint complaint;
     Time complaint_time = kLongAgo;
     Time impaired_since = kLongAgo;
+    Time slow_time = kLongAgo;
     Time join_time = kLongAgo;
     std::uint64_t joining_incarnation = 0;
 

@@ -58,6 +58,7 @@ void PeerMonitor::tick(bool has_disk_problem) {
   complaint.set_epoch(configuration_.epoch());
   complaint.mutable_suspects()->Add(suspects_.begin(), suspects_.end());
   complaint.set_is_impaired(is_impaired);
+  complaint.set_is_only_slow(is_impaired && !has_disk_problem);
   for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
     context_.messenger.send_message(voter, complaint);
   }
