@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "cluster/control.pb.h"
+#include "transport/network.h"
 
 namespace twinwarp {
 
@@ -27,6 +28,8 @@ struct ClusterView {
 
   // Its epoch is 0 until this node has seen an activation.
   pb::Configuration configuration;
+  // In the tree of that epoch; this node itself if it is the root.
+  NodeIndex parent = 0;
   pb::CommitPoint commit_point;
   std::uint64_t source_version = 0;
   // This node takes part in an activated epoch, and its peers respond.

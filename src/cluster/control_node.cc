@@ -18,7 +18,7 @@ ControlNode::ControlNode(const NodeContext& context, ClusterClock& clock)
       });
   register_coordinator_service<pb::HoldRequest, pb::HoldReply>(
       [this](const auto& request, auto reply) {
-        coordinator_->hold_source(request.source(), std::move(reply));
+        coordinator_->hold_sources(request, std::move(reply));
       });
   register_coordinator_service<pb::CloseSourceRequest, pb::Empty>(
       [this](const auto& request, auto reply) {
@@ -79,7 +79,7 @@ absl::Status ControlNode::get_role_error() const {
     return absl::UnavailableError(voter_.describe_problem());
   }
   if (coordinator_ && coordinator_->is_elected()) {
-    return absl::UnavailableError(coordinator_->get_status().holding_commit());
+    return absl::UnavailableError(coordinator_->describe_recovery());
   }
   // An empty message tells the caller that another node knows more.
   return absl::UnavailableError("");

@@ -16,7 +16,6 @@ constexpr Duration kSupervisionInterval = 20 * kMillisecond;
 constexpr Duration kBlockedRetryInterval = kSecond;
 // Failures end a recovery much sooner; this catches what nobody complains of.
 constexpr Duration kRecoveryTimeout = 30 * kSecond;
-constexpr std::size_t kMaxHolderCount = 10000;
 
 }  // namespace
 
@@ -58,22 +57,25 @@ void Coordinator::get_commit_point(Callback<pb::CommitPoint> reply) {
   });
 }
 
-void Coordinator::hold_source(const std::string& source,
-                              Callback<pb::HoldReply> reply) {
+void Coordinator::hold_sources(const pb::HoldRequest& request,
+                               Callback<pb::HoldReply> reply) {
   pb::HoldReply result;
   result.set_source_version(proposer_.get_state().source_version());
   const auto& holders = proposer_.get_state().sources();
-  if (std::binary_search(holders.begin(), holders.end(), source)) {
-    return proposer_.confirm_leadership([reply, result] { reply(result); });
+  int added_count = 0;
+  for (const std::string& source : request.sources()) {
+    if (std::binary_search(holders.begin(), holders.end(), source)) continue;
+    if (holders.size() + added_count >= kMaxHolderCount) {
+      result.add_refused_sources(source);
+      continue;
+    }
+    ++added_count;
+    sources_.add_holder(source, driver_->get_commit_time(),
+                        context_.get_running_time());
   }
-  if (static_cast<std::size_t>(holders.size()) >= kMaxHolderCount) {
-    return reply(absl::ResourceExhaustedError(fmt::format(
-        "source \"{}\" cannot hold the commit point: {} sources already do",
-        source, kMaxHolderCount)));
-  }
-  sources_.add_holder(source, driver_->get_commit_time(),
-                      context_.get_running_time());
-  write_sources(false, [reply, result] { reply(result); });
+  const auto done = [reply = std::move(reply), result] { reply(result); };
+  if (added_count > 0) return write_sources(false, done);
+  proposer_.confirm_leadership(done);
 }
 
 void Coordinator::close_source(const std::string& source,
@@ -140,10 +142,7 @@ pb::ClusterStatus Coordinator::get_status() const {
   if (!driver_ || !driver_->get_report()) {
     // Whoever waits for 0 before stopping a node must keep waiting.
     status.set_missing_segment_count(context_.model.lp_count);
-    status.set_holding_commit(
-        problem_.empty()
-            ? fmt::format("epoch {} is being recovered", proposer_.get_ballot())
-            : "stopped: " + problem_);
+    status.set_holding_commit(describe_recovery());
     return status;
   }
   const pb::Report& report = *driver_->get_report();
@@ -171,6 +170,12 @@ pb::ClusterStatus Coordinator::get_status() const {
   }
   status.set_healthy(is_healthy);
   return status;
+}
+
+std::string Coordinator::describe_recovery() const {
+  return problem_.empty() ? fmt::format("epoch {} is being recovered",
+                                        proposer_.get_ballot())
+                          : "stopped: " + problem_;
 }
 
 void Coordinator::enter_phase(Phase phase) {

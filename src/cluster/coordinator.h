@@ -34,7 +34,8 @@ class Coordinator {
   bool is_running() const { return driver_.has_value(); }
 
   void get_commit_point(Callback<pb::CommitPoint> reply);
-  void hold_source(const std::string& source, Callback<pb::HoldReply> reply);
+  void hold_sources(const pb::HoldRequest& request,
+                    Callback<pb::HoldReply> reply);
   void close_source(const std::string& source, Callback<pb::Empty> reply);
   void drain_node(const pb::DrainRequest& request, Callback<pb::Empty> reply);
 
@@ -44,6 +45,7 @@ class Coordinator {
   bool is_elected() const { return phase_ != Phase::kElecting; }
   // Requires: is_elected().
   pb::ClusterStatus get_status() const;
+  std::string describe_recovery() const;
   // Why no epoch can start; empty if none is known.
   const std::string& get_problem() const { return problem_; }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <memory>
+#include <deque>
+#include <functional>
 #include <string>
 #include <utility>
 
@@ -9,60 +10,54 @@
 namespace twinwarp {
 
 // Calls whichever control node is the coordinator, retrying through failover.
-// Requests must be idempotent.
+// Requests must be idempotent. After a failure only one call at a time searches
+// for the coordinator, so that retries cannot keep an election from finishing.
 class CoordinatorClient {
  public:
   explicit CoordinatorClient(const NodeContext& context) : context_(context) {}
 
-  void set_coordinator(NodeIndex coordinator) { coordinator_ = coordinator; }
+  // Also repeats the calls that wait for a coordinator.
+  void set_coordinator(NodeIndex coordinator);
+  void tick();
 
   // Fails with kUnavailable if no coordinator answers within `timeout`.
   template <typename Reply, typename Request>
   void call_coordinator(const Request& request, Duration timeout,
                         Callback<Reply> done) {
-    send_attempt(std::make_shared<Call<Request, Reply>>(Call<Request, Reply>{
-        request, std::move(done), context_.get_running_time() + timeout}));
+    const auto send = [this, request, done](NodeIndex target, Duration limit,
+                                            StatusCallback on_reply) {
+      context_.messenger.call_peer<Reply>(
+          target, Lane::kLive, request, limit,
+          [done, on_reply = std::move(on_reply)](absl::StatusOr<Reply> reply) {
+            on_reply(reply.status());
+            if (!absl::IsUnavailable(reply.status())) done(std::move(reply));
+          });
+    };
+    start_call({send, done, context_.get_running_time() + timeout});
   }
 
  private:
-  template <typename Request, typename Reply>
+  static constexpr const char* kDefaultReason =
+      "no three control nodes agree on a coordinator";
+
   struct Call {
-    Request request;
-    Callback<Reply> done;
+    // Sends the request to a node with a timeout, and reports the outcome.
+    std::function<void(NodeIndex, Duration, StatusCallback)> send;
+    StatusCallback fail;
     Time deadline = 0;
-    // The most informative failure so far.
-    std::string reason = "no three control nodes agree on a coordinator";
   };
 
-  template <typename Request, typename Reply>
-  void send_attempt(std::shared_ptr<Call<Request, Reply>> call) {
-    const Duration remaining = call->deadline - context_.get_running_time();
-    if (remaining <= 0) {
-      return call->done(absl::UnavailableError(
-          "the coordinator cannot be reached: " + call->reason));
-    }
-    const NodeIndex target = coordinator_;
-    context_.messenger.call_peer<Reply>(
-        target, Lane::kLive, call->request,
-        std::min(remaining, context_.get_failure_timeout()),
-        [this, call, target](absl::StatusOr<Reply> reply) {
-          if (!absl::IsUnavailable(reply.status())) {
-            coordinator_ = target;
-            return call->done(std::move(reply));
-          }
-          if (reply.status().message().size() > call->reason.size()) {
-            call->reason = std::string(reply.status().message());
-          }
-          if (coordinator_ == target) {
-            coordinator_ = (target + 1) % context_.get_voter_count();
-          }
-          context_.tasks.schedule_timer(kRetryDelay,
-                                        [this, call] { send_attempt(call); });
-        });
-  }
+  void start_call(Call call);
+  void send_call(Call call);
 
   const NodeContext& context_;
   NodeIndex coordinator_ = 0;
+  std::deque<Call> waiting_calls_;
+  bool is_searching_ = false;
+  // The time of the search's next call; kMaxTime while one is outstanding.
+  Time retry_time_ = 0;
+  // The most informative failure of the search.
+  std::string reason_ = kDefaultReason;
 };
 
 }  // namespace twinwarp

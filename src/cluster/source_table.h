@@ -13,6 +13,8 @@ namespace twinwarp {
 // A source is current while its watermark is within this of wall-clock.
 inline constexpr Duration kCurrentSourceLag = 2 * kSecond;
 
+inline constexpr int kMaxHolderCount = 10000;
+
 // The coordinator's record of which sources hold the commit point, and where.
 // `now` is the cluster's wall-clock, and `running_time` is for timeouts.
 class SourceTable {

@@ -35,7 +35,17 @@ void ReadingRouter::submit_readings(IngestBatch batch,
                  .result = {std::vector<Admission>(reading_count),
                             context_.genesis.start_time()},
                  .undecided_count = reading_count});
+  start_submission(submission);
+}
+
+void ReadingRouter::start_submission(
+    const std::shared_ptr<Submission>& submission) {
   const auto start_routing = [this, submission](const absl::Status& status) {
+    if (absl::IsUnavailable(status)) {
+      return schedule_retry(
+          submission, std::string(status.message()),
+          [this, submission] { start_submission(submission); });
+    }
     if (!status.ok()) return call_once(submission->done, status);
     if (submission->undecided_count == 0) return finish_submission(submission);
     Part part{submission,
@@ -44,9 +54,9 @@ void ReadingRouter::submit_readings(IngestBatch batch,
     route_part(std::move(part));
   };
   if (!has_watermark(submission->batch)) return start_routing(absl::OkStatus());
-  relay_.register_source(submission->batch.source,
-                         submission->batch.watermark.value_or(kMinTime),
-                         start_routing);
+  registrar_.register_source(submission->batch.source,
+                             submission->batch.watermark.value_or(kMinTime),
+                             get_remaining_time(*submission), start_routing);
 }
 
 void ReadingRouter::start_epoch() {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "ingest/batch.h"
+#include "ingest/hold_registrar.h"
 #include "ingest/ingest.pb.h"
 #include "ingest/watermark_relay.h"
 
@@ -18,8 +19,8 @@ namespace twinwarp {
 class ReadingRouter {
  public:
   ReadingRouter(const NodeContext& context, const ClusterView& view,
-                WatermarkRelay& relay)
-      : context_(context), view_(view), relay_(relay) {}
+                HoldRegistrar& registrar, WatermarkRelay& relay)
+      : context_(context), view_(view), registrar_(registrar), relay_(relay) {}
 
   void submit_readings(IngestBatch batch, Callback<IngestResult> done);
 
@@ -44,6 +45,7 @@ class ReadingRouter {
     NodeIndex primary = 0;
   };
 
+  void start_submission(const std::shared_ptr<Submission>& submission);
   void route_part(Part part);
   void send_part(Part part);
   void handle_reply(Part part, const absl::StatusOr<pb::AdmitReply>& reply);
@@ -55,6 +57,7 @@ class ReadingRouter {
 
   const NodeContext& context_;
   const ClusterView& view_;
+  HoldRegistrar& registrar_;
   WatermarkRelay& relay_;
   std::uint64_t last_part_id_ = 0;
   std::map<std::uint64_t, Part> sent_parts_;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/source_table.h"
-
 namespace twinwarp {
 namespace {
 
@@ -16,48 +14,13 @@ constexpr Duration kSendInterval = 15 * kMillisecond;
 
 WatermarkRelay::WatermarkRelay(
     const NodeContext& context, const ClusterView& view,
-    const ClusterClock& clock, CoordinatorClient& coordinator,
     std::function<void(const pb::Watermarks&)> deliver)
-    : context_(context),
-      view_(view),
-      clock_(clock),
-      coordinator_(coordinator),
-      deliver_(std::move(deliver)) {
+    : context_(context), view_(view), deliver_(std::move(deliver)) {
   context.messenger.register_receiver<pb::Watermarks>(
       [this](Peer, pb::Watermarks& watermarks) {
         for (const pb::Watermarks::Entry& entry : watermarks.entries()) {
           queue_watermark(entry.source(), entry.time());
         }
-      });
-}
-
-void WatermarkRelay::register_source(const std::string& source, Time watermark,
-                                     StatusCallback done) {
-  const auto holder = holders_.find(source);
-  if ((holder != holders_.end() && holder->second >= view_.source_version) ||
-      watermark < clock_.get_time() - kCurrentSourceLag) {
-    return done(absl::OkStatus());
-  }
-  pb::HoldRequest request;
-  request.set_source(source);
-  coordinator_.call_coordinator<pb::HoldReply>(
-      request, kRequestTimeout,
-      [this, source,
-       done = std::move(done)](const absl::StatusOr<pb::HoldReply>& reply) {
-        if (reply.ok()) holders_[source] = reply->source_version();
-        done(reply.status());
-      });
-}
-
-void WatermarkRelay::close_source(const std::string& source,
-                                  StatusCallback done) {
-  published_.erase(source);
-  pb::CloseSourceRequest request;
-  request.set_source(source);
-  coordinator_.call_coordinator<pb::Empty>(
-      request, kRequestTimeout,
-      [done = std::move(done)](const absl::StatusOr<pb::Empty>& reply) {
-        done(reply.status());
       });
 }
 
@@ -69,18 +32,17 @@ void WatermarkRelay::publish_watermark(const std::string& source,
   queue_watermark(source, watermark);
 }
 
-void WatermarkRelay::start_epoch(NodeIndex parent) {
-  parent_ = parent;
+void WatermarkRelay::start_epoch() {
   for (const auto& [source, last] : published_) {
     queue_watermark(source, last.watermark);
   }
 }
 
 void WatermarkRelay::flush_watermarks() {
-  if (!parent_) return;
+  if (view_.configuration.epoch() == 0) return;
   const Time now = context_.get_running_time();
-  const bool is_root = parent_ == context_.get_index();
-  if (!is_root && !context_.messenger.has_buffered_messages(*parent_) &&
+  const bool is_root = view_.parent == context_.get_index();
+  if (!is_root && !context_.messenger.has_buffered_messages(view_.parent) &&
       (unsent_.empty() || now < next_send_time_)) {
     return;
   }
@@ -95,7 +57,7 @@ void WatermarkRelay::flush_watermarks() {
   if (is_root) {
     deliver_(watermarks);
   } else {
-    context_.messenger.send_message(*parent_, watermarks);
+    context_.messenger.send_message(view_.parent, watermarks);
   }
 
   if (now < next_expiry_time_) return;
@@ -103,9 +65,6 @@ void WatermarkRelay::flush_watermarks() {
   next_expiry_time_ = now + max_hold;
   std::erase_if(published_, [&](const auto& entry) {
     return entry.second.running_time < now - max_hold;
-  });
-  std::erase_if(holders_, [this](const auto& entry) {
-    return entry.second < view_.source_version;
   });
 }
 

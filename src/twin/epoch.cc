@@ -51,6 +51,7 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   is_history_complete_ = directive.is_history_complete();
   if (!active_) {
     view.configuration = get_configuration();
+    view.parent = get_parent();
     active_.emplace(*this);
   }
   active_->admission.record_commit(directive.commit_time());

@@ -20,15 +20,17 @@ LiveTwin::LiveTwin(const NodeContext& context)
     : context_(context),
       state_(context),
       coordinator_(context),
-      relay_(context, state_.view, state_.clock, coordinator_,
+      registrar_(context, state_.view, state_.clock),
+      relay_(context, state_.view,
              [this](const pb::Watermarks& watermarks) {
                if (control_node_) control_node_->record_watermarks(watermarks);
              }),
-      router_(context, state_.view, relay_),
+      router_(context, state_.view, registrar_, relay_),
       history_server_(context, state_),
-      participant_(context, state_, [this](NodeIndex parent) {
+      participant_(context, state_, [this] {
         coordinator_.set_coordinator(state_.view.configuration.coordinator());
-        relay_.start_epoch(parent);
+        registrar_.start_epoch();
+        relay_.start_epoch();
         router_.start_epoch();
       }) {
   if (context.get_index() < context.get_voter_count()) {
@@ -43,6 +45,7 @@ LiveTwin::LiveTwin(const NodeContext& context)
 
 void LiveTwin::tick() {
   participant_.tick();
+  coordinator_.tick();
   if (control_node_) control_node_->tick();
 }
 
@@ -56,7 +59,10 @@ void LiveTwin::submit_readings(IngestBatch batch, Callback<IngestResult> done) {
 }
 
 void LiveTwin::close_source(std::string source, StatusCallback done) {
-  relay_.close_source(source, std::move(done));
+  relay_.forget_source(source);
+  pb::CloseSourceRequest request;
+  request.set_source(std::move(source));
+  send_command(request, std::move(done));
 }
 
 void LiveTwin::get_commit_point(Callback<Time> done) {
@@ -112,6 +118,11 @@ void LiveTwin::set_drained(NodeIndex node, bool is_drained,
   pb::DrainRequest request;
   request.set_node(node);
   request.set_is_drained(is_drained);
+  send_command(request, std::move(done));
+}
+
+template <typename Request>
+void LiveTwin::send_command(const Request& request, StatusCallback done) {
   coordinator_.call_coordinator<pb::Empty>(
       request, kRequestTimeout,
       [done = std::move(done)](const absl::StatusOr<pb::Empty>& reply) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cluster/control_node.h"
+#include "cluster/coordinator_client.h"
 #include "ingest/reading_router.h"
 #include "twin/history_server.h"
 #include "twin/participant.h"
@@ -51,6 +52,8 @@ class LiveTwin : public TwinService {
                  Duration timeout, Callback<std::string> done) override;
 
  private:
+  template <typename Request>
+  void send_command(const Request& request, StatusCallback done);
   void serve_call(NodeIndex caller, const pb::NamedRequest& request,
                   Callback<pb::NamedReply> reply);
   pb::ClusterStatus get_own_status(const absl::Status& error) const;
@@ -63,6 +66,7 @@ class LiveTwin : public TwinService {
   NodeState state_;
   std::optional<ControlNode> control_node_;
   CoordinatorClient coordinator_;
+  HoldRegistrar registrar_;
   WatermarkRelay relay_;
   ReadingRouter router_;
   HistoryServer history_server_;

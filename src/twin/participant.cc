@@ -17,7 +17,7 @@ constexpr Duration kJoinIntervalPerNode = 5 * kMillisecond;
 }  // namespace
 
 Participant::Participant(const NodeContext& context, NodeState& state,
-                         std::function<void(NodeIndex)> on_activated)
+                         std::function<void()> on_activated)
     : context_(context),
       state_(state),
       on_activated_(std::move(on_activated)),
@@ -114,7 +114,7 @@ void Participant::handle_directive(pb::Directive& directive) {
     epoch->handle_directive(directive);
     if (!was_active) {
       state_.view.is_connected = true;
-      on_activated_(epoch->get_parent());
+      on_activated_();
     }
   } else {
     return;

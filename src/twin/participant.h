@@ -12,9 +12,9 @@ namespace twinwarp {
 // that it belongs to, and asks to join while this node is in none.
 class Participant {
  public:
-  // `on_activated` receives this node's parent in each activated epoch.
+  // `on_activated` runs once the view shows a newly activated epoch.
   Participant(const NodeContext& context, NodeState& state,
-              std::function<void(NodeIndex)> on_activated);
+              std::function<void()> on_activated);
 
   void tick();
   // Returns whether work remains.
@@ -34,7 +34,7 @@ class Participant {
 
   const NodeContext& context_;
   NodeState& state_;
-  const std::function<void(NodeIndex)> on_activated_;
+  const std::function<void()> on_activated_;
   ReplicaServer replica_server_;
   NodeStatistics statistics_;
   std::unique_ptr<Epoch> epoch_;
