@@ -186,11 +186,14 @@ inline append_record(primary, target, n) {
   (IS_RECENT(log) && (committed_batch == 0 || log.batch != 0))
 #endif
 
-#define COLLECT_REPORT(n)                                         \
-  d_step {                                                        \
-    primaries[current_epoch].phase == COLLECTING &&               \
-        AWAITS_REPLY(current_epoch, active_replicas, n) ->        \
-    collect_report(primaries[current_epoch], nodes[n], n)         \
+/* Any node may report, but only the active replicas count toward enough. */
+#define COLLECT_REPORT(n)                                 \
+  d_step {                                                \
+    primaries[current_epoch].phase == COLLECTING &&       \
+        AWAITS_REPLY(current_epoch, 15, n) &&             \
+        (HAS(active_replicas, n) ||                       \
+         IS_VALID(nodes[n].log)) ->                       \
+    collect_report(primaries[current_epoch], nodes[n], n) \
   }
 
 inline collect_report(primary, node, n) {
@@ -207,9 +210,11 @@ inline collect_report(primary, node, n) {
 #endif
      /* A batch after the commit point is void. */
      primary.batch = (committed_batch != 0 -> node.log.batch : 0);
-     primary.has_valid_report = true;
+     primary.has_valid_report =
+         primary.has_valid_report || HAS(active_replicas, n);
      primary.has_trusted_report =
-         primary.has_trusted_report || !node.has_restarted
+         primary.has_trusted_report ||
+         (HAS(active_replicas, n) && !node.has_restarted)
   :: else
   fi
 }

@@ -47,8 +47,8 @@ MUTATIONS = [
     Mutation(
         "report_gvt_past_closed_time",
         "twin/live_timeline.cc",
-        "std::min(report.minimum_time, closed_time_ + 1)",
-        "std::min(report.minimum_time, closed_time_ + 2)",
+        "std::min(closed_time_, get_batch_limit()) + 1",
+        "std::min(closed_time_, get_batch_limit()) + 2",
     ),
     Mutation(
         "let_closed_time_fall",
