@@ -144,9 +144,8 @@ TEST(LivenessTest, StandstillAndDeadlockReportAgree) {
     const auto cycles = find_deadlocks(run.plant, list_waits(run.plant, early));
     for (const auto& cycle : cycles) {
       for (const ObjectIndex object : cycle) {
-        ASSERT_EQ(
-            StateView(early.objects[object].bytes).get_core().admitted_count,
-            StateView(late.objects[object].bytes).get_core().admitted_count);
+        ASSERT_EQ(count_object_kpis(run.plant, early, object).job_count,
+                  count_object_kpis(run.plant, late, object).job_count);
       }
     }
     deadlock_count += cycles.empty() ? 0 : 1;
