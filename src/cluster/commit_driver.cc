@@ -192,6 +192,8 @@ void CommitDriver::send_directive(Step step, pb::Directive directive) {
   directive.set_epoch(proposer_.get_ballot());
   directive.set_commit_time(commit_time_);
   directive.set_now(clock_.get_time());
+  directive.set_timeout_exponent(
+      context_.backoff.update_alarm_exponent(step_start_time_));
   directive.set_source_version(proposer_.get_state().source_version());
   directive.set_is_history_complete(report_ &&
                                     report_->missing_segment_count() == 0);

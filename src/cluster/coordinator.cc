@@ -208,6 +208,8 @@ void Coordinator::start_recovery() {
   directive.set_epoch(configuration_.epoch());
   directive.set_commit_time(proposer_.get_commit_time());
   directive.set_now(clock_.get_time());
+  directive.set_timeout_exponent(
+      context_.backoff.update_alarm_exponent(phase_start_time_));
   pb::Directive::Recover& recover = *directive.mutable_recover();
   *recover.mutable_previous() = previous;
   *recover.mutable_next() = configuration_;

@@ -119,6 +119,9 @@ std::vector<pb::Member> Membership::finish_review(
     std::uint64_t epoch, const std::set<NodeIndex>& drained,
     bool ignores_quarantine) {
   const Time start_time = review_start_time_.value_or(0);
+  if (is_false_alarm()) {
+    context_.backoff.record_false_alarm(context_.get_running_time());
+  }
   for (auto& [index, node] : nodes_) {
     const bool is_self = index == context_.get_index();
     if (is_self) node.probed = context_.self;
@@ -286,6 +289,19 @@ bool Membership::can_join(const Node& node, bool ignores_quarantine) const {
   return node.probe_time > node.absent_since &&
          (ignores_quarantine ||
           context_.get_running_time() >= node.eviction.end_time);
+}
+
+bool Membership::is_false_alarm() const {
+  bool has_complaint = false;
+  for (const auto& [index, node] : nodes_) {
+    if (node.is_evicted || !reviewed_nodes_.contains(index)) continue;
+    if (node.probe_time < review_start_time_ ||
+        node.probed.incarnation() != node.member.incarnation()) {
+      return false;
+    }
+    has_complaint |= !node.complaint.suspects().empty();
+  }
+  return has_complaint;
 }
 
 bool Membership::is_cold_start() const {

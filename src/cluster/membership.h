@@ -86,6 +86,8 @@ class Membership {
   bool is_recent(Time time) const;
   bool is_joining(const Node& node) const;
   bool can_join(const Node& node, bool ignores_quarantine) const;
+  // Whether the review found every suspect running.
+  bool is_false_alarm() const;
   bool is_cold_start() const;
   // How long a review may wait for absent nodes after the last arrival.
   Duration get_absence_timeout() const;

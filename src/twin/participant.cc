@@ -107,6 +107,7 @@ Epoch* Participant::find_epoch(std::uint64_t number) const {
 
 void Participant::handle_directive(pb::Directive& directive) {
   const Time cluster_time = directive.now();
+  const int timeout_exponent = directive.timeout_exponent();
   if (directive.has_recover()) {
     if (!start_epoch(directive)) return;
   } else if (Epoch* epoch = find_epoch(directive.epoch())) {
@@ -122,6 +123,7 @@ void Participant::handle_directive(pb::Directive& directive) {
   directive_time_ = context_.get_running_time();
   if (epoch_->get_parent() != context_.get_index()) {
     state_.clock.set_time(cluster_time);
+    context_.backoff.set_alarm_exponent(timeout_exponent);
   }
 }
 
