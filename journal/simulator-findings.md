@@ -1,0 +1,51 @@
+# Bugs that the simulator found
+
+A seed identifies a schedule only for the commit before its fix, which is named by its subject. The first
+run of the protocol passed 399 of 400 seeds once the simulator's own mistakes were fixed. No seed has
+shown a wrong committed state. Most bugs were in membership, which is the part that "affects only
+availability". But a stall that outlasts `max_hold` refuses readings, and a wrong status invites a third fault.
+
+## Lost or refused data
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 28246 | A history segment had no copy | Between an activation and its first wave, the status showed `missing_segment_count` 0. The simulator, like `drain` and the rolling restart, took that as repaired and erased the only holder. | *Do not report zero missing segments before they are counted* |
+| 776, 1305 | A holding source got `too_late` | Each epoch makes every node repeat its last watermark. A few epochs in a row looked like a series that advances below the maximum, so the source "had a wrong clock". | *Tell a wrong source clock from repeated old watermarks*: the series must advance in real time |
+| 2349 | The same | Two recovered nodes used up the quota of relieved nodes, so a node with a full disk stayed a primary until the holds expired. | *Count a node that fails each recovery as absent, and let relief follow impairment* |
+| 44669 | The same | With too few active nodes, the lowest relieved index was recalled, which had the full disk. | *Use an impaired node as a reserve only if no other is left* |
+| 10568 | A current reading got `too_far_ahead` | A cold start took the median of four clocks, of which two were hours behind. | *Keep two wrong clocks from moving the cluster's time*: the time moves only as far as the samples bound the median of all five |
+
+Review found one more before the first run: a former replica could drop its tail while the segments
+sealed from it were unsynced ([epochs-and-recovery.md](epochs-and-recovery.md)).
+
+## Commit never resumed
+
+All but one need a cut between some nodes only, which isolation tests never produce.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 256, 905 | After a power cut, a node that the coordinator reached but a primary did not was readmitted and evicted 228 times. Each time its grace period restarted. | *Count a node that fails each recovery as absent...* |
+| 3036 | Our first fix covered only broken links. A node that crashes on each write to a full disk did the same. | The grace period runs from the first eviction since an epoch last started |
+| 8035 | The same end of a broken link was always evicted, and it had the only copy of an LP. | *Evict the other end of a broken link when recovery is blocked* |
+| 100721 | The healthy end was evicted, and the other had a full disk. | *Evict the impaired end of a broken link* |
+| 20877, 22891 | A coordinator that reached a quorum, but no replica of some LP, kept its role. | *Resign when absent nodes block recovery past the grace period* |
+| 23164 | A primary's complaint was about the very link that it needed to reach the coordinator. | *Relay complaints through another control node* |
+
+## Anti-messages that never catch up
+
+Seed 1258: a what-if made no progress. Its trace showed one part circling the plant's rework loop at a
+single instant, at zero-delay depth 7,000. The part was a speculative one. Its anti-messages followed
+at the same one hop per round and rolled each object back, so on each lap the wrong event found a finished
+part to push on. Only the depth limit of 65,536 would have ended it. No time window helps, because time
+does not advance.
+
+| Option | Result |
+|---|---|
+| What-ifs execute nothing in every 16th round without GVT progress (*Let anti-messages catch up with a wrong zero-delay chain*) | Fixed seed 1258. Removed again. |
+| The engine holds a received event of depth 128 or more until its next GVT report (*Defer deep zero-delay events...*) | Covers every engine. Kept. |
+
+**Wrong guess.** We chose the first because we reasoned that on the live timeline, network jitter makes
+the gap a random walk that soon closes. But an anti-message and the next lap's event travel in the same
+batch, so jitter delays both equally. Seed 107112 then stalled commit for over 60 s, with 1.2 million
+events undone; with the second option it undid 50,000 in all. A legitimate chain that deep now pays one
+wave for each further hop between nodes.
