@@ -90,7 +90,8 @@ def exhaust_disks(experiment: Experiment) -> Any:
     cluster = experiment.cluster
     free_bytes = (experiment.options.disk_mib << 20) * 3 // 100
     cluster.disks[1].fill_disk(free_bytes)
-    report = {"early_warnings": wait_until(lambda: cluster.get_status()["warnings"])}
+    report: dict[str, Any] = {}
+    report["early_warnings"] = wait_until(lambda: cluster.get_status()["warnings"])
     with faults.fill_disks(cluster, [1]):
         report["one_full"] = experiment.observe_commit(20)
     for name, remaining_bytes in (("all_nearly_full", free_bytes), ("all_full", 0)):

@@ -38,8 +38,11 @@ class Browser:
         self.driver.get(url)
 
     def find_element(self, selector: str) -> Any:
-        find_elements = self.driver.find_elements
-        return wait_until(lambda: find_elements(By.CSS_SELECTOR, selector))[0]
+        return self._wait_for_element(By.CSS_SELECTOR, selector)
+
+    def _wait_for_element(self, strategy: str, query: str) -> Any:
+        elements: Any = wait_until(lambda: self.driver.find_elements(strategy, query))
+        return elements[0]
 
     def get_text(self, selector: str) -> str:
         script = "return document.querySelector(arguments[0])?.textContent ?? ''"
@@ -60,8 +63,7 @@ class Browser:
         Select(self.find_element(selector)).select_by_value(value)
 
     def click_button(self, label: str) -> None:
-        path = f"//button[.='{label}']"
-        wait_until(lambda: self.driver.find_elements(By.XPATH, path))[0].click()
+        self._wait_for_element(By.XPATH, f"//button[.='{label}']").click()
 
     def list_console_errors(self) -> list[str]:
         """Returns the new errors, except for HTTP statuses, which the page shows."""

@@ -122,7 +122,8 @@ Snapshot restore_snapshot(const Segment& segment, Time time) {
 }
 
 LpState restore_lp(const Segment& segment, Time time) {
-  return {restore_snapshot(segment, time), restore_last_readings(segment, time)};
+  return {restore_snapshot(segment, time),
+          restore_last_readings(segment, time)};
 }
 
 }  // namespace twinwarp
