@@ -74,5 +74,5 @@ def cluster(start_module_cluster):
 
 @pytest.fixture(scope="module")
 def line_api(start_module_cluster):
-    """An ApiClient of five nodes with LINE_PLANT."""
-    return ApiClient(start_module_cluster(plant=LINE_PLANT))
+    """An ApiClient of five nodes with LINE_PLANT; segments are sealed quickly."""
+    return ApiClient(start_module_cluster("--segment-duration=2s", plant=LINE_PLANT))

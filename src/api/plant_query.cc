@@ -24,7 +24,7 @@ void query_committed(ApiContext& context, Time time, PlantQuery query,
   }
   context.service.query_history(
       {std::move(query.function), std::move(query.argument), time, time,
-       std::move(query.lps)},
+       std::move(query.lps), /*restores_only=*/true},
       [reservation, time,
        done = std::move(done)](absl::StatusOr<HistoryResult> lps) {
         if (!lps.ok()) return done(lps.status());

@@ -1,5 +1,6 @@
 #include "history/codec.h"
 
+#include "absl/container/flat_hash_set.h"
 #include "base/compression.h"
 
 namespace twinwarp {
@@ -38,6 +39,22 @@ void visit_readings(const pb::Readings& columns, Consumer consume) {
     }
     consume(reading);
   }
+}
+
+// Returns the last change of each object at or before `time`.
+std::vector<StateChange> unpack_last_changes(const pb::Changes& columns,
+                                             Time time) {
+  std::vector<StateChange> changes;
+  absl::flat_hash_set<ObjectIndex> objects;
+  Time change_time = columns.last_time();
+  for (int index = columns.objects_size() - 1; index >= 0; --index) {
+    if (change_time <= time && objects.insert(columns.objects(index)).second) {
+      changes.push_back(
+          {change_time, {columns.objects(index), columns.states(index)}});
+    }
+    change_time -= columns.time_deltas(index);
+  }
+  return changes;
 }
 
 }  // namespace
@@ -165,18 +182,23 @@ std::string encode_segment(const Segment& segment, Time end_time) {
   return compress_bytes(packed.SerializeAsString());
 }
 
-absl::StatusOr<Segment> decode_segment(std::string_view encoded) {
+absl::StatusOr<Segment> decode_segment(std::string_view encoded,
+                                       std::optional<Time> instant) {
   const absl::StatusOr<std::string> bytes = decompress_bytes(encoded);
   if (!bytes.ok()) return bytes.status();
-  pb::Segment packed;
+  google::protobuf::Arena arena;
+  auto& packed = *google::protobuf::Arena::CreateMessage<pb::Segment>(&arena);
   if (!packed.ParseFromString(*bytes)) {
     return absl::DataLossError("segment is not a valid Protobuf message");
   }
-  Segment segment{.checkpoint = {unpack_snapshot(packed.checkpoint()),
-                                 unpack_readings(packed.last_readings())},
-                  .changes = unpack_changes(packed.changes()),
-                  .events = unpack_events(packed.events())};
+  Segment segment{
+      .checkpoint = {unpack_snapshot(packed.checkpoint()),
+                     unpack_readings(packed.last_readings())},
+      .changes = instant ? unpack_last_changes(packed.changes(), *instant)
+                         : unpack_changes(packed.changes()),
+      .events = unpack_events(packed.events())};
   visit_readings(packed.readings(), [&](const Reading& reading) {
+    if (reading.time > instant.value_or(kMaxTime)) return;
     segment.readings.insert(segment.readings.end(), reading);
   });
   return segment;

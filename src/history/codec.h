@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,6 +26,8 @@ Snapshot unpack_snapshot(const pb::Snapshot& packed);
 
 // Returns the compressed and checksummed part of `segment` through `end_time`.
 std::string encode_segment(const Segment& segment, Time end_time);
-absl::StatusOr<Segment> decode_segment(std::string_view encoded);
+// With `instant`, decodes only the entries that restoring that time needs.
+absl::StatusOr<Segment> decode_segment(std::string_view encoded,
+                                       std::optional<Time> instant = {});
 
 }  // namespace twinwarp

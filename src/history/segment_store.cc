@@ -75,7 +75,8 @@ std::optional<std::string> SegmentStore::read_encoded_segment(SegmentId id) {
   return encoded;
 }
 
-std::shared_ptr<const Segment> SegmentStore::read_segment(SegmentId id) {
+std::shared_ptr<const Segment> SegmentStore::read_segment(
+    SegmentId id, std::optional<Time> instant) {
   const auto cached = std::ranges::find(cache_, id, &CacheEntry::id);
   if (cached != cache_.end()) {
     cache_.splice(cache_.begin(), cache_, cached);
@@ -83,18 +84,19 @@ std::shared_ptr<const Segment> SegmentStore::read_segment(SegmentId id) {
   }
   const std::optional<std::string> encoded = read_encoded_segment(id);
   if (!encoded) return nullptr;
-  absl::StatusOr<Segment> decoded = decode_segment(*encoded);
+  absl::StatusOr<Segment> decoded = decode_segment(*encoded, instant);
   if (!decoded.ok()) {
     discard_segment(id);
     return nullptr;
   }
+  auto segment = std::make_shared<const Segment>(*std::move(decoded));
+  if (instant) return segment;
   for (; cached_size_ > kCacheSize; cache_.pop_back()) {
     cached_size_ -= cache_.back().encoded_size;
   }
   cached_size_ += encoded->size();
-  cache_.push_front({id, std::make_shared<const Segment>(*std::move(decoded)),
-                     encoded->size()});
-  return cache_.front().segment;
+  cache_.push_front({id, segment, encoded->size()});
+  return segment;
 }
 
 SegmentIndexSet SegmentStore::find_missing(LpIndex lp, SegmentIndex begin,

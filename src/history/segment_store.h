@@ -33,7 +33,9 @@ class SegmentStore {
   // Both return nothing for a missing segment, and treat a damaged one as
   // missing from then on.
   std::optional<std::string> read_encoded_segment(SegmentId id);
-  std::shared_ptr<const Segment> read_segment(SegmentId id);
+  // `instant` is as for decode_segment; such a result is not cached.
+  std::shared_ptr<const Segment> read_segment(SegmentId id,
+                                              std::optional<Time> instant = {});
 
   // Returns the indexes in [begin, end) that are not stored.
   SegmentIndexSet find_missing(LpIndex lp, SegmentIndex begin,

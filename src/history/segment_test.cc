@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <bit>
 #include <random>
 
@@ -61,6 +62,23 @@ void expect_equal_states(const LpState& actual, const LpState& expected) {
   EXPECT_EQ(actual.snapshot.pending_events, expected.snapshot.pending_events);
   EXPECT_EQ(actual.snapshot.reading_digest, expected.snapshot.reading_digest);
   EXPECT_EQ(actual.last_readings, expected.last_readings);
+}
+
+TEST(SegmentTest, DecodingForOneInstantRestoresTheSameState) {
+  std::mt19937_64 random(1);
+  for (int iteration = 0; iteration < 20; ++iteration) {
+    Segment segment = draw_segment(random);
+    // Changes are in time order only for each object.
+    std::ranges::stable_sort(
+        segment.changes, {},
+        [](const StateChange& change) { return change.state.object; });
+    const std::string encoded = encode_segment(segment, kEndTime);
+    for (Time time = 0; time <= kEndTime; ++time) {
+      expect_equal_states(
+          restore_lp(decode_segment(encoded, time).value(), time),
+          restore_lp(segment, time));
+    }
+  }
 }
 
 TEST(SegmentTest, RestoresTheCutAtEachTime) {

@@ -84,6 +84,7 @@ class QueryRun : public std::enable_shared_from_this<QueryRun> {
     request.set_function(query_.function);
     request.set_argument(query_.argument);
     request.set_lp(lp);
+    request.set_restores_only(query_.restores_only);
     request.set_from(std::max(query_.from, layout_.get_begin_time(page.first)));
     request.set_to(std::min(
         query_.to,

@@ -41,6 +41,12 @@ void HistoryServer::find_segment(const std::shared_ptr<Job>& job) {
         "node {} lacks the history of LP {} at {}", context_.get_index(),
         request.lp(), format_time(request.to()))));
   }
+  if (request.restores_only()) {
+    if (const auto segment =
+            state_.segments.read_segment(job->id, request.to())) {
+      return evaluate_segment(job, *segment);
+    }
+  }
   state_.loader.load_segment(
       job->id,
       [this,

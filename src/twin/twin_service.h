@@ -26,6 +26,9 @@ struct HistoryQuery {
   Time to = 0;
   // Empty means all LPs.
   std::vector<LpIndex> lps;
+  // The function only restores the instant `to`, so the segment that it gets
+  // may lack all other entries.
+  bool restores_only = false;
 };
 
 // Evaluates a HistoryQuery on one segment, with `from` and `to` clipped to it.
