@@ -31,3 +31,4 @@ because speculation can create a chain that is later undone.
 
 **Test.** `ChaoticModel` draws delays from {0, 1, 2} ns, so nearly every event is a tie, and hashes its
 history into its state. 400 random schedules and 40 threaded runs must give the sequential digest.
+A longer run with other seeds also passed: 15,000 schedules, 1,000 threaded runs, and 2,400 schedules on plants.
