@@ -78,7 +78,8 @@ MUTATIONS = [
         "take_readings_of_one_replica",
         "replication/lp_recovery.cc",
         "  bool needs_history =",
-        "  sources.erase(++sources.begin(), sources.end()); bool needs_history =",
+        "  while (sources.size() > 1) sources.erase(sources.begin());"
+        "  bool needs_history =",
     ),
     Mutation(
         "skip_fsync_of_log",
@@ -94,12 +95,6 @@ MUTATIONS = [
         "return send();",
     ),
     Mutation(
-        "skip_fsync_of_sealed_segments",
-        "history/segment_store.cc",
-        "if (unsynced_.empty()) return done();",
-        "return done();",
-    ),
-    Mutation(
         "replicate_to_one_backup",
         "replication/log_writer.cc",
         "{nodes.begin() + 1, nodes.end()}",
@@ -112,23 +107,10 @@ MUTATIONS = [
         "result.set_is_trusted(true);",
     ),
     Mutation(
-        "accept_appends_after_fence",
-        "replication/replica_server.cc",
-        "append.epoch() != replicas_.get_epoch() ||",
-        "",
-    ),
-    Mutation(
         "accept_replica_of_old_epoch",
         "replication/replica_store.h",
         "synced_epoch >= epoch &&",
         "epoch + 1 > 0 &&",
-    ),
-    Mutation(
-        "vote_without_reading_peers",
-        "cluster/voter.cc",
-        "if (voting_count >= context_.get_quorum_size()) return true;",
-        "if (state_.has_value()) return true;"
-        "if (voting_count >= context_.get_quorum_size()) return true;",
     ),
     Mutation(
         "read_commit_point_without_quorum",

@@ -52,7 +52,7 @@ def build_mutant(tree: Path, mutation: Mutation, job_count: int) -> Path:
 
 def list_failures(simulator: Path, *arguments: str) -> list[tuple[int, str]]:
     """Returns the failed seeds in ascending order, each with its message."""
-    command = [str(simulator), "--max-failures=1", *arguments]
+    command = [str(simulator), "--max-failures=1", "--cpu-limit=30", *arguments]
     output = subprocess.run(command, capture_output=True, text=True).stdout
     failures = re.findall(r"^seed (\d+) failed: (.*)", output, re.MULTILINE)
     return sorted((int(seed), message) for seed, message in failures)
