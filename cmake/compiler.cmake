@@ -21,5 +21,8 @@ add_link_options(-fuse-ld=mold)
 if(TWINWARP_SANITIZE)
   add_compile_options(-O1 -fsanitize=${TWINWARP_SANITIZE}
                       -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  # Under the sanitizers, GCC warns about the code of std::regex and Asio.
+  add_compile_options(
+    "$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-tsan>")
   add_link_options(-fsanitize=${TWINWARP_SANITIZE})
 endif()
