@@ -42,6 +42,14 @@ A cancelled event is marked, and dropped when it reaches the front, because the 
 hours ahead would then pile up, so the queue is rebuilt when half of it is cancelled
 (`CancelledFutureEventsDoNotAccumulate`: about 125,000 cancelled events, under 500 kB left).
 
+## A wrong event that outruns its anti-message
+
+Handling a batch's anti-messages before its events was thought to be enough. The fault simulator showed otherwise (seed
+1363 of that version): a wrong zero-delay chain circled a rework loop across nodes, with its anti-messages one lap behind
+in the same batches, until the depth limit of 65,536. Commit stalled for minutes. A received event of depth 128 or more
+now waits for the next GVT report, so the anti-messages catch up. A correct chain that deep pays one wave for each hop
+between workers.
+
 ## Each rule has a test that fails without it
 
 Each rule was removed in turn. The random schedules of `time_warp_equivalence_test.cc` failed each time, and so did:
