@@ -28,8 +28,30 @@ queries in each of three alternating runs, on a very busy server:
 Both guesses about `malloc` were wrong. A small cache was to keep freed memory in the
 processor's cache; it only lost its hits. The arena removes two of three allocations
 for each state and gained nothing; its control was an older build, so a small gain
-may be hidden. The target of 200 ms was met, so the next step, a digest and part
-totals stored with each change, was not built: it costs disk for every reading.
+may be hidden.
+
+I then took the target of 200 ms as met, which was a measuring mistake: with 100 s of
+history, much of it was in the cache. At 300 s the median was 124-168 ms, against
+16-21 ms at 30 s. The small cache had also been misread. It lost most of its hits and
+cost only a fifth more, so each of its misses was cheaper.
+
+So a read of one instant (`HistoryQuery::restores_only`) now decodes only the last
+change of each object and the readings up to that time, on an arena, and caches
+nothing. It is a flag and not the rule for `from == to`, because backup reads whole
+segments in that way. Old and new ran at the same time with the same seed; medians in
+ms of three seeds, at a load average of about 60:
+
+| Read | History | Before | After |
+|---|---|---|---|
+| Summary at a random time | 250 s | 120, 168, 154 | 67, 116, 73 |
+| | 25 s | 38, 141, 22 | 98, 165, 70 |
+| KPIs | 250 s | 307, 266, 288 | 115, 122, 113 |
+| Body trace | 250 s | 169, 191, 172 | 83, 81, 96 |
+| One object at a random time | 250 s | 3.8, 4.2, 4.1 | 3.0, 3.5, 3.1 |
+
+The price is the second row: a history that fits the cache is now slower. That is the
+first minute of a cluster's life. The next step, a digest and part totals stored with
+each change, was not built: it costs disk for every reading.
 
 ## Export
 
@@ -51,7 +73,8 @@ machine cannot feed.
 
 `verify --from` fetched one snapshot for each LP in turn. On the large plant, five
 local nodes, it took 43 s for 2 million readings, of which 13 s were its own CPU time
-and about 12 s the export. It now fetches 64 LPs in a request.
+and about 12 s the export. It now fetches 64 LPs in a request. The gain is not
+measured: in both later attempts that overloaded cluster had not committed the interval.
 
 ## Body traces
 
