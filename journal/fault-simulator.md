@@ -32,6 +32,11 @@ six patches were missed in 5,000 seeds or "caught" only by an unrelated failure:
 | Accept appends after the fence | An evicted primary must append within one round trip | Clients that sometimes act every 3 ms |
 | Vote without reading peers; no fsync of sealed segments | Several of the above at once | Nothing specific |
 
+That caught the first three patches. The last three still pass 10,000 seeds, so they are not in the
+script. Spin detects the missing fence and the early vote. An append after the fence is nearly harmless in
+the code, because the next primary is usually one of the replicas that took it. Nothing detects the missing
+fsync of sealed segments, which needs all replicas of an LP to move at once, just before a power cut.
+
 The unrelated failure is why the script now reruns each failed seed without the patch. Four patches
 had all "failed" on seed 1258, which was a real bug of the unpatched code.
 

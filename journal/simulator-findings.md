@@ -28,6 +28,7 @@ All but one need a cut between some nodes only, which isolation tests never prod
 | 3036 | Our first fix covered only broken links. A node that crashes on each write to a full disk did the same. | The grace period runs from the first eviction since an epoch last started |
 | 8035 | The same end of a broken link was always evicted, and it had the only copy of an LP. | *Evict the other end of a broken link when recovery is blocked* |
 | 100721 | The healthy end was evicted, and the other had a full disk. | *Evict the impaired end of a broken link* |
+| 1013725 | One node was cut from six peers, but each epoch showed only one of those links, so its healthy peers were evicted in turn. The backed-off failure timeout then outlasted the window for a second complaint. | *Weigh earlier broken links when choosing an end to evict* |
 | 20877, 22891 | A coordinator that reached a quorum, but no replica of some LP, kept its role. | *Resign when absent nodes block recovery past the grace period* |
 | 23164 | A primary's complaint was about the very link that it needed to reach the coordinator. | *Relay complaints through another control node* |
 

@@ -20,6 +20,8 @@ constexpr Duration kInitialRelief = 15 * kSecond;
 constexpr Duration kReliefLimit = 4 * kMinute;
 // A second complaint about a link within this time evicts one of its ends.
 constexpr Duration kLinkComplaintWindow = 3 * kSecond;
+// For this many such windows, a complaint weighs against both ends.
+constexpr int kLinkHistoryWindowCount = 5;
 constexpr std::size_t kMaxFaultCount = 2;
 
 }  // namespace
@@ -340,8 +342,11 @@ void Membership::evict_node(NodeIndex index, Duration quarantine_limit) {
 
 void Membership::evict_broken_links(bool is_blocked) {
   const Time now = context_.get_running_time();
-  std::erase_if(link_complaint_times_, [now](const auto& entry) {
-    return now - entry.second > kLinkComplaintWindow;
+  // A complaint takes one failure timeout, which may have backed off.
+  const Duration window =
+      std::max(kLinkComplaintWindow, 3 * context_.get_failure_timeout());
+  std::erase_if(link_complaint_times_, [&](const auto& entry) {
+    return now - entry.second > kLinkHistoryWindowCount * window;
   });
   std::set<std::pair<NodeIndex, NodeIndex>> links;
   for (const auto& [index, node] : nodes_) {
@@ -353,16 +358,23 @@ void Membership::evict_broken_links(bool is_blocked) {
     }
   }
   std::erase_if(links, [&](const auto& link) {
-    return link_complaint_times_.insert_or_assign(link, now).second;
+    Time& time =
+        link_complaint_times_.try_emplace(link, kLongAgo).first->second;
+    return now - std::exchange(time, now) > window;
   });
   // Evicts a greedy vertex cover of the links that failed twice.
   for (std::size_t count = 0; !links.empty() && count < 2; ++count) {
     std::map<NodeIndex, int> degrees;
     for (const auto& [first, second] : links) {
-      ++degrees[first];
-      ++degrees[second];
+      degrees[first] = degrees[second] = 0;
     }
     degrees.erase(context_.get_index());
+    // The broken links of one node may show one epoch after another.
+    for (const auto& [link, time] : link_complaint_times_) {
+      for (const NodeIndex end : {link.first, link.second}) {
+        if (degrees.contains(end)) ++degrees[end];
+      }
+    }
     // The last choice may have the only copy of an LP, so a blocked cluster
     // tries the other end. An impaired node is the smaller loss.
     const auto get_priority = [&](const auto& entry) {
