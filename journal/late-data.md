@@ -27,3 +27,7 @@ the rest. The allowance trades lag for refusals, which is why both are always re
 - A full disk stops the commit point. At first it only gave 503 while rounds went on. The shared test
   machine's disk then filled up by accident during a checker run: all 80 retrying sources expired after
   10 s, and 738,000 readings were refused as late. Each refusal was explicit, but the fault was ours.
+- Our own backpressure must not end a hold either. After a ten-minute stall on an overloaded machine,
+  92,891 readings of a holding source were refused. Nodes over their memory budget take only readings near
+  the commit point, so a source can fall further behind although it is sending. While any node throttles,
+  a source now expires only if it is silent and the commit point is waiting for it.

@@ -152,6 +152,9 @@ void CommitDriver::finish_wave(const pb::Report& report) {
     reopen_end_time_ =
         now + kBlockedDuration + context_.get_settings().lateness();
   }
+  if (report.is_ingest_throttled()) {
+    sources_.extend_throttled_holds(close_time_, context_.get_running_time());
+  }
   const std::optional<Time> gvt =
       GvtReport{report.minimum_time(), report.in_flight_count()}.get_gvt();
   in_flight_since_ =

@@ -40,6 +40,17 @@ void SourceTable::extend_holds(Time running_time) {
   }
 }
 
+void SourceTable::extend_throttled_holds(Time close_time, Time running_time) {
+  for (auto& [name, source] : sources_) {
+    if (source.state == State::kHolding &&
+        (source.watermark > close_time ||
+         source.watermark > source.throttled_watermark)) {
+      start_hold(source, running_time);
+    }
+    source.throttled_watermark = source.watermark;
+  }
+}
+
 bool SourceTable::add_holder(const std::string& source, Time commit_time,
                              Time running_time) {
   const auto [entry, is_new] = sources_.try_emplace(source);

@@ -32,6 +32,9 @@ class SourceTable {
                      Time running_time);
   // Starts max_hold afresh after a stall that was not the sources' fault.
   void extend_holds(Time running_time);
+  // The same while we slow the sources down, except for those that stay at
+  // `close_time`: their readings would be admitted, so they are silent.
+  void extend_throttled_holds(Time close_time, Time running_time);
 
   // Returns false if `source` already holds.
   bool add_holder(const std::string& source, Time commit_time,
@@ -64,6 +67,8 @@ class SourceTable {
   struct Source {
     State state = State::kHolding;
     Time watermark = kMinTime;
+    // The watermark at the last extend_throttled_holds.
+    Time throttled_watermark = kMinTime;
     // The end of the hold, or of the entry if it no longer holds.
     Time deadline = 0;
     // The highest lag since the source fell behind or, if is_extended, the lag

@@ -53,6 +53,20 @@ TEST_F(SourceTableTest, SourceThatFallsFurtherBehindExpires) {
   EXPECT_EQ(get_state(), "expired");
 }
 
+TEST_F(SourceTableTest, ThrottledSourceExpiresOnlyIfSilentAtTheCloseTime) {
+  const auto run_throttled = [this](Time close_time, Duration step) {
+    for (int count = 0; count < 30; ++count) {
+      const Time watermark = table_.get_statuses(now_).at(0).watermark() + step;
+      run_until(now_ + kSecond, [watermark](Time) { return watermark; });
+      table_.extend_throttled_holds(close_time, now_);
+    }
+    return get_state();
+  };
+  EXPECT_EQ(run_throttled(kMaxTime, kMillisecond), "behind");
+  EXPECT_EQ(run_throttled(0, 0), "behind");
+  EXPECT_EQ(run_throttled(kMaxTime, 0), "expired");
+}
+
 TEST_F(SourceTableTest, FailoverStartsMaxHoldAfresh) {
   run_until(10 * kSecond);
   table_.reset_holders({"gateway"}, 0, now_);

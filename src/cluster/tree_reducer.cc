@@ -20,6 +20,7 @@ void merge_report(const pb::Report& report, pb::Report& merged) {
   merged.set_rolled_back_count(merged.rolled_back_count() +
                                report.rolled_back_count());
   if (report.is_ingest_blocked()) merged.set_is_ingest_blocked(true);
+  if (report.is_ingest_throttled()) merged.set_is_ingest_throttled(true);
   merged.set_failed_object_count(merged.failed_object_count() +
                                  report.failed_object_count());
   for (const pb::FailedObject& failure : report.failed_objects()) {

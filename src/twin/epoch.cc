@@ -196,6 +196,7 @@ void Epoch::report_wave(std::uint64_t wave) {
                                          report);
   report.set_is_ingest_blocked(!recoveries_.empty() &&
                                is_disk_full(context_.storage.get_space()));
+  report.set_is_ingest_throttled(active_->admission.is_over_budget());
   add_warnings(report);
   tree_.add_own_report(std::move(report));
 }
@@ -207,7 +208,7 @@ void Epoch::add_warnings(pb::Report& report) const {
         "the disk of node {} is {}: {} MiB are free", context_.get_index(),
         is_disk_full(space) ? "full" : "nearly full", space.free_bytes >> 20));
   }
-  if (active_->admission.is_over_budget()) {
+  if (report.is_ingest_throttled()) {
     report.add_problems(fmt::format(
         "node {} holds more unsealed readings than memory_budget provides for",
         context_.get_index()));
