@@ -35,3 +35,8 @@ simulates slowly.
 **Wrong guess: a failed probe means a failed node.** After three control nodes were paused for ten
 minutes, the coordinator's first probes met stale connections, and it evicted all five healthy nodes.
 A review that finds more than two nodes absent now keeps probing for `grace_period`.
+
+**A side effect.** With one LP at 10 ms per event, its node ran eight events between clock checks, answered
+pings 80 ms late, and diagnosed itself as slow. Relief moved the LP to the next node, which did the same: 20
+epochs, and lag up to 20 s. The clock is now read after each event. The same test then stayed in one epoch,
+with lag at most 0.6 s.

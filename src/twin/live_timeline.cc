@@ -23,7 +23,6 @@ constexpr Duration kHorizonStep = 100 * kMillisecond;
 constexpr std::uint64_t kMaxBatchEventCount = 20000;
 
 constexpr Duration kSliceDuration = kMillisecond;
-constexpr std::size_t kEventsPerClockCheck = 8;
 constexpr std::size_t kMaxSliceEventCount = 4096;
 
 std::size_t get_engine_budget(const NodeContext& context) {
@@ -142,12 +141,12 @@ void LiveTimeline::receive_batch(NodeIndex sender,
 bool LiveTimeline::run_slice() {
   const Time end_time = context_.clock.get_monotonic_time() + kSliceDuration;
   bool has_work = true;
+  // The clock is read for each event: a few slow handlers in one slice would
+  // make the node look slow, and its relief would only move them to the next.
   for (std::size_t count = 0; has_work && count < kMaxSliceEventCount &&
                               context_.clock.get_monotonic_time() < end_time;
-       count += kEventsPerClockCheck) {
-    has_work = engine_.run_events(horizon_, kEventsPerClockCheck) ==
-                   kEventsPerClockCheck ||
-               advance_horizon();
+       ++count) {
+    has_work = engine_.run_events(horizon_, 1) == 1 || advance_horizon();
   }
   engine_.flush_batches([this](WorkerIndex receiver, std::string messages) {
     pb::EventBatch batch;
