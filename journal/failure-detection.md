@@ -40,3 +40,9 @@ A review that finds more than two nodes absent now keeps probing for `grace_peri
 pings 80 ms late, and diagnosed itself as slow. Relief moved the LP to the next node, which did the same: 20
 epochs, and lag up to 20 s. The clock is now read after each event. The same test then stayed in one epoch,
 with lag at most 0.6 s.
+
+**Still open: relief under saturation.** A saturated node is slow in the same way as a sick one. On five
+machines at 125,000 readings/s the coordinator, which has the most work, was relieved after a minute. Moving its
+LPs stalled commit for 8.8 s, a second node was relieved, and three nodes could not carry the load. Nothing was
+refused as late because of it, but the sources stayed behind. Relief should first ask whether the other nodes have
+the capacity, which needs their CPU load in the reports.

@@ -31,3 +31,8 @@ the rest. The allowance trades lag for refusals, which is why both are always re
   92,891 readings of a holding source were refused. Nodes over their memory budget take only readings near
   the commit point, so a source can fall further behind although it is sending. While any node throttles,
   a source now expires only if it is silent and the commit point is waiting for it.
+- The cluster's clock must not trust an old sample. A coordinator that was paused for 120 s read replies that
+  had waited in its sockets, and saw the other clocks 120 s behind. The sources' watermarks were just as old
+  and "confirmed" that step, so current readings were refused as too far ahead: 6% of the feed, in two of three
+  runs. The black-box checker found this; the simulator had not. A sample now counts only if its round
+  trip took under a second.

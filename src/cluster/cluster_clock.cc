@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kMaxStep = 5 * kSecond;
 constexpr Duration kSampleLifetime = 2 * kSecond;
+constexpr Duration kMaxRoundTripTime = kSecond;
 constexpr Duration kAgreementTolerance = 50 * kMillisecond;
 
 std::size_t count_agreeing(const std::vector<Duration>& offsets,
@@ -35,8 +36,12 @@ void ClusterClock::set_time(Time time) {
   is_estimate_ = false;
 }
 
-void ClusterClock::record_sample(NodeIndex voter, Time wall_time) {
+void ClusterClock::record_sample(NodeIndex voter, Time wall_time,
+                                 Time request_time) {
   const Time now = clock_.get_monotonic_time();
+  // A reply that waited while this node was paused would look like a step back,
+  // which the equally old watermarks would then confirm.
+  if (now - request_time > kMaxRoundTripTime) return;
   samples_[voter] = {.monotonic_time = now, .offset = wall_time - now};
 }
 

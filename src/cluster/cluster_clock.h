@@ -21,8 +21,9 @@ class ClusterClock {
   // On any node: adopts the time that the coordinator sent.
   void set_time(Time time);
 
-  // On the coordinator: records a control node's clock.
-  void record_sample(NodeIndex voter, Time wall_time);
+  // On the coordinator: records a control node's clock, which was requested at
+  // the monotonic time `request_time`.
+  void record_sample(NodeIndex voter, Time wall_time, Time request_time);
   // Follows the median of the control nodes' clocks as far as the recent
   // samples determine it, unless it has stepped.
   void follow_median(std::size_t quorum_size, Time commit_time);

@@ -188,7 +188,11 @@ void Proposer::send_accept(NodeIndex voter) {
   context_.messenger.call_peer<pb::VoterReply>(
       voter, Lane::kLive, request, context_.get_failure_timeout(),
       lifetime_.guard_callback(
-          [this, voter, round = round_](absl::StatusOr<pb::VoterReply> reply) {
+          [this, voter, round = round_,
+           request_time = context_.clock.get_monotonic_time()](
+              absl::StatusOr<pb::VoterReply> reply) {
+            if (reply.ok())
+              clock_.record_sample(voter, reply->wall_time(), request_time);
             handle_accept_reply(voter, round, std::move(reply));
           }));
 }
@@ -200,7 +204,6 @@ void Proposer::handle_accept_reply(NodeIndex voter, std::uint64_t round,
   if (!reply.ok() || has_failed_) return;
   const pb::VoterState& state = reply->voter();
   merge_crash_vector(crash_vector_, state.crash_vector());
-  clock_.record_sample(voter, reply->wall_time());
   link.has_state = get_order(state.value().state_version()) ==
                    get_order(value_.state_version());
   if (!reply->is_granted()) {
