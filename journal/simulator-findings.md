@@ -2,7 +2,7 @@
 
 A seed identifies a schedule only for the commit before its fix, which is named by its subject. The first
 run of the protocol passed 399 of 400 seeds once the simulator's own mistakes were fixed. No seed has
-shown a wrong committed state. Most bugs were in membership, which is the part that "affects only
+shown a state that differs from the replay of its history. Most bugs were in membership, which is the part that "affects only
 availability". But a stall that outlasts `max_hold` refuses readings, and a wrong status invites a third fault.
 
 ## Lost or refused data
@@ -10,6 +10,7 @@ availability". But a stall that outlasts `max_hold` refuses readings, and a wron
 | Seed | Symptom | Cause | Fix |
 |---|---|---|---|
 | 28246 | A history segment had no copy | Between an activation and its first wave, the status showed `missing_segment_count` 0. The simulator, like `drain` and the rolling restart, took that as repaired and erased the only holder. | *Do not report zero missing segments before they are counted* |
+| 2026991 | An acknowledged reading was lost | Two healthy nodes were evicted, which left too few for an epoch. They still reached their peers in the old epoch, so they never asked to join, and only joining nodes were probed. After the grace period they counted as faults, and an LP was recovered from one old disk. One seed in 100,000. | *Probe evicted nodes while no epoch can start* |
 | 776, 1305 | A holding source got `too_late` | Each epoch makes every node repeat its last watermark. A few epochs in a row looked like a series that advances below the maximum, so the source "had a wrong clock". | *Tell a wrong source clock from repeated old watermarks*: the series must advance in real time |
 | 2349 | The same | Two recovered nodes used up the quota of relieved nodes, so a node with a full disk stayed a primary until the holds expired. | *Count a node that fails each recovery as absent, and let relief follow impairment* |
 | 44669 | The same | With too few active nodes, the lowest relieved index was recalled, which had the full disk. | *Use an impaired node as a reserve only if no other is left* |

@@ -263,6 +263,7 @@ void Coordinator::supervise_epoch() {
     }
   }
   membership_.send_probes();
+  if (phase_ == Phase::kBlocked) membership_.probe_evicted_nodes();
   const Duration age = now - phase_start_time_;
   has_ended_ = membership_.needs_new_epoch(configuration_, get_drained_nodes(),
                                            phase_ == Phase::kBlocked) ||

@@ -96,6 +96,15 @@ void Membership::send_probes() {
   }
 }
 
+void Membership::probe_evicted_nodes() {
+  const Time now = context_.get_running_time();
+  for (const auto& [index, node] : nodes_) {
+    if (node.is_evicted && !node.has_probe && now >= node.next_probe_time) {
+      send_probe(index);
+    }
+  }
+}
+
 bool Membership::is_review_finished() const {
   const Time start_time = review_start_time_.value_or(0);
   std::size_t absent_count = 0;

@@ -23,6 +23,9 @@ class Membership {
   void start_review(const pb::Configuration& activated);
   // Probes suspects and nodes that ask to join. Only the coordinator calls it.
   void send_probes();
+  // Probes the evicted nodes while no epoch can start. One that does not know
+  // of its eviction would not ask to join, and would soon count as a fault.
+  void probe_evicted_nodes();
   bool is_review_finished() const;
   // Evicts the nodes that failed the review and returns the next epoch's
   // members. `ignores_quarantine`: the cluster cannot run without more nodes.
