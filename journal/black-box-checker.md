@@ -42,11 +42,14 @@ readings refused, and time lost, through the cluster's own fault.
 | Healthy nodes were relieved one after another | 75 epochs in 21 trials and a 9.5 s stall, at load average 55-77 on 32 cores | Each failover made the next node look slow. |
 | That cascade after a 10-minute stall | Catch-up at 2.4x, 939 MiB, 92,891 readings of a holding source refused, at load average 73 | The same, plus holds that expired during memory throttling. With the relief fix alone: 7.0x, 726 MiB, none refused, at load average 60. |
 | A slow LP was chased from node to node | Lag of 5 s and no what-if finished, at load average 60; 0.6 s on an idle machine | Relief moved the LP, which made the next node slow. |
-| The cluster clock went backward after three control nodes were paused | 6% of the feed refused in 2 of 3 runs on an idle machine; in 3 of 12 short runs, readings 6 s old got `too_far_ahead` | Probably clock samples that had waited in sockets during the pause, "confirmed" by watermarks that were equally old. Earlier runs, all on a busy machine, had not shown it. |
+| The cluster clock went backward after three control nodes were paused | 6% of the feed refused in 2 of 3 runs on an idle machine; in 3 of 12 short runs, readings 6 s old got `too_far_ahead` | Clock samples that had waited in sockets during the pause, "confirmed" by watermarks that were equally old. Earlier runs, all on a busy machine, had not shown it. With such samples ignored: 0 of 36 short runs. |
 
 The first full-disk benchmark missed the first finding: it freed the disks after the
 first 503, about 2 s in. A fault must outlast every timeout that it could trip. The
 fault `all-disks-full` now lasts longer than `max_hold`.
+
+The three idle runs that exposed the clock fault caught up at 16.2x to 18.0x. Two of
+them had refused part of the backlog, so the docs give the one later run instead.
 
 ## Mistakes in the harness
 
