@@ -30,3 +30,7 @@ straggler that crossed nodes. C is now bounded only by the sources and by T + 5 
   about 15 of 250 ms. But a replica's `covered_time` would no longer prove that its history is final, so the
   register would have to name the pass, and recovery and its specification would change. This is the next
   step if the cluster's own share must fall below 50 ms.
+
+**Where it ended.** Three other sets of 80 machines gave a p99 of 244 to 348 ms with later builds, with or
+without planners, so the set of machines matters more than our last changes. The 250 ms target is missed. The
+gateways could give 5 ms more, since 0.08% of a permitted 0.2% was refused, but that is not the cluster's gain.
