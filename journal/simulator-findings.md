@@ -55,3 +55,10 @@ the gap a random walk that soon closes. But an anti-message and the next lap's e
 batch, so jitter delays both equally. Seed 107112 then stalled commit for over 60 s, with 1.2 million
 events undone; with the second option it undid 50,000 in all. A legitimate chain that deep now pays one
 wave for each further hop between nodes.
+
+## Fresh seeds on bc0f610
+
+Of 100,000 fresh seeds (3,000,000 to 3,015,999 and 4,000,000 to 4,083,999), 99,996 pass, and none loses data
+or gives a wrong answer. Three fail by the stale clock sample above. In seed 4047995 the commit point stalls
+while its last faults remain: the coordinator evicts nodes 2 and 4 in turn, and no epoch starts. That one is
+not fixed.
