@@ -17,8 +17,9 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from mutations import MUTATIONS, Mutation
+from mutations import Mutation, load_mutations
 
+MUTATIONS = load_mutations()
 REPOSITORY = Path(__file__).resolve().parents[2]
 SCRIPTED_TESTS = "build/bin/scripted_test"
 SIMULATOR = "build/bin/twinwarp_simulator"
@@ -128,6 +129,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--only-simulator", action="store_true", help="skip the scripted tests"
     )
+    parser.add_argument(
+        "--check-patches", action="store_true", help="only apply the patches"
+    )
     options = parser.parse_args()
     if unknown_names := set(options.names) - {entry.name for entry in MUTATIONS}:
         parser.error(f"unknown mutations: {', '.join(sorted(unknown_names))}")
@@ -146,6 +150,8 @@ def main() -> int:
         copy_working_tree(tree)
         for mutation in MUTATIONS:
             apply_mutation(tree, mutation)
+        if options.check_patches:
+            return 0
         build_programs(tree, options.jobs)
         failed_tests: list[Failure | None] = [None] * len(selected)
         if not options.only_simulator:

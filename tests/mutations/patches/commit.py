@@ -1,0 +1,26 @@
+"""Mutations of src/commit."""
+
+from mutations import Mutation
+
+MUTATIONS = [
+    Mutation(
+        "pace_rounds_while_catching_up",
+        "commit/commit_driver.cc",
+        "const bool is_catching_up =",
+        "ORIGINAL !MUTANT &&",
+    ),
+    Mutation(
+        "read_commit_point_without_quorum",
+        "commit/coordinator.cc",
+        "void Coordinator::get_commit_point(Callback<pb::CommitPoint> reply) {",
+        "ORIGINAL if (MUTANT) { pb::CommitPoint point;"
+        " point.set_epoch(configuration_.epoch());"
+        " point.set_time(driver_->get_commit_time()); return reply(point); }",
+    ),
+    Mutation(
+        "switch_version_before_commit_point",
+        "commit/version_switch.cc",
+        "version_switch.set_time(time);",
+        "version_switch.set_time(time - (MUTANT ? kMillisecond : 0));",
+    ),
+]

@@ -1,0 +1,42 @@
+"""Mutations of src/consensus."""
+
+from mutations import Mutation
+
+MUTATIONS = [
+    Mutation(
+        "use_register_quorum_of_two",
+        "consensus/proposer.cc",
+        "  std::uint32_t count = 0;",
+        "std::uint32_t count = MUTANT;",
+    ),
+    Mutation(
+        "order_register_values_without_ballot",
+        "consensus/crash_vector.h",
+        "std::pair(version.ballot(), version.sequence())",
+        "MUTANT ? std::pair(version.sequence(), version.ballot()) : ORIGINAL",
+    ),
+    Mutation(
+        "skip_fsync_of_register",
+        "consensus/voter.cc",
+        "if (pending_writes_.empty()) return send();",
+        "if (MUTANT) return send(); ORIGINAL",
+    ),
+    Mutation(
+        "vote_from_own_disk",
+        "consensus/voter.cc",
+        "bool Voter::can_finish_rejoin() const {",
+        "ORIGINAL if (MUTANT && state_.has_value()) return true;",
+    ),
+    Mutation(
+        "vote_with_too_few_disks",
+        "consensus/voter.cc",
+        "return list_awaited_peers().empty() &&",
+        "return (MUTANT || list_awaited_peers().empty()) &&",
+    ),
+    Mutation(
+        "ignore_own_generation_in_rejoin_request",
+        "consensus/voter.cc",
+        "rejoin_if_superseded(request.receiver_generation());",
+        "if (!MUTANT) ORIGINAL",
+    ),
+]

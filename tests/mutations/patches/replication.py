@@ -1,0 +1,92 @@
+"""Mutations of src/replication."""
+
+from mutations import Mutation
+
+MUTATIONS = [
+    Mutation(
+        "replicate_to_one_backup",
+        "replication/log_writer.cc",
+        "{nodes.begin() + 1, nodes.end()}",
+        "{nodes.begin() + 1, nodes.end() - MUTANT}",
+    ),
+    Mutation(
+        "skip_fsync_of_log",
+        "replication/replica_store.cc",
+        "  write_start_times_.push_back(",
+        "if (MUTANT) { for (const auto& done : std::exchange(waiters_, {})) done(); }"
+        " ORIGINAL",
+    ),
+    Mutation(
+        "acknowledge_append_before_sync",
+        "replication/replica_server.cc",
+        "replicas_.append_history(std::move(append));",
+        "ORIGINAL if (MUTANT) return reply(pb::Empty());",
+    ),
+    Mutation(
+        "accept_append_after_fence",
+        "replication/replica_server.cc",
+        "append.epoch() != replicas_.get_epoch() ||",
+        "!MUTANT && ORIGINAL",
+    ),
+    Mutation(
+        "accept_append_of_any_epoch",
+        "replication/replica_server.cc",
+        "return reply(get_epoch_error(append.epoch()));",
+        "if (!MUTANT) ORIGINAL",
+    ),
+    Mutation(
+        "skip_fsync_of_sealed_segments",
+        "replication/replica_server.cc",
+        "!request.awaits_segments()",
+        "ORIGINAL || MUTANT",
+    ),
+    Mutation(
+        "keep_void_batches",
+        "replication/replica_store.cc",
+        "time > reset.covered_time()",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "trust_restarted_replica",
+        "replication/replica_server.cc",
+        "replica->is_trusted",
+        "ORIGINAL || MUTANT",
+    ),
+    Mutation(
+        "accept_replica_of_old_epoch",
+        "replication/replica_store.h",
+        "synced_epoch >= epoch",
+        "(ORIGINAL || MUTANT)",
+    ),
+    Mutation(
+        "recover_lp_with_too_few_disks",
+        "replication/lp_recovery.cc",
+        "if (!fences_.contains(node) &&",
+        "ORIGINAL !(MUTANT && std::ranges::any_of(fences_, [](const auto& entry) {"
+        " return entry.second.reply.is_valid(); })) &&",
+    ),
+    Mutation(
+        "take_readings_of_one_replica",
+        "replication/lp_recovery.cc",
+        "const auto& [route, fence] = fences_.at(candidate);",
+        "ORIGINAL if (MUTANT && candidate != candidates.front()) break;",
+    ),
+    Mutation(
+        "release_history_before_it_is_copied",
+        "replication/history_maintainer.cc",
+        "!is_history_complete",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "drop_uncommitted_readings_at_switch",
+        "replication/replica_store.cc",
+        "tail.version = version;",
+        "ORIGINAL if (MUTANT) tail.readings.clear();",
+    ),
+    Mutation(
+        "fence_without_switches",
+        "replication/replica_server.cc",
+        "context_.versions.record_switches(target.switches())",
+        "MUTANT ? absl::OkStatus() : ORIGINAL",
+    ),
+]

@@ -1,0 +1,31 @@
+"""Mutations of src/twin."""
+
+from mutations import Mutation
+
+MUTATIONS = [
+    Mutation(
+        "report_gvt_past_closed_time",
+        "twin/live_timeline.cc",
+        "std::min(closed_time_, get_batch_limit()) + 1",
+        "ORIGINAL + MUTANT",
+    ),
+    Mutation(
+        "derive_watermark_from_own_clock",
+        "twin/live_twin.cc",
+        "LiveTwin::get_cluster_time() const {",
+        "ORIGINAL if (MUTANT) return context_.clock.get_wall_time();",
+    ),
+    Mutation(
+        "queue_status_behind_refused_calls",
+        "twin/live_twin.cc",
+        "operator_client_.call_coordinator<pb::ClusterStatus>",
+        "(MUTANT ? coordinator_ : operator_client_)"
+        ".call_coordinator<pb::ClusterStatus>",
+    ),
+    Mutation(
+        "ignore_announced_commit_point",
+        "twin/epoch.cc",
+        "announced > recover_.commit_time()",
+        "ORIGINAL && !MUTANT",
+    ),
+]
