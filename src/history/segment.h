@@ -45,6 +45,16 @@ struct Segment {
   VersionIndex version = 0;
 };
 
+// Erases the changes made, and the events sent, at the times that match.
+template <typename Predicate>
+void erase_batches(Segment& tail, Predicate matches) {
+  std::erase_if(tail.changes, [&](const StateChange& change) {
+    return matches(change.time);
+  });
+  std::erase_if(tail.events,
+                [&](const Event& event) { return matches(event.send_time); });
+}
+
 // Returns the first reading after `time`.
 ReadingSet::const_iterator find_reading_after(const ReadingSet& readings,
                                               Time time);

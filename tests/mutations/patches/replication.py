@@ -79,7 +79,7 @@ MUTATIONS = [
     ),
     Mutation(
         "drop_uncommitted_readings_at_switch",
-        "replication/replica_store.cc",
+        "replication/replica_sealing.cc",
         "tail.version = version;",
         "ORIGINAL if (MUTANT) tail.readings.clear();",
     ),
