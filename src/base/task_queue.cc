@@ -26,9 +26,20 @@ void TaskQueue::run_due_timers() {
   }
 }
 
+void TaskQueue::post_task(WorkClass work_class, Task task) {
+  get_queue(work_class).push_back(std::move(task));
+  ++task_count_;
+}
+
 void TaskQueue::run_next_task() {
-  const Task task = std::move(tasks_.front());
-  tasks_.pop_front();
+  constexpr std::uint64_t kRepairInterval = 8;
+  std::deque<Task>* queue = &get_queue(WorkClass::kRepair);
+  if (++run_count_ % kRepairInterval != 0 || queue->empty()) {
+    queue = std::ranges::find_if_not(queues_, &std::deque<Task>::empty);
+  }
+  const Task task = std::move(queue->front());
+  queue->pop_front();
+  --task_count_;
   task();
 }
 

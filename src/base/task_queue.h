@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <map>
@@ -7,6 +9,18 @@
 #include "base/clock.h"
 
 namespace twinwarp {
+
+// Deferred work, most urgent first. Liveness, consensus and commit rounds are
+// never deferred, and what-ifs have their own threads.
+enum class WorkClass : std::uint8_t {
+  kRecovery,
+  // Also sealing, which frees the memory for readings.
+  kReadings,
+  kPointQuery,
+  kRepair,
+  kPlantQuery,
+};
+inline constexpr std::size_t kWorkClassCount = 5;
 
 // Timers and deferred work for protocol code. Not thread-safe.
 class TaskQueue {
@@ -25,17 +39,25 @@ class TaskQueue {
   void run_due_timers();
 
   // Queues CPU-heavy work, which the owner interleaves with message handling.
-  void post_task(Task task) { tasks_.push_back(std::move(task)); }
-  bool has_tasks() const { return !tasks_.empty(); }
-  // Requires: has_tasks().
+  // A task should take about a millisecond, and must take less than five.
+  void post_task(WorkClass work_class, Task task);
+  bool has_tasks() const { return task_count_ > 0; }
+  // Runs the oldest task of the most urgent class, except that kRepair has a
+  // minimum share. Requires: has_tasks().
   void run_next_task();
 
  private:
+  std::deque<Task>& get_queue(WorkClass work_class) {
+    return queues_[static_cast<std::size_t>(work_class)];
+  }
+
   const Clock& clock_;
   Time last_sample_;
   Duration suspended_duration_ = 0;
   std::multimap<Time, Task> timers_;
-  std::deque<Task> tasks_;
+  std::array<std::deque<Task>, kWorkClassCount> queues_;
+  std::size_t task_count_ = 0;
+  std::uint64_t run_count_ = 0;
 };
 
 }  // namespace twinwarp

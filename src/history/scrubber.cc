@@ -111,7 +111,8 @@ void Scrubber::finish_file(SegmentId file, const VerifyResult& result,
     state_.mutable_pass()->set_index(file.index);
     if (start_time >= next_store_time_) store_state();
   }
-  tasks_.post_task(lifetime_.guard_callback([this] { verify_next_file(); }));
+  tasks_.post_task(WorkClass::kRepair,
+                   lifetime_.guard_callback([this] { verify_next_file(); }));
 }
 
 Duration Scrubber::get_file_interval(std::uint64_t read_bytes) const {

@@ -206,10 +206,13 @@ void PrimaryAdmission::search_segment(RequestId id, SegmentId segment,
         }
         finish_step(id, loaded.status());
       });
-  context_.tasks.post_task(lifetime_.guard_callback(
-      [this, id, segment, on_loaded = std::move(on_loaded)] {
-        if (requests_.contains(id)) loader_.load_segment(segment, on_loaded);
-      }));
+  context_.tasks.post_task(
+      WorkClass::kReadings,
+      lifetime_.guard_callback(
+          [this, id, segment, on_loaded = std::move(on_loaded)] {
+            if (requests_.contains(id))
+              loader_.load_segment(segment, on_loaded);
+          }));
 }
 
 void PrimaryAdmission::finish_step(RequestId id, const absl::Status& status) {

@@ -13,6 +13,7 @@
 #include "node/operator_routes.h"
 #include "node/resource_metrics.h"
 #include "node/secrets.h"
+#include "node/task_timer.h"
 
 namespace twinwarp {
 namespace {
@@ -120,14 +121,16 @@ class NodeProcess {
     const absl::Status& failure = incarnation_->get_storage_failure();
     try {
       bool has_work = true;
+      task_timer_.skip_interval();
       while (!is_stopping_ && failure.ok() &&
              !incarnation_->is_declared_lost()) {
         if (!has_work) io_context_.run_one();
-        const Time deadline = clock_.get_monotonic_time() + kHandlerTimeSlice;
+        const Time deadline = task_timer_.finish_task() + kHandlerTimeSlice;
         while (failure.ok() && io_context_.poll_one() != 0 &&
-               clock_.get_monotonic_time() < deadline) {
+               task_timer_.finish_task() < deadline) {
         }
         has_work = failure.ok() && incarnation_->get_twin().run_pending_work();
+        task_timer_.finish_task();
       }
     } catch (const StorageError& error) {
       if (failure.ok()) return absl::UnavailableError(error.what());
@@ -168,6 +171,11 @@ class NodeProcess {
     write_resource_metrics(data_directory_, writer);
     writer.add_gauge("memory_budget_bytes", "The configured memory_budget.",
                      config_.memory_budget_bytes);
+    writer.add_gauge(
+        "longest_task_seconds",
+        "CPU time of the protocol thread's longest task in the last one to two "
+        "minutes, overestimated by at most 0.5 ms.",
+        static_cast<double>(task_timer_.get_longest_duration()) / kSecond);
     writer.add_counter("storage_failures_total",
                        "Failed reads, writes and openings of the database.",
                        storage_failure_count_);
@@ -184,6 +192,7 @@ class NodeProcess {
   const NodeIndex index_;
   const std::filesystem::path data_directory_;
   const SystemClock clock_;
+  TaskTimer task_timer_{clock_};
   boost::asio::io_context io_context_{1};
   boost::asio::signal_set signals_;
   std::map<std::string, Role> token_roles_;

@@ -71,14 +71,15 @@ void HistoryMaintainer::seal_next_lp(int unsynced_count) {
                                                  view_.commit_point);
   }
   if (!is_sealing_) return;
-  context_.tasks.post_task(lifetime_.guard_callback([this, unsynced_count] {
-    replicas_.seal_segments(lps_[seal_position_], view_.commit_point);
-    if (unsynced_count + 1 < kMaxUnsyncedLpCount) {
-      return seal_next_lp(unsynced_count + 1);
-    }
-    segments_.await_durable(
-        lifetime_.guard_callback([this] { seal_next_lp(0); }));
-  }));
+  context_.tasks.post_task(
+      WorkClass::kReadings, lifetime_.guard_callback([this, unsynced_count] {
+        replicas_.seal_segments(lps_[seal_position_], view_.commit_point);
+        if (unsynced_count + 1 < kMaxUnsyncedLpCount) {
+          return seal_next_lp(unsynced_count + 1);
+        }
+        segments_.await_durable(
+            lifetime_.guard_callback([this] { seal_next_lp(0); }));
+      }));
 }
 
 SegmentIndexSet HistoryMaintainer::find_missing(LpIndex lp,
@@ -103,10 +104,11 @@ void HistoryMaintainer::copy_next_segments() {
     loader_.copy_segment(
         *id, lifetime_.guard_callback([this, id](const absl::Status& status) {
           if (!status.ok()) unavailable_[id->lp].add(id->index);
-          context_.tasks.post_task(lifetime_.guard_callback([this] {
-            --copy_count_;
-            copy_next_segments();
-          }));
+          context_.tasks.post_task(WorkClass::kRepair,
+                                   lifetime_.guard_callback([this] {
+                                     --copy_count_;
+                                     copy_next_segments();
+                                   }));
         }));
   }
 }

@@ -18,6 +18,7 @@ LpRecovery::LpRecovery(RecoveryClient& client, LpIndex lp,
       lp_(lp),
       done_(std::move(done)) {
   context_.tasks.post_task(
+      WorkClass::kRecovery,
       lifetime_.guard_callback([this] { fence_participants(); }));
 }
 

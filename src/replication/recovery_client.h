@@ -114,9 +114,10 @@ class RecoveryClient {
     return [&tasks = context_.tasks,
             guarded = lifetime_.guard_callback(std::move(done))](
                absl::StatusOr<Result> result) {
-      tasks.post_task([call = guarded, result = std::move(result)]() mutable {
-        call(std::move(result));
-      });
+      tasks.post_task(WorkClass::kRecovery,
+                      [call = guarded, result = std::move(result)]() mutable {
+                        call(std::move(result));
+                      });
     };
   }
 

@@ -41,24 +41,25 @@ void ReplicaServer::register_recovery_service(
     void (ReplicaServer::*serve)(Request&, Callback<Reply>)) {
   context_.messenger.register_service<Request, Reply>(
       [this, serve](Peer, Request& received, Callback<Reply> reply) {
-        context_.tasks.post_task([this, serve, request = std::move(received),
-                                  reply = std::move(reply)]() mutable {
-          const pb::RecoveryTarget& target = request.target();
-          const bool is_addressed =
-              target.incarnation() == context_.self.incarnation() ||
-              (target.incarnation() == 0 &&
-               std::is_same_v<Request, pb::FenceRequest>);
-          if (!is_addressed || !begin_epoch(target.epoch())) {
-            return reply(get_epoch_error(target.epoch()));
-          }
-          if (absl::Status status =
-                  context_.versions.record_switches(target.switches());
-              !status.ok()) {
-            return reply(std::move(status));
-          }
-          replicas_.assign_missing_ids();
-          (this->*serve)(request, std::move(reply));
-        });
+        context_.tasks.post_task(
+            WorkClass::kRecovery, [this, serve, request = std::move(received),
+                                   reply = std::move(reply)]() mutable {
+              const pb::RecoveryTarget& target = request.target();
+              const bool is_addressed =
+                  target.incarnation() == context_.self.incarnation() ||
+                  (target.incarnation() == 0 &&
+                   std::is_same_v<Request, pb::FenceRequest>);
+              if (!is_addressed || !begin_epoch(target.epoch())) {
+                return reply(get_epoch_error(target.epoch()));
+              }
+              if (absl::Status status =
+                      context_.versions.record_switches(target.switches());
+                  !status.ok()) {
+                return reply(std::move(status));
+              }
+              replicas_.assign_missing_ids();
+              (this->*serve)(request, std::move(reply));
+            });
       });
 }
 

@@ -31,7 +31,8 @@ HistoryServer::HistoryServer(const NodeContext& context, NodeState& state)
 }
 
 void HistoryServer::post_segment(const std::shared_ptr<Job>& job) {
-  context_.tasks.post_task([this, job] { find_segment(job); });
+  context_.tasks.post_task(WorkClass::kPointQuery,
+                           [this, job] { find_segment(job); });
 }
 
 void HistoryServer::find_segment(const std::shared_ptr<Job>& job) {
