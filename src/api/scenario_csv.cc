@@ -6,7 +6,7 @@
 
 #include "absl/strings/str_replace.h"
 #include "scenario/request.h"
-#include "scenario/result_reader.h"
+#include "scenario/store/result_reader.h"
 
 namespace twinwarp {
 namespace {

@@ -7,9 +7,9 @@
 #include <set>
 
 #include "scenario/request.h"
-#include "scenario/result_reader.h"
-#include "scenario/run_result.h"
-#include "scenario/statistics.h"
+#include "scenario/run/run_result.h"
+#include "scenario/scheduler/statistics.h"
+#include "scenario/store/result_reader.h"
 
 namespace twinwarp {
 namespace {

@@ -12,7 +12,7 @@
 
 #include "base/record_codec.h"
 #include "cli/command.h"
-#include "scenario/distributed_worker.h"
+#include "scenario/run/distributed_worker.h"
 #include "transport/port_reservation.h"
 #include "transport/tcp_network.h"
 

@@ -57,7 +57,6 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
                     earlier_layout));
   TWINWARP_ASSIGN_OR_RETURN(
       network_, TcpNetwork::create(io_context_, get_network_options()));
-  network_->set_handler(*this);
   twin_.emplace(
       TwinNodeOptions{
           .index = index_,
@@ -75,6 +74,7 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
               [this](TwinService& service) { attach_service(service); },
           .on_declared_lost = [this] { is_declared_lost_ = true; }},
       clock_, *network_, *storage_);
+  network_->set_handler(*twin_);
   try {
     TWINWARP_RETURN_IF_ERROR(twin_->start());
   } catch (const StorageError& error) {
@@ -93,7 +93,7 @@ void NodeIncarnation::attach_service(TwinService& service) {
       ScenarioOptions{.incarnation = incarnation_,
                       .memory_budget_bytes = config_.memory_budget_bytes / 2,
                       .forecast_horizon = config_.forecast_horizon},
-      service, clock_, *network_, *storage_, executor_);
+      service, clock_, *storage_, executor_);
   ApiContext& context = api_server_.attach_service(service);
   add_backup_routes(context);
   add_scenario_routes(context, *scenarios_);
@@ -115,24 +115,6 @@ void NodeIncarnation::await_completions() {
         executor_.run_completions();
         await_completions();
       }));
-}
-
-NetworkHandler* NodeIncarnation::find_lane_handler(Lane lane) {
-  if (lane != Lane::kScenario) return &*twin_;
-  return scenarios_ ? &*scenarios_ : nullptr;
-}
-
-void NodeIncarnation::handle_message(NodeIndex sender, Lane lane,
-                                     std::string_view message) {
-  if (NetworkHandler* handler = find_lane_handler(lane)) {
-    handler->handle_message(sender, lane, message);
-  }
-}
-
-void NodeIncarnation::handle_link_failure(NodeIndex peer, Lane lane) {
-  if (NetworkHandler* handler = find_lane_handler(lane)) {
-    handler->handle_link_failure(peer, lane);
-  }
 }
 
 void NodeIncarnation::add_metrics(MetricWriter& writer) {

@@ -19,13 +19,13 @@ namespace twinwarp {
 // Everything of a node that a storage failure discards: the open database, the
 // connections to other nodes and all protocol state. To the cluster, replacing
 // it is the same as restarting the process.
-class NodeIncarnation : public NetworkHandler {
+class NodeIncarnation {
  public:
   // The arguments must outlive this object.
   NodeIncarnation(const ClusterConfig& config, NodeIndex index,
                   boost::asio::io_context& io_context, const Clock& clock,
                   ApiServer& api_server);
-  ~NodeIncarnation() override;
+  ~NodeIncarnation();
 
   // Fails with kDataLoss if the next attempt has damage to salvage, with
   // kUnavailable if a later attempt may succeed, and with another code if an
@@ -42,13 +42,8 @@ class NodeIncarnation : public NetworkHandler {
   bool is_salvaged() const { return storage_->is_salvaged(); }
   void add_metrics(MetricWriter& writer);
 
-  void handle_message(NodeIndex sender, Lane lane,
-                      std::string_view message) override;
-  void handle_link_failure(NodeIndex peer, Lane lane) override;
-
  private:
   TcpNetworkOptions get_network_options() const;
-  NetworkHandler* find_lane_handler(Lane lane);
   void attach_service(TwinService& service);
   void schedule_tick();
   void await_completions();

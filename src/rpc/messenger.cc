@@ -60,9 +60,8 @@ void Messenger::handle_link_failure(NodeIndex peer, Lane lane) {
   fail_calls([link = Link(peer, lane)](
                  const PendingCall& call) { return call.link == link; },
              "is unreachable");
-  if (lane != Lane::kLive) return;
-  unanswered_since_.erase(peer);
-  for (const auto& listener : failure_listeners_) listener(peer);
+  if (lane == Lane::kLive) unanswered_since_.erase(peer);
+  for (const auto& listener : failure_listeners_[lane]) listener(peer);
 }
 
 void Messenger::expire_calls() {

@@ -45,8 +45,9 @@ class Messenger : public NetworkHandler {
   void set_cluster_id(std::uint64_t cluster_id) { cluster_id_ = cluster_id; }
 
   template <typename Message>
-  void send_message(NodeIndex receiver, const Message& message) {
-    add_frame({receiver, Lane::kLive}, get_type<Message>(), 0,
+  void send_message(NodeIndex receiver, const Message& message,
+                    Lane lane = Lane::kLive) {
+    add_frame({receiver, lane}, get_type<Message>(), 0,
               message.SerializeAsString());
   }
 
@@ -88,9 +89,10 @@ class Messenger : public NetworkHandler {
     };
   }
 
-  // `listener` learns of possible message loss on Lane::kLive.
-  void add_failure_listener(std::function<void(NodeIndex)> listener) {
-    failure_listeners_.push_back(std::move(listener));
+  // `listener` learns of possible message loss on `lane`.
+  void add_failure_listener(std::function<void(NodeIndex)> listener,
+                            Lane lane = Lane::kLive) {
+    failure_listeners_[lane].push_back(std::move(listener));
   }
 
   void handle_message(NodeIndex sender, Lane lane,
@@ -145,7 +147,8 @@ class Messenger : public NetworkHandler {
   absl::flat_hash_map<std::uint32_t,
                       std::function<void(Peer, Lane, const pb::Frame&)>>
       handlers_;
-  std::vector<std::function<void(NodeIndex)>> failure_listeners_;
+  std::map<Lane, std::vector<std::function<void(NodeIndex)>>>
+      failure_listeners_;
   std::map<std::uint64_t, PendingCall> calls_;
   // For each peer, the time of the first call on Lane::kLive since its last
   // reply.

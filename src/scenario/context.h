@@ -11,7 +11,7 @@
 #include "base/clock.h"
 #include "plant/model/definition.h"
 #include "scenario/executor.h"
-#include "scenario/node_speeds.h"
+#include "scenario/scheduler/node_speeds.h"
 #include "twin/twin_service.h"
 
 namespace twinwarp {

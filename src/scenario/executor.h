@@ -43,6 +43,7 @@ class InlineExecutor : public Executor {
  public:
   std::size_t get_thread_count() const override { return 1; }
   void submit_task(Task task) override { tasks_.push_back(std::move(task)); }
+  bool has_tasks() const { return !tasks_.empty(); }
 
   // Runs the oldest task, if there is one. Returns whether tasks remain.
   bool run_pending_work() {

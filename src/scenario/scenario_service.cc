@@ -12,23 +12,22 @@
 #include "rpc/retry.h"
 #include "scenario/membership.h"
 #include "scenario/request.h"
-#include "scenario/run_host.h"
-#include "scenario/scheduler.h"
+#include "scenario/run/run_host.h"
+#include "scenario/scheduler/scheduler.h"
 
 namespace twinwarp {
 
 class ScenarioService::Implementation {
  public:
   Implementation(const ScenarioOptions& options, TwinService& twin,
-                 const Clock& clock, Network& network, Storage& storage,
-                 Executor& executor)
+                 const Clock& clock, Storage& storage, Executor& executor)
       : context{.twin = twin,
                 .clock = clock,
                 .executor = executor,
                 .definition = twin.get_model().get_plant().share_definition(),
                 .memory_budget_bytes = options.memory_budget_bytes,
                 .last_id = options.incarnation},
-        host(context, network),
+        host(context),
         store(context, storage),
         forecast_horizon_(options.forecast_horizon) {
     context.prefers_distribution =
@@ -105,21 +104,11 @@ class ScenarioService::Implementation {
 
 ScenarioService::ScenarioService(const ScenarioOptions& options,
                                  TwinService& twin, const Clock& clock,
-                                 Network& network, Storage& storage,
-                                 Executor& executor)
-    : implementation_(std::make_unique<Implementation>(
-          options, twin, clock, network, storage, executor)) {}
+                                 Storage& storage, Executor& executor)
+    : implementation_(std::make_unique<Implementation>(options, twin, clock,
+                                                       storage, executor)) {}
 
 ScenarioService::~ScenarioService() = default;
-
-void ScenarioService::handle_message(NodeIndex sender, Lane /*lane*/,
-                                     std::string_view message) {
-  implementation_->host.handle_message(sender, message);
-}
-
-void ScenarioService::handle_link_failure(NodeIndex peer, Lane /*lane*/) {
-  implementation_->host.handle_link_failure(peer);
-}
 
 void ScenarioService::tick() { implementation_->tick(); }
 

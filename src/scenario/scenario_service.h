@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <memory>
 #include <string>
-#include <string_view>
 
 #include "base/clock.h"
 #include "base/status.h"
@@ -12,7 +11,6 @@
 #include "scenario/executor.h"
 #include "scenario/scenario.pb.h"
 #include "storage/storage.h"
-#include "transport/network.h"
 #include "twin/twin_service.h"
 
 namespace twinwarp {
@@ -35,23 +33,18 @@ struct ScenarioStatistics {
 
 // What-ifs and the rolling forecast, as seen from any node. Deterministic: it
 // reaches the outside only through the interfaces that it is given. They must
-// outlive it and deliver nothing after its destruction. It handles
-// Lane::kScenario.
+// outlive it and deliver nothing after its destruction.
 //
 // Construct it in TwinNodeOptions::on_service_created, for a plant model, and
 // call tick every few milliseconds. All calls and callbacks are on the protocol
 // thread. A callback may run within the call, and runs with kUnavailable if the
 // cluster cannot answer.
-class ScenarioService : public NetworkHandler {
+class ScenarioService {
  public:
   ScenarioService(const ScenarioOptions& options, TwinService& twin,
-                  const Clock& clock, Network& network, Storage& storage,
-                  Executor& executor);
-  ~ScenarioService() override;
+                  const Clock& clock, Storage& storage, Executor& executor);
+  ~ScenarioService();
 
-  void handle_message(NodeIndex sender, Lane lane,
-                      std::string_view message) override;
-  void handle_link_failure(NodeIndex peer, Lane lane) override;
   void tick();
 
   // Returns the record once it is durable, or fails with kResourceExhausted.

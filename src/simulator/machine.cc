@@ -57,28 +57,20 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
 
   void handle_message(NodeIndex sender, Lane lane,
                       std::string_view message) override {
-    if (NetworkHandler* handler = find_lane_handler(lane)) {
-      handler->handle_message(sender, lane, message);
-    }
+    node_.handle_message(sender, lane, message);
   }
   void handle_link_failure(NodeIndex peer, Lane lane) override {
-    if (NetworkHandler* handler = find_lane_handler(lane)) {
-      handler->handle_link_failure(peer, lane);
-    }
+    node_.handle_link_failure(peer, lane);
   }
 
  private:
   friend class Machine;
 
-  NetworkHandler* find_lane_handler(Lane lane) {
-    if (lane != Lane::kScenario) return &node_;
-    return scenarios_ ? &*scenarios_ : nullptr;
-  }
-
   bool run_pending_work() {
     executor_.run_pending_work();
-    const bool has_work = node_.run_pending_work();
-    return executor_.run_pending_work() || has_work;
+    executor_.run_pending_work();
+    // The node runs last, because it flushes the messages of the tasks.
+    return node_.run_pending_work() || executor_.has_tasks();
   }
 
   void attach_service(TwinService& service) {
@@ -86,7 +78,7 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
     if (!machine_.context_.parameters.runs_scenarios) return;
     scenarios_.emplace(
         ScenarioOptions{.incarnation = id_, .forecast_horizon = 0}, service,
-        *this, endpoint_, storage_, executor_);
+        *this, storage_, executor_);
   }
 
   TwinNodeOptions create_options() {

@@ -25,7 +25,7 @@ Prototypes list_prototypes() {
   for (const char* name :
        {"cluster/control.proto", "rpc/envelope.proto",
         "consensus/register.proto", "replication/replication.proto",
-        "ingest/ingest.proto", "twin/twin.proto"}) {
+        "ingest/ingest.proto", "twin/twin.proto", "scenario/scenario.proto"}) {
     const protobuf::FileDescriptor* const file =
         protobuf::DescriptorPool::generated_pool()->FindFileByName(name);
     for (int index = 0; file != nullptr && index < file->message_type_count();
@@ -82,21 +82,10 @@ std::string format_frame(const pb::Frame& frame) {
                      format_body(*body, kMaxStringSize));
 }
 
-pb::Envelope parse_envelope(Lane lane, std::string_view message) {
-  pb::Envelope envelope;
-  if (lane != Lane::kScenario) {
-    envelope.ParseFromArray(message.data(), static_cast<int>(message.size()));
-  }
-  return envelope;
-}
-
 }  // namespace
 
-std::vector<std::string> format_message(Lane lane, std::string_view message) {
-  if (lane == Lane::kScenario) {
-    return {fmt::format("Scenario(size={})", message.size())};
-  }
-  const pb::Envelope envelope = parse_envelope(lane, message);
+std::vector<std::string> format_message(std::string_view message) {
+  const auto envelope = parse_message<pb::Envelope>(message);
   std::vector<std::string> lines;
   for (const pb::Frame& frame : envelope.frames()) {
     lines.push_back(format_frame(frame));
@@ -116,9 +105,9 @@ std::string format_status(pb::ClusterStatus status) {
   return format_body(status, 0) + members;
 }
 
-void visit_message_types(Lane lane, std::string_view message,
+void visit_message_types(std::string_view message,
                          absl::FunctionRef<void(std::uint32_t)> visit) {
-  const pb::Envelope envelope = parse_envelope(lane, message);
+  const auto envelope = parse_message<pb::Envelope>(message);
   for (const pb::Frame& frame : envelope.frames()) {
     // The size separates the variants of a type, and the replies.
     visit(frame.type() + std::bit_width(frame.body().size()) / 2);

@@ -7,20 +7,19 @@
 
 #include "absl/functional/function_ref.h"
 #include "cluster/cluster.pb.h"
-#include "transport/network.h"
 
 // The simulator's only knowledge of the messages between nodes.
 namespace twinwarp::simulator {
 
 // Returns one line for each part of `message`.
-std::vector<std::string> format_message(Lane lane, std::string_view message);
+std::vector<std::string> format_message(std::string_view message);
 
 // Leaves out the placement and the active members.
 std::string format_status(pb::ClusterStatus status);
 
 // Calls `visit` with a number that identifies the type of each part of
 // `message`.
-void visit_message_types(Lane lane, std::string_view message,
+void visit_message_types(std::string_view message,
                          absl::FunctionRef<void(std::uint32_t)> visit);
 
 }  // namespace twinwarp::simulator

@@ -79,17 +79,17 @@ class Simulation {
   }
 
  private:
-  void observe_message(NodeIndex sender, NodeIndex receiver, Lane lane,
+  void observe_message(NodeIndex sender, NodeIndex receiver, Lane /*lane*/,
                        std::string_view message) {
     ++report_.message_count;
     if (environment_.is_tracing(TraceLevel::kMessages)) {
-      for (const std::string& line : format_message(lane, message)) {
+      for (const std::string& line : format_message(message)) {
         environment_.write_trace(TraceLevel::kMessages, "    {} -> {}: {}",
                                  sender, receiver, line);
       }
     }
     if (!injector_.is_injecting()) return;
-    visit_message_types(lane, message, [&](std::uint32_t type) {
+    visit_message_types(message, [&](std::uint32_t type) {
       injector_.observe_message(sender, receiver, type);
     });
   }

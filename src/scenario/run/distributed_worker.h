@@ -1,0 +1,108 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "base/status.h"
+#include "kernel/time_warp_engine.h"
+#include "rpc/reduction.h"
+#include "scenario/executor.h"
+#include "scenario/run/round_exchange.h"
+#include "scenario/run/round_pacer.h"
+
+namespace twinwarp {
+
+// Equal on all workers of a run.
+struct DistributedRunPlan {
+  WorkerGrid create_grid() const { return {worker_count, max_grid_extent}; }
+
+  WorkerIndex worker_count = 1;
+  Time start_time = 0;
+  // Increasing, not empty and not before start_time. The last one ends the run.
+  std::vector<Time> sample_times;
+  PacingOptions pacing;
+  // A greater extent means more messages in fewer phases.
+  WorkerIndex max_grid_extent = 8;
+};
+
+// What one worker simulates and reports. All calls are within executor tasks,
+// one at a time.
+class WorkerProgram {
+ public:
+  virtual ~WorkerProgram() = default;
+
+  virtual std::unique_ptr<TimeWarpEngine> create_engine() = 0;
+
+  // Called for each sample time in order; `engine` is committed through it.
+  virtual void record_sample(const TimeWarpEngine& engine) = 0;
+
+  // Returns the result of this worker's subtree, given those of its children.
+  virtual std::string merge_results(std::vector<std::string> child_results) = 0;
+};
+
+// One worker of a Time Warp run of any model over several processes. The run
+// proceeds in rounds: all workers execute through a common horizon, then
+// exchange events and reduce GVT over a grid. The horizon does not wait for
+// GVT, so late events cause rollbacks. See journal/distributed-what-if.md.
+//
+// It performs no I/O and reads no clock, and all calls and callbacks are on the
+// protocol thread.
+// Messages between two workers must arrive in order. After a loss the run fails
+// or stalls, and its owner starts a new one.
+class DistributedWorker {
+ public:
+  using SendFunction = std::function<void(WorkerIndex receiver, std::string)>;
+
+  // `done` receives the result of this worker's subtree, which on worker 0 is
+  // that of the run. It may not destroy the worker.
+  DistributedWorker(DistributedRunPlan plan, WorkerIndex self,
+                    Executor& executor, SendFunction send,
+                    Callback<std::string> done);
+  ~DistributedWorker();
+
+  // Messages that arrive before this call are buffered.
+  void start(std::shared_ptr<WorkerProgram> program);
+
+  void handle_message(WorkerIndex sender, std::string_view message);
+
+  Time get_gvt() const { return pacer_.get_gvt(); }
+
+ private:
+  enum class MessageType : std::uint32_t { kExchange, kResult };
+  struct Core;
+
+  void send_message(WorkerIndex receiver, MessageType type, std::string body);
+  void start_round();
+  void submit_slice();
+  void complete_slice();
+  void advance_run();
+  void submit_merge(std::vector<std::string> child_results);
+  bool has_reached_end() const { return get_gvt() > plan_.sample_times.back(); }
+
+  const DistributedRunPlan plan_;
+  const WorkerGrid grid_;
+  const WorkerIndex self_;
+  Executor& executor_;
+  const SendFunction send_;
+  const Callback<std::string> done_;
+
+  RoundExchange exchange_;
+  RoundPacer pacer_;
+  // Belongs to the executor while a task is in progress.
+  std::shared_ptr<Core> core_;
+  bool is_failed_ = false;
+  // Indexed by worker.
+  std::vector<std::uint32_t> sent_counts_;
+  std::vector<std::uint32_t> received_counts_;
+  Reduction<std::vector<std::string>, std::string> child_results_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,67 @@
+#include "scenario/run/forecast_recorders.h"
+
+#include <algorithm>
+
+#include "scenario/run/run_program.h"
+
+namespace twinwarp {
+namespace {
+
+class ForecastRecorder : public KpiRecorder {
+ public:
+  ForecastRecorder(SharedDefinition definition,
+                   const pb::RunSpecification& forecast,
+                   std::shared_ptr<Checkpoints> checkpoints)
+      : KpiRecorder(std::move(definition), forecast.request().fork_time() +
+                                               forecast.request().horizon()),
+        checkpoint_times_(list_checkpoint_times(forecast)),
+        checkpoints_(std::move(checkpoints)) {}
+
+  void record_sample(const Snapshot& snapshot) override {
+    KpiRecorder::record_sample(snapshot);
+    if (std::ranges::binary_search(checkpoint_times_, snapshot.time)) {
+      checkpoints_->emplace(snapshot.time, compress_fork(snapshot));
+    }
+  }
+
+ private:
+  std::vector<Time> checkpoint_times_;
+  std::shared_ptr<Checkpoints> checkpoints_;
+};
+
+class QueryRecorder : public RunRecorder {
+ public:
+  QueryRecorder(pb::ForecastQuery query, ForecastFunction function)
+      : query_(std::move(query)), function_(std::move(function)) {}
+
+  void record_sample(const Snapshot& snapshot) override {
+    // A query at the time of a checkpoint has two samples at that time.
+    if (function_ && snapshot.time == query_.time() &&
+        result_.values().empty()) {
+      result_.add_values(function_(snapshot, query_.argument()));
+    }
+  }
+
+  pb::RunResult take_result() override { return std::move(result_); }
+
+ private:
+  pb::ForecastQuery query_;
+  ForecastFunction function_;
+  pb::RunResult result_;
+};
+
+}  // namespace
+
+std::shared_ptr<RunRecorder> create_forecast_recorder(
+    SharedDefinition definition, const pb::RunSpecification& forecast,
+    std::shared_ptr<Checkpoints> checkpoints) {
+  return std::make_shared<ForecastRecorder>(std::move(definition), forecast,
+                                            std::move(checkpoints));
+}
+
+std::shared_ptr<RunRecorder> create_query_recorder(pb::ForecastQuery query,
+                                                   ForecastFunction function) {
+  return std::make_shared<QueryRecorder>(std::move(query), std::move(function));
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,315 @@
+#include "scenario/run/run_host.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "base/lifetime.h"
+#include "scenario/run/forecast_recorders.h"
+#include "scenario/run/sequential_run.h"
+#include "scenario/run/time_warp_run.h"
+#include "scenario/run/worker_grid.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kLeaseDuration = 3 * kSecond;
+
+std::optional<WorkerIndex> find_worker(
+    const pb::RunSpecification& specification, NodeIndex node) {
+  const auto& nodes = specification.nodes();
+  const auto match = std::find(nodes.begin(), nodes.end(), node);
+  if (match == nodes.end()) return std::nullopt;
+  return match - nodes.begin();
+}
+
+}  // namespace
+
+struct RunHost::Run {
+  bool is_started() const { return inputs != nullptr; }
+  bool has_outcome() const {
+    return status.outcome_case() != pb::RunStatus::OUTCOME_NOT_SET;
+  }
+
+  std::uint64_t id = 0;
+  Time lease_end_time = 0;
+  // Driver messages that arrived before the start, which is sent down the tree.
+  std::vector<std::pair<NodeIndex, std::string>> early_messages;
+
+  pb::RunSpecification specification;
+  std::shared_ptr<const RunInputs> inputs;
+  WorkerIndex self = 0;
+  std::vector<WorkerIndex> children;
+  std::unique_ptr<RunDriver> driver;
+  // Of a forecast. Belongs to the executor until the run has a result.
+  std::shared_ptr<Checkpoints> checkpoints;
+
+  pb::RunStatus status;
+  Callback<pb::RunStatus> poll_reply;
+  Time poll_end_time = 0;
+  Lifetime lifetime;
+};
+
+RunHost::RunHost(const ScenarioContext& context)
+    : context_(context), assignment_(context.twin.get_model()) {
+  register_fork_function(context.twin);
+  Messenger& messenger = context.twin.get_messenger();
+  messenger.register_receiver<pb::RunMessage>(
+      [this](Peer sender, pb::RunMessage& message) {
+        handle_message(sender.index, message);
+      });
+  messenger.add_failure_listener(
+      std::bind_front(&RunHost::handle_link_failure, this), Lane::kScenario);
+  messenger.register_service<pb::RunPoll, pb::RunStatus>(
+      [this](Peer, pb::RunPoll& poll, Callback<pb::RunStatus> reply) {
+        handle_poll(poll, std::move(reply));
+      });
+}
+
+RunHost::~RunHost() = default;
+
+void RunHost::handle_poll(const pb::RunPoll& poll,
+                          Callback<pb::RunStatus> reply) {
+  if (poll.aborts()) {
+    abort_run(poll.run_id());
+    return reply(pb::RunStatus());
+  }
+  Run& run = find_or_add_run(poll.run_id());
+  if (run.is_started()) {
+    renew_lease(run);
+  } else if (poll.has_specification()) {
+    start_run(run, poll.specification());
+  } else {
+    return reply(absl::NotFoundError("the run's lease has expired"));
+  }
+  reply_to_poll(run);
+  run.poll_reply = std::move(reply);
+  run.poll_end_time = context_.get_monotonic_time() + kRunPollInterval;
+  if (run.status.has_failure() || !run.status.result().empty()) {
+    reply_to_poll(run);
+  }
+}
+
+void RunHost::handle_message(NodeIndex sender, pb::RunMessage& message) {
+  Run& run = find_or_add_run(message.run_id());
+  switch (message.body_case()) {
+    case pb::RunMessage::kStart:
+      return start_run(run, std::move(*message.mutable_start()));
+    case pb::RunMessage::kRenewsLease:
+      return renew_lease(run);
+    case pb::RunMessage::kAborts:
+      return abort_run(run.id);
+    case pb::RunMessage::kFailure:
+      return record_failure(run, message.failure());
+    case pb::RunMessage::kDriverMessage:
+      return deliver_driver_message(run, sender, message.driver_message());
+    case pb::RunMessage::BODY_NOT_SET:
+      return;
+  }
+}
+
+void RunHost::handle_link_failure(NodeIndex peer) {
+  for (const auto& [id, run] : runs_) {
+    if (run->specification.nodes_size() < 2 ||
+        !find_worker(run->specification, peer)) {
+      continue;
+    }
+    fail_run(*run,
+             absl::UnavailableError(
+                 fmt::format("the link from node {} to node {} failed",
+                             context_.twin.get_node_index(), peer)),
+             peer);
+  }
+}
+
+void RunHost::tick() {
+  const Time now = context_.get_monotonic_time();
+  for (auto entry = runs_.begin(); entry != runs_.end();) {
+    Run& run = *(entry++)->second;
+    if (now >= run.lease_end_time) {
+      abort_run(run.id);
+    } else if (now >= run.poll_end_time) {
+      reply_to_poll(run);
+    }
+  }
+}
+
+std::size_t RunHost::count_active_workers() const {
+  return std::count_if(runs_.begin(), runs_.end(), [](const auto& entry) {
+    return entry.second->is_started() && !entry.second->has_outcome();
+  });
+}
+
+void RunHost::start_run(Run& run, pb::RunSpecification specification) {
+  const auto self = find_worker(specification, context_.twin.get_node_index());
+  if (run.is_started() || !self) return;
+  run.self = *self;
+  run.specification = std::move(specification);
+  run.inputs =
+      std::make_shared<const RunInputs>(context_.definition, run.specification);
+  run.children = WorkerGrid(run.specification.nodes_size(), kMaxGridExtent)
+                     .list_children(run.self);
+  pb::RunMessage message;
+  *message.mutable_start() = run.specification;
+  send_to_children(run, message);
+  run.driver = start_driver(run);
+  for (const auto& [sender, body] : std::exchange(run.early_messages, {})) {
+    deliver_driver_message(run, sender, body);
+  }
+}
+
+std::unique_ptr<RunDriver> RunHost::start_driver(Run& run) {
+  const RunEnvironment environment = {
+      .context = context_,
+      .specification = run.specification,
+      .inputs = run.inputs,
+      .self = run.self,
+      .load_program =
+          std::bind_front(&RunHost::load_program, this, std::ref(run)),
+      .send_message =
+          [this, &run](WorkerIndex receiver, std::string body) {
+            pb::RunMessage message;
+            message.set_driver_message(std::move(body));
+            send_message(run, receiver, std::move(message));
+          },
+      .done =
+          [this, &run](absl::StatusOr<std::string> result) {
+            if (result.ok()) return complete_run(run, *std::move(result));
+            fail_run(run, result.status(), context_.twin.get_node_index());
+          }};
+  if (run.specification.nodes_size() > 1) {
+    return start_time_warp_run(environment, assignment_);
+  }
+  return start_sequential_run(environment);
+}
+
+void RunHost::load_program(Run& run, std::vector<LpIndex> lps,
+                           std::function<void(RunProgram)> on_loaded) {
+  if (run.specification.has_query()) {
+    return load_query_program(run, lps, on_loaded);
+  }
+  std::shared_ptr<RunRecorder> recorder;
+  if (run.specification.checkpoint_stride() == 0) {
+    recorder = std::make_shared<KpiRecorder>(context_.definition,
+                                             run.inputs->get_end_time());
+  } else {
+    run.checkpoints = std::make_shared<Checkpoints>();
+    recorder = create_forecast_recorder(context_.definition, run.specification,
+                                        run.checkpoints);
+  }
+  const auto handle_fork =
+      [this, &run, recorder,
+       on_loaded = std::move(on_loaded)](absl::StatusOr<Fork> fork) {
+        if (fork.ok())
+          return on_loaded({run.inputs, *std::move(fork), recorder});
+        fail_run(run, fork.status(), context_.twin.get_node_index());
+      };
+  load_fork(context_.twin, run.inputs->start_time, std::move(lps),
+            run.lifetime.guard_callback(handle_fork));
+}
+
+void RunHost::load_query_program(
+    Run& run, const std::vector<LpIndex>& lps,
+    const std::function<void(RunProgram)>& on_loaded) {
+  const auto forecast = runs_.find(run.specification.forecast_run_id());
+  if (forecast == runs_.end() || !forecast->second->status.has_result()) {
+    return fail_run(run, absl::UnavailableError("the forecast was discarded"),
+                    context_.twin.get_node_index());
+  }
+  const pb::ForecastQuery& query = run.specification.query();
+  const bool is_selected =
+      lps.empty() || query.lps().empty() ||
+      std::ranges::find_first_of(lps, query.lps()) != lps.end();
+  on_loaded(
+      {run.inputs, forecast->second->checkpoints->at(run.inputs->start_time),
+       create_query_recorder(
+           query, is_selected ? context_.forecast_functions.at(query.function())
+                              : nullptr)});
+}
+
+void RunHost::deliver_driver_message(Run& run, NodeIndex sender,
+                                     std::string_view message) {
+  if (!run.is_started()) {
+    run.early_messages.emplace_back(sender, message);
+  } else if (const auto worker = find_worker(run.specification, sender)) {
+    run.driver->handle_message(*worker, message);
+  }
+}
+
+void RunHost::renew_lease(Run& run) {
+  if (!run.is_started()) return;
+  run.lease_end_time = context_.get_monotonic_time() + kLeaseDuration;
+  pb::RunMessage message;
+  message.set_renews_lease(true);
+  send_to_children(run, message);
+}
+
+void RunHost::abort_run(std::uint64_t run_id) {
+  const auto entry = runs_.extract(run_id);
+  if (entry.empty()) return;
+  pb::RunMessage message;
+  message.set_aborts(true);
+  send_to_children(*entry.mapped(), message);
+  reply_to_poll(*entry.mapped());
+}
+
+void RunHost::complete_run(Run& run, std::string result) {
+  run.status.set_result(std::move(result));
+  reply_to_poll(run);
+}
+
+void RunHost::fail_run(Run& run, const absl::Status& error,
+                       NodeIndex suspected_node) {
+  pb::RunFailure failure;
+  failure.set_message(std::string(error.message()));
+  failure.set_is_permanent(absl::IsOutOfRange(error));
+  failure.set_suspected_node(suspected_node);
+  record_failure(run, std::move(failure));
+}
+
+void RunHost::record_failure(Run& run, pb::RunFailure failure) {
+  if (run.has_outcome()) return;
+  if (run.self != 0) {
+    pb::RunMessage message;
+    *message.mutable_failure() = failure;
+    send_message(run, 0, std::move(message));
+  }
+  *run.status.mutable_failure() = std::move(failure);
+  reply_to_poll(run);
+}
+
+void RunHost::reply_to_poll(Run& run) {
+  if (!run.poll_reply) return;
+  if (run.driver != nullptr) {
+    run.status.set_progress(run.inputs->get_progress(run.driver->get_time()));
+  }
+  pb::RunStatus status = run.status;
+  if (run.status.has_result()) run.status.set_result("");
+  std::exchange(run.poll_reply, nullptr)(std::move(status));
+}
+
+RunHost::Run& RunHost::find_or_add_run(std::uint64_t run_id) {
+  std::unique_ptr<Run>& run = runs_[run_id];
+  if (run == nullptr) {
+    run = std::make_unique<Run>();
+    run->id = run_id;
+    run->lease_end_time = context_.get_monotonic_time() + kLeaseDuration;
+  }
+  return *run;
+}
+
+void RunHost::send_message(const Run& run, WorkerIndex receiver,
+                           pb::RunMessage message) {
+  message.set_run_id(run.id);
+  context_.twin.get_messenger().send_message(run.specification.nodes(receiver),
+                                             message, Lane::kScenario);
+}
+
+void RunHost::send_to_children(const Run& run, const pb::RunMessage& message) {
+  for (const WorkerIndex child : run.children) {
+    send_message(run, child, message);
+  }
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "scenario/context.h"
+#include "scenario/run/lp_assignment.h"
+#include "scenario/run/run_driver.h"
+#include "scenario/scenario.pb.h"
+
+namespace twinwarp {
+
+// Takes a pb::RunPoll and answers with a pb::RunStatus, when the run has an
+// outcome or after kRunPollInterval.
+inline constexpr Duration kRunPollInterval = 250 * kMillisecond;
+
+// Executes this node's workers. A run exists only while its scheduler polls
+// worker 0, which passes the lease down the run's tree. Nothing is stored:
+// after any failure the scheduler starts a new run.
+class RunHost {
+ public:
+  explicit RunHost(const ScenarioContext& context);
+  ~RunHost();
+
+  void tick();
+
+  std::size_t count_active_workers() const;
+
+ private:
+  struct Run;
+
+  void handle_poll(const pb::RunPoll& poll, Callback<pb::RunStatus> reply);
+  void handle_message(NodeIndex sender, pb::RunMessage& message);
+  void handle_link_failure(NodeIndex peer);
+  void start_run(Run& run, pb::RunSpecification specification);
+  std::unique_ptr<RunDriver> start_driver(Run& run);
+  // Empty `lps` means all LPs.
+  void load_program(Run& run, std::vector<LpIndex> lps,
+                    std::function<void(RunProgram)> on_loaded);
+  void load_query_program(Run& run, const std::vector<LpIndex>& lps,
+                          const std::function<void(RunProgram)>& on_loaded);
+  static void deliver_driver_message(Run& run, NodeIndex sender,
+                                     std::string_view message);
+  void renew_lease(Run& run);
+  void abort_run(std::uint64_t run_id);
+  void complete_run(Run& run, std::string result);
+  void fail_run(Run& run, const absl::Status& error, NodeIndex suspected_node);
+  void record_failure(Run& run, pb::RunFailure failure);
+  void reply_to_poll(Run& run);
+  Run& find_or_add_run(std::uint64_t run_id);
+  void send_message(const Run& run, WorkerIndex receiver,
+                    pb::RunMessage message);
+  void send_to_children(const Run& run, const pb::RunMessage& message);
+
+  const ScenarioContext& context_;
+  const LpAssignment assignment_;
+  std::map<std::uint64_t, std::unique_ptr<Run>> runs_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,70 @@
+#include "scenario/run/run_program.h"
+
+#include <algorithm>
+
+#include "plant/model/changes.h"
+#include "plant/model/parameters.h"
+#include "scenario/request.h"
+
+namespace twinwarp {
+
+std::vector<Time> list_checkpoint_times(const pb::RunSpecification& forecast) {
+  const std::vector<Time> sample_times = list_sample_times(forecast.request());
+  const std::size_t stride = forecast.checkpoint_stride();
+  std::vector<Time> times = {forecast.request().fork_time()};
+  for (std::size_t count = stride; count <= sample_times.size();
+       count += stride) {
+    times.push_back(sample_times[count - 1]);
+  }
+  return times;
+}
+
+RunInputs::RunInputs(const SharedDefinition& definition,
+                     const pb::RunSpecification& specification)
+    : request(specification.request()),
+      is_baseline(specification.is_baseline()),
+      model(definition, request.seed(), plant::Mode::kForecast),
+      start_time(request.fork_time()),
+      sample_times(list_sample_times(request)) {
+  if (!specification.has_query()) return;
+  sample_times = {specification.query().time()};
+  for (const Time time : list_checkpoint_times(specification)) {
+    if (time <= get_end_time()) start_time = time;
+  }
+}
+
+std::vector<Reading> RunInputs::list_readings(const Snapshot& start) const {
+  if (start_time != request.fork_time()) return {};
+  const plant::PlantDefinition& definition = model.get_definition();
+  std::vector<bool> is_local(definition.objects.size());
+  for (const ObjectState& state : start.objects) is_local[state.object] = true;
+
+  std::vector<Reading> readings =
+      plant::create_fork_readings(definition, start);
+  const std::vector<Reading> changes =
+      convert_request_changes(definition, request).value();
+  for (const Reading& change : changes) {
+    // Watching a body changes no behavior, so the baseline does it too.
+    const bool applies = !is_baseline || plant::get_parameter(change.sensor) ==
+                                             plant::Parameter::kWatch;
+    if (applies && is_local[model.get_reading_receiver(change.sensor)]) {
+      readings.push_back(change);
+    }
+  }
+  return readings;
+}
+
+double RunInputs::get_progress(Time time) const {
+  if (time >= get_end_time()) return 1;
+  return static_cast<double>(time - start_time) /
+         static_cast<double>(get_end_time() - start_time);
+}
+
+std::pair<Snapshot, std::vector<Reading>> RunProgram::load_start_state() {
+  Snapshot snapshot = decompress_fork(std::exchange(start_state, nullptr));
+  recorder->record_sample(snapshot);
+  std::vector<Reading> readings = inputs->list_readings(snapshot);
+  return {std::move(snapshot), std::move(readings)};
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "kernel/reading.h"
+#include "kernel/snapshot.h"
+#include "plant/model/plant_model.h"
+#include "scenario/context.h"
+#include "scenario/run/fork.h"
+#include "scenario/run/run_result.h"
+#include "scenario/scenario.pb.h"
+
+namespace twinwarp {
+
+// Returns the increasing times at which a forecast keeps its state. The first
+// is the fork time.
+std::vector<Time> list_checkpoint_times(const pb::RunSpecification& forecast);
+
+// Everything that determines a run, apart from its start state.
+struct RunInputs {
+  RunInputs(const SharedDefinition& definition,
+            const pb::RunSpecification& specification);
+
+  // Returns the changes and the fork readings for the objects of `start`.
+  std::vector<Reading> list_readings(const Snapshot& start) const;
+
+  Time get_end_time() const { return sample_times.back(); }
+
+  // Returns the fraction of the run that is at or before `time`.
+  double get_progress(Time time) const;
+
+  pb::ScenarioRequest request;
+  bool is_baseline;
+  plant::PlantModel model;
+  Time start_time;
+  std::vector<Time> sample_times;
+};
+
+// What one worker simulates and records, on either engine.
+struct RunProgram {
+  // Records the first sample. Call it once, within an executor task.
+  std::pair<Snapshot, std::vector<Reading>> load_start_state();
+
+  std::shared_ptr<const RunInputs> inputs;
+  Fork start_state;
+  std::shared_ptr<RunRecorder> recorder;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,157 @@
+#include "scenario/run/run_result.h"
+
+#include <algorithm>
+
+#include "base/record_codec.h"
+#include "plant/kpi/deadlock.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr std::size_t kMaxReportedDeadlockCount = 10;
+
+void set_part_totals(const plant::PartTotals& totals, pb::RunOutcome& outcome) {
+  outcome.clear_parts();
+  append_record(*outcome.mutable_parts(), totals);
+}
+
+void merge_outcome(const pb::RunOutcome& part, pb::RunOutcome& merged) {
+  merged.set_digest(merged.digest() + part.digest());
+  merged.set_event_count(merged.event_count() + part.event_count());
+  plant::PartTotals totals = get_part_totals(merged);
+  totals += get_part_totals(part);
+  set_part_totals(totals, merged);
+  merged.mutable_departures()->MergeFrom(part.departures());
+}
+
+void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
+  merge_outcome(part.outcome(), *merged.mutable_outcome());
+  merged.set_rolled_back_count(merged.rolled_back_count() +
+                               part.rolled_back_count());
+  merged.set_remote_event_count(merged.remote_event_count() +
+                                part.remote_event_count());
+  merged.set_remote_anti_message_count(merged.remote_anti_message_count() +
+                                       part.remote_anti_message_count());
+  merged.mutable_workers()->MergeFrom(part.workers());
+  merged.mutable_values()->MergeFrom(part.values());
+  merged.mutable_waits()->append(part.waits());
+  for (int index = 0; index < part.intervals_size(); ++index) {
+    auto& longest =
+        *merged.mutable_intervals(index)->mutable_area_bottlenecks();
+    for (const auto& entry : part.intervals(index).area_bottlenecks()) {
+      update_longest_active(entry.second, longest[entry.first]);
+    }
+  }
+}
+
+}  // namespace
+
+KpiRecorder::KpiRecorder(SharedDefinition definition, Time end_time)
+    : definition_(std::move(definition)), end_time_(end_time) {}
+
+void KpiRecorder::record_sample(const Snapshot& snapshot) {
+  plant::KpiTotals totals = plant::count_kpis(*definition_, snapshot);
+  std::vector<plant::ActiveTime> stations = std::exchange(totals.stations, {});
+  std::sort(stations.begin(), stations.end(),
+            [](const auto& left, const auto& right) {
+              return left.object < right.object;
+            });
+  if (result_.samples().empty()) {
+    first_stations_ = stations;
+    result_.add_intervals();
+  } else {
+    record_bottlenecks(previous_stations_, stations, *result_.add_intervals());
+  }
+  result_.add_samples(plant::encode_kpi_totals(totals));
+  previous_stations_ = std::move(stations);
+  if (snapshot.time == end_time_) record_final_state(snapshot);
+}
+
+void KpiRecorder::record_bottlenecks(const std::vector<plant::ActiveTime>& from,
+                                     const std::vector<plant::ActiveTime>& to,
+                                     pb::RunResult::Interval& interval) const {
+  pb::Bottleneck candidate;
+  for (std::size_t index = 0; index < to.size(); ++index) {
+    candidate.set_object(to[index].object);
+    candidate.set_milliseconds(to[index].milliseconds -
+                               from[index].milliseconds);
+    update_longest_active(
+        candidate, (*interval.mutable_area_bottlenecks())[to[index].area]);
+  }
+}
+
+void KpiRecorder::record_final_state(const Snapshot& snapshot) {
+  record_bottlenecks(first_stations_, previous_stations_,
+                     *result_.mutable_intervals(0));
+  pb::RunOutcome& outcome = *result_.mutable_outcome();
+  outcome.set_digest(compute_digest(snapshot));
+  set_part_totals(plant::count_parts(*definition_, snapshot), outcome);
+  for (const auto& departure : plant::list_departures(*definition_, snapshot)) {
+    pb::Departure& entry = *outcome.add_departures();
+    entry.set_id(departure.id);
+    entry.set_object(departure.object);
+    entry.set_time(departure.time);
+  }
+  for (const plant::Wait& wait : plant::list_waits(*definition_, snapshot)) {
+    append_record(*result_.mutable_waits(), wait);
+  }
+}
+
+pb::RunResult merge_run_results(std::vector<pb::RunResult> parts) {
+  pb::RunResult& merged = parts.front();
+  for (int sample = 0; sample < merged.samples_size(); ++sample) {
+    plant::KpiTotals totals;
+    for (const pb::RunResult& part : parts) {
+      totals.merge(get_sample_totals(part, sample));
+    }
+    merged.set_samples(sample, plant::encode_kpi_totals(totals));
+  }
+  for (std::size_t index = 1; index < parts.size(); ++index) {
+    merge_all_but_samples(parts[index], merged);
+  }
+  return std::move(merged);
+}
+
+void complete_run_result(const plant::PlantDefinition& definition,
+                         pb::RunResult& result) {
+  std::vector<plant::Wait> waits;
+  std::string_view encoded = result.waits();
+  while (const auto wait = remove_trailer<plant::Wait>(encoded)) {
+    waits.push_back(*wait);
+  }
+  result.clear_waits();
+  // The order in which workers were merged must not affect the cycles.
+  std::sort(waits.begin(), waits.end(),
+            [](const plant::Wait& left, const plant::Wait& right) {
+              return std::tie(left.object, left.target, left.reason) <
+                     std::tie(right.object, right.target, right.reason);
+            });
+  if (waits.empty()) return;
+  auto cycles = plant::find_deadlocks(definition, waits);
+  cycles.resize(std::min(cycles.size(), kMaxReportedDeadlockCount));
+  for (const std::vector<ObjectIndex>& cycle : cycles) {
+    result.mutable_outcome()->add_deadlocks()->mutable_objects()->Add(
+        cycle.begin(), cycle.end());
+  }
+}
+
+void update_longest_active(const pb::Bottleneck& candidate,
+                           pb::Bottleneck& longest) {
+  if (std::pair(candidate.milliseconds(), longest.object()) >
+      std::pair(longest.milliseconds(), candidate.object())) {
+    longest = candidate;
+  }
+}
+
+plant::KpiTotals get_sample_totals(const pb::RunResult& result,
+                                   int sample_index) {
+  return plant::decode_kpi_totals(result.samples(sample_index)).value();
+}
+
+plant::PartTotals get_part_totals(const pb::RunOutcome& outcome) {
+  std::string_view encoded = outcome.parts();
+  return remove_trailer<plant::PartTotals>(encoded).value_or(
+      plant::PartTotals());
+}
+
+}  // namespace twinwarp

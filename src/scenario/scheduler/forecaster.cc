@@ -1,0 +1,191 @@
+#include "scenario/scheduler/forecaster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "rpc/message_codec.h"
+#include "scenario/arithmetic.h"
+#include "scenario/request.h"
+
+namespace twinwarp {
+namespace {
+
+// A forecast is due this long after its predecessor started, less twice the
+// time that the predecessor took. The remainder of 60 s covers the commit lag.
+constexpr Duration kRefreshPeriod = 50 * kSecond;
+// Few workers waste the least CPU time; these take about 10 s for a shift.
+constexpr std::size_t kObjectsPerWorker = 6000;
+constexpr std::size_t kCheckpointBytesPerObject = 100;
+constexpr std::size_t kMaxRunningQueryCount = 2;
+constexpr std::size_t kMaxQueryCount = 64;
+
+// Returns the least stride at which two forecasts fit the checkpoint budget.
+std::uint32_t choose_checkpoint_stride(const ScenarioContext& context,
+                                       const pb::ScenarioRequest& request,
+                                       std::size_t worker_count) {
+  const std::size_t checkpoint_bytes = divide_rounding_up(
+      context.definition->objects.size() * kCheckpointBytesPerObject,
+      worker_count);
+  const std::size_t checkpoint_count = std::max<std::size_t>(
+      context.get_checkpoint_budget_bytes() / 2 / checkpoint_bytes, 1);
+  return divide_rounding_up(list_sample_times(request).size() + 1,
+                            checkpoint_count);
+}
+
+absl::StatusOr<pb::RunSpecification> specify_query_run(
+    const ScenarioJob& forecast, const pb::ForecastQuery& query) {
+  const Time start_time = forecast.get_request().fork_time();
+  const Time end_time = start_time + forecast.get_request().horizon();
+  if (query.time() > end_time) {
+    return absl::InvalidArgumentError(
+        fmt::format("at={} is after the end of the forecast, {}",
+                    format_time(query.time()), format_time(end_time)));
+  }
+  if (query.time() < start_time) {
+    return absl::FailedPreconditionError(
+        fmt::format("at={} is before the start of the forecast, {}",
+                    format_time(query.time()), format_time(start_time)));
+  }
+  const RunMonitor* const run = forecast.find_retained_run();
+  if (run == nullptr) {
+    return absl::UnavailableError(
+        "the forecast lost a node and is being recomputed");
+  }
+  pb::RunSpecification specification = run->get_specification();
+  specification.set_forecast_run_id(run->get_run_id());
+  *specification.mutable_query() = query;
+  return specification;
+}
+
+}  // namespace
+
+Forecaster::Forecaster(ScenarioContext& context, Duration horizon)
+    : context_(context), horizon_(horizon) {}
+
+std::vector<NodeIndex> Forecaster::tick() {
+  std::vector<NodeIndex> suspected_nodes;
+  if (current_ != nullptr) current_->tick();
+  if (next_ != nullptr) suspected_nodes = next_->tick();
+  refresh_forecast();
+  std::size_t running_count = 0;
+  for (auto query = queries_.begin();
+       query != queries_.end() && running_count < kMaxRunningQueryCount;) {
+    if (advance_query(*query)) {
+      query = queries_.erase(query);
+    } else {
+      ++query;
+      ++running_count;
+    }
+  }
+  return suspected_nodes;
+}
+
+void Forecaster::refresh_forecast() {
+  const Time now = context_.get_monotonic_time();
+  if (next_ != nullptr && next_->is_finished()) {
+    refresh_time_ =
+        next_start_time_ + kRefreshPeriod - 2 * (now - next_start_time_);
+    if (next_->get_state() == pb::ScenarioRecord::DONE) current_ = next_;
+    next_.reset();
+  }
+  const bool is_lost =
+      current_ != nullptr && current_->find_retained_run() == nullptr;
+  const Time commit_point = context_.twin.get_statistics().commit_point;
+  if (horizon_ == 0 || next_ != nullptr || (now < refresh_time_ && !is_lost) ||
+      commit_point < context_.twin.get_genesis().start_time()) {
+    return;
+  }
+  pb::ScenarioRequest request;
+  request.set_id("forecast");
+  request.set_horizon(horizon_);
+  request.set_fork_time(commit_point);
+  apply_request_defaults(*context_.definition,
+                         context_.twin.get_genesis().seed(), request);
+  next_ = std::make_shared<ScenarioJob>(context_, std::move(request));
+  next_start_time_ = now;
+}
+
+void Forecaster::add_runs_to_pool(NodePool& pool) const {
+  if (next_ != nullptr) next_->add_runs_to_pool(pool);
+}
+
+void Forecaster::start_run(NodePool& pool) {
+  if (!can_start_run()) return;
+  const auto range = pool.get_worker_range(next_->get_request());
+  last_error_ = range.status();
+  if (!range.ok()) return;
+  const std::vector<NodeIndex> nodes = pool.allocate_nodes(
+      *range,
+      std::min(context_.definition->objects.size() / kObjectsPerWorker,
+               (pool.count_threads() + 1) / 2),
+      Sharing::kAlways);
+  if (nodes.empty()) return;
+  next_->start_run(nodes, choose_checkpoint_stride(
+                              context_, next_->get_request(), nodes.size()));
+}
+
+absl::Status Forecaster::check_availability() const {
+  if (horizon_ == 0) {
+    return absl::NotFoundError("forecast_horizon=0s disables the forecast");
+  }
+  if (current_ != nullptr) return absl::OkStatus();
+  if (!last_error_.ok()) return last_error_;
+  return absl::UnavailableError("the first forecast is being computed");
+}
+
+absl::StatusOr<pb::ScenarioRecord> Forecaster::read_record(
+    pb::ScenarioRead::Detail detail) const {
+  TWINWARP_RETURN_IF_ERROR(check_availability());
+  return current_->copy_record(detail);
+}
+
+void Forecaster::query_forecast(const pb::ForecastQuery& query,
+                                Callback<pb::ForecastAnswer> done) {
+  if (const absl::Status status = check_availability(); !status.ok()) {
+    return done(status);
+  }
+  if (queries_.size() >= kMaxQueryCount) {
+    return done(absl::ResourceExhaustedError(fmt::format(
+        "the limit of {} waiting forecast reads is reached", kMaxQueryCount)));
+  }
+  queries_.push_back(
+      {.query = query,
+       .done = std::move(done),
+       .deadline = context_.get_monotonic_time() + kForecastQueryTimeout});
+}
+
+bool Forecaster::advance_query(Query& query) {
+  const auto complete_query =
+      [&query](absl::StatusOr<pb::ForecastAnswer> answer) {
+        query.done(std::move(answer));
+        return true;
+      };
+  if (context_.get_monotonic_time() >= query.deadline) {
+    return complete_query(
+        absl::UnavailableError("the forecast read timed out"));
+  }
+  if (query.run == nullptr) {
+    const absl::StatusOr<pb::RunSpecification> specification =
+        specify_query_run(*current_, query.query);
+    if (!specification.ok()) return complete_query(specification.status());
+    query.forecast = current_;
+    query.run = std::make_unique<RunMonitor>(context_, *specification,
+                                             kForecastQueryTimeout);
+  }
+  const pb::RunStatus& status = query.run->get_status();
+  if (status.has_failure()) {
+    return complete_query(absl::UnavailableError(status.failure().message()));
+  }
+  if (!status.has_result()) {
+    query.run->tick();
+    return false;
+  }
+  pb::ForecastAnswer answer;
+  answer.set_commit_point(query.forecast->get_request().fork_time());
+  *answer.mutable_values() =
+      parse_message<pb::RunResult>(status.result()).values();
+  return complete_query(std::move(answer));
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "scenario/scheduler/scenario_job.h"
+
+namespace twinwarp {
+
+// Keeps a recent run of the unchanged plant from the commit point. Its workers
+// keep checkpoints, from which they compute the state at the time of a query.
+// See journal/rolling-forecast.md.
+class Forecaster {
+ public:
+  // A horizon of 0 disables the forecast.
+  Forecaster(ScenarioContext& context, Duration horizon);
+
+  // Returns the suspected node of each attempt that has failed.
+  std::vector<NodeIndex> tick();
+
+  bool can_start_run() const {
+    return next_ != nullptr && next_->can_start_run();
+  }
+  void add_runs_to_pool(NodePool& pool) const;
+  // Starts the next forecast if it is due and `pool` has nodes for it.
+  void start_run(NodePool& pool);
+
+  absl::StatusOr<pb::ScenarioRecord> read_record(
+      pb::ScenarioRead::Detail detail) const;
+  void query_forecast(const pb::ForecastQuery& query,
+                      Callback<pb::ForecastAnswer> done);
+
+ private:
+  struct Query {
+    pb::ForecastQuery query;
+    Callback<pb::ForecastAnswer> done;
+    // Keeps the checkpoints while a newer forecast replaces this one.
+    std::shared_ptr<ScenarioJob> forecast;
+    std::unique_ptr<RunMonitor> run;
+    Time deadline = 0;
+  };
+
+  absl::Status check_availability() const;
+  void refresh_forecast();
+  // Returns whether the query has been answered.
+  bool advance_query(Query& query);
+
+  ScenarioContext& context_;
+  const Duration horizon_;
+  std::shared_ptr<ScenarioJob> current_;
+  std::shared_ptr<ScenarioJob> next_;
+  Time next_start_time_ = 0;
+  Time refresh_time_ = 0;
+  absl::Status last_error_;
+  std::list<Query> queries_;
+};
+
+// For the answer to a query, which may simulate an hour of the plant.
+inline constexpr Duration kForecastQueryTimeout = 10 * kSecond;
+
+}  // namespace twinwarp

@@ -1,0 +1,102 @@
+#include "scenario/scheduler/run_monitor.h"
+
+#include <fmt/format.h>
+
+#include "scenario/membership.h"
+#include "scenario/run/run_host.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kPollTimeout = 2 * kSecond;
+
+}  // namespace
+
+RunMonitor::RunMonitor(ScenarioContext& context,
+                       pb::RunSpecification specification,
+                       Duration stall_timeout)
+    : context_(context),
+      specification_(std::move(specification)),
+      nodes_(specification_.nodes().begin(), specification_.nodes().end()),
+      run_id_(context.generate_id()),
+      stall_timeout_(stall_timeout),
+      start_time_(context.get_monotonic_time()),
+      checked_epoch_(context.twin.get_configuration().epoch()),
+      last_progress_time_(start_time_) {
+  for (const NodeIndex node : nodes_) {
+    incarnations_.push_back(
+        get_active_incarnation(context.twin.get_configuration(), node));
+  }
+  pb::RunPoll poll;
+  poll.set_run_id(run_id_);
+  *poll.mutable_specification() = specification_;
+  send_poll(poll);
+}
+
+RunMonitor::~RunMonitor() {
+  pb::RunPoll poll;
+  poll.set_run_id(run_id_);
+  poll.set_aborts(true);
+  send_poll(poll);
+}
+
+void RunMonitor::tick() {
+  check_members();
+  if (status_.has_failure()) return;
+  if (!status_.has_result() &&
+      context_.get_monotonic_time() - last_progress_time_ > stall_timeout_) {
+    return fail_attempt(fmt::format("the run made no progress for {}",
+                                    format_duration(stall_timeout_)),
+                        nodes_.front());
+  }
+  if (is_polling_) return;
+  pb::RunPoll poll;
+  poll.set_run_id(run_id_);
+  send_poll(poll);
+}
+
+void RunMonitor::send_poll(const pb::RunPoll& poll) {
+  is_polling_ = true;
+  Callback<pb::RunStatus> on_status = [](const auto& /*status*/) {};
+  if (!poll.aborts()) {
+    on_status = lifetime_.guard_callback(
+        std::bind_front(&RunMonitor::handle_status, this));
+  }
+  context_.twin.get_messenger().call_peer(nodes_.front(), Lane::kBulk, poll,
+                                          kPollTimeout, std::move(on_status));
+}
+
+void RunMonitor::handle_status(absl::StatusOr<pb::RunStatus> status) {
+  is_polling_ = false;
+  if (!status.ok()) {
+    return fail_attempt(std::string(status.status().message()), nodes_.front());
+  }
+  if (status_.has_failure() || status_.has_result()) return;
+  if (status->progress() > status_.progress()) {
+    last_progress_time_ = context_.get_monotonic_time();
+  }
+  status_ = *std::move(status);
+}
+
+void RunMonitor::check_members() {
+  const pb::Configuration& configuration = context_.twin.get_configuration();
+  if (std::exchange(checked_epoch_, configuration.epoch()) ==
+      configuration.epoch()) {
+    return;
+  }
+  for (std::size_t worker = 0; worker < nodes_.size(); ++worker) {
+    const NodeIndex node = nodes_[worker];
+    if (get_active_incarnation(configuration, node) != incarnations_[worker]) {
+      fail_attempt(fmt::format("node {} left the cluster or restarted", node),
+                   node);
+    }
+  }
+}
+
+void RunMonitor::fail_attempt(std::string message, NodeIndex suspected_node) {
+  if (status_.has_failure()) return;
+  status_.mutable_failure()->set_message(std::move(message));
+  status_.mutable_failure()->set_suspected_node(suspected_node);
+}
+
+}  // namespace twinwarp

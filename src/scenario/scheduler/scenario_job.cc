@@ -1,0 +1,261 @@
+#include "scenario/scheduler/scenario_job.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+
+#include "rpc/message_codec.h"
+#include "scenario/request.h"
+#include "scenario/scheduler/result_aggregator.h"
+
+namespace twinwarp {
+namespace {
+
+// Doubles with each failed attempt, because a starved run is slow but correct.
+constexpr Duration kInitialStallTimeout = 15 * kSecond;
+constexpr Duration kMaxStallTimeout = 4 * kMinute;
+constexpr Duration kRetryDelay = 100 * kMillisecond;
+// A run of this age no longer keeps other scenarios off its nodes.
+constexpr Duration kLongRunAge = 3 * kSecond;
+// A restart must provide this many times the workers that would break even,
+// since a wider run is less efficient.
+constexpr double kMinRestartWorkerRatio = 3;
+// Bounds the results that wait in memory for an earlier replication.
+constexpr std::uint32_t kMaxUnaggregatedRunCount = 128;
+
+}  // namespace
+
+struct ScenarioJob::Aggregation {
+  void add_results() {
+    if (!aggregator) aggregator.emplace(definition, request);
+    timings.clear();
+    std::vector<pb::RunResult> replication;
+    for (const std::string& result : results) {
+      const pb::RunResult& run =
+          replication.emplace_back(parse_message<pb::RunResult>(result));
+      rolled_back_count += run.rolled_back_count();
+      remote_event_count += run.remote_event_count();
+      remote_anti_message_count += run.remote_anti_message_count();
+      *timings.emplace_back().mutable_workers() = run.workers();
+      if (replication.size() < count_runs_per_replication(request)) continue;
+      aggregator->add_replication(replication);
+      replication.clear();
+    }
+    aggregator->encode_result(output);
+  }
+
+  SharedDefinition definition;
+  pb::ScenarioRequest request;
+  // Serialized pb::RunResult messages of whole replications, in order.
+  std::vector<std::string> results;
+  std::optional<ResultAggregator> aggregator;
+  pb::ScenarioRecord output;
+  // Only the workers of `results`.
+  std::vector<pb::RunResult> timings;
+  std::uint64_t rolled_back_count = 0;
+  std::uint64_t remote_event_count = 0;
+  std::uint64_t remote_anti_message_count = 0;
+};
+
+ScenarioJob::ScenarioJob(ScenarioContext& context, pb::ScenarioRequest request)
+    : context_(context),
+      start_time_(context.get_monotonic_time()),
+      stall_timeout_(kInitialStallTimeout),
+      aggregation_(std::make_shared<Aggregation>(
+          Aggregation{.definition = context.definition, .request = request})) {
+  for (std::uint32_t index = 0; index < count_runs(request); ++index) {
+    pending_runs_.insert(index);
+  }
+  *record_.mutable_request() = std::move(request);
+}
+
+ScenarioJob::~ScenarioJob() {
+  release_in_task(context_.executor, std::move(aggregation_));
+}
+
+std::vector<NodeIndex> ScenarioJob::tick() {
+  if (retained_run_ != nullptr) {
+    retained_run_->tick();
+    if (retained_run_->get_status().has_failure()) retained_run_.reset();
+  }
+  std::vector<NodeIndex> suspected_nodes;
+  for (auto next = runs_.begin(); next != runs_.end();) {
+    const auto entry = next++;
+    const pb::RunStatus& status = entry->second->get_status();
+    if (status.has_result()) {
+      complete_run(entry->first, std::move(entry->second));
+      runs_.erase(entry);
+    } else if (status.failure().is_permanent()) {
+      finish_job(pb::ScenarioRecord::FAILED, status.failure().message());
+      break;
+    } else if (status.has_failure()) {
+      suspected_nodes.push_back(status.failure().suspected_node());
+      retry_run(entry->first, status.failure());
+      runs_.erase(entry);
+    } else {
+      entry->second->tick();
+    }
+  }
+  if (!is_finished()) {
+    update_progress();
+    submit_aggregation();
+  }
+  return suspected_nodes;
+}
+
+bool ScenarioJob::can_start_run() const {
+  return !pending_runs_.empty() &&
+         context_.get_monotonic_time() >= retry_time_ &&
+         *pending_runs_.begin() <
+             aggregated_run_count_ + kMaxUnaggregatedRunCount;
+}
+
+void ScenarioJob::start_run(const std::vector<NodeIndex>& nodes,
+                            std::uint32_t checkpoint_stride) {
+  const std::uint32_t index =
+      pending_runs_.extract(pending_runs_.begin()).value();
+  pb::RunSpecification specification = specify_run(get_request(), index);
+  specification.mutable_nodes()->Add(nodes.begin(), nodes.end());
+  specification.set_checkpoint_stride(checkpoint_stride);
+  runs_[index] = std::make_unique<RunMonitor>(
+      context_, std::move(specification), stall_timeout_);
+  record_.set_is_started(true);
+}
+
+void ScenarioJob::scale_out_slowest_run(NodePool& pool) {
+  if (!pending_runs_.empty()) return;
+  std::optional<std::uint32_t> slowest_index;
+  double least_worker_count = INFINITY;
+  for (const auto& [index, run] : runs_) {
+    const double worker_count = kMinRestartWorkerRatio *
+                                static_cast<double>(run->get_nodes().size()) /
+                                (1 - run->get_status().progress());
+    if (run->get_age() >= kLongRunAge && worker_count < least_worker_count) {
+      slowest_index = index;
+      least_worker_count = std::ceil(worker_count);
+    }
+  }
+  const auto range = pool.get_worker_range(get_request());
+  if (!slowest_index || !range.ok() ||
+      least_worker_count > static_cast<double>(range->maximum)) {
+    return;
+  }
+  const std::vector<NodeIndex> nodes = pool.allocate_nodes(
+      {static_cast<std::size_t>(least_worker_count), range->maximum},
+      pool.count_threads() / runs_.size(), Sharing::kNever);
+  if (nodes.empty()) return;
+  pending_runs_.insert(*slowest_index);
+  start_run(nodes);
+}
+
+void ScenarioJob::finish_job(pb::ScenarioRecord::State state,
+                             std::string error) {
+  if (is_finished()) return;
+  record_.set_state(state);
+  record_.set_error(std::move(error));
+  record_.mutable_execution()->set_wall_duration(context_.get_monotonic_time() -
+                                                 start_time_);
+  if (state == pb::ScenarioRecord::DONE) record_.set_progress(1);
+  pending_runs_.clear();
+  runs_.clear();
+  results_.clear();
+}
+
+void ScenarioJob::add_runs_to_pool(NodePool& pool) const {
+  for (const auto& [index, run] : runs_) {
+    pool.add_run(run->get_nodes(), run->get_age() >= kLongRunAge);
+  }
+}
+
+std::size_t ScenarioJob::count_busy_workers() const {
+  std::size_t count = 0;
+  for (const auto& [index, run] : runs_) count += run->get_nodes().size();
+  return count;
+}
+
+bool ScenarioJob::is_first_replication_next() const {
+  return *pending_runs_.begin() < count_runs_per_replication(get_request());
+}
+
+pb::ScenarioRecord ScenarioJob::copy_record(
+    pb::ScenarioRead::Detail detail) const {
+  pb::ScenarioRecord copy = record_;
+  if (detail < pb::ScenarioRead::RESULT) copy.clear_result();
+  if (detail < pb::ScenarioRead::AREA_SERIES) copy.clear_area_series();
+  return copy;
+}
+
+void ScenarioJob::complete_run(std::uint32_t run_index,
+                               std::unique_ptr<RunMonitor> run) {
+  results_[run_index] = run->take_result();
+  pb::ScenarioExecution& execution = *record_.mutable_execution();
+  const auto worker_count = static_cast<std::uint32_t>(run->get_nodes().size());
+  if (worker_count == 1) {
+    execution.set_sequential_run_count(execution.sequential_run_count() + 1);
+  } else {
+    execution.set_time_warp_run_count(execution.time_warp_run_count() + 1);
+  }
+  execution.set_worker_count(std::max(execution.worker_count(), worker_count));
+  if (run->get_specification().checkpoint_stride() != 0) {
+    retained_run_ = std::move(run);
+  }
+}
+
+void ScenarioJob::retry_run(std::uint32_t run_index,
+                            const pb::RunFailure& failure) {
+  spdlog::info("restarting run {} of scenario {}: {}", run_index,
+               get_request().id(), failure.message());
+  pb::ScenarioExecution& execution = *record_.mutable_execution();
+  execution.set_failed_attempt_count(execution.failed_attempt_count() + 1);
+  pending_runs_.insert(run_index);
+  retry_time_ = context_.get_monotonic_time() + kRetryDelay;
+  stall_timeout_ = std::min(2 * stall_timeout_, kMaxStallTimeout);
+}
+
+void ScenarioJob::submit_aggregation() {
+  if (is_aggregating_) return;
+  std::uint32_t end = aggregated_run_count_;
+  while (results_.contains(end)) ++end;
+  end -= end % count_runs_per_replication(get_request());
+  if (end == aggregated_run_count_) return;
+  for (; aggregated_run_count_ < end; ++aggregated_run_count_) {
+    aggregation_->results.push_back(
+        std::move(results_.extract(aggregated_run_count_).mapped()));
+  }
+  is_aggregating_ = true;
+  context_.executor.submit_task(
+      {[aggregation = aggregation_] { aggregation->add_results(); },
+       lifetime_.guard_callback([this] { complete_aggregation(); })});
+}
+
+void ScenarioJob::complete_aggregation() {
+  is_aggregating_ = false;
+  aggregation_->results.clear();
+  for (const pb::RunResult& timing : aggregation_->timings) {
+    context_.node_speeds.record_run(timing, context_.get_monotonic_time());
+  }
+  if (is_finished()) return;
+  record_.set_result(aggregation_->output.result());
+  record_.set_area_series(aggregation_->output.area_series());
+  pb::ScenarioExecution& execution = *record_.mutable_execution();
+  execution.set_rolled_back_count(aggregation_->rolled_back_count);
+  execution.set_remote_event_count(aggregation_->remote_event_count);
+  execution.set_remote_anti_message_count(
+      aggregation_->remote_anti_message_count);
+  if (aggregated_run_count_ == count_runs(get_request())) {
+    finish_job(pb::ScenarioRecord::DONE);
+  }
+}
+
+void ScenarioJob::update_progress() {
+  const std::uint32_t run_count = count_runs(get_request());
+  auto completed = static_cast<double>(run_count - count_incomplete_runs());
+  for (const auto& [index, run] : runs_)
+    completed += run->get_status().progress();
+  // A restart does not move it back.
+  record_.set_progress(std::max(record_.progress(), completed / run_count));
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "scenario/scheduler/node_pool.h"
+#include "scenario/scheduler/run_monitor.h"
+
+namespace twinwarp {
+
+// The runs of one unfinished scenario or forecast, and its record so far.
+// Callbacks only note what happened; tick acts on it.
+class ScenarioJob {
+ public:
+  ScenarioJob(ScenarioContext& context, pb::ScenarioRequest request);
+  ~ScenarioJob();
+
+  // Returns the suspected node of each attempt that has failed.
+  std::vector<NodeIndex> tick();
+
+  bool can_start_run() const;
+  // A run with checkpoints stays on its nodes; see find_retained_run.
+  void start_run(const std::vector<NodeIndex>& nodes,
+                 std::uint32_t checkpoint_stride = 0);
+
+  // Restarts the run that would gain most from the idle nodes of `pool`, if one
+  // would finish sooner on them.
+  void scale_out_slowest_run(NodePool& pool);
+
+  // Aborts the runs and keeps the result so far. Does nothing if finished.
+  void finish_job(pb::ScenarioRecord::State state, std::string error = {});
+
+  void add_runs_to_pool(NodePool& pool) const;
+  std::size_t count_busy_workers() const;
+  // Whether the next run belongs to the first replication.
+  bool is_first_replication_next() const;
+  std::size_t count_incomplete_runs() const {
+    return pending_runs_.size() + runs_.size();
+  }
+
+  const pb::ScenarioRequest& get_request() const { return record_.request(); }
+  pb::ScenarioRecord::State get_state() const { return record_.state(); }
+  bool is_finished() const {
+    return get_state() != pb::ScenarioRecord::UNFINISHED;
+  }
+  bool is_started() const { return record_.is_started(); }
+  pb::ScenarioRecord copy_record(pb::ScenarioRead::Detail detail) const;
+
+  // Returns the completed run that holds a forecast's checkpoints, or null.
+  const RunMonitor* find_retained_run() const { return retained_run_.get(); }
+
+ private:
+  struct Aggregation;
+
+  void complete_run(std::uint32_t run_index, std::unique_ptr<RunMonitor> run);
+  void retry_run(std::uint32_t run_index, const pb::RunFailure& failure);
+  void submit_aggregation();
+  void complete_aggregation();
+  void update_progress();
+
+  ScenarioContext& context_;
+  const Time start_time_;
+  pb::ScenarioRecord record_;
+  // By the index of the run.
+  std::set<std::uint32_t> pending_runs_;
+  std::map<std::uint32_t, std::unique_ptr<RunMonitor>> runs_;
+  std::map<std::uint32_t, std::string> results_;
+  std::unique_ptr<RunMonitor> retained_run_;
+  Time retry_time_ = 0;
+  Duration stall_timeout_;
+  // The runs before this index have been passed to the aggregation.
+  std::uint32_t aggregated_run_count_ = 0;
+  // Belongs to the executor while is_aggregating_.
+  std::shared_ptr<Aggregation> aggregation_;
+  bool is_aggregating_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,376 @@
+#include "scenario/scheduler/scheduler.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "scenario/membership.h"
+#include "scenario/request.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kAdoptionInterval = 500 * kMillisecond;
+// Between attempts to start runs while no run arrives, starts or ends.
+constexpr Duration kStartInterval = 100 * kMillisecond;
+// Bounds the time that a tick takes from the live twin.
+constexpr std::size_t kMaxStartsPerTick = 8;
+constexpr Duration kSynchronizationRetryDelay = 50 * kMillisecond;
+constexpr Duration kSuspicionDuration = 2 * kSecond;
+// Each of these holds its statistics in memory.
+constexpr std::size_t kMaxStartedReplicatedCount = 16;
+
+// Returns the number of workers for the next run of `job`, which may use
+// `thread_count` threads in all. The first replication also gets the threads
+// that do not divide evenly, so that a first result appears early.
+std::size_t compute_fair_worker_count(const ScenarioJob& job,
+                                      std::size_t thread_count) {
+  const std::size_t run_count = job.count_incomplete_runs();
+  const std::size_t spare_count =
+      job.is_first_replication_next() && thread_count > run_count
+          ? thread_count % run_count
+          : 0;
+  return thread_count / run_count +
+         spare_count / count_runs_per_replication(job.get_request());
+}
+
+}  // namespace
+
+Scheduler::Scheduler(ScenarioContext& context, ReplicatedStore& store,
+                     Duration forecast_horizon)
+    : context_(context),
+      store_(store),
+      forecaster_(context, forecast_horizon) {}
+
+void Scheduler::tick() {
+  detect_interruption();
+  drop_superseded_entries();
+  if (is_synchronized()) {
+    adopt_stored_scenarios();
+  } else {
+    synchronize_store();
+  }
+  suspect_nodes(forecaster_.tick());
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    auto& [id, entry] = *next++;
+    suspect_nodes(entry.job->tick());
+    if (entry.job->is_finished()) write_final_record(id, entry);
+  }
+  if (entries_.empty() && !forecaster_.can_start_run()) return;
+  const Time now = context_.get_monotonic_time();
+  if (now >= last_start_time_ + kStartInterval ||
+      measure_total_load() != last_total_load_) {
+    last_start_time_ = now;
+    last_total_load_ = measure_total_load();
+    start_runs();
+  }
+}
+
+Scheduler::TotalLoad Scheduler::measure_total_load() const {
+  TotalLoad load;
+  for (const auto& [id, entry] : entries_) {
+    load.run_count += entry.job->count_incomplete_runs();
+    load.worker_count += entry.job->count_busy_workers();
+  }
+  return load;
+}
+
+absl::Status Scheduler::prepare_request() {
+  detect_interruption();
+  if (!is_synchronized()) {
+    return absl::UnavailableError(
+        "the scenario scheduler is waiting for the control nodes");
+  }
+  drop_superseded_entries();
+  return absl::OkStatus();
+}
+
+void Scheduler::handle_request(const pb::ScenarioCommand& command,
+                               Callback<pb::ScenarioRecord> reply) {
+  switch (command.command_case()) {
+    case pb::ScenarioCommand::kSubmit:
+      return submit_scenario(command.submit(), std::move(reply));
+    case pb::ScenarioCommand::kRead:
+      return read_scenario(command.read(), std::move(reply));
+    case pb::ScenarioCommand::kCancelId:
+      return cancel_scenario(command.cancel_id(), std::move(reply));
+    case pb::ScenarioCommand::kReadForecast:
+      return reply(forecaster_.read_record(command.read_forecast()));
+    case pb::ScenarioCommand::COMMAND_NOT_SET:
+      return reply(absl::InternalError("the scenario command is empty"));
+  }
+}
+
+void Scheduler::handle_request(const pb::ScenarioListRequest& request,
+                               const Callback<pb::ScenarioRecords>& reply) {
+  reply(list_scenarios(request.limit(), request.before_id()));
+}
+
+void Scheduler::handle_request(const pb::ForecastQuery& query,
+                               Callback<pb::ForecastAnswer> reply) {
+  forecaster_.query_forecast(query, std::move(reply));
+}
+
+void Scheduler::submit_scenario(const pb::ScenarioRequest& request,
+                                Callback<pb::ScenarioRecord> done) {
+  if (!entries_.contains(request.id()) &&
+      !store_.contains_record(request.id())) {
+    if (const absl::Status status = check_capacity(request); !status.ok()) {
+      return done(status);
+    }
+    add_entry(request);
+  }
+  pb::ScenarioRecord record;
+  *record.mutable_request() = request;
+  store_.write_record(
+      record, [record, done = std::move(done)](const absl::Status& status) {
+        if (!status.ok()) return done(status);
+        done(record);
+      });
+}
+
+absl::Status Scheduler::check_capacity(
+    const pb::ScenarioRequest& request) const {
+  if (entries_.size() >= kMaxQueueLength) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the queue is full: {} scenarios are unfinished; retry later",
+        entries_.size()));
+  }
+  if (measure_planner_loads()[request.planner()].scenario_count >=
+      kMaxQueueLengthPerPlanner) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the queue of planner=\"{}\" is full: {} of its scenarios are "
+        "unfinished; cancel one or retry later",
+        request.planner(), kMaxQueueLengthPerPlanner));
+  }
+  return create_pool(/*excludes_suspects=*/false)
+      .get_worker_range(request)
+      .status();
+}
+
+void Scheduler::read_scenario(const pb::ScenarioRead& read,
+                              Callback<pb::ScenarioRecord> done) {
+  if (const auto entry = entries_.find(read.id()); entry != entries_.end()) {
+    return done(copy_visible_record(entry->second, read.detail()));
+  }
+  if (store_.contains_record(read.id())) {
+    return store_.read_record(read, std::move(done));
+  }
+  // A previous scheduler may have accepted it since this one synchronized.
+  store_.synchronize_indexes([&store = store_, read, done = std::move(done)](
+                                 const absl::Status& status) {
+    if (!status.ok()) return done(status);
+    store.read_record(read, done);
+  });
+}
+
+void Scheduler::cancel_scenario(const std::string& id,
+                                Callback<pb::ScenarioRecord> done) {
+  pb::ScenarioRead read;
+  read.set_id(id);
+  read.set_detail(pb::ScenarioRead::RESULT);
+  read_scenario(
+      read,
+      lifetime_.guard_callback([this, done = std::move(done)](
+                                   absl::StatusOr<pb::ScenarioRecord> record) {
+        if (!record.ok() || record->state() != pb::ScenarioRecord::UNFINISHED) {
+          return done(std::move(record));
+        }
+        Entry& entry = add_entry(record->request());
+        entry.job->finish_job(pb::ScenarioRecord::CANCELLED);
+        entry.cancellations.push_back(done);
+      }));
+}
+
+pb::ScenarioRecords Scheduler::list_scenarios(std::size_t limit,
+                                              const std::string& before_id) {
+  pb::ScenarioRecords list = store_.list_records(limit, before_id);
+  for (pb::ScenarioRecord& record : *list.mutable_records()) {
+    const auto entry = entries_.find(record.request().id());
+    if (entry == entries_.end()) continue;
+    record = copy_visible_record(entry->second, pb::ScenarioRead::HEADER);
+  }
+  return list;
+}
+
+// A final state is reported only once it is durable, so it never changes back.
+pb::ScenarioRecord Scheduler::copy_visible_record(
+    const Entry& entry, pb::ScenarioRead::Detail detail) {
+  pb::ScenarioRecord record = entry.job->copy_record(detail);
+  record.set_state(pb::ScenarioRecord::UNFINISHED);
+  return record;
+}
+
+// While this node was paused or cut off, another scheduler may have finished
+// its scenarios.
+void Scheduler::detect_interruption() {
+  const Time now = context_.get_monotonic_time();
+  const bool was_paused =
+      now - std::exchange(last_check_time_, now) >
+      context_.twin.get_genesis().settings().failure_timeout();
+  if (was_paused || !context_.twin.get_statistics().is_ready)
+    last_interruption_time_ = now;
+}
+
+void Scheduler::drop_superseded_entries() {
+  std::erase_if(entries_, [this](const auto& entry) {
+    return !entry.second.job->is_finished() && store_.is_finished(entry.first);
+  });
+}
+
+void Scheduler::synchronize_store() {
+  const Time now = context_.get_monotonic_time();
+  if (now < next_synchronization_time_ ||
+      !context_.twin.get_statistics().is_ready) {
+    return;
+  }
+  next_synchronization_time_ = kMaxTime;
+  store_.synchronize_indexes(
+      lifetime_.guard_callback([this, now](const absl::Status& status) {
+        next_synchronization_time_ =
+            context_.get_monotonic_time() + kSynchronizationRetryDelay;
+        if (status.ok()) last_synchronization_time_ = now;
+      }));
+}
+
+void Scheduler::adopt_stored_scenarios() {
+  if (context_.get_monotonic_time() < next_adoption_time_) return;
+  next_adoption_time_ = context_.get_monotonic_time() + kAdoptionInterval;
+  pb::ScenarioRead read;
+  for (const std::string& id : store_.list_unfinished_ids()) {
+    if (entries_.contains(id)) continue;
+    read.set_id(id);
+    store_.read_record(
+        read, lifetime_.guard_callback(
+                  [this](const absl::StatusOr<pb::ScenarioRecord>& record) {
+                    if (record.ok()) add_entry(record->request());
+                  }));
+  }
+}
+
+Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRequest& request) {
+  Entry& entry = entries_[request.id()];
+  if (entry.job == nullptr)
+    entry.job = std::make_unique<ScenarioJob>(context_, request);
+  return entry;
+}
+
+void Scheduler::write_final_record(const std::string& id, Entry& entry) {
+  if (std::exchange(entry.is_writing, true)) return;
+  const auto handle_write_result = [this, id,
+                                    &entry](const absl::Status& status) {
+    entry.is_writing = false;
+    if (!status.ok()) return;
+    for (const Callback<pb::ScenarioRecord>& done : entry.cancellations) {
+      done(entry.job->copy_record(pb::ScenarioRead::RESULT));
+    }
+    entries_.erase(id);
+  };
+  store_.write_record(entry.job->copy_record(pb::ScenarioRead::AREA_SERIES),
+                      lifetime_.guard_callback(handle_write_result));
+}
+
+void Scheduler::suspect_nodes(const std::vector<NodeIndex>& nodes) {
+  for (const NodeIndex node : nodes) {
+    suspicion_end_times_[node] =
+        context_.get_monotonic_time() + kSuspicionDuration;
+  }
+}
+
+NodePool Scheduler::create_pool(bool excludes_suspects) const {
+  const pb::Configuration& configuration = context_.twin.get_configuration();
+  const std::vector<NodeIndex> nodes = list_worker_nodes(configuration);
+  const NodeIndex node_count = nodes.empty() ? 1 : nodes.back() + 1;
+  const Time now = context_.get_monotonic_time();
+  std::map<NodeIndex, double> slowdowns;
+  for (const NodeIndex node : nodes) {
+    slowdowns[node] = context_.node_speeds.get_slowdown(node, now);
+  }
+  for (const auto& [node, end_time] : suspicion_end_times_) {
+    if (excludes_suspects && now < end_time) slowdowns.erase(node);
+  }
+  return {{.object_count = context_.definition->objects.size(),
+           .lp_count = context_.definition->lp_count,
+           .prefers_distribution = context_.prefers_distribution,
+           .thread_count = context_.executor.get_thread_count(),
+           .memory_budget_bytes = context_.memory_budget_bytes -
+                                  context_.get_checkpoint_budget_bytes()},
+          slowdowns,
+          node_count};
+}
+
+Scheduler::PlannerLoads Scheduler::measure_planner_loads() const {
+  PlannerLoads planners;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.job->count_incomplete_runs() == 0) continue;
+    PlannerLoad& load = planners[entry.job->get_request().planner()];
+    ++load.scenario_count;
+    load.worker_count += entry.job->count_busy_workers();
+    load.last_start = std::max(load.last_start, entry.last_start);
+  }
+  return planners;
+}
+
+// Chooses the planner with the fewest workers, then that planner's scenario
+// with the fewest; ties go to the one that started a run least recently.
+Scheduler::Entry* Scheduler::choose_next_entry(const PlannerLoads& planners) {
+  const auto is_replicated = [](const Entry& entry) {
+    return entry.job->get_request().replication_count() > 1;
+  };
+  std::size_t started_replicated_count = 0;
+  for (const auto& [id, entry] : entries_) {
+    if (is_replicated(entry) && entry.job->is_started())
+      ++started_replicated_count;
+  }
+  const auto get_priority = [&planners](const Entry& entry) {
+    const PlannerLoad& planner =
+        planners.at(entry.job->get_request().planner());
+    return std::tuple(planner.worker_count, planner.last_start,
+                      entry.job->count_busy_workers(), entry.last_start);
+  };
+  Entry* next = nullptr;
+  for (auto& [id, entry] : entries_) {
+    const bool is_admitted =
+        entry.job->is_started() || !is_replicated(entry) ||
+        started_replicated_count < kMaxStartedReplicatedCount;
+    if (is_admitted && entry.job->can_start_run() &&
+        (next == nullptr || get_priority(entry) < get_priority(*next))) {
+      next = &entry;
+    }
+  }
+  return next;
+}
+
+void Scheduler::start_runs() {
+  NodePool pool = create_pool(/*excludes_suspects=*/true);
+  forecaster_.add_runs_to_pool(pool);
+  for (const auto& [id, entry] : entries_) entry.job->add_runs_to_pool(pool);
+  forecaster_.start_run(pool);
+  PlannerLoads planners = measure_planner_loads();
+  std::size_t started_count = 0;
+  while (Entry* const entry = choose_next_entry(planners)) {
+    if (started_count++ == kMaxStartsPerTick) return;
+    ScenarioJob& job = *entry->job;
+    PlannerLoad& planner = planners.at(job.get_request().planner());
+    // It fitted at submission, so it waits for the missing nodes.
+    const auto range = pool.get_worker_range(job.get_request());
+    if (!range.ok()) return;
+    // Unnamed scenarios may belong to different users.
+    const bool is_waiting = job.get_request().planner().empty()
+                                ? job.count_busy_workers() == 0
+                                : planner.worker_count == 0;
+    const std::size_t thread_count =
+        pool.count_threads() / planners.size() / planner.scenario_count;
+    const std::vector<NodeIndex> nodes = pool.allocate_nodes(
+        *range, compute_fair_worker_count(job, thread_count),
+        is_waiting ? Sharing::kWithLongRun : Sharing::kNever);
+    if (nodes.empty()) return;
+    job.start_run(nodes);
+    planner.worker_count += nodes.size();
+    planner.last_start = entry->last_start = ++start_count_;
+  }
+  for (auto& [id, entry] : entries_) entry.job->scale_out_slowest_run(pool);
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "scenario/scheduler/forecaster.h"
+#include "scenario/scheduler/scenario_job.h"
+#include "scenario/store/replicated_store.h"
+
+namespace twinwarp {
+
+// The limits that docs/what-if.md states.
+inline constexpr std::size_t kMaxQueueLength = 256;
+inline constexpr std::size_t kMaxQueueLengthPerPlanner = 64;
+
+// Runs the unfinished scenarios and the forecast. It exists on the node that
+// find_scheduler names. Two may exist briefly, which only duplicates work.
+class Scheduler {
+ public:
+  Scheduler(ScenarioContext& context, ReplicatedStore& store,
+            Duration forecast_horizon);
+
+  void tick();
+  // Every request may be repeated.
+  void handle_request(const pb::ScenarioCommand& command,
+                      Callback<pb::ScenarioRecord> reply);
+  void handle_request(const pb::ScenarioListRequest& request,
+                      const Callback<pb::ScenarioRecords>& reply);
+  void handle_request(const pb::ForecastQuery& query,
+                      Callback<pb::ForecastAnswer> reply);
+  // Must succeed before each handle_request.
+  absl::Status prepare_request();
+
+  std::size_t count_unfinished_scenarios() const { return entries_.size(); }
+
+ private:
+  // A scenario stays here until its final record is durable.
+  struct Entry {
+    std::unique_ptr<ScenarioJob> job;
+    // The value of start_count_ at the start of its latest run.
+    std::uint64_t last_start = 0;
+    bool is_writing = false;
+    std::vector<Callback<pb::ScenarioRecord>> cancellations;
+  };
+  struct PlannerLoad {
+    std::size_t scenario_count = 0;
+    std::size_t worker_count = 0;
+    std::uint64_t last_start = 0;
+  };
+  struct TotalLoad {
+    bool operator==(const TotalLoad&) const = default;
+
+    std::size_t run_count = 0;
+    std::size_t worker_count = 0;
+  };
+  using PlannerLoads = std::map<std::string, PlannerLoad>;
+
+  void submit_scenario(const pb::ScenarioRequest& request,
+                       Callback<pb::ScenarioRecord> done);
+  absl::Status check_capacity(const pb::ScenarioRequest& request) const;
+  void read_scenario(const pb::ScenarioRead& read,
+                     Callback<pb::ScenarioRecord> done);
+  void cancel_scenario(const std::string& id,
+                       Callback<pb::ScenarioRecord> done);
+  pb::ScenarioRecords list_scenarios(std::size_t limit,
+                                     const std::string& before_id);
+  static pb::ScenarioRecord copy_visible_record(
+      const Entry& entry, pb::ScenarioRead::Detail detail);
+
+  bool is_synchronized() const {
+    return last_synchronization_time_ >= last_interruption_time_;
+  }
+  void detect_interruption();
+  void drop_superseded_entries();
+  void synchronize_store();
+  void adopt_stored_scenarios();
+  Entry& add_entry(const pb::ScenarioRequest& request);
+  void write_final_record(const std::string& id, Entry& entry);
+  void suspect_nodes(const std::vector<NodeIndex>& nodes);
+
+  NodePool create_pool(bool excludes_suspects) const;
+  TotalLoad measure_total_load() const;
+  PlannerLoads measure_planner_loads() const;
+  Entry* choose_next_entry(const PlannerLoads& planners);
+  void start_runs();
+
+  ScenarioContext& context_;
+  ReplicatedStore& store_;
+  Forecaster forecaster_;
+  std::map<std::string, Entry> entries_;
+  // The time until which each node gets no new run.
+  std::map<NodeIndex, Time> suspicion_end_times_;
+  std::uint64_t start_count_ = 0;
+  // When the last successful synchronization started.
+  Time last_synchronization_time_ = kMinTime;
+  Time next_synchronization_time_ = 0;
+  Time last_interruption_time_ = 0;
+  Time last_check_time_ = 0;
+  Time next_adoption_time_ = 0;
+  Time last_start_time_ = 0;
+  TotalLoad last_total_load_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinwarp

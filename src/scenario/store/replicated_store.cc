@@ -1,0 +1,251 @@
+#include "scenario/store/replicated_store.h"
+
+#include <fmt/format.h>
+
+#include <memory>
+#include <utility>
+
+#include "cluster/settings.h"
+#include "membership/placement.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kCallTimeout = 2 * kSecond;
+constexpr Duration kRepairInterval = kSecond;
+
+// Counts the replies of the control nodes to one request.
+class Quorum {
+ public:
+  Quorum(NodeIndex node_count, bool waits_for_all, StatusCallback done)
+      : node_count_(node_count),
+        waits_for_all_(waits_for_all),
+        done_(std::move(done)) {}
+
+  void record_reply(bool is_local, bool is_success) {
+    ++reply_count_;
+    success_count_ += is_success ? 1 : 0;
+    has_local_success_ = has_local_success_ || (is_local && is_success);
+    const bool has_quorum =
+        has_local_success_ && success_count_ > node_count_ / 2;
+    const bool is_decided =
+        reply_count_ == node_count_ || (has_quorum && !waits_for_all_);
+    if (!is_decided || !done_) return;
+    std::exchange(done_, nullptr)(
+        has_quorum ? absl::OkStatus()
+                   : absl::UnavailableError(fmt::format(
+                         "only {} of the {} control nodes that store scenarios "
+                         "responded",
+                         success_count_, node_count_)));
+  }
+
+ private:
+  NodeIndex node_count_;
+  bool waits_for_all_;
+  StatusCallback done_;
+  NodeIndex reply_count_ = 0;
+  NodeIndex success_count_ = 0;
+  bool has_local_success_ = false;
+};
+
+}  // namespace
+
+ReplicatedStore::ReplicatedStore(const ScenarioContext& context,
+                                 Storage& storage)
+    : context_(context),
+      control_node_count_(
+          get_voter_count(context.twin.get_genesis().node_count())),
+      store_(storage) {
+  register_calls();
+  if (context.twin.get_node_index() < control_node_count_) {
+    context.twin.set_missing_record_count(1);
+  }
+}
+
+void ReplicatedStore::register_calls() {
+  Messenger& messenger = context_.twin.get_messenger();
+  messenger.register_service<pb::ScenarioRecord, pb::Empty>(
+      [this](Peer, pb::ScenarioRecord& record, Callback<pb::Empty> reply) {
+        store_.write_record(std::move(record),
+                            [reply = std::move(reply)] { reply(pb::Empty()); });
+      });
+  messenger.register_service<pb::ScenarioRead, pb::ScenarioRecord>(
+      [this](Peer, pb::ScenarioRead& read,
+             const Callback<pb::ScenarioRecord>& reply) {
+        read_local_record(read, reply);
+      });
+  messenger.register_service<pb::ScenarioIndex, pb::ScenarioIndex>(
+      [this](Peer, pb::ScenarioIndex& index,
+             const Callback<pb::ScenarioIndex>& reply) {
+        if (index.digest() != store_.get_digest()) {
+          for (const auto& [id, entry] : store_.get_index()) {
+            *index.add_entries() = entry;
+          }
+        }
+        reply(std::move(index));
+      });
+}
+
+void ReplicatedStore::tick() {
+  const NodeIndex self = context_.twin.get_node_index();
+  if (self >= control_node_count_) return;
+  copy_next_record();
+  if (!is_repaired_) repair_after_restart();
+  if (context_.get_monotonic_time() < next_repair_time_) return;
+  next_repair_time_ = context_.get_monotonic_time() + kRepairInterval;
+  last_repair_peer_ = (last_repair_peer_ + 1) % control_node_count_;
+  if (last_repair_peer_ != self) {
+    fetch_index(last_repair_peer_, [](const absl::Status& /*status*/) {});
+  }
+}
+
+void ReplicatedStore::write_record(const pb::ScenarioRecord& record,
+                                   StatusCallback done) {
+  const auto quorum = std::make_shared<Quorum>(
+      control_node_count_, /*waits_for_all=*/false, std::move(done));
+  for (NodeIndex node = 0; node < control_node_count_; ++node) {
+    const bool is_local = node == context_.twin.get_node_index();
+    context_.twin.get_messenger().call_peer<pb::Empty>(
+        node, Lane::kBulk, record, kCallTimeout,
+        [quorum, is_local](const absl::StatusOr<pb::Empty>& reply) {
+          quorum->record_reply(is_local, reply.ok());
+        });
+  }
+}
+
+void ReplicatedStore::read_record(const pb::ScenarioRead& read,
+                                  Callback<pb::ScenarioRecord> done) {
+  if (!missing_records_.contains(read.id()))
+    return read_local_record(read, done);
+  fetch_record(read.id(), [this, read,
+                           done = std::move(done)](const absl::Status& status) {
+    if (!status.ok()) return done(status);
+    read_local_record(read, done);
+  });
+}
+
+void ReplicatedStore::read_local_record(
+    const pb::ScenarioRead& read, const Callback<pb::ScenarioRecord>& done) {
+  if (auto record = store_.read_record(read)) return done(*std::move(record));
+  done(absl::NotFoundError(
+      fmt::format("no scenario has id=\"{:.80}\"", read.id())));
+}
+
+void ReplicatedStore::synchronize_indexes(StatusCallback done) {
+  const auto quorum = std::make_shared<Quorum>(
+      control_node_count_, /*waits_for_all=*/true, std::move(done));
+  for (NodeIndex node = 0; node < control_node_count_; ++node) {
+    const bool is_local = node == context_.twin.get_node_index();
+    fetch_index(node, [quorum, is_local](const absl::Status& status) {
+      quorum->record_reply(is_local, status.ok());
+    });
+  }
+}
+
+bool ReplicatedStore::is_finished(const std::string& id) const {
+  const auto missing = missing_records_.find(id);
+  return store_.contains_record(id, pb::ScenarioRecord::FAILED) ||
+         (missing != missing_records_.end() &&
+          missing->second.state != pb::ScenarioRecord::UNFINISHED);
+}
+
+std::vector<std::string> ReplicatedStore::list_unfinished_ids() const {
+  std::vector<std::string> ids;
+  for (const auto& [id, entry] : store_.get_index()) {
+    if (entry.state() == pb::ScenarioRecord::UNFINISHED &&
+        !missing_records_.contains(id)) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+pb::ScenarioRecords ReplicatedStore::list_records(
+    std::size_t limit, const std::string& before_id) {
+  pb::ScenarioRecords list;
+  pb::ScenarioRead read;
+  const ScenarioStore::Index& index = store_.get_index();
+  const auto end =
+      before_id.empty() ? index.end() : index.lower_bound(before_id);
+  for (auto entry = std::make_reverse_iterator(end);
+       entry != index.rend() && limit > 0; ++entry, --limit) {
+    read.set_id(entry->first);
+    *list.add_records() = store_.read_record(read).value();
+  }
+  return list;
+}
+
+void ReplicatedStore::fetch_index(NodeIndex peer, StatusCallback done) {
+  pb::ScenarioIndex request;
+  request.set_digest(store_.get_digest());
+  const auto merge_index = [this, peer, done = std::move(done)](
+                               const absl::StatusOr<pb::ScenarioIndex>& index) {
+    if (!index.ok()) return done(index.status());
+    for (const pb::ScenarioIndex::Entry& entry : index->entries()) {
+      if (store_.contains_record(entry.id(), entry.state())) continue;
+      MissingRecord& missing = missing_records_[entry.id()];
+      if (entry.state() >= missing.state) missing = {entry.state(), peer};
+    }
+    done(absl::OkStatus());
+  };
+  context_.twin.get_messenger().call_peer<pb::ScenarioIndex>(
+      peer, Lane::kBulk, request, kCallTimeout, merge_index);
+}
+
+void ReplicatedStore::fetch_record(const std::string& id, StatusCallback done) {
+  const MissingRecord missing = missing_records_.at(id);
+  const auto remove_missing_record = [this, id, missing, done] {
+    const auto entry = missing_records_.find(id);
+    if (entry != missing_records_.end() &&
+        entry->second.state == missing.state) {
+      missing_records_.erase(entry);
+    }
+    done(absl::OkStatus());
+  };
+  if (store_.contains_record(id, missing.state)) return remove_missing_record();
+  pb::ScenarioRead read;
+  read.set_id(id);
+  read.set_detail(pb::ScenarioRead::AREA_SERIES);
+  const auto store_record =
+      [this, remove_missing_record,
+       done = std::move(done)](absl::StatusOr<pb::ScenarioRecord> record) {
+        if (absl::IsNotFound(record.status())) return remove_missing_record();
+        if (!record.ok()) return done(record.status());
+        store_.write_record(*std::move(record), remove_missing_record);
+      };
+  context_.twin.get_messenger().call_peer<pb::ScenarioRecord>(
+      missing.holder, Lane::kBulk, read, kCallTimeout, store_record);
+}
+
+void ReplicatedStore::repair_after_restart() {
+  const pb::Configuration& configuration = context_.twin.get_configuration();
+  if (configuration.epoch() == 0) return;
+  std::size_t missing_count = missing_records_.size();
+  for (NodeIndex peer = 0; peer < control_node_count_; ++peer) {
+    // An evicted node is the other fault, so a third has each record.
+    if (read_peers_.contains(peer) || !is_participant(configuration, peer)) {
+      continue;
+    }
+    ++missing_count;
+    if (!requested_peers_.insert(peer).second) continue;
+    fetch_index(peer, [this, peer](const absl::Status& status) {
+      requested_peers_.erase(peer);
+      if (status.ok()) read_peers_.insert(peer);
+    });
+  }
+  is_repaired_ = missing_count == 0;
+  context_.twin.set_missing_record_count(missing_count);
+}
+
+// Copies the newest first, because those may be unfinished.
+void ReplicatedStore::copy_next_record() {
+  if (is_copying_ || missing_records_.empty()) return;
+  auto next = missing_records_.lower_bound(last_copied_id_);
+  if (next == missing_records_.begin()) next = missing_records_.end();
+  last_copied_id_ = std::prev(next)->first;
+  is_copying_ = true;
+  fetch_record(last_copied_id_,
+               [this](const absl::Status& /*status*/) { is_copying_ = false; });
+}
+
+}  // namespace twinwarp

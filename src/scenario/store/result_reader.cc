@@ -1,0 +1,60 @@
+#include "scenario/store/result_reader.h"
+
+#include <array>
+#include <charconv>
+#include <cmath>
+
+#include "base/compression.h"
+#include "rpc/message_codec.h"
+
+namespace twinwarp {
+namespace {
+
+// Converts 0.1F to 0.1, not to 0.10000000149011612.
+std::optional<double> convert_to_shortest_double(float value) {
+  if (std::isnan(value)) return std::nullopt;
+  std::array<char, 32> text{};
+  const char* const end = std::to_chars(text.begin(), text.end(), value).ptr;
+  double result = 0;
+  std::from_chars(text.data(), end, result);
+  return result;
+}
+
+}  // namespace
+
+pb::ScenarioResult decode_result(const pb::ScenarioRecord& record) {
+  return parse_message<pb::ScenarioResult>(
+      decompress_bytes(record.result()).value());
+}
+
+pb::AreaSeries decode_area_series(const pb::ScenarioRecord& record) {
+  return parse_message<pb::AreaSeries>(
+      decompress_bytes(record.area_series()).value());
+}
+
+Estimate get_estimate(const pb::KpiTable& table, View view, std::size_t row,
+                      std::size_t metric) {
+  const pb::Estimates& estimates =
+      *std::array{&table.scenario(), &table.baseline(), &table.difference()}.at(
+          view);
+  const auto index = static_cast<int>(row * kMetricNames.size() + metric);
+  const float mean = estimates.means(index);
+  const float half_width =
+      estimates.half_widths().empty() ? NAN : estimates.half_widths(index);
+  return {convert_to_shortest_double(mean),
+          convert_to_shortest_double(mean - half_width),
+          convert_to_shortest_double(mean + half_width)};
+}
+
+BottleneckEstimate get_bottleneck(const pb::KpiTable& table, View view,
+                                  std::size_t row) {
+  const pb::BottleneckEstimates& estimates = view == kScenarioView
+                                                 ? table.scenario_bottlenecks()
+                                                 : table.baseline_bottlenecks();
+  const float probability = estimates.probabilities(static_cast<int>(row));
+  if (probability == 0) return {};
+  return {estimates.objects(static_cast<int>(row)),
+          convert_to_shortest_double(probability).value_or(0)};
+}
+
+}  // namespace twinwarp
