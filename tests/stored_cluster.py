@@ -41,6 +41,7 @@ HISTORY_LENGTH = 12 * SECOND
 # The instant, in the recorded history, through which the backup extends.
 BACKUP_OFFSET = 7 * SECOND + 321
 KILLED_CLUSTER = REPOSITORY / "tests/data/killed-cluster-0.1.0.tar.xz"
+KILLED_CLUSTER_2 = REPOSITORY / "tests/data/killed-cluster-format-2.tar.xz"
 # Covers the readings that were acknowledged ahead of the commit point.
 CONTINUATION = 60 * SECOND
 CHANGES = [
@@ -97,7 +98,7 @@ def extract_cluster(archive_path: Path, root: Path) -> Any:
         node["address"] = f"127.0.0.1:{next(ports)}"
         node["url"] = f"http://127.0.0.1:{next(ports)}"
     config_path.write_text(json.dumps(config))
-    return json.loads((root / "expected.json").read_text())
+    return {"model_version": 1} | json.loads((root / "expected.json").read_text())
 
 
 @contextlib.contextmanager
@@ -251,6 +252,7 @@ def _record_history(cluster: LocalCluster, plant: Any, root: Path) -> Any:
     uncommitted = [reading for reading in readings if reading["time"] > commit_point]
     write_readings(cluster, uncommitted, commit_point)
     return {
+        "model_version": status["versions"][-1]["model_version"],
         "start_time": start_time,
         "backup_time": backup_time,
         "commit_point": commit_point,

@@ -29,7 +29,9 @@ class RecordedCluster:
         )
         # Segment k of the LP contains the k-th time.
         first_time = parse_time(status["start_time"]) + SECOND_NS
-        first_time -= self.lp * SECOND_NS // len(status["lps"])
+        lp_count = len(status["lps"])
+        phase = self.lp * 0x9E3779B9 % 2**32 * lp_count >> 32
+        first_time -= phase * SECOND_NS // lp_count
         self.times = [first_time + index * SECOND_NS for index in range(4)]
         cluster.wait_for_commit(self.times[-1] + SECOND_NS)
         self.digests = [self.get_digest(index) for index in range(4)]

@@ -1,4 +1,4 @@
-"""The disks and backups of release 0.1.0 keep their answers, and continue."""
+"""The disks and backups of earlier releases keep their answers, and continue."""
 
 import json
 import shutil
@@ -16,6 +16,7 @@ from local_cluster import (
 from stored_cluster import (
     CONTINUATION,
     KILLED_CLUSTER,
+    KILLED_CLUSTER_2,
     SECOND,
     open_cluster,
     read_answer,
@@ -25,6 +26,8 @@ from stored_cluster import (
 )
 
 STOPPED_CLUSTER = REPOSITORY / "tests/data/stored-cluster.tar.xz"
+ARCHIVES = {1: KILLED_CLUSTER, 2: KILLED_CLUSTER_2}
+only_version_1 = pytest.mark.parametrize("archive", [1], indirect=True)
 
 
 def restore_nodes(cluster, backup, *options):
@@ -42,12 +45,15 @@ def check_answers(cluster, answers):
         assert read_answer(cluster, path, index % cluster.node_count) == expected, path
 
 
-def get_switches(cluster):
-    """Returns the model version and the time of each switch."""
+def check_switch(cluster, record, switch_time):
+    """Checks that history has one switch, if the stored model is an earlier one."""
     cluster.get_json("/v1/summary")
     first, *later = ApiClient(cluster).get_json("/v1/status")["versions"]
-    assert first == {"model_version": 1, "after": None}
-    return [(entry["model_version"], parse_time(entry["after"])) for entry in later]
+    assert first == {"model_version": record["model_version"], "after": None}
+    version = cluster.get_json("/v1/node")["model_version"]
+    assert [
+        (entry["model_version"], parse_time(entry["after"])) for entry in later
+    ] == [(version, switch_time)] * (version != record["model_version"])
 
 
 def continue_history(cluster, record):
@@ -69,17 +75,27 @@ def check_continuation(cluster, record):
         (parse_time(line["time"]), line["sensor"], line["value"])
         for line in map(json.loads, lines)
     ) == sorted((entry["time"], entry["sensor"], entry["value"]) for entry in expected)
-    report = run_twinwarp_json("verify", "--url", cluster.url, "--at", end_time)
+    # Without a switch, the replay would begin at the start time.
+    has_switch = len(cluster.get_json("/v1/status")["versions"]) > 1
+    report = run_twinwarp_json(
+        *("verify", "--url", cluster.url, "--at", end_time),
+        *(() if has_switch else ("--from", switch_time)),
+    )
     assert parse_time(report["from"]) == switch_time
     assert report["reading_count"] == len(expected)
-    assert get_switches(cluster) == [(2, switch_time)]
+    check_switch(cluster, record, switch_time)
+
+
+@pytest.fixture(scope="module", params=ARCHIVES)
+def archive(request):
+    return ARCHIVES[request.param]
 
 
 @pytest.fixture(scope="module")
-def upgraded(tmp_path_factory):
+def upgraded(archive, tmp_path_factory):
     """The killed cluster, a minute after its switch, and its record."""
     root = tmp_path_factory.mktemp("upgraded")
-    with open_cluster(KILLED_CLUSTER, root) as (cluster, record):
+    with open_cluster(archive, root) as (cluster, record):
         shutil.copytree(cluster.directory / "data", root / "old-data")
         start_nodes(cluster)
         continue_history(cluster, record)
@@ -103,6 +119,7 @@ def test_uncommitted_readings_are_applied_once(upgraded):
     check_continuation(cluster, record)
 
 
+@only_version_1
 def test_migration_removes_only_parts_beyond_a_capacity(upgraded):
     cluster, record = upgraded
     instants = (record["commit_point"], record["commit_point"] + 1)
@@ -140,6 +157,7 @@ def test_migration_adds_no_output_to_oee(upgraded):
         assert 0 <= kpis["oee"] <= 1.1, name
 
 
+@only_version_1
 def test_counter_continues_from_its_last_value(upgraded):
     cluster, record = upgraded
     old, new = (
@@ -153,6 +171,7 @@ def test_counter_continues_from_its_last_value(upgraded):
 
 
 @pytest.mark.parametrize("option", ["--at", "--from"])
+@only_version_1
 def test_verify_names_the_release_for_earlier_history(upgraded, option):
     cluster, record = upgraded
     instant = record["commit_point"] - (option == "--from")
@@ -231,12 +250,12 @@ def test_what_if_starts_from_a_migrated_state(upgraded, offset):
     assert run["parts"].pop("entered") == sum(run["parts"].values())
 
 
-def test_extended_backup_restores_both_versions(upgraded, tmp_path):
+def test_extended_backup_restores_both_versions(upgraded, archive, tmp_path):
     original, record = upgraded
     backup = original.directory.parent / "backup"
     run_twinwarp("backup", "--url", original.url, "--output", backup)
-    assert json.loads((backup / "manifest.json").read_text())["format_version"] == 2
-    with open_cluster(KILLED_CLUSTER, tmp_path) as (cluster, _):
+    assert json.loads((backup / "manifest.json").read_text())["format_version"] == 3
+    with open_cluster(archive, tmp_path) as (cluster, _):
         restore_nodes(cluster, backup)
         start_nodes(cluster)
         answers = record["answers"].items()
@@ -246,7 +265,7 @@ def test_extended_backup_restores_both_versions(upgraded, tmp_path):
         cluster.stop()
         restore_nodes(cluster, backup, "--at", record["backup_time"])
         start_nodes(cluster)
-        assert get_switches(cluster) == [(2, record["backup_time"])]
+        check_switch(cluster, record, record["backup_time"])
 
 
 def test_nodes_return_with_an_empty_disk_and_one_from_before_the_upgrade(upgraded):
@@ -263,8 +282,8 @@ def test_nodes_return_with_an_empty_disk_and_one_from_before_the_upgrade(upgrade
     check_continuation(cluster, record)
 
 
-def test_interrupted_switch_completes(tmp_path):
-    with open_cluster(KILLED_CLUSTER, tmp_path) as (cluster, record):
+def test_interrupted_switch_completes(archive, tmp_path):
+    with open_cluster(archive, tmp_path) as (cluster, record):
         # The fault simulator interrupts the switch at many more points.
         for delay in (0, 0.1, 0.3):
             start_nodes(cluster)
@@ -279,8 +298,10 @@ def test_interrupted_switch_completes(tmp_path):
         check_continuation(cluster, record)
 
 
-def test_switch_completes_without_two_machines_that_are_declared_lost(tmp_path):
-    with open_cluster(KILLED_CLUSTER, tmp_path) as (cluster, record):
+def test_switch_completes_without_two_machines_that_are_declared_lost(
+    archive, tmp_path
+):
+    with open_cluster(archive, tmp_path) as (cluster, record):
         for index in (0, 3, 4):
             cluster.start_node(index)
         run_twinwarp(
@@ -291,27 +312,27 @@ def test_switch_completes_without_two_machines_that_are_declared_lost(tmp_path):
         check_continuation(cluster, record)
 
 
-def test_switch_at_the_start_time(tmp_path):
-    with open_cluster(KILLED_CLUSTER, tmp_path) as (cluster, record):
+def test_switch_at_the_start_time(archive, tmp_path):
+    with open_cluster(archive, tmp_path) as (cluster, record):
         start_time = record["start_time"]
         restore_nodes(cluster, tmp_path / "backup", "--at", start_time)
         start_nodes(cluster)
         cluster.wait_for_commit(start_time + 10 * SECOND)
 
-        assert get_switches(cluster) == [(2, start_time)]
+        check_switch(cluster, record, start_time)
         run_twinwarp("verify", "--url", cluster.url, "--at", start_time + 10 * SECOND)
         path = f"/v1/summary?at={start_time}"
         assert cluster.get_json(path) == record["answers"][path]
 
 
-def test_backup_is_restored_and_continues(tmp_path):
-    with open_cluster(KILLED_CLUSTER, tmp_path) as (cluster, record):
+def test_backup_is_restored_and_continues(archive, tmp_path):
+    with open_cluster(archive, tmp_path) as (cluster, record):
         restore_nodes(cluster, tmp_path / "backup")
         start_nodes(cluster)
         end_time = record["backup_time"] + 10 * SECOND
         cluster.wait_for_commit(end_time)
 
-        assert get_switches(cluster) == [(2, record["backup_time"])]
+        check_switch(cluster, record, record["backup_time"])
         run_twinwarp("verify", "--url", cluster.url, "--at", end_time)
         check_answers(cluster, record["backup_answers"])
 

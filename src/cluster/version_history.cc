@@ -30,8 +30,13 @@ std::vector<Time> list_switch_times(const pb::Genesis& genesis, Time begin,
 
 SegmentLayout create_segment_layout(const pb::Genesis& genesis,
                                     LpIndex lp_count) {
-  return {genesis.start_time(), genesis.settings().segment_duration(), lp_count,
-          list_switch_times(genesis, kMinTime, kMaxTime)};
+  SegmentLayout::Versions versions = {
+      {genesis.start_time(), genesis.has_spread_segments()}};
+  for (const pb::VersionSwitch& version_switch : genesis.switches()) {
+    versions.push_back(
+        {version_switch.time(), version_switch.has_spread_segments()});
+  }
+  return {genesis.settings().segment_duration(), lp_count, std::move(versions)};
 }
 
 }  // namespace twinwarp

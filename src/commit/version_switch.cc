@@ -32,6 +32,7 @@ void switch_model_version(const NodeContext& context, Proposer& proposer,
         pb::VersionSwitch& version_switch = *state.add_switches();
         version_switch.set_time(time);
         version_switch.set_model_version(to);
+        version_switch.set_has_spread_segments(true);
       },
       std::move(done));
 }

@@ -7,42 +7,65 @@ namespace twinwarp {
 Time SegmentLayout::get_begin_time(SegmentId id) const {
   const VersionIndex version = get_version(id);
   if (id.index == get_first_index(id.lp, version)) {
-    return version == 0 ? start_time_ : switch_times_[version - 1];
+    return versions_[version].begin_time;
   }
-  return get_origin(id.lp) + static_cast<Time>(id.index) * duration_;
+  return get_origin(id.lp, version) + static_cast<Time>(id.index) * duration_;
 }
 
 VersionIndex SegmentLayout::get_version(SegmentId id) const {
-  VersionIndex version = switch_times_.size();
+  VersionIndex version = versions_.size() - 1;
   while (id.index < get_first_index(id.lp, version)) --version;
   return version;
 }
 
 SegmentId SegmentLayout::find_segment(LpIndex lp, Time time) const {
-  const VersionIndex version =
-      std::ranges::lower_bound(switch_times_, time) - switch_times_.begin();
+  VersionIndex version = versions_.size() - 1;
+  while (version > 0 && time <= versions_[version].begin_time) --version;
   return {lp, find_index(lp, version, time)};
+}
+
+std::pair<SegmentIndex, SegmentIndex> SegmentLayout::find_index_range(
+    Time first_time, Time last_time) const {
+  SegmentIndex first = find_segment(0, first_time).index;
+  SegmentIndex last = 0;
+  for (LpIndex lp = 0; lp < lp_count_; ++lp) {
+    first = std::min(first, find_segment(lp, first_time).index);
+    last = std::max(last, find_segment(lp, last_time).index);
+  }
+  return {first, last};
+}
+
+Time SegmentLayout::get_origin(LpIndex lp, VersionIndex version) const {
+  // Fibonacci hashing: 2^32 divided by the golden ratio.
+  constexpr std::uint32_t kMultiplier = 0x9e3779b9;
+  const std::uint64_t fraction = std::uint32_t{lp * kMultiplier};
+  const auto phase = static_cast<Time>(
+      versions_[version].is_spread ? fraction * lp_count_ >> 32 : lp);
+  return versions_[0].begin_time - duration_ / lp_count_ * phase;
 }
 
 SegmentIndex SegmentLayout::get_first_index(LpIndex lp,
                                             VersionIndex version) const {
-  TWINWARP_CHECK(version <= switch_times_.size());
+  TWINWARP_CHECK(version < versions_.size());
   SegmentIndex index = 0;
   for (VersionIndex earlier = 0; earlier < version; ++earlier) {
-    const Time time = switch_times_[earlier];
-    if (earlier > 0 && time == switch_times_[earlier - 1]) continue;
-    index = std::max(index, find_regular_index(lp, time)) + 1;
+    const Time time = versions_[earlier + 1].begin_time;
+    if (earlier > 0 && time == versions_[earlier].begin_time) continue;
+    index = std::max(index, find_regular_index(lp, earlier, time)) + 1;
   }
   return index;
 }
 
 SegmentIndex SegmentLayout::find_index(LpIndex lp, VersionIndex version,
                                        Time time) const {
-  return std::max(get_first_index(lp, version), find_regular_index(lp, time));
+  return std::max(get_first_index(lp, version),
+                  find_regular_index(lp, version, time));
 }
 
-SegmentIndex SegmentLayout::find_regular_index(LpIndex lp, Time time) const {
-  return time <= start_time_ ? 0 : (time - 1 - get_origin(lp)) / duration_;
+SegmentIndex SegmentLayout::find_regular_index(LpIndex lp, VersionIndex version,
+                                               Time time) const {
+  if (time <= versions_[0].begin_time) return 0;
+  return (time - 1 - get_origin(lp, version)) / duration_;
 }
 
 }  // namespace twinwarp

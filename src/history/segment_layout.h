@@ -3,8 +3,8 @@
 #include <compare>
 #include <cstdint>
 #include <utility>
-#include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "history/segment.h"
 
 namespace twinwarp {
@@ -23,18 +23,25 @@ struct SegmentId {
 // staggered, so that a node seals one LP at a time.
 //
 // A version switch moves the end of the segment that contains it back to the
-// switch time. No segment so has two versions, and no index is skipped. At any
-// time, LP 0 has the lowest segment index and the last LP the highest.
+// switch time. No segment so has two versions, and no index is skipped.
 class SegmentLayout {
  public:
-  // Element i of `switch_times` is the last instant of version i. If two are
-  // equal, the version between them has no segment.
-  SegmentLayout(Time start_time, Duration duration, LpIndex lp_count,
-                std::vector<Time> switch_times = {})
-      : start_time_(start_time),
-        duration_(duration),
+  struct Version {
+    // The start time, or the last instant of the previous version. If the next
+    // version has the same, this one has no segment.
+    Time begin_time = 0;
+    // Whether the boundaries of any range of consecutive LPs, such as a node's,
+    // are spread over the whole duration. If not, they are in the order of the
+    // LPs, as in formats 1 and 2.
+    bool is_spread = true;
+  };
+  using Versions = absl::InlinedVector<Version, 4>;
+
+  // Requires: !versions.empty().
+  SegmentLayout(Duration duration, LpIndex lp_count, Versions versions)
+      : duration_(duration),
         lp_count_(lp_count),
-        switch_times_(std::move(switch_times)) {}
+        versions_(std::move(versions)) {}
 
   Time get_begin_time(SegmentId id) const;
   Time get_end_time(SegmentId id) const {
@@ -49,21 +56,24 @@ class SegmentLayout {
     return {lp,
             find_index(lp, tail.version, tail.checkpoint.snapshot.time + 1)};
   }
+  // Returns the lowest index of any LP at `first_time`, and the highest at
+  // `last_time`.
+  std::pair<SegmentIndex, SegmentIndex> find_index_range(Time first_time,
+                                                         Time last_time) const;
 
  private:
-  Time get_origin(LpIndex lp) const {
-    return start_time_ - duration_ / lp_count_ * lp;
-  }
+  // Less than duration_ before the start time.
+  Time get_origin(LpIndex lp, VersionIndex version) const;
   SegmentIndex get_first_index(LpIndex lp, VersionIndex version) const;
   // Ignores the switches that follow `version`.
   SegmentIndex find_index(LpIndex lp, VersionIndex version, Time time) const;
-  // Ignores all switches.
-  SegmentIndex find_regular_index(LpIndex lp, Time time) const;
+  // As if `version` were the only one.
+  SegmentIndex find_regular_index(LpIndex lp, VersionIndex version,
+                                  Time time) const;
 
-  Time start_time_;
   Duration duration_;
   LpIndex lp_count_;
-  std::vector<Time> switch_times_;
+  Versions versions_;
 };
 
 }  // namespace twinwarp

@@ -134,11 +134,13 @@ TEST(SegmentTest, DetectsEveryDamagedByte) {
 
 TEST(SegmentLayoutTest, SwitchesEndSegmentsWithoutGapsOrOverlaps) {
   constexpr Time kStartTime = 100;
-  constexpr LpIndex kLpCount = 3;
+  constexpr LpIndex kLpCount = 6;
   // At the start, on a boundary, twice in one segment and twice at one time.
   for (const std::vector<Time>& switch_times : std::vector<std::vector<Time>>{
            {100}, {112}, {117}, {113, 114, 115}, {108, 108, 140}}) {
-    const SegmentLayout layout(kStartTime, 12, kLpCount, switch_times);
+    SegmentLayout::Versions versions = {{kStartTime, /*is_spread=*/false}};
+    for (const Time time : switch_times) versions.push_back({time});
+    const SegmentLayout layout(12, kLpCount, versions);
     for (LpIndex lp = 0; lp < kLpCount; ++lp) {
       SegmentId expected = {lp, 0};
       for (Time time = kStartTime; time < 200; ++time) {
@@ -155,17 +157,36 @@ TEST(SegmentLayoutTest, SwitchesEndSegmentsWithoutGapsOrOverlaps) {
         }
         EXPECT_EQ(layout.find_segment(lp, time), expected);
         EXPECT_EQ(layout.get_version(expected), version);
-        EXPECT_LE(layout.find_segment(0, time).index, expected.index);
-        EXPECT_GE(layout.find_segment(kLpCount - 1, time).index,
-                  expected.index);
+        const auto [first, last] = layout.find_index_range(time, time);
+        EXPECT_LE(first, expected.index);
+        EXPECT_GE(last, expected.index);
       }
     }
   }
 }
 
+TEST(SegmentLayoutTest, SpreadsTheBoundariesOfConsecutiveLps) {
+  constexpr LpIndex kLpCount = 5000;
+  constexpr LpIndex kNodeLpCount = 180;
+  const SegmentLayout layout(30 * kSecond, kLpCount, {{0}});
+  for (LpIndex first = 0; first + kNodeLpCount <= kLpCount; first += 61) {
+    std::array<int, 30> counts{};
+    for (LpIndex lp = first; lp < first + kNodeLpCount; ++lp) {
+      ++counts[layout.get_end_time({lp, 1}) / kSecond % 30];
+    }
+    EXPECT_LE(std::ranges::max(counts), 8) << "first=" << first;
+  }
+}
+
+TEST(SegmentLayoutTest, KeepsTheBoundariesBeforeASpreadVersion) {
+  const SegmentLayout layout(30, 10, {{1000, /*is_spread=*/false}, {1100}});
+  EXPECT_EQ(layout.get_end_time({1, 2}), 1000 + 3 * 30 - 1 * 3);
+  EXPECT_EQ(layout.get_end_time({1, 5}), 1000 + 6 * 30 - 6 * 3);
+}
+
 TEST(SegmentLayoutTest, EachTimeIsInOneSegmentOfEachLp) {
   constexpr Time kStartTime = 1000;
-  const SegmentLayout layout(kStartTime, 30, 7);
+  const SegmentLayout layout(30, 7, {{kStartTime}});
   for (LpIndex lp = 0; lp < 7; ++lp) {
     EXPECT_EQ(layout.get_begin_time({lp, 0}), kStartTime);
     EXPECT_EQ(layout.find_segment(lp, kStartTime).index, 0);

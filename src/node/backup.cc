@@ -103,12 +103,11 @@ absl::Status copy_file(RetryingClient& client, const BackupArchive& archive,
 
 absl::Status copy_step(std::vector<RetryingClient>& clients,
                        const BackupArchive& archive, BackupInterval step) {
-  // LP 0 has the latest boundaries, and the last LP the earliest.
   const SegmentLayout layout = archive.get_layout();
+  const auto [first_index, last_index] =
+      layout.find_index_range(step.first_time, step.last_time);
   std::vector<SegmentId> files;
-  for (SegmentIndex index = layout.find_segment(0, step.first_time).index;
-       index <= layout.find_segment(archive.lp_count - 1, step.last_time).index;
-       ++index) {
+  for (SegmentIndex index = first_index; index <= last_index; ++index) {
     for (LpIndex lp = 0; lp < archive.lp_count;
          lp += BackupArchive::kGroupSize) {
       files.push_back({lp, index});
@@ -152,8 +151,10 @@ absl::StatusOr<BackupArchive> open_or_create(const BackupArchive& cluster) {
   }
   // A switch is at or after every time that was backed up before it, so the
   // existing files keep their meaning.
-  if (archive.ok() && get_newest_version(archive->genesis) <
-                          get_newest_version(cluster.genesis)) {
+  if (archive.ok() &&
+      (archive->genesis.format_version() < cluster.genesis.format_version() ||
+       get_newest_version(archive->genesis) <
+           get_newest_version(cluster.genesis))) {
     archive->genesis = cluster.genesis;
     TWINWARP_RETURN_IF_ERROR(archive->write_genesis());
   }

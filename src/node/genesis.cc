@@ -24,6 +24,7 @@ absl::StatusOr<pb::Genesis> create_genesis(const ClusterConfig& config,
   genesis.set_seed(config.seed);
   genesis.set_start_time(SystemClock().get_wall_time() / kMillisecond *
                          kMillisecond);
+  genesis.set_has_spread_segments(true);
   genesis.set_node_count(config.nodes.size());
   *genesis.mutable_settings() = config.settings;
   return genesis;

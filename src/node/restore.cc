@@ -112,9 +112,9 @@ class HistoryWriter {
         }));
     SegmentStore segments(*storage_);
     const Time first_time = archive_.interval.first_time;
-    for (SegmentIndex index = layout_.find_segment(0, first_time).index;
-         index <= layout_.find_segment(archive_.lp_count - 1, time_).index;
-         ++index) {
+    const auto [first_index, last_index] =
+        layout_.find_index_range(first_time, time_);
+    for (SegmentIndex index = first_index; index <= last_index; ++index) {
       for (const LpIndex lp : lps) {
         const SegmentId id = {lp, index};
         if (id >= layout_.find_segment(lp, first_time) &&
