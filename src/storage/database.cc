@@ -5,12 +5,17 @@
 #include <rocksdb/db.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/sst_file_reader.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <limits>
 #include <map>
 
 #include "storage/file_io.h"
+#include "storage/log_reader.h"
 #include "storage/rocksdb_support.h"
+#include "storage/salvage.h"
 
 namespace twinwarp {
 namespace {
@@ -48,18 +53,67 @@ std::map<std::uint64_t, fs::path> list_live_tables(rocksdb::DB& database) {
   return tables;
 }
 
+absl::StatusOr<std::string> read_log(const fs::path& path) {
+  TWINWARP_ASSIGN_OR_RETURN(
+      const BlockReader log,
+      BlockReader::open(path, BlockReader::Source::kPageCache));
+  return log.read_range(0, log.get_size());
+}
+
+// Returns the largest number if the write-ahead logs have no record.
+absl::StatusOr<std::uint64_t> read_first_logged_sequence(
+    const fs::path& directory) {
+  std::uint64_t first = std::numeric_limits<std::uint64_t>::max();
+  TWINWARP_ASSIGN_OR_RETURN(const auto logs,
+                            list_numbered_files(directory, ".log"));
+  for (const auto& [number, path] : logs) {
+    TWINWARP_ASSIGN_OR_RETURN(const std::string log, read_log(path));
+    visit_log_records(log, [&](std::string record) {
+      record.resize(sizeof(first));
+      first = std::min(
+          first, boost::endian::load_little_u64(
+                     reinterpret_cast<const unsigned char*>(record.data())));
+    });
+  }
+  return first;
+}
+
+// Because zeros follow it, RocksDB would take an interrupted write for damage.
+absl::Status erase_torn_record(const fs::path& directory) {
+  TWINWARP_ASSIGN_OR_RETURN(auto logs, list_numbered_files(directory, ".log"));
+  for (; !logs.empty(); logs.pop_back()) {
+    const fs::path& path = logs.back().second;
+    TWINWARP_ASSIGN_OR_RETURN(const std::string log, read_log(path));
+    const std::size_t end = visit_log_records(log, [](const std::string&) {});
+    if (log.find_first_not_of('\0', end) != std::string::npos &&
+        truncate(path.c_str(), static_cast<off_t>(end)) != 0) {
+      return get_file_error("truncate", path);
+    }
+    if (!log.empty()) break;
+  }
+  return absl::OkStatus();
+}
+
 // RocksDB takes a truncated MANIFEST for an interrupted write, and would delete
 // the tables that only the lost part lists.
 absl::Status check_manifest(const fs::path& directory, rocksdb::DB& database) {
   const auto live = list_live_tables(database);
   TWINWARP_ASSIGN_OR_RETURN(const auto tables,
                             list_numbered_files(directory, ".sst"));
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database.GetLiveFilesMetaData(&files);
+  std::uint64_t last_listed_sequence = 0;
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    last_listed_sequence = std::max(last_listed_sequence, file.largest_seqno);
+  }
+  TWINWARP_ASSIGN_OR_RETURN(const std::uint64_t first_logged_sequence,
+                            read_first_logged_sequence(directory));
   for (const auto& [number, path] : tables) {
     if (!live.empty() && number <= live.rbegin()->first) continue;
-    // An interrupted flush or compaction leaves a table that does not open.
-    rocksdb::SstFileReader table(create_table_reader_options());
-    if (table.Open(path).ok() &&
-        table.GetTableProperties()->column_family_id == 0) {
+    // An interrupted flush or compaction leaves a table that does not open, or
+    // one whose entries the logs or the listed tables still have.
+    if (const auto sequence = sample_table_sequence(path);
+        sequence > last_listed_sequence && sequence < first_logged_sequence) {
       return absl::DataLossError(
           fmt::format("the MANIFEST does not list {}", path.string()));
     }
@@ -101,6 +155,7 @@ absl::StatusOr<std::unique_ptr<Database>> Database::open_read_only(
 
 absl::StatusOr<std::unique_ptr<Database>> Database::open(
     const fs::path& directory, StatusCallback on_damage) {
+  TWINWARP_RETURN_IF_ERROR(erase_torn_record(directory));
   TWINWARP_RETURN_IF_ERROR(
       open_read_only(directory, LogDamage::kFails).status());
   rocksdb::Options options = create_rocksdb_options();

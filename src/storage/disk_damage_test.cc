@@ -165,6 +165,20 @@ TEST_F(DiskDamageTest, AManifestThatIsTruncatedAnywhereLosesNothing) {
   }
 }
 
+TEST_F(DiskDamageTest, AFlushThatIsKilledBeforeTheManifestIsNoDamage) {
+  fill_storage();
+  const fs::path state = directory / "state";
+  fs::copy(state, root / "killed");
+  ASSERT_TRUE(reopen_storage().ok());
+  storage.reset();
+  fs::copy(list_numbered_files(state, ".sst")->back().second, root / "killed");
+  fs::remove_all(state);
+  fs::rename(root / "killed", state);
+
+  EXPECT_THAT(list_lost_keys(), testing::IsEmpty());
+  EXPECT_FALSE(storage->is_salvaged());
+}
+
 TEST_F(DiskDamageTest, SalvagesTheBlocksBetweenTwoDamagedOnes) {
   ASSERT_TRUE(reopen_storage().ok());
   WriteBatch batch;

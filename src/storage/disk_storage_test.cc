@@ -110,6 +110,7 @@ TEST_F(DiskStorageTest, DropsOnlyAWriteWhoseEndIsStillZeroFilled) {
   fs::resize_file(log, 350000);
   fs::resize_file(log, size);
   ASSERT_TRUE(reopen_storage().ok());
+  EXPECT_FALSE(storage->is_salvaged());
   ASSERT_TRUE(put_value("c", "x"));
   ASSERT_TRUE(reopen_storage().ok());
   EXPECT_THAT(scan_entries("a", "d"),

@@ -29,10 +29,11 @@ std::uint32_t compute_masked_checksum(std::string_view bytes) {
 
 }  // namespace
 
-void visit_log_records(std::string_view log,
-                       absl::FunctionRef<void(std::string record)> visit) {
+std::size_t visit_log_records(
+    std::string_view log, absl::FunctionRef<void(std::string record)> visit) {
   // Has a value from a first fragment until the last or a damaged one.
   std::optional<std::string> record;
+  std::size_t end_offset = 0;
   for (std::size_t offset = 0; offset < log.size(); offset += kLogBlockSize) {
     std::string_view block = log.substr(offset, kLogBlockSize);
     while (block.size() >= kFragmentHeaderSize) {
@@ -53,9 +54,11 @@ void visit_log_records(std::string_view log,
       record->append(fragment.substr(kFragmentHeaderSize));
       if (type == kFull || type == kLast) {
         visit(*std::exchange(record, std::nullopt));
+        end_offset = block.data() - log.data();
       }
     }
   }
+  return end_offset;
 }
 
 }  // namespace twinwarp

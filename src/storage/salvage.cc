@@ -186,6 +186,17 @@ absl::Status salvage_table(const fs::path& path, std::string_view family,
   return table ? read_table(*table, sink) : absl::OkStatus();
 }
 
+std::optional<std::uint64_t> sample_table_sequence(const fs::path& path) {
+  rocksdb::SstFileReader table(create_table_reader_options());
+  if (!table.Open(path).ok() ||
+      table.GetTableProperties()->column_family_id != 0) {
+    return std::nullopt;
+  }
+  const auto entry = seek_key(table, "");
+  if (!entry->Valid()) return std::nullopt;
+  return find_sequence(table, entry->key().ToStringView());
+}
+
 absl::Status salvage_logs(const fs::path& directory, std::string_view family,
                           EntrySink sink) {
   TWINWARP_ASSIGN_OR_RETURN(const auto logs,
