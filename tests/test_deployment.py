@@ -212,6 +212,26 @@ def test_expired_credentials_are_refused_until_renewed(tmp_path, generated_plant
         deployment.run_command("cluster", "init")
 
 
+def test_renewal_keeps_an_authority_that_the_user_supplied(tmp_path, deployment):
+    config_file = shutil.copy(deployment.config_file, tmp_path)
+    credentials = tmp_path / "credentials"
+    credentials.mkdir()
+
+    def run_openssl(arguments):
+        subprocess.run(["openssl", *arguments.split()], cwd=credentials, check=True)
+
+    run_openssl(
+        "req -x509 -newkey rsa:2048 -nodes -keyout ca.key -out ca.pem -subj /CN=plant "
+        "-addext authorityKeyIdentifier=keyid:always,issuer:always"
+    )
+    authority = (credentials / "ca.pem").read_text()
+    for command in ("create", "renew"):
+        run_twinwarp("credentials", command, "--config", config_file)
+        run_openssl("verify -CAfile ca.pem node-0.pem")
+
+    assert (credentials / "ca.pem").read_text() == authority
+
+
 @pytest.mark.parametrize("names", [["node-0.key"], ["node-0.key", "node-0.pem"]])
 def test_creation_replaces_node_files_of_another_authority(tmp_path, names):
     node = {"address": "127.0.0.1:7400", "url": "https://127.0.0.1:7443"}

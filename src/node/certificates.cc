@@ -6,6 +6,7 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/asio/ip/address.hpp>
 #include <ctime>
 #include <memory>
@@ -31,6 +32,7 @@ using Extensions = std::vector<std::pair<int, std::string>>;
 // Validity starts in the past, so that a machine with a wrong clock connects.
 constexpr int kBackdatedDays = 365;
 constexpr int kValidDays = 3650;
+constexpr std::string_view kAuthorityNamePrefix = "twinwarp authority ";
 
 absl::Status get_openssl_error(std::string_view operation) {
   const char* reason = ERR_reason_error_string(ERR_get_error());
@@ -133,7 +135,7 @@ absl::StatusOr<CertifiedKey> create_certified_key(const std::string& name,
 
 absl::StatusOr<CertifiedKey> create_authority() {
   return create_certified_key(
-      fmt::format("twinwarp authority {:016x}", generate_random_id()),
+      fmt::format("{}{:016x}", kAuthorityNamePrefix, generate_random_id()),
       {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
        {NID_key_usage, "critical,keyCertSign"}},
       nullptr, nullptr);
@@ -142,7 +144,13 @@ absl::StatusOr<CertifiedKey> create_authority() {
 absl::StatusOr<std::string> renew_authority(const CertifiedKey& authority) {
   TWINWARP_RETURN_IF_ERROR(check_authority_key(authority));
   const Certificate certificate = parse_certificate(authority.certificate);
-  if (X509_self_signed(certificate.get(), 1) != 1) return authority.certificate;
+  std::array<char, 64> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()),
+                            NID_commonName, name.data(), name.size());
+  if (!std::string_view(name.data()).starts_with(kAuthorityNamePrefix) ||
+      X509_self_signed(certificate.get(), 1) != 1) {
+    return authority.certificate;
+  }
   return sign_certificate(certificate.get(),
                           parse_private_key(authority.private_key).get());
 }

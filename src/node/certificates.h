@@ -18,7 +18,7 @@ absl::StatusOr<CertifiedKey> create_authority();
 
 // Returns the authority's certificate with a new validity period. Its name and
 // key stay, so the old and the new certificate verify the same certificates. An
-// authority that is not self-signed is returned unchanged.
+// authority that create_authority did not create is returned unchanged.
 absl::StatusOr<std::string> renew_authority(const CertifiedKey& authority);
 
 // Returns a client and server certificate for `hosts`: names or IP addresses.

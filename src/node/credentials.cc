@@ -142,7 +142,8 @@ absl::StatusOr<Time> check_certificate_expiry(const fs::path& path) {
   if (*expiry_time > SystemClock().get_wall_time()) return *expiry_time;
   return absl::FailedPreconditionError(fmt::format(
       "{}: the certificate expired at {}; run `twinwarp credentials renew` on "
-      "the machine that has ca.key",
+      "the machine that has ca.key, after renewing ca.pem yourself if you "
+      "supplied it",
       path.string(), format_time(*expiry_time)));
 }
 
