@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
+#include "formats/field_names.h"
 #include "plant/tracking/sensors.h"
 
 namespace twinwarp {
@@ -77,6 +79,16 @@ absl::StatusOr<Value> BatchBuilder::convert_value(SensorIndex sensor,
   absl::StatusOr<Value> value = convert_raw_value(
       get_plant(), sensor, text ? text->number : raw, options_.numbers);
   if (!text || !value.ok()) return value;
+  // Grafana prints 1200 as "1.20 K", which is also a temperature.
+  constexpr auto kMultipliers = std::to_array<std::string_view>(
+      {"k", "K", "M", "G", "Mil", "Bil", "Tri", "Tsd", "Tsd.", "Mio", "Mio.",
+       "Mrd", "Mrd."});
+  if (contains_name(kMultipliers, text->unit)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "value=\"{:.60} {}\" may have a multiplier instead of a unit; export "
+        "unformatted numbers",
+        text->number, text->unit));
+  }
   const std::string& unit =
       units_.try_emplace(sensor, text->unit).first->second;
   if (unit == text->unit) return value;

@@ -53,9 +53,11 @@ class LayoutFinder {
 
   CsvLayout find_layout() {
     find_time_columns();
-    layout_.tags = list_columns(FieldRole::kDevice);
     const std::optional<std::size_t> tag = find_best_column(FieldRole::kTag);
     if (tag) layout_.value = find_best_column(FieldRole::kValue);
+    layout_.tags = layout_.locations = list_columns(FieldRole::kLocation);
+    std::ranges::copy(list_columns(FieldRole::kDevice),
+                      std::back_inserter(layout_.tags));
     if (layout_.value && fields_.tags.empty()) {
       layout_.tags.push_back(*tag);
     } else if (layout_.value) {
@@ -63,7 +65,7 @@ class LayoutFinder {
     }
     if (layout_.value)
       layout_.sequence = find_best_column(FieldRole::kSequence);
-    find_quality_column();
+    find_quality_columns();
     return layout_;
   }
 
@@ -96,12 +98,6 @@ class LayoutFinder {
     return std::nullopt;
   }
 
-  void add_redundant_column(std::string_view name) {
-    if (const auto column = find_column({name})) {
-      layout_.redundant_columns.push_back(*column);
-    }
-  }
-
   void find_time_columns() {
     // WinCC's Time_ms is in millionths of a day, and TimeString is rounded.
     const std::optional<std::size_t> serial = find_column({"timems"});
@@ -109,7 +105,7 @@ class LayoutFinder {
     if (layout_.is_wincc && serial && fields_.time.empty()) {
       layout_.time = serial;
       layout_.time_unit = "wincc";
-      return add_redundant_column("timestring");
+      return;
     }
     layout_.time = find_best_column(FieldRole::kTime);
     if (!layout_.time) return;
@@ -122,7 +118,12 @@ class LayoutFinder {
     if (name.base == "time" || name.base == "zeit" || name.base == "uhrzeit") {
       layout_.date = find_column({"date", "datum"});
     }
-    if (name.base == "sourcetimestamp") add_redundant_column("servertimestamp");
+    layout_.other_times = list_columns(FieldRole::kTime);
+    // "time (UTC)" and "time (local)" are one time in two notations.
+    std::erase_if(layout_.other_times, [&](std::size_t column) {
+      return split_time_field_name(get_name_without_unit(header_, column))
+                 .base == name.base;
+    });
     layout_.milliseconds =
         find_column({"millitm", "ms", "msec", "millis", "milliseconds"});
   }
@@ -138,20 +139,20 @@ class LayoutFinder {
     }
   }
 
-  void find_quality_column() {
-    layout_.quality = find_best_column(FieldRole::kQuality);
-    if (!layout_.quality) return;
-    layout_.quality_codes = fields_.get_quality_codes(
-        get_name_without_unit(header_, *layout_.quality));
-    if (!find_column({"qualitydetail"})) return;
-    // The AVEVA (Wonderware) Historian derives these from OPCQuality.
-    add_redundant_column("qualitydetail");
-    add_redundant_column("vvalue");
-    if (names_[*layout_.quality] != "quality") {
-      add_redundant_column("quality");
-    } else if (layout_.quality_codes.convention ==
-               QualityCodes::Convention::kUnknown) {
-      layout_.quality_codes = {QualityCodes::Convention::kList, {"0", "133"}};
+  void find_quality_columns() {
+    for (const std::size_t column : list_columns(FieldRole::kQuality)) {
+      const std::string& name = header_.row.cells[column];
+      QualityCodes codes = fields_.get_quality_codes(
+          name == fields_.quality ? name
+                                  : get_name_without_unit(header_, column));
+      // The AVEVA (Wonderware) Historian derives Quality from OPCQuality.
+      if (names_[column] == "quality" && find_column({"qualitydetail"})) {
+        if (fields_.quality.empty() && find_column({"opcquality"})) continue;
+        if (codes.convention == QualityCodes::Convention::kUnknown) {
+          codes = {QualityCodes::Convention::kList, {"0", "133"}};
+        }
+      }
+      layout_.qualities.push_back({column, std::move(codes)});
     }
   }
 
@@ -171,7 +172,8 @@ CsvLayout CsvLayout::from_header(const CsvHeader& header,
 
 bool CsvLayout::has_role(std::size_t column) const {
   return column == time || column == date || column == milliseconds ||
-         column == value || column == quality || column == sequence ||
+         column == value || column == sequence ||
+         std::ranges::count(qualities, column, &QualityColumn::column) > 0 ||
          std::ranges::count(tags, column) > 0;
 }
 

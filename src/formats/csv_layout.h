@@ -11,6 +11,14 @@
 
 namespace twinwarp {
 
+struct QualityColumn {
+  std::size_t column = 0;
+  QualityCodes codes;
+  // Whether `codes` follows from the cells.
+  bool infers_convention =
+      codes.convention == QualityCodes::Convention::kUnknown;
+};
+
 // The roles of the columns of a historian's export.
 struct CsvLayout {
   static CsvLayout from_header(const CsvHeader& header,
@@ -18,7 +26,7 @@ struct CsvLayout {
 
   bool is_long() const { return !tags.empty() && value; }
 
-  // Whether `column` is one of those below.
+  // Whether `column` is one of those below, except `other_times`.
   bool has_role(std::size_t column) const;
 
   std::optional<std::size_t> time;
@@ -31,11 +39,13 @@ struct CsvLayout {
   // The segments of the tag, devices first. Without `value`, only devices.
   std::vector<std::size_t> tags;
   std::optional<std::size_t> value;
-  std::optional<std::size_t> quality;
-  QualityCodes quality_codes;
+  // Those of `tags` that have the role kLocation.
+  std::vector<std::size_t> locations;
+  // A value is good only if each of these is.
+  std::vector<QualityColumn> qualities;
   std::optional<std::size_t> sequence;
-  // Columns that a known export has beside others with the same content.
-  std::vector<std::size_t> redundant_columns;
+  // Further columns with the name of a time, which are unused.
+  std::vector<std::size_t> other_times;
   bool is_wincc = false;
 };
 

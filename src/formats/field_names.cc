@@ -1,15 +1,12 @@
 #include "formats/field_names.h"
 
 #include <fmt/format.h>
-#include <re2/re2.h>
 
 #include <algorithm>
 #include <array>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/ascii.h"
-#include "absl/strings/numbers.h"
-#include "formats/csv_time.h"
 
 namespace twinwarp {
 namespace {
@@ -27,24 +24,30 @@ ConventionalNames create_conventional_names() {
     for (const char* const name : list) names[name] = {role, names.size()};
   };
   add_names(FieldRole::kTime,
-            {"sourcetimestamp", "sourcetime", "timestamp", "datetime",
-             "date/time", "tstamp", "ts", "time", "timestring", "eventtime",
-             "sampletime", "zeitstempel", "uhrzeit", "zeit", "t",
+            {"sourcetimestamp", "sourcetime", "eventtime", "sampletime",
+             "timestamp", "datetime", "date/time", "tstamp", "ts", "time",
+             "timestring", "zeitstempel", "uhrzeit", "zeit", "t",
              "servertimestamp", "date", "datum", "epoch"});
   add_names(FieldRole::kTag,
             {"sensor", "tag", "tagname", "sensorname", "sensorid", "tagpath",
              "varname", "variable", "signal", "point", "pointname", "item",
              "itemid", "nodeid", "name", "id"});
-  add_names(FieldRole::kDevice,
-            {"device", "deviceid", "devicename", "machine", "machineid",
-             "station", "asset", "assetid", "equipment", "publisherid",
-             "datasetwriterid", "datasetwritername"});
+  add_names(
+      FieldRole::kDevice,
+      {"device",      "deviceid",    "devicename",      "machine",
+       "machineid",   "machinename", "station",         "stationid",
+       "stationname", "asset",       "assetid",         "equipment",
+       "equipmentid", "node",        "nodename",        "plc",
+       "slaveid",     "publisherid", "datasetwriterid", "datasetwritername"});
+  add_names(FieldRole::kLocation, {"location", "site", "area", "line", "cell",
+                                   "zone", "room", "channel"});
   add_names(FieldRole::kValue, {"value", "val", "reading", "varvalue",
                                 "tagvalue", "wert", "messwert", "v"});
   add_names(FieldRole::kQuality,
-            {"opcquality", "statuscode", "quality", "dataquality",
-             "qualitycode", "qualit\u00E4t", "validity", "valid", "isvalid",
-             "isgood", "status", "q"});
+            {"opcquality", "quality", "dataquality", "tagquality",
+             "qualitycode", "qualityflag", "qualitystatus", "qualit\u00E4t",
+             "statuscode", "validity", "valid", "isvalid", "isgood",
+             "questionable", "status", "q"});
   add_names(FieldRole::kSequence, {"sequence"});
   return names;
 }
@@ -57,49 +60,6 @@ ConventionalName find_canonical_name(const std::string& name) {
 
 ConventionalName find_conventional_name(std::string_view name) {
   return find_canonical_name(split_time_field_name(name).base);
-}
-
-bool contains_any_word(const std::string& name,
-                       std::initializer_list<std::string_view> words) {
-  return std::ranges::any_of(words, [&](std::string_view word) {
-    return name.find(word) != std::string::npos;
-  });
-}
-
-bool may_be_quality(const std::string& name, std::string_view text) {
-  return parse_quality_name(text) ||
-         contains_any_word(name, {"quality", "questionable"}) ||
-         find_canonical_name(name).role == FieldRole::kQuality;
-}
-
-bool may_describe_quality(const std::string& name) {
-  return name == "ok" || name == "qc" ||
-         contains_any_word(
-             name, {"qual", "status", "state", "flag", "valid", "integrity",
-                    "error", "health", "good", "bad", "success", "stale"});
-}
-
-// A time of day, an offset, a zone or a fraction of a second.
-bool may_complete_time(const std::string& name, std::string_view text) {
-  static const RE2 kClockPattern(
-      R"([+-]?\d\d?:\d\d(:\d\d([.,]\d+)?)?( ?[AP]M)?)");
-  return name == "tz" ||
-         contains_any_word(name,
-                           {"timezone", "utc", "millis", "micros", "nanos"}) ||
-         RE2::FullMatch(re2::StringPiece(text.data(), text.size()),
-                        kClockPattern);
-}
-
-// A duration such as "cycle_time=55" is too small to be a timestamp.
-bool may_be_timestamp(const std::string& name, std::string_view text) {
-  constexpr double kMinEpochSeconds = 1e9;
-  double number = 0;
-  if (!absl::SimpleAtod(std::string(text), &number)) {
-    return is_calendar_time(text);
-  }
-  return number >= kMinEpochSeconds &&
-         (contains_any_word(name, {"time", "stamp", "date", "epoch"}) ||
-          name.ends_with("ts") || name.ends_with("edat"));
 }
 
 }  // namespace
@@ -130,33 +90,26 @@ FieldRole FieldOptions::find_role(std::string_view name) const {
 QualityCodes FieldOptions::get_quality_codes(
     std::string_view field_name) const {
   using Convention = QualityCodes::Convention;
-  if (quality_codes.convention != Convention::kUnknown) return quality_codes;
   const std::string name = canonicalize_name(field_name);
+  const bool is_declared = field_name == quality;
+  if (!is_declared && name.find("quality") == std::string::npos &&
+      (name.ends_with("status") || name.ends_with("status)") ||
+       name.ends_with("status]"))) {
+    return {Convention::kNames};
+  }
+  if (name == "questionable" && !is_declared) {
+    return {Convention::kList, {"0", "false", "no"}};
+  }
+  if (quality_codes.convention != Convention::kUnknown) return quality_codes;
   if (name.ends_with("opcquality")) return {Convention::kOpcDa};
-  if (name.ends_with("statuscode")) return {Convention::kOpcUa};
+  if (name.ends_with("statuscode")) {
+    return {is_declared ? Convention::kOpcUa : Convention::kNamesOrOpcUa};
+  }
   if (name == "validity" || name == "valid" || name == "isvalid" ||
       name == "isgood") {
     return {Convention::kList, {"1", "true", "yes", "valid"}};
   }
   return {};
-}
-
-FieldRole FieldOptions::find_possible_role(std::string_view name,
-                                           std::string_view text,
-                                           bool describes_value) const {
-  if (text.empty()) return FieldRole::kNone;
-  const std::string canonical_name = canonicalize_name(name);
-  if (quality.empty() &&
-      (may_be_quality(canonical_name, text) ||
-       (describes_value && may_describe_quality(canonical_name)))) {
-    return FieldRole::kQuality;
-  }
-  if (time.empty() &&
-      (may_be_timestamp(canonical_name, text) ||
-       (describes_value && may_complete_time(canonical_name, text)))) {
-    return FieldRole::kTime;
-  }
-  return FieldRole::kNone;
 }
 
 std::string canonicalize_name(std::string_view text) {
@@ -214,11 +167,21 @@ std::optional<std::string_view> find_quality_subject(std::string_view name) {
   return name.substr(0, name.find_last_not_of(kSeparators, separator) + 1);
 }
 
-absl::Status create_unused_field_error(std::string_view name, FieldRole role) {
+absl::Status check_unused_time(std::string_view name, Time time,
+                               std::string_view other_name,
+                               const absl::StatusOr<Time>& other_time) {
+  // A smaller number is a duration.
+  constexpr Time kMinTimestamp = 1'000'000'000 * kSecond;
+  if (get_role_rank(name) < get_role_rank("timestamp") ||
+      get_role_rank(other_name) >= get_role_rank("servertimestamp") ||
+      other_time.value_or(0) < kMinTimestamp ||
+      *other_time / kSecond == time / kSecond) {
+    return absl::OkStatus();
+  }
   return absl::InvalidArgumentError(
-      fmt::format("\"{0:.80}\" is unused but may hold a {1}; name the {1} with "
-                  "--{1}-field, or give --ignore-field \"{0:.80}\"",
-                  name, role == FieldRole::kTime ? "time" : "quality"));
+      fmt::format("\"{:.80}\" and \"{:.80}\" are different times; name the "
+                  "time of the value with --time-field",
+                  name, other_name));
 }
 
 }  // namespace twinwarp

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/time.h"
 #include "formats/quality.h"
 
 // The roles of CSV columns, JSON keys and line protocol fields.
@@ -19,6 +20,8 @@ enum class FieldRole : std::uint8_t {
   kTag,
   // Distinguishes series that have the same tag.
   kDevice,
+  // The same, but only for a bare name; see SeriesName::device_tag.
+  kLocation,
   kValue,
   kQuality,
   kSequence,
@@ -36,14 +39,8 @@ struct FieldOptions {
   FieldRole find_role(std::string_view name) const;
 
   // Returns `quality_codes`, or else the convention that `field_name` states.
+  // An undeclared "status" has Convention::kNames in either case.
   QualityCodes get_quality_codes(std::string_view field_name) const;
-
-  // Returns kTime or kQuality if an otherwise unused field with the content
-  // `text` may have that role and the user has named no field for it.
-  // `describes_value` is true for a field beside a single value. It is false
-  // where fields are series, and a name such as "state" may be one of them.
-  FieldRole find_possible_role(std::string_view name, std::string_view text,
-                               bool describes_value) const;
 
   std::string time;
   // The values of several fields are joined with slashes.
@@ -75,7 +72,10 @@ TimeFieldName split_time_field_name(std::string_view name);
 // and nothing if `name` does not end with the name of a quality.
 std::optional<std::string_view> find_quality_subject(std::string_view name);
 
-// Returns the error for a field for which find_possible_role returned `role`.
-absl::Status create_unused_field_error(std::string_view name, FieldRole role);
+// Fails if the unused time field `other_name` contradicts the field `name`, and
+// the names do not say which of them is the time of the value.
+absl::Status check_unused_time(std::string_view name, Time time,
+                               std::string_view other_name,
+                               const absl::StatusOr<Time>& other_time);
 
 }  // namespace twinwarp

@@ -7,7 +7,6 @@
 #include "formats/csv_layout.h"
 #include "formats/csv_readers.h"
 #include "formats/parse_number.h"
-#include "formats/unused_column.h"
 
 namespace twinwarp {
 namespace {
@@ -17,10 +16,8 @@ struct ValueColumn {
   std::size_t column = 0;
   // The last segment of the tag in a wide table.
   std::string tag;
-  std::optional<std::size_t> quality;
-  QualityCodes quality_codes;
-  // Whether quality_codes follows from the cells.
-  bool infers_convention = false;
+  // A column such as "TAG Quality".
+  std::optional<QualityColumn> quality;
 };
 
 // A column that yields no reading.
@@ -28,8 +25,6 @@ struct SkippedColumn {
   std::size_t column = 0;
   // Empty if the column's tag was refused.
   std::string rule;
-  // Absent if the user or the export's layout says that the column is unused.
-  std::optional<UnusedColumn> check;
 };
 
 class HistorianReader {
@@ -71,18 +66,10 @@ class HistorianReader {
     infer_date_order(get_time_text(row), collector_.get_time_format());
     for (ValueColumn& value : value_columns_) {
       collector_.get_number_format().add_sample(row.get_cell(value.column));
-      if (value.infers_convention) infer_convention(row, value);
+      if (value.quality) infer_convention(row, *value.quality);
     }
-    std::optional<std::string> tag;
-    for (SkippedColumn& skipped : skipped_columns_) {
-      if (!skipped.check) continue;
-      const std::string_view cell = row.get_cell(skipped.column);
-      if (layout_.value && !tag) tag = get_series_name(row, "").tag;
-      const absl::Status status =
-          tag ? skipped.check->check_long_cell(cell, *tag)
-              : skipped.check->check_wide_cell(cell);
-      if (!status.ok()) collector_.add_fatal_error(skipped.column, status);
-    }
+    for (QualityColumn& quality : layout_.qualities)
+      infer_convention(row, quality);
   }
 
   void read_row(const CsvRow& row) {
@@ -126,32 +113,22 @@ class HistorianReader {
              fields_.find_declared_role(name) == FieldRole::kNone;
     };
     std::erase_if(layout_.tags, is_tag_column);
-    for (auto* const column : {&layout_.quality, &layout_.milliseconds}) {
-      if (*column && is_tag_column(**column)) column->reset();
+    std::erase_if(layout_.qualities, [&](const QualityColumn& quality) {
+      return is_tag_column(quality.column);
+    });
+    std::erase_if(layout_.other_times, is_tag_column);
+    if (layout_.milliseconds && is_tag_column(*layout_.milliseconds)) {
+      layout_.milliseconds.reset();
     }
-  }
-
-  ValueColumn create_value_column(std::size_t column, std::string tag,
-                                  std::optional<std::size_t> quality,
-                                  const QualityCodes& codes) const {
-    return {column, std::move(tag), quality, codes,
-            quality && codes.convention == QualityCodes::Convention::kUnknown};
   }
 
   void classify_columns() {
-    if (layout_.value) {
-      value_columns_.push_back(create_value_column(
-          *layout_.value, "", layout_.quality, layout_.quality_codes));
-    }
+    if (layout_.value) value_columns_.push_back({*layout_.value});
     std::vector<std::size_t> tag_columns;
     for (std::size_t column = 0; column < header_.names.size(); ++column) {
       if (layout_.has_role(column)) continue;
-      const std::string& name = header_.row.cells[column];
-      const std::string rule = "unused column " + format_column_name(column);
-      if (is_declared_unused(column)) {
-        skipped_columns_.push_back({column, rule});
-      } else if (layout_.value || name.empty()) {
-        skipped_columns_.push_back({column, rule, UnusedColumn(name, fields_)});
+      if (layout_.value || is_unused_in_wide_table(column)) {
+        skipped_columns_.push_back({column, format_unused_rule(column)});
       } else {
         tag_columns.push_back(column);
       }
@@ -164,14 +141,21 @@ class HistorianReader {
     return name.empty() ? format_column(column) : name;
   }
 
-  bool is_declared_unused(std::size_t column) const {
+  std::string format_unused_rule(std::size_t column) const {
+    return "unused column " + format_column_name(column);
+  }
+
+  bool is_unused_in_wide_table(std::size_t column) const {
     const std::string& name = header_.row.cells[column];
     return fields_.find_declared_role(format_column_name(column)) ==
                FieldRole::kIgnored ||
            fields_.find_declared_role(get_name_without_unit(header_, column)) ==
                FieldRole::kIgnored ||
-           std::ranges::count(layout_.redundant_columns, column) > 0 ||
-           (header_.is_comment_column(column) && !is_known_tag(name));
+           name.empty() ||
+           ((header_.is_comment_column(column) ||
+             fields_.find_role(get_name_without_unit(header_, column)) ==
+                 FieldRole::kTime) &&
+            !is_known_tag(get_column_tag(column)));
   }
 
   std::string get_column_tag(std::size_t column) const {
@@ -204,14 +188,13 @@ class HistorianReader {
           !accept_column(column, tag, columns_by_sensor)) {
         continue;
       }
-      const auto quality = quality_columns.find(tag);
-      value_columns_.push_back(
-          quality == quality_columns.end()
-              ? create_value_column(column, tag, layout_.quality,
-                                    layout_.quality_codes)
-              : create_value_column(column, tag, quality->second,
-                                    fields_.get_quality_codes(
-                                        header_.row.cells[quality->second])));
+      value_columns_.push_back({column, tag});
+      if (const auto entry = quality_columns.find(tag);
+          entry != quality_columns.end()) {
+        value_columns_.back().quality = {
+            entry->second,
+            fields_.get_quality_codes(header_.row.cells[entry->second])};
+      }
     }
   }
 
@@ -237,23 +220,20 @@ class HistorianReader {
       collector_.add_error(column,
                            absl::InvalidArgumentError(resolution.reason), 0);
     }
-    // A rule such as "*" is about tags, so it does not cover a quality.
-    if (!is_known_tag(tag)) {
-      skipped.check.emplace(header_.row.cells[column], fields_);
-    }
     skipped_columns_.push_back(std::move(skipped));
     return false;
   }
 
-  static void infer_convention(const CsvRow& row, ValueColumn& value) {
+  static void infer_convention(const CsvRow& row, QualityColumn& quality) {
     using Convention = QualityCodes::Convention;
-    Convention& convention = value.quality_codes.convention;
+    if (!quality.infers_convention) return;
+    Convention& convention = quality.codes.convention;
     const Convention shown =
-        infer_quality_convention(row.get_cell(value.quality.value_or(0)));
+        infer_quality_convention(row.get_cell(quality.column));
     if (shown == Convention::kUnknown || shown == convention) return;
     // A file that shows two conventions has none.
-    value.infers_convention = convention == Convention::kUnknown;
-    convention = value.infers_convention ? shown : Convention::kUnknown;
+    quality.infers_convention = convention == Convention::kUnknown;
+    convention = quality.infers_convention ? shown : Convention::kUnknown;
   }
 
   // Such a row follows the header, and has units in place of values.
@@ -279,20 +259,24 @@ class HistorianReader {
     if (layout_.tags.size() == 1 && tag.empty()) {
       return {.tag = std::string(row.get_cell(layout_.tags[0]))};
     }
-    std::vector<std::string> path;
+    using Kind = PathSegment::Kind;
+    std::vector<PathSegment> path;
     for (const std::size_t column : layout_.tags) {
-      path.emplace_back(row.get_cell(column));
+      const bool is_location =
+          std::ranges::count(layout_.locations, column) > 0;
+      path.push_back({std::string(row.get_cell(column)),
+                      is_location ? Kind::kContext : Kind::kName});
     }
-    if (!tag.empty()) path.push_back(tag);
+    if (!layout_.value) path.push_back({tag});
     return SeriesName::from_path(path, SeriesForm::kField);
   }
 
   // In a wide table an empty cell is no reading, unless it has a quality.
   bool has_reading(const CsvRow& row, const ValueColumn& value) const {
     if (!row.get_cell(value.column).empty()) return true;
-    if (!value.quality || value.quality == layout_.quality) return false;
-    return !parse_is_good_quality(row.get_cell(*value.quality),
-                                  value.quality_codes)
+    return value.quality &&
+           !parse_is_good_quality(row.get_cell(value.quality->column),
+                                  value.quality->codes)
                 .value_or(false);
   }
 
@@ -320,7 +304,15 @@ class HistorianReader {
     }
     const std::optional<Time> time =
         collector_.accept_time(time_column_, get_time_text(row), value_count);
-    if (!time || !layout_.milliseconds) return time;
+    if (!time) return time;
+    for (const std::size_t column : layout_.other_times) {
+      const absl::Status status = check_unused_time(
+          get_name_without_unit(header_, time_column_), *time,
+          get_name_without_unit(header_, column),
+          parse_csv_time(row.get_cell(column), collector_.get_time_format()));
+      if (!status.ok()) collector_.add_fatal_error(column, status);
+    }
+    if (!layout_.milliseconds) return time;
     const std::string_view cell = row.get_cell(*layout_.milliseconds);
     const auto milliseconds = parse_exact_number<std::uint16_t>(cell);
     if (milliseconds && *milliseconds < 1000 && *time % kSecond == 0) {
@@ -359,17 +351,32 @@ class HistorianReader {
     read_value(row, value_columns_[0], *sensor, sample);
   }
 
+  // Returns false after reporting an error.
+  bool apply_quality(const CsvRow& row, const QualityColumn& quality,
+                     Sample& sample) {
+    const std::string_view cell = row.get_cell(quality.column);
+    if (!cell.empty() && !quality.codes.is_quality(cell)) {
+      collector_.add_ignored(format_unused_rule(quality.column));
+    }
+    const absl::StatusOr<bool> is_good =
+        parse_is_good_quality(cell, quality.codes);
+    if (!is_good.ok()) collector_.add_error(quality.column, is_good.status());
+    sample.is_good = sample.is_good && is_good.value_or(false);
+    return is_good.ok();
+  }
+
   void read_value(const CsvRow& row, const ValueColumn& value,
                   SensorIndex sensor, Sample sample) {
-    const std::size_t quality_column = value.quality.value_or(SIZE_MAX);
-    const absl::StatusOr<bool> is_good = parse_is_good_quality(
-        row.get_cell(quality_column), value.quality_codes);
-    if (!is_good.ok()) {
-      return collector_.add_error(quality_column, is_good.status());
-    }
     const std::string_view cell = row.get_cell(value.column);
     sample.value = cell;
-    sample.is_good = *is_good && !cell.empty();
+    sample.is_good = !cell.empty();
+    if (value.quality) {
+      if (!apply_quality(row, *value.quality, sample)) return;
+    } else {
+      for (const QualityColumn& quality : layout_.qualities) {
+        if (!apply_quality(row, quality, sample)) return;
+      }
+    }
     collector_.add_sample(value.column, sensor, sample);
   }
 

@@ -143,16 +143,31 @@ TEST_F(HistorianCsvTest, AmbiguousQualityNeedsAnotherRowOrAnOption) {
               ElementsAre("a@0=7.5", "a@1000=null"));
 }
 
-TEST_F(HistorianCsvTest, UnusedColumnThatMayMatterIsAnErrorUntilIgnored) {
-  for (const std::string cells :
-       {"Bad\n$1,a,2,Bad", "$3\n$1,a,2,$3", "oven\n$1,a,2,booth",
-        "24\n$1,a,2,24", "+01:00\n$1,a,2,+01:00"}) {
-    const std::string text = "time,tag,value,X\n$0,a,1," + cells;
-    options.fields.ignored = {};
-    EXPECT_THAT(parse_text(text), ElementsAre(HasSubstr("\"X\" is unused")));
-    options.fields.ignored = {"X"};
-    EXPECT_THAT(parse_text(text), ElementsAre("a@0=1", "a@1000=2"));
-    EXPECT_THAT(ignored_counts, ElementsAre(Pair("unused column X", 2)));
+TEST_F(HistorianCsvTest, EveryQualityColumnApplies) {
+  EXPECT_THAT(parse_text("time,tag,value,Quality,Questionable,Status\n$0,a,1,"
+                         "Good,False,ERROR\n"
+                         "$1,a,2,Good,True,OK\n$2,a,3,Good,False,BadTimeout"),
+              ElementsAre("a@0=1", "a@1000=null", "a@2000=null"));
+}
+
+TEST_F(HistorianCsvTest, TwoDifferentTimesAreAnErrorUntilOneIsNamed) {
+  const std::string text = "Timestamp,Time,tag,value\n$0,$3,a,1";
+
+  EXPECT_THAT(parse_text(text), ElementsAre(HasSubstr("--time-field")));
+  options.fields.time = "Time";
+  EXPECT_THAT(parse_text(text), ElementsAre("a@3000=1"));
+}
+
+TEST_F(HistorianCsvTest, OtherColumnsAreIgnoredAndCounted) {
+  for (const std::string name : {"shift", "order", "operator", "status"}) {
+    for (const std::string cells :
+         {"A\n$1,a,2,B", "24\n$1,a,2,24", "$3\n$1,a,2,$4", "OK\n$1,a,2,NOK"}) {
+      EXPECT_THAT(
+          parse_text(fmt::format("time,tag,value,{}\n$0,a,1,{}", name, cells)),
+          ElementsAre("a@0=1", "a@1000=2"));
+      EXPECT_THAT(ignored_counts,
+                  ElementsAre(Pair("unused column " + name, 2)));
+    }
   }
   EXPECT_THAT(parse_text(",time,tag,value,unit\n0,$0,a,1,kA\n1,$1,a,2,kA"),
               ElementsAre("a@0=1", "a@1000=2"));
@@ -163,8 +178,6 @@ TEST_F(HistorianCsvTest, WildcardDoesNotHideTheQualityOfAWideTable) {
 
   EXPECT_THAT(parse_text("time,a,Quality\n$0,1,Bad"), ElementsAre("a@0=null"));
   EXPECT_THAT(parse_text("time,a,a.Status\n$0,1,Bad"), ElementsAre("a@0=null"));
-  EXPECT_THAT(parse_text("time,a,X\n$0,1,Bad"),
-              ElementsAre(HasSubstr("may hold a quality")));
 }
 
 TEST_F(HistorianCsvTest, TwoSeriesDoNotShareASensor) {
@@ -172,6 +185,8 @@ TEST_F(HistorianCsvTest, TwoSeriesDoNotShareASensor) {
       "time,device,tag,value\n$0,booth,Temperature,21\n$1,oven,Temperature,180";
 
   EXPECT_THAT(parse_text(text), ElementsAre(HasSubstr("would merge")));
+  EXPECT_THAT(parse_text("time,location,a\n$0,booth,21\n$1,oven,180"),
+              ElementsAre(HasSubstr("would merge")));
   EXPECT_THAT(parse_text("time,a (C),a (F)\n$0,0,32"),
               ElementsAre(HasSubstr("column B has the same sensor")));
   options.tag_map = create_tag_map("oven/Temperature,Temperature\nbooth/*,");
@@ -210,6 +225,8 @@ TEST_F(HistorianCsvTest, ReadsUnitsAndStateNamesButConvertsNoUnit) {
                           "weld.running@0=false"));
   EXPECT_THAT(parse_text("time,a\n$0,7.5 kA\n$1,900 A"),
               ElementsAre(HasSubstr("units are not converted")));
+  EXPECT_THAT(parse_text("time,a\n$0,950\n$1,1.20 K"),
+              ElementsAre(HasSubstr("multiplier")));
   EXPECT_THAT(parse_text("time,seal.body\n$0,1.23E+16"),
               ElementsAre(HasSubstr("has rounded")));
 }

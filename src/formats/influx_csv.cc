@@ -37,8 +37,12 @@ class InfluxCsvReader {
 
   void read_row(const CsvRow& row) {
     if (!start_row(row)) return collector_.add_ignored("annotation or header");
-    if (is_quality_row()) return;
-    if (fields_.find_declared_role(field_) == FieldRole::kIgnored) {
+    if (is_quality_row() && fields_.get_quality_codes(field_).is_quality(
+                                row.get_cell(value_column_))) {
+      return;
+    }
+    if (is_quality_row() ||
+        fields_.find_declared_role(field_) == FieldRole::kIgnored) {
       return collector_.add_ignored("unused field " + field_);
     }
     const auto sensor = collector_.accept_series(value_column_, get_name());

@@ -3,8 +3,15 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
+#include "formats/field_names.h"
 
 namespace twinwarp {
+
+bool is_context_tag(std::string_view key) {
+  const FieldRole role = FieldOptions().find_role(key);
+  return role != FieldRole::kTag && role != FieldRole::kDevice &&
+         role != FieldRole::kLocation;
+}
 
 std::string InfluxSeries::format_key() const {
   std::string key = measurement;
@@ -22,6 +29,12 @@ SeriesName InfluxSeries::get_field_name(const std::string& field,
   const std::string& prefix = has_sensor_tag ? sensor_tag->second : measurement;
   SeriesName name{.tag = absl::StrCat(format_key(), " ", field),
                   .form = SeriesForm::kMeasurement};
+  name.device_tag = measurement;
+  for (const auto& [key, value] : tags) {
+    if (!is_context_tag(key))
+      absl::StrAppend(&name.device_tag, ",", key, "=", value);
+  }
+  absl::StrAppend(&name.device_tag, " ", field);
   std::vector<std::string>& names = name.short_names;
   names.reserve(3);
   if (has_tag_map && tags.size() > 1) {

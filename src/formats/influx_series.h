@@ -8,6 +8,10 @@
 
 namespace twinwarp {
 
+// Whether the tag `key` says nothing about which device a point is from, like
+// "host" or "shift".
+bool is_context_tag(std::string_view key);
+
 // The measurement and tags of an InfluxDB point.
 struct InfluxSeries {
   // Returns "MEASUREMENT,KEY=VALUE,KEY=VALUE", without escapes.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "formats/influx_series.h"
+
 namespace twinwarp {
 namespace {
 
@@ -43,16 +45,18 @@ class MemberLister {
     // Among series, "V" is a voltage and "Q" a reactive power.
     if (!has_value_ || std::ranges::any_of(members_, &JsonMember::is_known)) {
       for (JsonMember& member : members_) {
-        if (is_quantity_symbol(member.key)) member.role = FieldRole::kNone;
+        if (is_quantity_symbol(member)) member.role = FieldRole::kNone;
       }
     }
     return std::move(members_);
   }
 
  private:
-  bool is_quantity_symbol(const std::string& key) const {
-    return key.size() == 1 && key != "t" && key != "q" &&
-           fields_.find_declared_role(key) == FieldRole::kNone;
+  bool is_quantity_symbol(const JsonMember& member) const {
+    const bool is_quality =
+        member.key == "q" && (has_value_ || !member.value.is_number());
+    return member.key.size() == 1 && member.key != "t" && !is_quality &&
+           fields_.find_declared_role(member.key) == FieldRole::kNone;
   }
 
   // `prefix` is the path of `object` and a dot, or empty.
@@ -81,7 +85,21 @@ class MemberLister {
     const bool is_of_metadata =
         member.is_metadata &&
         (role == FieldRole::kValue || role == FieldRole::kTag);
-    return is_of_metadata ? FieldRole::kNone : role;
+    const bool is_group =
+        role != FieldRole::kNone && !has_value_ && has_known_child(member);
+    return is_of_metadata || is_group ? FieldRole::kNone : role;
+  }
+
+  // An object such as "status" or "machine" may hold series.
+  bool has_known_child(const JsonMember& member) const {
+    simdjson::dom::object object;
+    bool is_known = false;
+    if (member.value.get(object) != simdjson::SUCCESS) return false;
+    for (const auto [key, value] : object) {
+      is_known |= is_known_key_(std::string(key)) ||
+                  is_known_key_(fmt::format("{}/{}", member.key, key));
+    }
+    return is_known;
   }
 
   // Returns false if `member` is a series or a container of them.
@@ -108,9 +126,11 @@ class MemberLister {
     for (const auto [key, value] : tags) {
       FieldRole role =
           fields_.find_declared_role(fmt::format("{}.{}", path, key));
-      if (role == FieldRole::kNone) {
-        const bool is_quality = fields_.find_role(key) == FieldRole::kQuality;
-        role = is_quality ? FieldRole::kQuality : FieldRole::kDevice;
+      if (role == FieldRole::kNone &&
+          fields_.find_role(key) == FieldRole::kQuality) {
+        role = FieldRole::kQuality;
+      } else if (role == FieldRole::kNone) {
+        role = is_context_tag(key) ? FieldRole::kLocation : FieldRole::kDevice;
       }
       members_.push_back({fmt::format("{}.{}", path, key), value, role});
     }

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "formats/line_protocol.h"
 #include "formats/parse_number.h"
+#include "plant/tracking/sensors.h"
 
 namespace twinwarp {
 namespace {
@@ -61,21 +62,24 @@ std::string_view get_plain_text(const Field& field) {
   return text;
 }
 
+// The time and the full tag of each sensor's last value in a request.
+using LastPoints =
+    absl::flat_hash_map<SensorIndex, std::pair<Time, std::string>>;
+
 // Converts the fields of one line.
 class PointDecoder {
  public:
   PointDecoder(InfluxPoint& point, const FieldOptions& options,
-               BatchBuilder& builder)
-      : point_(point), options_(options), builder_(builder) {}
+               BatchBuilder& builder, LastPoints& last_points)
+      : point_(point),
+        options_(options),
+        builder_(builder),
+        last_points_(last_points) {}
 
   // `sample` has the line's time.
   void decode_point(const absl::StatusOr<Sample>& sample) {
     std::erase_if(point_.series.tags, [this](const auto& tag) {
-      // Many Telegraf inputs have a tag "status" that is no quality.
-      const bool is_other_status =
-          tag.first == "status" && !parse_quality_name(tag.second) &&
-          options_.find_declared_role(tag.first) == FieldRole::kNone;
-      return !is_other_status && consume_metadata(tag.first, tag.second);
+      return consume_metadata(tag.first, tag.second);
     });
     for (const Field& field : point_.fields) classify_field(field);
     for (const auto& [field, name] : values_) add_value(*field, name, sample);
@@ -111,14 +115,23 @@ class PointDecoder {
     const FieldRole role = key.size() > 1 ? options_.find_role(key)
                                           : options_.find_declared_role(key);
     if (role == FieldRole::kQuality) {
-      has_quality_ = true;
-      if (is_good_.value_or(false)) {
-        is_good_ = parse_is_good_quality(text, options_.get_quality_codes(key));
-      }
-    }
-    if (role == FieldRole::kIgnored)
+      has_quality_ |= apply_quality(key, text, is_good_);
+    } else if (role == FieldRole::kIgnored) {
       builder_.add_ignored("unused field " + key);
+    }
     return role == FieldRole::kQuality || role == FieldRole::kIgnored;
+  }
+
+  // Returns false, and counts the field as ignored, if it holds no quality.
+  bool apply_quality(const std::string& key, std::string_view text,
+                     absl::StatusOr<bool>& is_good) {
+    const QualityCodes codes = options_.get_quality_codes(key);
+    if (!codes.is_quality(text)) {
+      builder_.add_ignored("unused field " + key);
+      return false;
+    }
+    if (is_good.value_or(false)) is_good = parse_is_good_quality(text, codes);
+    return true;
   }
 
   void classify_field(const Field& field) {
@@ -133,19 +146,10 @@ class PointDecoder {
       }
       if (const auto subject = find_quality_subject(field.key);
           subject && has_field(*subject)) {
-        field_qualities_.insert_or_assign(
-            std::string(*subject),
-            parse_is_good_quality(text, options_.get_quality_codes(field.key)));
+        apply_quality(field.key, text,
+                      field_qualities_.try_emplace(std::string(*subject), true)
+                          .first->second);
         return;
-      }
-      if (field.key.size() > 1 && is_good_.ok() &&
-          options_.find_possible_role(field.key, text,
-                                      /*describes_value=*/false) ==
-              FieldRole::kQuality) {
-        is_good_ = absl::InvalidArgumentError(fmt::format(
-            "field \"{0:.80}\" is unused but may hold a quality; add "
-            "quality_field={0:.80} or ignore_fields={0:.80} to the URL",
-            field.key));
       }
     }
     has_value_field_ = true;
@@ -169,15 +173,27 @@ class PointDecoder {
 
   void add_value(const Field& field, const SeriesName& name,
                  const absl::StatusOr<Sample>& sample) {
-    if (const std::optional<SensorIndex> sensor =
-            builder_.accept_series(name)) {
-      builder_.add_sample(*sensor, complete_sample(field, sample));
+    const std::optional<SensorIndex> sensor = builder_.accept_series(name);
+    if (!sensor) return;
+    if (sample.ok()) {
+      // A tag that has two values at one instant is no context.
+      auto& [time, tag] = last_points_[*sensor];
+      if (time == sample->time && !tag.empty() && tag != name.tag &&
+          !builder_.get_resolver().is_mapped_series({.tag = name.tag})) {
+        builder_.accept_resolution(create_conflict_resolution(
+            name, plant::get_sensor_name(builder_.get_plant(), *sensor), tag));
+        return;
+      }
+      time = sample->time;
+      tag = name.tag;
     }
+    builder_.add_sample(*sensor, complete_sample(field, sample));
   }
 
   InfluxPoint& point_;
   const FieldOptions& options_;
   BatchBuilder& builder_;
+  LastPoints& last_points_;
   std::vector<std::pair<const Field*, SeriesName>> values_;
   // Filled on demand.
   absl::flat_hash_set<std::string_view> keys_;
@@ -228,6 +244,7 @@ absl::StatusOr<DecodedLines> decode_line_protocol(
       resolver, {.numbers = NumberFormat("."), .min_bad_quality_sequence = 1});
   ReadingBatch& batch = builder.get_batch();
   std::optional<Time> heartbeat_time;
+  LastPoints last_points;
   for (std::uint32_t index = 0; !text.empty(); ++index) {
     builder.set_index(index);
     auto line = consume_point(text);
@@ -241,7 +258,8 @@ absl::StatusOr<DecodedLines> decode_line_protocol(
                (*line)->series.measurement == kHeartbeatMeasurement) {
       heartbeat_time = std::max(heartbeat_time, std::optional(sample->time));
     } else {
-      PointDecoder(**line, options.fields, builder).decode_point(sample);
+      PointDecoder(**line, options.fields, builder, last_points)
+          .decode_point(sample);
     }
     if (batch.entries.size() + batch.refusals.size() > options.max_item_count) {
       return absl::ResourceExhaustedError(fmt::format(

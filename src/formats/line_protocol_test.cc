@@ -93,6 +93,31 @@ TEST_F(LineProtocolTest, SeriesThatDifferInTagsDoNotShareASensor) {
               ElementsAre("Temperature@1=21.5", "a@2=180"));
 }
 
+TEST_F(LineProtocolTest, MachineStatusIsNoQuality) {
+  EXPECT_THAT(
+      format_lines(
+          "weld status=\"OK\",fault=0i 1\nweld status=\"ERROR\",fault=17i 2\n"
+          "weld,status=down status=false,fault=17i 3\nweld "
+          "status=\"BadTimeout\",fault=17i 4"),
+      ElementsAre("weld.fault@1=0", "weld.fault@2=17", "weld.fault@3=17",
+                  "weld.fault@4#1=null"));
+}
+
+TEST_F(LineProtocolTest, ContextTagMayChangeUnlessTheNameIsBare) {
+  EXPECT_THAT(format_lines("weld,host=x,shift=early current=1,a=1 1"),
+              ElementsAre("weld.current@1=1", "a@1=1"));
+  EXPECT_THAT(format_lines("weld,host=y,shift=late current=2,a=2 2"),
+              ElementsAre("weld.current@2=2", HasSubstr("ignore_fields")));
+  EXPECT_THAT(format_lines("weld,device=2 current=3 3"),
+              ElementsAre(HasSubstr("would merge")));
+}
+
+TEST_F(LineProtocolTest, TagWithTwoValuesAtOneInstantSeparatesSeries) {
+  EXPECT_THAT(
+      format_lines("weld,phase=1 current=1 1\nweld,phase=2 current=2 1"),
+      ElementsAre("weld.current@1=1", HasSubstr("would merge")));
+}
+
 TEST_F(LineProtocolTest, IgnoredTagDoesNotSeparateSeries) {
   options.fields.ignored = {"host"};
 

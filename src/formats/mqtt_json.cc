@@ -11,12 +11,15 @@
 #include "base/status.h"
 #include "client/reading_json.h"
 #include "formats/json_members.h"
+#include "formats/opc_ua_json.h"
 
 namespace twinwarp {
 namespace {
 
 using simdjson::dom::element;
 using simdjson::dom::element_type;
+using SegmentKind = PathSegment::Kind;
+using Convention = QualityCodes::Convention;
 using Members = std::vector<JsonMember>;
 
 constexpr std::size_t kMaxDepth = 16;
@@ -118,27 +121,26 @@ const JsonMember* find_member(const Members& members, FieldRole role) {
 // What an element inherits from the topic and from the objects around it.
 struct Scope {
   SeriesName get_name() const {
-    SeriesName name = SeriesName::from_path(path, form);
-    if (names_sensor) return {.tag = path.back()};
-    if (!unqualified_tag.empty()) {
-      name.short_names.insert(name.short_names.begin(), unqualified_tag);
-    }
-    return name;
+    if (names_sensor) return {.tag = path.back().text};
+    return SeriesName::from_path(path, form);
   }
 
   void append_segment(const std::string& segment) {
-    path.push_back(segment);
-    if (!unqualified_tag.empty()) unqualified_tag += '/' + segment;
+    path.push_back({segment});
     form = SeriesForm::kField;
     names_sensor = false;
+    is_in_container = false;
   }
 
-  // Distinguishes series without changing their short names.
-  void insert_device(const std::string& device, bool is_before_last) {
-    if (unqualified_tag.empty()) {
-      unqualified_tag = SeriesName::from_path(path, form).tag;
-    }
-    path.insert(path.end() - (is_before_last ? 1 : 0), device);
+  // Distinguishes series, which keep their short names.
+  void insert_segment(const JsonMember& member, SegmentKind kind,
+                      bool is_before_last) {
+    path.insert(path.end() - (is_before_last ? 1 : 0),
+                {convert_to_text(member.value), kind});
+  }
+
+  void set_bad_quality() {
+    if (sample.ok()) sample->is_good = false;
   }
 
   // Keeps the first error.
@@ -147,15 +149,17 @@ struct Scope {
   }
 
   // The levels of the topic, then devices, tags and keys.
-  std::vector<std::string> path;
-  // The tag without devices, if there are any.
-  std::string unqualified_tag;
+  std::vector<PathSegment> path;
   SeriesForm form = SeriesForm::kTopic;
   // Whether the last segment comes from the key "sensor".
   bool names_sensor = false;
+  // Whether an array such as "values" has followed the last name.
+  bool is_in_container = false;
   // Without a value.
   absl::StatusOr<Sample> sample = Sample();
   bool has_time = false;
+  // Whether it is part of an OPC UA message, in which "Status" is a quality.
+  bool is_opc_ua = false;
   std::size_t depth = 0;
 };
 
@@ -165,6 +169,8 @@ struct Content {
   std::vector<const JsonMember*> series;
   // Members such as "current_quality", by the key that they describe.
   absl::flat_hash_map<std::string_view, const JsonMember*> qualities;
+  // Whether a member such as "values" holds the series.
+  bool has_container = false;
 };
 
 class JsonDecoder {
@@ -174,8 +180,8 @@ class JsonDecoder {
 
   void decode_element(element value, Scope scope) {
     std::size_t path_bytes = 0;
-    for (const std::string& segment : scope.path) {
-      path_bytes += segment.size() + 1;
+    for (const PathSegment& segment : scope.path) {
+      path_bytes += segment.text.size() + 1;
     }
     if (++scope.depth > kMaxDepth || path_bytes > kMaxPathBytes) {
       return builder_.add_invalid(
@@ -225,48 +231,85 @@ class JsonDecoder {
   }
 
   void decode_object(simdjson::dom::object object, Scope scope) {
+    if (object.size() == 0) return builder_.add_ignored("empty object");
+    if (is_opc_ua_control_message(object)) {
+      return builder_.add_ignored("OPC UA message without values");
+    }
     Members members = list_json_members(
         object, fields_,
         [&](const std::string& key) { return is_known_key(scope, key); });
-    // A variant in OPC UA's reversible JSON encoding.
-    if (has_key(members, {"Type"})) {
-      for (JsonMember& member : members) {
-        if (member.key == "Body") member.role = FieldRole::kValue;
-      }
+    const std::optional<OpcUaVariant> variant = parse_opc_ua_variant(object);
+    for (JsonMember& member : members) {
+      if (variant && member.key == "Body") member.role = FieldRole::kValue;
     }
+    scope.is_opc_ua |=
+        variant ||
+        has_key(members, {"SourceTimestamp", "ServerTimestamp", "Payload"});
     apply_time(members, scope);
     apply_qualities(members, scope);
     apply_sequence(members, scope);
-    const Content content = classify_content(members, scope);
+    // Neuron's "tags" format has the code of a read error in place of a value.
+    const bool is_read_error =
+        members.size() == 2 && has_key(members, {"name"}) &&
+        has_key(members, {"error"}) &&
+        std::ranges::none_of(members, &JsonMember::is_known);
+    if (is_read_error || (variant && variant->is_bad)) scope.set_bad_quality();
+    const Content content = classify_content(members, variant || is_read_error);
     apply_names(members, content.series.empty() || content.value != nullptr,
                 scope);
     if (content.value != nullptr) {
-      decode_element(content.value->value,
-                     apply_own_quality(*content.value, content, scope));
+      decode_value(content.value->value,
+                   apply_own_quality(*content.value, content, scope));
+    } else if (variant && variant->default_value) {
+      add_value(RawValue(*variant->default_value), scope);
     } else if (content.series.empty()) {
       // OPC UA omits the value if the status is bad.
       add_value(absl::InvalidArgumentError("the field \"value\" is missing"),
                 scope);
     }
     for (const JsonMember* const member : content.series) {
-      Scope inner = apply_own_quality(*member, content, scope);
-      if (member->is_known || is_scalar(member->value) ||
-          !is_container_key(member->key)) {
-        inner.append_segment(member->key);
-      }
-      decode_element(member->value, std::move(inner));
+      decode_series(*member, content,
+                    apply_own_quality(*member, content, scope));
     }
   }
 
-  // Also counts the members that are unused.
-  Content classify_content(const Members& members, Scope& scope) {
+  void decode_value(element value, Scope scope) {
+    // What stands in place of a bad value may have any structure.
+    if (scope.sample.ok() && !scope.sample->is_good && is_known_series(scope)) {
+      return add_value(RawValue(), scope);
+    }
+    decode_element(value, std::move(scope));
+  }
+
+  void decode_series(const JsonMember& member, const Content& content,
+                     Scope scope) {
+    // Beside "values", Neuron has read errors and attributes by tag.
+    const bool describes_tags =
+        content.has_container && member.value.is_object() && !member.is_known;
+    if (describes_tags && member.key == "metas")
+      return builder_.add_ignored("unused field metas");
+    if (describes_tags && member.key == "errors") {
+      scope.set_bad_quality();
+    } else if (member.is_known || is_scalar(member.value) ||
+               !is_container_key(member.key)) {
+      scope.append_segment(member.key);
+    } else {
+      scope.is_in_container = member.value.is_array();
+    }
+    decode_element(member.value, std::move(scope));
+  }
+
+  // Also counts the members that are unused. `is_one_value` says that the
+  // object stands for one value even if it has no member with that role.
+  Content classify_content(const Members& members, bool is_one_value) {
     Content content{find_member(members, FieldRole::kValue)};
     absl::flat_hash_set<std::string_view> keys;
-    bool has_container = false;
     for (const JsonMember& member : members) {
       keys.insert(member.key);
-      has_container |= !is_scalar(member.value) && is_container_key(member.key);
+      content.has_container |=
+          !is_scalar(member.value) && is_container_key(member.key);
     }
+    is_one_value |= content.value != nullptr;
     for (const JsonMember& member : members) {
       if (member.is_known) {
         content.series.push_back(&member);
@@ -281,9 +324,12 @@ class JsonDecoder {
           content.qualities.emplace(*subject, &member).second) {
         continue;
       }
-      check_unused_member(member, content.value != nullptr, scope);
-      if (member.is_metadata || ((content.value != nullptr || has_container) &&
-                                 is_scalar(member.value))) {
+      const bool is_unused = is_scalar(member.value)
+                                 ? is_one_value || content.has_container ||
+                                       member.key.ends_with("Picoseconds")
+                                 : is_one_value && member.value.is_array() &&
+                                       !is_container_key(member.key);
+      if (member.is_metadata || is_unused) {
         builder_.add_ignored("unused field " + member.key);
       } else {
         content.series.push_back(&member);
@@ -293,22 +339,13 @@ class JsonDecoder {
   }
 
   Scope apply_own_quality(const JsonMember& member, const Content& content,
-                          Scope scope) const {
+                          Scope scope) {
     if (const auto entry = content.qualities.find(member.key);
         entry != content.qualities.end()) {
       const JsonMember& quality = *entry->second;
       apply_quality(quality, fields_.get_quality_codes(quality.key), scope);
     }
     return scope;
-  }
-
-  void check_unused_member(const JsonMember& member, bool describes_value,
-                           Scope& scope) const {
-    if (!is_scalar(member.value) || member.key.size() == 1) return;
-    const FieldRole role = fields_.find_possible_role(
-        member.key, convert_to_text(member.value), describes_value);
-    if (role == FieldRole::kNone) return;
-    scope.add_error(create_unused_field_error(member.key, role));
   }
 
   absl::StatusOr<Time> parse_time_member(const JsonMember& member) const {
@@ -329,53 +366,47 @@ class JsonDecoder {
     if (!scope.sample.ok()) return;
     scope.sample->time = time.value_or(0);
     scope.has_time = true;
-    const bool is_source_time =
-        canonicalize_name(best->key).starts_with("source");
     for (const JsonMember& member : members) {
       if (member.role != FieldRole::kTime || &member == best) continue;
-      if (is_source_time || parse_time_member(member) == time) {
-        builder_.add_ignored("unused field " + member.key);
-      } else {
-        scope.add_error(create_unused_field_error(member.key, member.role));
-      }
+      builder_.add_ignored("unused field " + member.key);
+      scope.add_error(check_unused_time(best->key, *time, member.key,
+                                        parse_time_member(member)));
     }
   }
 
   // A value is good only if each quality around it is.
-  static void apply_quality(const JsonMember& member, QualityCodes codes,
-                            Scope& scope) {
-    std::string text = convert_to_text(member.value);
-    // OPC UA has {"Code": N, "Symbol": NAME}, and leaves out a good code.
-    if (member.value.is_object()) {
-      element field;
-      if (member.value["Code"].get(field) == simdjson::SUCCESS ||
-          member.value["Symbol"].get(field) == simdjson::SUCCESS) {
-        text = convert_to_text(field);
-        codes = {QualityCodes::Convention::kOpcUa};
-      } else if (text == "{}") {
-        text.clear();
-      }
+  void apply_quality(const JsonMember& member, QualityCodes codes,
+                     Scope& scope) {
+    const std::optional<std::string> status = find_opc_ua_status(member.value);
+    if (member.value["Code"].error() == simdjson::SUCCESS) {
+      codes = {codes.convention == Convention::kNames
+                   ? Convention::kNamesOrOpcUa
+                   : Convention::kOpcUa};
     }
+    const std::string text = status ? *status : convert_to_text(member.value);
+    if (!codes.is_quality(text))
+      return builder_.add_ignored("unused field " + member.key);
     const absl::StatusOr<bool> is_good = parse_is_good_quality(text, codes);
     if (!is_good.ok()) {
       scope.add_error(absl::InvalidArgumentError(
           fmt::format("field \"{:.80}\": {}", member.key,
                       std::string(is_good.status().message()))));
-    } else if (scope.sample.ok() && !*is_good) {
-      scope.sample->is_good = false;
+    } else if (!*is_good) {
+      scope.set_bad_quality();
     }
   }
 
-  void apply_qualities(const Members& members, Scope& scope) const {
+  void apply_qualities(const Members& members, Scope& scope) {
     for (const JsonMember& member : members) {
       if (member.role != FieldRole::kQuality) continue;
-      // OPC UA PubSub calls its status code "Status".
+      // Directly in a payload, "Status" is a field of the machine instead.
       const bool is_opc_ua =
-          member.key == "Status" &&
-          has_key(members, {"SourceTimestamp", "ServerTimestamp", "Payload"});
+          member.key == "Status" && scope.is_opc_ua &&
+          std::ranges::none_of(members, &JsonMember::is_known);
       apply_quality(
           member,
-          fields_.get_quality_codes(is_opc_ua ? "StatusCode" : member.key),
+          fields_.get_quality_codes(
+              is_opc_ua && fields_.quality.empty() ? "StatusCode" : member.key),
           scope);
     }
   }
@@ -389,8 +420,9 @@ class JsonDecoder {
     if (scope.sample.ok()) scope.sample->sequence = sequence.value_or(0);
   }
 
-  // Returns the member that names the series, or null if the scope does.
-  const JsonMember* find_tag_member(const Members& members, bool is_one_value,
+  // Returns the member with the role kTag that the plant or the tag map knows,
+  // or else the one with the preferred name.
+  const JsonMember* find_tag_member(const Members& members,
                                     const Scope& scope) const {
     const JsonMember* best = nullptr;
     for (const JsonMember& member : members) {
@@ -401,44 +433,70 @@ class JsonDecoder {
         best = &member;
       }
     }
-    if (best != nullptr) return best;
-    best = find_member(members, FieldRole::kTag);
-    // On the topic of one sensor, "id" identifies the message.
-    const bool is_message_id =
-        best != nullptr && is_one_value && scope.depth == 1 &&
-        get_role_rank(best->key) >= get_role_rank("name") &&
-        is_known_series(scope);
-    return is_message_id ? nullptr : best;
+    return best != nullptr ? best : find_member(members, FieldRole::kTag);
+  }
+
+  // Whether `tag`, and not the topic or key around it, names a single value.
+  bool is_name_of_value(const JsonMember& tag, const Scope& scope) const {
+    if (!is_known_series(scope)) return true;
+    const SeriesResolver& resolver = builder_.get_resolver();
+    Scope tagged_scope = scope;
+    tagged_scope.append_segment(convert_to_text(tag.value));
+    if (resolver.is_mapped_series(scope.get_name())) {
+      return resolver.is_mapped_series(tagged_scope.get_name()) ||
+             (tag.key == "sensor" && is_known_series(tagged_scope));
+    }
+    return tag.key == "sensor" || is_known_series(tagged_scope);
   }
 
   // Extends the scope's path by the devices and tags of an object.
   void apply_names(const Members& members, bool is_one_value, Scope& scope) {
+    std::vector<const JsonMember*> names;
+    for (const std::string& name : fields_.tags) {
+      for (const JsonMember& member : members) {
+        if (member.key == name) names.push_back(&member);
+      }
+    }
     const JsonMember* const tag =
-        fields_.tags.empty() ? find_tag_member(members, is_one_value, scope)
-                             : nullptr;
-    const bool has_tag = fields_.tags.empty()
-                             ? tag != nullptr
-                             : find_member(members, FieldRole::kTag) != nullptr;
+        fields_.tags.empty() ? find_tag_member(members, scope) : nullptr;
+    // The entries of a list such as "tags" are several series on any topic.
+    if (tag != nullptr && is_one_value &&
+        (scope.is_in_container || is_name_of_value(*tag, scope))) {
+      names.push_back(tag);
+    }
+    const bool is_before_last = is_one_value && names.empty();
     for (const JsonMember& member : members) {
       if (member.role == FieldRole::kDevice) {
-        scope.insert_device(convert_to_text(member.value),
-                            is_one_value && !has_tag);
-      } else if (member.role == FieldRole::kTag && &member != tag &&
-                 fields_.tags.empty()) {
+        scope.insert_segment(member, SegmentKind::kDevice, is_before_last);
+      } else if (member.role == FieldRole::kLocation) {
+        scope.insert_segment(member, SegmentKind::kContext, is_before_last);
+      } else if (tag != nullptr && member.role == FieldRole::kTag &&
+                 &member != tag) {
         builder_.add_ignored("unused field " + member.key);
       }
     }
-    if (tag != nullptr) {
-      scope.append_segment(convert_to_text(tag->value));
-      scope.names_sensor =
-          tag->key == "sensor" && scope.unqualified_tag.empty();
+    for (const JsonMember* const name : names) {
+      scope.append_segment(convert_to_text(name->value));
     }
-    for (const std::string& name : fields_.tags) {
-      for (const JsonMember& member : members) {
-        if (member.key == name)
-          scope.append_segment(convert_to_text(member.value));
-      }
-    }
+    if (tag == nullptr) return;
+    if (names.empty()) return apply_unused_tag(*tag, is_one_value, scope);
+    scope.names_sensor =
+        tag->key == "sensor" &&
+        std::ranges::all_of(scope.path, [](const PathSegment& segment) {
+          return segment.kind == SegmentKind::kName;
+        });
+  }
+
+  // A tag that names no value still tells two series apart, unless it may be
+  // the ID of the message.
+  void apply_unused_tag(const JsonMember& tag, bool is_one_value,
+                        Scope& scope) {
+    const bool is_id = canonicalize_name(tag.key) == "id";
+    if (is_one_value) builder_.add_ignored("unused field " + tag.key);
+    if (is_one_value && is_id) return;
+    scope.insert_segment(tag,
+                         is_id ? SegmentKind::kContext : SegmentKind::kDevice,
+                         is_one_value);
   }
 
   const FormatOptions& options_;
@@ -460,9 +518,11 @@ void decode_json_message(const MqttMessage& message,
   // An empty payload deletes a retained message.
   if (text.empty()) return builder.add_ignored("empty payload");
   const std::string_view payload(text.data(), text.size());
-  Scope scope{.path = absl::StrSplit(message.topic, '/'),
-              .sample = Sample{.time = default_time.value_or(0)},
+  Scope scope{.sample = Sample{.time = default_time.value_or(0)},
               .has_time = default_time.has_value()};
+  for (const absl::string_view level : absl::StrSplit(message.topic, '/')) {
+    scope.path.push_back({std::string(level)});
+  }
   JsonDecoder decoder(options, builder);
   if (payload.find_first_of("{[\"") != 0) {
     return decoder.add_value(RawValue(payload), scope);

@@ -9,15 +9,20 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Pair;
 
 class MqttJsonTest : public testing::Test {
  public:
   std::vector<std::string> decode_payload(const std::string& topic,
                                           const std::string& payload) {
-    return format_batch(decoder.decode_message({topic, payload}, kTimes).batch);
+    const ReadingBatch batch =
+        decoder.decode_message({topic, payload}, kTimes).batch;
+    ignored_counts = batch.ignored.get_counts_by_rule();
+    return format_batch(batch);
   }
 
   static constexpr MqttDecoder::Times kTimes{50 * kSecond, 60 * kSecond};
+  IgnoredCounts::CountsByRule ignored_counts;
   MqttFormatOptions options;
   MqttDecoder decoder{get_test_plant(), options};
 };
@@ -143,15 +148,161 @@ TEST_F(MqttJsonTest, ReadsQualityWhereverItIs) {
   }
 }
 
-TEST_F(MqttJsonTest, UnusedFieldThatMayMatterIsAnErrorUntilIgnored) {
-  for (const std::string value :
-       {"\"Uncertain\"", "\"2027-01-07T06:00:00Z\""}) {
-    const std::string payload = R"({"ts": 1, "value": 2, "x1": )" + value + "}";
-    options.fields.ignored = {};
-    EXPECT_THAT(decode_payload("p/a", payload),
-                ElementsAre(HasSubstr("\"x1\" is unused")));
-    options.fields.ignored = {"x1"};
-    EXPECT_THAT(decode_payload("p/a", payload), ElementsAre("a@1000=2"));
+TEST_F(MqttJsonTest, OtherFieldsAreIgnoredAndCounted) {
+  const std::pair<std::string, std::string> fields[] = {
+      {"status", R"("RUNNING")"},
+      {"status", "200"},
+      {"status", "24"},
+      {"status", R"({"Code": 24})"},
+      {"statusCode", "24"},
+      {"state", R"("auto")"},
+      {"error", "false"},
+      {"unit", R"("kA")"},
+      {"limits", "[1, 9]"},
+      {"time", "55"},
+      {"receivedAt", R"("2027-01-07T06:00:00Z")"}};
+  for (const auto& [key, value] : fields) {
+    EXPECT_THAT(decode_payload(
+                    "p/a", fmt::format(R"({{"ts": 1, "value": 2, "{}": {}}})",
+                                       key, value)),
+                ElementsAre("a@1000=2"))
+        << key << '=' << value;
+    EXPECT_THAT(ignored_counts, ElementsAre(Pair("unused field " + key, 1)));
+  }
+}
+
+TEST_F(MqttJsonTest, MachineStatusIsNoQualityUnlessTheUserNamesIt) {
+  const auto decode_status = [this](const std::string& status) {
+    return decode_payload(
+        "p/weld", R"({"ts": 1, "weld.fault": 17, "status": )" + status + "}");
+  };
+
+  for (const std::string status :
+       {R"("OK")", R"("ERROR")", R"("NOK")", "false", "500"}) {
+    EXPECT_THAT(decode_status(status), ElementsAre("weld.fault@1000=17"))
+        << status;
+  }
+  options.fields.quality = "status";
+  EXPECT_THAT(decode_status(R"("ERROR")"),
+              ElementsAre("weld.fault@1000#1=null"));
+}
+
+TEST_F(MqttJsonTest, TwoDifferentTimesAreRefusedUntilOneIsNamed) {
+  const std::string payload =
+      R"({"ts": 1799301600, "time": 1799301700, "value": 2})";
+
+  EXPECT_THAT(decode_payload("p/a", payload),
+              ElementsAre(HasSubstr("--time-field")));
+  options.fields.time = "time";
+  EXPECT_THAT(decode_payload("p/a", payload), ElementsAre("a@1799301700000=2"));
+}
+
+TEST_F(MqttJsonTest, KnownTopicWinsOverANameInThePayload) {
+  for (const std::string rows : {"", "p/weld.current,weld.current\n*,"}) {
+    options.tag_map = create_tag_map(rows);
+    for (const std::string key : {"name", "tagName"}) {
+      EXPECT_THAT(
+          decode_payload("p/weld.current", R"({"ts": 1, "value": 7.5, ")" +
+                                               key + R"(": "db12"})"),
+          ElementsAre("weld.current@1000=7.5"));
+    }
+  }
+  options.tag_map = create_tag_map("p/I,a\np/oven/T,weld.b\n*,");
+  EXPECT_THAT(
+      decode_payload("p/I", R"({"ts": 1, "value": 3, "name": "Temperature"})"),
+      ElementsAre("a@1000=3"));
+  EXPECT_THAT(
+      decode_payload("p/I", R"({"ts": 2, "value": 3, "name": "Voltage"})"),
+      ElementsAre(HasSubstr("would merge")));
+  EXPECT_THAT(
+      decode_payload("p/oven", R"({"ts": 1, "T": 4, "name": "Oven 1"})"),
+      ElementsAre("weld.b@1000=4"));
+}
+
+TEST_F(MqttJsonTest, ContextMayChangeUnlessTheNameIsBare) {
+  const auto decode_line = [this](int line) {
+    return decode_payload(
+        "p/weld",
+        fmt::format(
+            R"({{"ts": {0}, "id": "m{0}", "line": {0}, "current": 7, "Temperature": 8}})",
+            line));
+  };
+
+  EXPECT_THAT(decode_line(1),
+              ElementsAre("weld.current@1000=7", "Temperature@1000=8"));
+  EXPECT_THAT(decode_line(2),
+              ElementsAre("weld.current@2000=7", HasSubstr("would merge")));
+}
+
+TEST_F(MqttJsonTest, ReadsNeuronErrorsAsBadQuality) {
+  options.tag_map = create_tag_map("Fault,weld.fault\nCurrent,weld.current");
+  const auto decode_upload = [this](const std::string& node,
+                                    const std::string& members) {
+    return decode_payload(
+        "p/upload",
+        fmt::format(R"({{"node": "{}", "group": "g", {}}})", node, members));
+  };
+
+  EXPECT_THAT(
+      decode_upload(
+          "plc",
+          R"("timestamp": 1, "values": {}, "errors": {"Fault": 3002, "Current": 3002})"),
+      ElementsAre("weld.fault@1000=null", "weld.current@1000=null"));
+  EXPECT_THAT(
+      decode_upload(
+          "plc",
+          R"("timestamp": 2, "values": {"Fault": 0}, "errors": {}, "metas": {"Fault": {"q": 3}})"),
+      ElementsAre("weld.fault@2000=0"));
+  EXPECT_THAT(
+      decode_upload(
+          "plc",
+          R"("timestamp": 3, "tags": [{"name": "Fault", "error": 2014}])"),
+      ElementsAre("weld.fault@3000=null"));
+  EXPECT_THAT(
+      decode_upload(
+          "oven", R"("timestamp": 4, "tags": [{"name": "Fault", "value": 1}])"),
+      ElementsAre(HasSubstr("would merge")));
+}
+
+TEST_F(MqttJsonTest, ReadsEachEncodingOfAnOpcUaValue) {
+  const std::pair<std::string, std::string> encodings[] = {
+      {R"({"UaType": 1, "Value": true})", "true"},
+      {R"({"UaType": 1, "SourcePicoseconds": 5})", "false"},
+      {R"({"UaType": 6})", "0"},
+      {R"({"UaType": 1, "StatusCode": {"Code": 2150694912}})", "null"},
+      {R"({"UaType": 1, "Status": 2150694912})", "null"},
+      {R"({"UaType": 19, "Value": {"Code": 2150694912}})", "null"},
+      {R"({"Type": 1, "Body": false})", "false"},
+      {R"({"Type": 19, "Body": 2150694912})", "null"},
+      {R"({"Code": 2150694912, "Symbol": "BadNoCommunication"})", "null"},
+      {R"({"value": {"dataType": "Int16", "value": 7}, "statusCode": {"value": 0}})",
+       "7"},
+      {R"({"value": {"dataType": "Null"}, "statusCode": {"value": 2150694912}})",
+       "null"}};
+  int time = 0;
+  for (const QualityCodes& codes :
+       {QualityCodes(), *QualityCodes::parse_text("opc-ua"),
+        *QualityCodes::parse_text("0")}) {
+    options.fields.quality_codes = codes;
+    for (const auto& [json, expected] : encodings) {
+      const std::string payload =
+          fmt::format(R"({{"Timestamp": {}, "Payload": {{"weld.fault": {}}}}})",
+                      ++time, json);
+      EXPECT_THAT(
+          decode_payload("p/ua", payload),
+          ElementsAre(fmt::format("weld.fault@{}000={}", time, expected)))
+          << json;
+    }
+  }
+}
+
+TEST_F(MqttJsonTest, CountsOpcUaMessagesWithoutValues) {
+  for (
+      const std::string payload :
+      {R"({"MessageType": "ua-data", "Messages": [{"DataSetWriterId": 1, "SequenceNumber": 4, "MessageType": "ua-keepalive"}]})",
+       R"({"MessageType": "ua-metadata", "MetaData": {"Fields": [{"Name": "a", "BuiltInType": 11}]}})"}) {
+    EXPECT_THAT(decode_payload("p/ua", payload), IsEmpty());
+    EXPECT_EQ(ignored_counts["OPC UA message without values"], 1);
   }
 }
 

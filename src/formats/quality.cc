@@ -16,9 +16,10 @@ using Convention = QualityCodes::Convention;
 
 constexpr auto kGoodNames = std::to_array<std::string_view>(
     {"true", "ok", "valid", "gut", "online", "connected"});
-constexpr auto kBadNames = std::to_array<std::string_view>(
-    {"false", "nok", "invalid", "schlecht", "offline", "disconnected", "error",
-     "unavailable"});
+// "NOK" is missing because it more often describes a part than a measurement.
+constexpr auto kBadNames =
+    std::to_array<std::string_view>({"false", "invalid", "schlecht", "offline",
+                                     "disconnected", "error", "unavailable"});
 constexpr auto kBadPrefixes = std::to_array<std::string_view>(
     {"bad", "uncertain", "stale", "questionable", "doubtful"});
 
@@ -63,13 +64,18 @@ std::optional<bool> interpret_unambiguous_code(std::uint32_t code) {
   return std::nullopt;
 }
 
+bool is_opc_ua_code(std::uint32_t code) {
+  return (code & 0xFFFF) == 0 || (code & kOpcUaInfoFlag) != 0;
+}
+
 std::optional<bool> interpret_code(std::uint32_t code, Convention convention) {
   // The high byte of an OPC DA quality belongs to the vendor.
   if (convention == Convention::kOpcDa) {
     return (code & kOpcUaSeverityMask) == 0 && is_good_opc_da_code(code & 0xFF);
   }
-  if (convention == Convention::kOpcUa &&
-      ((code & 0xFFFF) == 0 || (code & kOpcUaInfoFlag) != 0)) {
+  if ((convention == Convention::kOpcUa ||
+       convention == Convention::kNamesOrOpcUa) &&
+      is_opc_ua_code(code)) {
     return (code & kOpcUaSeverityMask) == 0;
   }
   return interpret_unambiguous_code(code);
@@ -115,6 +121,15 @@ absl::StatusOr<QualityCodes> QualityCodes::parse_text(std::string_view text) {
   return codes;
 }
 
+bool QualityCodes::is_quality(std::string_view text) const {
+  if (convention == Convention::kNamesOrOpcUa) {
+    if (const auto code = parse_code(text)) return is_opc_ua_code(*code);
+  } else if (convention != Convention::kNames) {
+    return true;
+  }
+  return parse_quality_name(text) || parse_opc_ua_description(text);
+}
+
 std::optional<bool> parse_quality_name(std::string_view text) {
   // "Good_LocalOverride" and "GoodClamped" are qualities; "Goods" is not.
   const std::string name = canonicalize_name(text);
@@ -137,7 +152,7 @@ Convention infer_quality_convention(std::string_view text) {
 
 absl::StatusOr<bool> parse_is_good_quality(std::string_view text,
                                            const QualityCodes& codes) {
-  if (text.empty()) return true;
+  if (text.empty() || !codes.is_quality(text)) return true;
   const std::optional<std::uint32_t> code = parse_code(text);
   if (codes.convention == Convention::kList) {
     const std::string name = canonicalize_name(text);

@@ -20,10 +20,17 @@ struct QualityCodes {
     kOpcUa,
     // `good_values` are good, and all other codes are bad.
     kList,
+    // For a field that may instead hold the state of a machine: only OPC's
+    // names, or also OPC UA's status codes, are qualities.
+    kNames,
+    kNamesOrOpcUa,
   };
 
   // Parses "opc-da", "opc-ua" or a list of the good values, such as "0,133".
   static absl::StatusOr<QualityCodes> parse_text(std::string_view text);
+
+  // Whether a field with these codes holds a quality if its content is `text`.
+  bool is_quality(std::string_view text) const;
 
   Convention convention = Convention::kUnknown;
   // Results of canonicalize_name.
@@ -37,8 +44,9 @@ std::optional<bool> parse_quality_name(std::string_view text);
 // Returns the only convention that has the code `text`, or kUnknown.
 QualityCodes::Convention infer_quality_convention(std::string_view text);
 
-// Parses a name, boolean or code. Empty text is good, and an uncertain quality
-// is not. Fails if `codes` does not determine the meaning of `text`.
+// Parses a name, boolean or code. Text that is empty or no quality is good, and
+// an uncertain quality is not. Fails if `codes` does not determine the meaning
+// of `text`.
 absl::StatusOr<bool> parse_is_good_quality(std::string_view text,
                                            const QualityCodes& codes);
 

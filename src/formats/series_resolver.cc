@@ -32,28 +32,50 @@ SeriesResolution create_unknown_resolution(const SeriesName& name,
                                 prefix, sensor)};
 }
 
+}  // namespace
+
 SeriesResolution create_conflict_resolution(const SeriesName& name,
                                             std::string_view sensor,
-                                            std::string_view owner) {
+                                            std::string_view other_tag) {
+  const std::string owner = other_tag.empty()
+                                ? "a mapped tag"
+                                : fmt::format("tag=\"{:.300}\"", other_tag);
   return {.outcome = Outcome::kUnknownSensor,
           .reason = fmt::format(
               "tag=\"{:.300}\" would merge with {} in sensor=\"{}\"; map or "
-              "ignore each of them with --tag-map",
+              "ignore each of them with --tag-map, or, if they are one series, "
+              "give the field that differs to --ignore-field (ignore_fields "
+              "for line protocol)",
               name.tag, owner, sensor)};
 }
 
-}  // namespace
-
-SeriesName SeriesName::from_path(std::span<const std::string> path,
+SeriesName SeriesName::from_path(std::span<const PathSegment> path,
                                  SeriesForm form) {
-  SeriesName name{.tag = absl::StrJoin(path.begin(), path.end(), "/"),
-                  .form = form};
-  if (path.size() == 1) return name;
-  const std::string& parent = path[path.size() - 2];
-  name.short_names.reserve(3);
-  if (path.size() > 2) name.short_names.push_back(parent + '/' + path.back());
-  name.short_names.push_back(parent + '.' + path.back());
-  name.short_names.push_back(path.back());
+  using Kind = PathSegment::Kind;
+  SeriesName name{.form = form};
+  std::vector<std::string>& names = name.short_names;
+  std::vector<absl::string_view> texts;
+  std::ptrdiff_t whole_name_count = 0;
+  for (const Kind max_kind : {Kind::kContext, Kind::kDevice, Kind::kName}) {
+    const std::size_t previous_size = texts.size();
+    texts.clear();
+    for (const PathSegment& segment : path) {
+      if (segment.kind <= max_kind) texts.emplace_back(segment.text);
+    }
+    if (texts.size() == previous_size) continue;
+    std::string tag = absl::StrJoin(texts, "/");
+    if (max_kind == Kind::kDevice) name.device_tag = tag;
+    if (max_kind == Kind::kContext) {
+      name.tag = std::move(tag);
+    } else {
+      names.insert(names.begin() + whole_name_count++, std::move(tag));
+    }
+    if (texts.size() > 2)
+      names.push_back(absl::StrJoin(texts.end() - 2, texts.end(), "/"));
+    if (texts.size() > 1)
+      names.push_back(absl::StrJoin(texts.end() - 2, texts.end(), "."));
+  }
+  if (texts.size() > 1 || !names.empty()) names.emplace_back(texts.back());
   return name;
 }
 
@@ -91,7 +113,7 @@ SeriesResolution SeriesResolver::resolve_series(const SeriesName& name) const {
     const std::optional<SensorIndex> sensor = find_sensor(rule->sensor);
     if (!sensor) return create_unknown_resolution(name, rule->sensor);
     if (index <= name.unique_name_count) return {Outcome::kSensor, *sensor};
-    return bind_series(name, *sensor, rule->sensor);
+    return bind_series(name, rule->tag, *sensor);
   }
   for (std::size_t index = 0; index < name_count; ++index) {
     const TagMap::Rule* const rule =
@@ -104,9 +126,9 @@ SeriesResolution SeriesResolver::resolve_series(const SeriesName& name) const {
     if (!sensor) continue;
     if (index <= name.unique_name_count) return {Outcome::kSensor, *sensor};
     if (tag_map_.contains_sensor(sensor_name)) {
-      return create_conflict_resolution(name, sensor_name, "a mapped tag");
+      return create_conflict_resolution(name, sensor_name, /*other_tag=*/"");
     }
-    return bind_series(name, *sensor, sensor_name);
+    return bind_series(name, sensor_name, *sensor);
   }
   return create_unknown_resolution(name, get_name(name, name_count - 1));
 }
@@ -117,6 +139,13 @@ bool SeriesResolver::is_known_series(const SeriesName& name) const {
   };
   return is_known_name(name.tag) ||
          std::ranges::any_of(name.short_names, is_known_name);
+}
+
+bool SeriesResolver::is_mapped_series(const SeriesName& name) const {
+  const auto has_rule = [this](const std::string& text) {
+    return find_rule(text) != nullptr;
+  };
+  return has_rule(name.tag) || std::ranges::any_of(name.short_names, has_rule);
 }
 
 const TagMap::Rule* SeriesResolver::find_rule(const std::string& name) const {
@@ -133,10 +162,11 @@ std::optional<SensorIndex> SeriesResolver::find_sensor(
   return entry == sensors_by_lower_case_.end() ? std::nullopt : entry->second;
 }
 
-SeriesResolution SeriesResolver::bind_series(
-    const SeriesName& name, SensorIndex sensor,
-    const std::string& sensor_name) const {
-  std::string key = plant::get_sensor_name(plant_, sensor);
+SeriesResolution SeriesResolver::bind_series(const SeriesName& name,
+                                             const std::string& short_name,
+                                             SensorIndex sensor) const {
+  const std::string sensor_name = plant::get_sensor_name(plant_, sensor);
+  std::string key = sensor_name;
   // A name such as "weld.current" was chosen for this plant, unlike one such as
   // "Temperature". So each form may carry it, once.
   const std::string& object =
@@ -146,11 +176,13 @@ SeriesResolution SeriesResolver::bind_series(
   key += '\0';
   if (is_qualified) key += static_cast<char>(name.form);
   key += options_.binding_scope;
+  const bool is_bare = short_name.find_first_of("./=") == std::string::npos;
+  const std::string& tag =
+      is_bare || name.device_tag.empty() ? name.tag : name.device_tag;
   const std::optional<std::string> other_tag = bindings_.bind_series(
-      key, options_.ignores_case ? absl::AsciiStrToLower(name.tag) : name.tag);
+      key, options_.ignores_case ? absl::AsciiStrToLower(tag) : tag);
   if (!other_tag) return {Outcome::kSensor, sensor};
-  return create_conflict_resolution(name, sensor_name,
-                                    fmt::format("tag=\"{:.300}\"", *other_tag));
+  return create_conflict_resolution(name, sensor_name, *other_tag);
 }
 
 }  // namespace twinwarp

@@ -19,10 +19,24 @@ namespace twinwarp {
 // Where a format carries the name of a series.
 enum class SeriesForm : std::uint8_t { kTopic, kField, kMetric, kMeasurement };
 
+struct PathSegment {
+  enum class Kind : std::uint8_t {
+    // A level of a topic, a tag or a key.
+    kName,
+    kDevice,
+    // May change while the series stays the same, like a message ID.
+    kContext,
+  };
+
+  std::string text;
+  Kind kind = Kind::kName;
+};
+
 struct SeriesName {
   // Joins `path` with slashes. The short names are its last two segments,
-  // joined with a slash or a dot, and its last segment. Requires: not empty.
-  static SeriesName from_path(std::span<const std::string> path,
+  // joined with a slash or a dot, and its last segment; and the same for the
+  // path without context, and without devices too. Requires: a kName segment.
+  static SeriesName from_path(std::span<const PathSegment> path,
                               SeriesForm form);
 
   // Identifies the series.
@@ -32,6 +46,9 @@ struct SeriesName {
   std::vector<std::string> short_names;
   // How many of the first short names no other series has.
   std::size_t unique_name_count = 0;
+  // The tag without context; empty if it has none. It identifies the series,
+  // unless a bare name such as "Temperature" is all that leads to the sensor.
+  std::string device_tag;
   SeriesForm form = SeriesForm::kField;
 };
 
@@ -63,6 +80,12 @@ struct SeriesResolution {
   std::string reason;
 };
 
+// Refuses `name` because `sensor` belongs to `other_tag`, or, if that is empty,
+// to a row of the tag map.
+SeriesResolution create_conflict_resolution(const SeriesName& name,
+                                            std::string_view sensor,
+                                            std::string_view other_tag);
+
 class SeriesResolver {
  public:
   struct Options {
@@ -84,14 +107,18 @@ class SeriesResolver {
   // does not count. Binds nothing.
   bool is_known_series(const SeriesName& name) const;
 
+  // The same for the tag map alone.
+  bool is_mapped_series(const SeriesName& name) const;
+
   const plant::PlantDefinition& get_plant() const { return plant_; }
   bool has_tag_map() const { return !tag_map_.is_empty(); }
 
  private:
   const TagMap::Rule* find_rule(const std::string& name) const;
   std::optional<SensorIndex> find_sensor(const std::string& name) const;
-  SeriesResolution bind_series(const SeriesName& name, SensorIndex sensor,
-                               const std::string& sensor_name) const;
+  SeriesResolution bind_series(const SeriesName& name,
+                               const std::string& short_name,
+                               SensorIndex sensor) const;
 
   const plant::PlantDefinition& plant_;
   const TagMap& tag_map_;

@@ -27,7 +27,7 @@ class SparkplugDecoder::PayloadDecoder {
  public:
   // `path` is the group ID, the edge node ID and, if any, the device ID.
   PayloadDecoder(BatchBuilder& builder, Device& device,
-                 std::vector<std::string> path, bool is_birth)
+                 std::vector<PathSegment> path, bool is_birth)
       : builder_(builder),
         device_(device),
         path_(std::move(path)),
@@ -76,7 +76,7 @@ class SparkplugDecoder::PayloadDecoder {
   }
 
   SeriesName get_series_name(const std::string& name) {
-    path_.push_back(name);
+    path_.push_back({name});
     SeriesName series = SeriesName::from_path(path_, SeriesForm::kMetric);
     path_.pop_back();
     return series;
@@ -138,7 +138,7 @@ class SparkplugDecoder::PayloadDecoder {
 
   BatchBuilder& builder_;
   Device& device_;
-  std::vector<std::string> path_;
+  std::vector<PathSegment> path_;
   bool is_birth_;
   bool has_unknown_alias_ = false;
 };
@@ -195,8 +195,8 @@ std::optional<MqttMessage> SparkplugDecoder::decode_message(
                            .value_or(earliest_time));
   } else {
     if (action == "BIRTH") device = {.sensors = std::move(device.sensors)};
-    std::vector<std::string> path = {levels[1], levels[3]};
-    if (is_device_message) path.push_back(levels[4]);
+    std::vector<PathSegment> path = {{levels[1]}, {levels[3]}};
+    if (is_device_message) path.push_back({levels[4]});
     needs_rebirth |=
         !PayloadDecoder(builder_, device, std::move(path), action == "BIRTH")
              .decode_payload(*payload);

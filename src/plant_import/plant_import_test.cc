@@ -58,8 +58,8 @@ TEST(PlantImportTest, ConvertsDurations) {
             "\"triangular 40s 50s 1m20s\"");
   EXPECT_EQ(convert_to_text("exponential(1,5)", CellType::kDuration, "s"),
             "\"exponential 1.5s\"");
-  for (const char* cell :
-       {"90", "90 s", "1m30s", "1.5 min", "1,5 Minutes", "0:01:30"}) {
+  for (const char* cell : {"90", "90 s", "1m30s", "1.5 min", "1,5 Minutes",
+                           "90 secs", "1.5 mins", "0.025 hrs", "0:01:30"}) {
     EXPECT_EQ(convert_to_text(cell, CellType::kDuration, "s"), "\"1m30s\"")
         << cell;
   }

@@ -113,13 +113,29 @@ absl::StatusOr<double> parse_speed(std::string_view cell, std::string_view unit,
 absl::StatusOr<double> parse_seconds(std::string_view cell,
                                      std::string_view unit,
                                      const CellFormat& format) {
-  static const UnitRatios kUnits = {
-      {"ms", {1, 1000}},    {"s", {1, 1}},       {"sec", {1, 1}},
-      {"second", {1, 1}},   {"seconds", {1, 1}}, {"m", {60, 1}},
-      {"min", {60, 1}},     {"minute", {60, 1}}, {"minutes", {60, 1}},
-      {"h", {3600, 1}},     {"hr", {3600, 1}},   {"hour", {3600, 1}},
-      {"hours", {3600, 1}}, {"d", {86400, 1}},   {"day", {86400, 1}},
-      {"days", {86400, 1}}};
+  static const UnitRatios kUnits = {{"ms", {1, 1000}},
+                                    {"s", {1, 1}},
+                                    {"sec", {1, 1}},
+                                    {"second", {1, 1}},
+                                    {"seconds", {1, 1}},
+                                    {"m", {60, 1}},
+                                    {"min", {60, 1}},
+                                    {"minute", {60, 1}},
+                                    {"minutes", {60, 1}},
+                                    {"h", {3600, 1}},
+                                    {"hr", {3600, 1}},
+                                    {"hour", {3600, 1}},
+                                    {"hours", {3600, 1}},
+                                    {"d", {86400, 1}},
+                                    {"day", {86400, 1}},
+                                    {"days", {86400, 1}},
+                                    {"secs", {1, 1}},
+                                    {"mins", {60, 1}},
+                                    {"hrs", {3600, 1}},
+                                    {"msec", {1, 1000}},
+                                    {"msecs", {1, 1000}},
+                                    {"millisecond", {1, 1000}},
+                                    {"milliseconds", {1, 1000}}};
   static const RE2 kClockPattern(R"((\d{1,6}):([0-5]\d):([0-5]\d(?:\.\d+)?))");
   const std::string text = absl::StrReplaceAll(std::string(cell), {{" ", ""}});
   // This keeps "1h30m" and "0" as the plant file reads them.
