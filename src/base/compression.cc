@@ -47,4 +47,19 @@ absl::StatusOr<std::string> decompress_bytes(std::string_view compressed) {
   return bytes;
 }
 
+absl::StatusOr<std::vector<std::string_view>> split_frames(
+    std::string_view frames) {
+  std::vector<std::string_view> result;
+  do {
+    const std::size_t size =
+        ZSTD_findFrameCompressedSize(frames.data(), frames.size());
+    if (ZSTD_isError(size) != 0) {
+      return absl::DataLossError("data has an invalid or truncated zstd frame");
+    }
+    result.push_back(frames.substr(0, size));
+    frames.remove_prefix(size);
+  } while (!frames.empty());
+  return result;
+}
+
 }  // namespace twinwarp

@@ -1,8 +1,5 @@
 #include "history/codec.h"
 
-#include "absl/container/flat_hash_set.h"
-#include "base/compression.h"
-
 namespace twinwarp {
 namespace {
 
@@ -10,8 +7,26 @@ constexpr std::uint64_t kTypeMask = 3;
 constexpr std::uint64_t kSequenceFlag = 4;
 constexpr int kSensorShift = 3;
 
-template <typename Consumer>
-void visit_readings(const pb::Readings& columns, Consumer consume) {
+}  // namespace
+
+void append_reading(const Reading& reading, pb::Readings& columns) {
+  const Value::Type type = reading.value.get_type();
+  columns.add_time_deltas(reading.time - columns.last_time());
+  columns.set_last_time(reading.time);
+  columns.add_headers(std::uint64_t{reading.sensor} << kSensorShift |
+                      (reading.sequence != 0 ? kSequenceFlag : 0) |
+                      static_cast<std::uint64_t>(type));
+  if (reading.sequence != 0) columns.add_sequences(reading.sequence);
+  if (type == Value::Type::kString) {
+    columns.add_strings(std::string(reading.value.get_string()));
+  } else if (type != Value::Type::kBadQuality) {
+    columns.add_numbers(reading.value.get_number());
+  }
+}
+
+std::vector<Reading> unpack_readings(const pb::Readings& columns) {
+  std::vector<Reading> readings;
+  readings.reserve(columns.headers_size());
   Reading reading;
   int sequence_index = 0;
   int number_index = 0;
@@ -37,48 +52,8 @@ void visit_readings(const pb::Readings& columns, Consumer consume) {
         reading.value = Value::from_bad_quality();
         break;
     }
-    consume(reading);
+    readings.push_back(reading);
   }
-}
-
-// Returns the last change of each object at or before `time`.
-std::vector<StateChange> unpack_last_changes(const pb::Changes& columns,
-                                             Time time) {
-  std::vector<StateChange> changes;
-  absl::flat_hash_set<ObjectIndex> objects;
-  Time change_time = columns.last_time();
-  for (int index = columns.objects_size() - 1; index >= 0; --index) {
-    if (change_time <= time && objects.insert(columns.objects(index)).second) {
-      changes.push_back(
-          {change_time, {columns.objects(index), columns.states(index)}});
-    }
-    change_time -= columns.time_deltas(index);
-  }
-  return changes;
-}
-
-}  // namespace
-
-void append_reading(const Reading& reading, pb::Readings& columns) {
-  const Value::Type type = reading.value.get_type();
-  columns.add_time_deltas(reading.time - columns.last_time());
-  columns.set_last_time(reading.time);
-  columns.add_headers(std::uint64_t{reading.sensor} << kSensorShift |
-                      (reading.sequence != 0 ? kSequenceFlag : 0) |
-                      static_cast<std::uint64_t>(type));
-  if (reading.sequence != 0) columns.add_sequences(reading.sequence);
-  if (type == Value::Type::kString) {
-    columns.add_strings(std::string(reading.value.get_string()));
-  } else if (type != Value::Type::kBadQuality) {
-    columns.add_numbers(reading.value.get_number());
-  }
-}
-
-std::vector<Reading> unpack_readings(const pb::Readings& columns) {
-  std::vector<Reading> readings;
-  readings.reserve(columns.headers_size());
-  visit_readings(columns,
-                 [&](const Reading& reading) { readings.push_back(reading); });
   return readings;
 }
 
@@ -157,53 +132,6 @@ Snapshot unpack_snapshot(const pb::Snapshot& packed) {
     snapshot.objects.push_back({states.objects(index), states.states(index)});
   }
   return snapshot;
-}
-
-std::string encode_segment(const Segment& segment, Time end_time) {
-  pb::Segment packed;
-  packed.set_version(segment.version);
-  *packed.mutable_checkpoint() = pack_snapshot(segment.checkpoint.snapshot);
-  for (const Reading& reading : segment.checkpoint.last_readings) {
-    append_reading(reading, *packed.mutable_last_readings());
-  }
-  for (const Reading& reading : segment.readings) {
-    if (reading.time > end_time) break;
-    append_reading(reading, *packed.mutable_readings());
-  }
-  for (const StateChange& change : segment.changes) {
-    if (change.time <= end_time) {
-      append_change(change, *packed.mutable_changes());
-    }
-  }
-  for (const Event& event : segment.events) {
-    if (event.send_time <= end_time) {
-      append_event(event, *packed.mutable_events());
-    }
-  }
-  return compress_bytes(packed.SerializeAsString());
-}
-
-absl::StatusOr<Segment> decode_segment(std::string_view encoded,
-                                       std::optional<Time> instant) {
-  const absl::StatusOr<std::string> bytes = decompress_bytes(encoded);
-  if (!bytes.ok()) return bytes.status();
-  google::protobuf::Arena arena;
-  auto& packed = *google::protobuf::Arena::CreateMessage<pb::Segment>(&arena);
-  if (!packed.ParseFromString(*bytes)) {
-    return absl::DataLossError("segment is not a valid Protobuf message");
-  }
-  Segment segment{
-      .checkpoint = {unpack_snapshot(packed.checkpoint()),
-                     unpack_readings(packed.last_readings())},
-      .changes = instant ? unpack_last_changes(packed.changes(), *instant)
-                         : unpack_changes(packed.changes()),
-      .events = unpack_events(packed.events()),
-      .version = packed.version()};
-  visit_readings(packed.readings(), [&](const Reading& reading) {
-    if (reading.time > instant.value_or(kMaxTime)) return;
-    segment.readings.insert(segment.readings.end(), reading);
-  });
-  return segment;
 }
 
 }  // namespace twinwarp

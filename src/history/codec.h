@@ -1,13 +1,10 @@
 #pragma once
 
-#include <optional>
-#include <string>
-#include <string_view>
 #include <vector>
 
-#include "absl/status/statusor.h"
 #include "history/history.pb.h"
 #include "history/segment.h"
+#include "history/segment_codec.h"
 
 // Conversions between history and its stored and wire form. Thread-safe.
 namespace twinwarp {
@@ -23,11 +20,5 @@ std::vector<Event> unpack_events(const pb::Events& columns);
 
 pb::Snapshot pack_snapshot(const Snapshot& snapshot);
 Snapshot unpack_snapshot(const pb::Snapshot& packed);
-
-// Returns the compressed and checksummed part of `segment` through `end_time`.
-std::string encode_segment(const Segment& segment, Time end_time);
-// With `instant`, decodes only the entries that restoring that time needs.
-absl::StatusOr<Segment> decode_segment(std::string_view encoded,
-                                       std::optional<Time> instant = {});
 
 }  // namespace twinwarp

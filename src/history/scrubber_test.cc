@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/compression.h"
+#include "history/segment_codec.h"
 #include "storage/disk_storage_fixture.h"
 
 namespace twinwarp {
@@ -20,7 +20,7 @@ class ScrubberTest : public DiskStorageFixture, public Clock {
     restart_node();
     for (SegmentId id; id.lp < kLpCount; ++id.lp) {
       for (id.index = 0; id.index < kSegmentCount; ++id.index) {
-        segments->store_segment(id, compress_bytes("segment"), {});
+        segments->store_segment(id, encode_segment({}, kMaxTime), {});
       }
     }
     ASSERT_TRUE(write_and_wait({}));
@@ -91,7 +91,7 @@ TEST_F(ScrubberTest, ASegmentThatBecomesReadableAgainCountsAgain) {
   damage_last_segment("1/0");
 
   EXPECT_EQ(segments->read_encoded_segment({1, 127}),
-            compress_bytes("segment"));
+            encode_segment({}, kMaxTime));
   EXPECT_TRUE(find_missing(1).empty());
   EXPECT_EQ(segments->get_unsynced_copy_count(), 1);
 }

@@ -1,7 +1,7 @@
 #include "history/segment.h"
 
 #include <algorithm>
-#include <limits>
+#include <utility>
 
 #include "absl/container/flat_hash_map.h"
 
@@ -11,6 +11,8 @@ namespace {
 bool has_bad_quality(const Reading& reading) {
   return reading.value.get_type() == Value::Type::kBadQuality;
 }
+
+}  // namespace
 
 std::vector<ObjectState> restore_objects(const Segment& segment, Time time) {
   std::vector<const ObjectState*> newest;
@@ -55,75 +57,66 @@ std::vector<Event> restore_pending_events(const Segment& segment, Time time) {
   return pending;
 }
 
-std::uint64_t restore_reading_digest(const Segment& segment, Time time) {
-  std::uint64_t digest = segment.checkpoint.snapshot.reading_digest;
-  for (const Reading& reading : segment.readings) {
-    if (reading.time > time) break;
-    digest += hash_reading(reading);
-  }
-  return digest;
-}
-
-std::vector<Reading> restore_last_readings(const Segment& segment, Time time) {
-  struct LastReadings {
-    const Reading* valid = nullptr;
-    const Reading* bad_quality = nullptr;
-  };
-  absl::flat_hash_map<SensorIndex, LastReadings> sensors;
-  sensors.reserve(segment.checkpoint.last_readings.size());
-  const auto apply_reading = [&sensors](const Reading& reading) {
-    LastReadings& last = sensors[reading.sensor];
-    if (has_bad_quality(reading)) {
-      last.bad_quality = &reading;
-    } else {
-      last = {.valid = &reading};
-    }
-  };
-  for (const Reading& reading : segment.checkpoint.last_readings) {
-    apply_reading(reading);
-  }
-  for (const Reading& reading : segment.readings) {
-    if (reading.time > time) break;
-    apply_reading(reading);
-  }
-  std::vector<Reading> readings;
-  for (const auto& [sensor, last] : sensors) {
-    for (const Reading* reading : {last.valid, last.bad_quality}) {
-      if (reading != nullptr) readings.push_back(*reading);
-    }
-  }
-  std::sort(readings.begin(), readings.end(),
-            [](const Reading& left, const Reading& right) {
-              return std::tie(left.sensor, left.time, left.sequence) <
-                     std::tie(right.sensor, right.time, right.sequence);
-            });
-  return readings;
-}
-
-}  // namespace
-
-ReadingSet::const_iterator find_reading_after(const ReadingSet& readings,
-                                              Time time) {
-  constexpr auto kMax = std::numeric_limits<std::uint32_t>::max();
-  return readings.upper_bound(
-      Reading{.time = time, .sensor = kMax, .sequence = kMax});
-}
-
 std::uint64_t hash_readings(ReadingRange readings) {
   std::uint64_t digest = 0;
   for (const Reading& reading : readings) digest += hash_reading(reading);
   return digest;
 }
 
+void update_last_readings(ReadingRange readings,
+                          std::vector<Reading>& last_readings) {
+  struct Update {
+    const Reading* valid = nullptr;
+    const Reading* bad_quality = nullptr;
+  };
+  absl::flat_hash_map<SensorIndex, Update> updates;
+  updates.reserve(last_readings.size());
+  for (const Reading& reading : readings) {
+    Update& update = updates[reading.sensor];
+    if (has_bad_quality(reading)) {
+      update.bad_quality = &reading;
+    } else {
+      update = {.valid = &reading};
+    }
+  }
+  // Most updates replace a valid reading, which keeps the order.
+  std::size_t kept_count = 0;
+  for (const Reading& last : last_readings) {
+    const auto update = updates.find(last.sensor);
+    const Reading* kept = &last;
+    if (update != updates.end()) {
+      if (has_bad_quality(last)) continue;
+      if (update->second.valid != nullptr) {
+        kept = std::exchange(update->second.valid, nullptr);
+      }
+    }
+    last_readings[kept_count++] = *kept;
+  }
+  last_readings.resize(kept_count);
+  for (const auto& [sensor, update] : updates) {
+    for (const Reading* reading : {update.valid, update.bad_quality}) {
+      if (reading != nullptr) last_readings.push_back(*reading);
+    }
+  }
+  if (last_readings.size() == kept_count) return;
+  std::ranges::sort(last_readings, {}, [](const Reading& reading) {
+    return std::pair(reading.sensor, has_bad_quality(reading));
+  });
+}
+
 Snapshot restore_snapshot(const Segment& segment, Time time) {
   return {time, restore_objects(segment, time),
           restore_pending_events(segment, time),
-          restore_reading_digest(segment, time)};
+          segment.checkpoint.snapshot.reading_digest +
+              hash_readings(get_readings_through(segment.readings, time))};
 }
 
 LpState restore_lp(const Segment& segment, Time time) {
-  return {restore_snapshot(segment, time),
-          restore_last_readings(segment, time)};
+  LpState state = {restore_snapshot(segment, time),
+                   segment.checkpoint.last_readings};
+  update_last_readings(get_readings_through(segment.readings, time),
+                       state.last_readings);
+  return state;
 }
 
 }  // namespace twinwarp

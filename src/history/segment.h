@@ -6,9 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "absl/container/btree_set.h"
 #include "absl/status/statusor.h"
-#include "kernel/reading.h"
+#include "history/reading_set.h"
 #include "kernel/snapshot.h"
 
 namespace twinwarp {
@@ -29,8 +28,6 @@ struct StateChange {
   Time time = 0;
   ObjectState state;
 };
-
-using ReadingSet = absl::btree_set<Reading, ReadingOrder>;
 
 // A self-contained interval of one LP's history: a checkpoint and what followed
 // it. The newest segment of an LP also holds entries after the commit point.
@@ -55,30 +52,20 @@ void erase_batches(Segment& tail, Predicate matches) {
                 [&](const Event& event) { return matches(event.send_time); });
 }
 
-// Returns the first reading after `time`.
-ReadingSet::const_iterator find_reading_after(const ReadingSet& readings,
-                                              Time time);
-
-// A range of a ReadingSet.
-struct ReadingRange {
-  ReadingSet::const_iterator begin() const { return first; }
-  ReadingSet::const_iterator end() const { return last; }
-
-  ReadingSet::const_iterator first;
-  ReadingSet::const_iterator last;
-};
-
-inline ReadingRange get_readings_after(const ReadingSet& readings, Time time) {
-  return {find_reading_after(readings, time), readings.end()};
-}
-
 // Returns the wrapping sum of hash_reading.
 std::uint64_t hash_readings(ReadingRange readings);
+
+// Updates LpState::last_readings with the later `readings`.
+void update_last_readings(ReadingRange readings,
+                          std::vector<Reading>& last_readings);
 
 // Returns the state at `time`, which is within the segment and committed. Runs
 // no model code.
 LpState restore_lp(const Segment& segment, Time time);
 // The same without the last readings.
 Snapshot restore_snapshot(const Segment& segment, Time time);
+// The parts of that which do not depend on the readings.
+std::vector<ObjectState> restore_objects(const Segment& segment, Time time);
+std::vector<Event> restore_pending_events(const Segment& segment, Time time);
 
 }  // namespace twinwarp

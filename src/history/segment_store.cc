@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/compression.h"
 #include "history/codec.h"
 #include "storage/storage_key.h"
 
@@ -16,6 +15,8 @@ namespace {
 constexpr char kIndexesPrefix = 'h';
 // In encoded bytes; decoded segments are about eight times as large.
 constexpr std::size_t kCacheSize = 4 << 20;
+// Decoding this many bytes takes about 2 ms.
+constexpr std::size_t kMaxWhollySearchedSize = 256 << 10;
 
 std::string get_segment_key(SegmentId id) {
   return encode_key(kSegmentPrefix, {id.lp, id.index});
@@ -81,7 +82,7 @@ std::optional<std::string> SegmentStore::read_encoded_segment(SegmentId id) {
     mark_damaged(id.lp, {id.index});
   } else if (!contains_segment(id)) {
     // The list was older than the file, or a read error was transient.
-    if (!decompress_bytes(*encoded).ok()) return std::nullopt;
+    if (!check_encoded_segment(*encoded).ok()) return std::nullopt;
     store_copy(id, *encoded, {});
   }
   return encoded;
@@ -89,14 +90,34 @@ std::optional<std::string> SegmentStore::read_encoded_segment(SegmentId id) {
 
 std::shared_ptr<const Segment> SegmentStore::read_segment(
     SegmentId id, std::optional<Time> instant) {
-  const auto cached = std::ranges::find(cache_, id, &CacheEntry::id);
-  if (cached != cache_.end()) {
-    cache_.splice(cache_.begin(), cache_, cached);
-    return cached->segment;
-  }
+  if (auto cached = find_cached(id)) return cached;
+  const std::optional<std::string> encoded = read_encoded_segment(id);
+  return encoded ? decode_stored(id, *encoded, instant) : nullptr;
+}
+
+std::shared_ptr<const Segment> SegmentStore::search_segment(
+    SegmentId id, const ReadingSet& keys) {
+  if (auto cached = find_cached(id)) return cached;
   const std::optional<std::string> encoded = read_encoded_segment(id);
   if (!encoded) return nullptr;
-  absl::StatusOr<Segment> decoded = decode_segment(*encoded, instant);
+  if (encoded->size() > kMaxWhollySearchedSize) {
+    if (auto found = find_encoded_readings(*encoded, keys); found.ok()) {
+      return std::make_shared<Segment>(Segment{.readings = *std::move(found)});
+    }
+  }
+  return decode_stored(id, *encoded, std::nullopt);
+}
+
+std::shared_ptr<const Segment> SegmentStore::find_cached(SegmentId id) {
+  const auto cached = std::ranges::find(cache_, id, &CacheEntry::id);
+  if (cached == cache_.end()) return nullptr;
+  cache_.splice(cache_.begin(), cache_, cached);
+  return cached->segment;
+}
+
+std::shared_ptr<const Segment> SegmentStore::decode_stored(
+    SegmentId id, const std::string& encoded, std::optional<Time> instant) {
+  absl::StatusOr<Segment> decoded = decode_segment(encoded, instant);
   if (!decoded.ok()) {
     mark_damaged(id.lp, {id.index});
     return nullptr;
@@ -106,8 +127,8 @@ std::shared_ptr<const Segment> SegmentStore::read_segment(
   for (; cached_size_ > kCacheSize; cache_.pop_back()) {
     cached_size_ -= cache_.back().encoded_size;
   }
-  cached_size_ += encoded->size();
-  cache_.push_front({id, segment, encoded->size()});
+  cached_size_ += encoded.size();
+  cache_.push_front({id, segment, encoded.size()});
   return segment;
 }
 

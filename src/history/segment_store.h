@@ -43,6 +43,10 @@ class SegmentStore {
   // `instant` is as for decode_segment; such a result is not cached.
   std::shared_ptr<const Segment> read_segment(SegmentId id,
                                               std::optional<Time> instant = {});
+  // Like read_segment, but the result may have nothing except the readings with
+  // the identities of `keys`.
+  std::shared_ptr<const Segment> search_segment(SegmentId id,
+                                                const ReadingSet& keys);
 
   // Returns the indexes in [begin, end) that are not stored.
   SegmentIndexSet find_missing(LpIndex lp, SegmentIndex begin,
@@ -74,6 +78,11 @@ class SegmentStore {
     std::size_t encoded_size = 0;
   };
 
+  std::shared_ptr<const Segment> find_cached(SegmentId id);
+  // Returns null for a damaged segment.
+  std::shared_ptr<const Segment> decode_stored(SegmentId id,
+                                               const std::string& encoded,
+                                               std::optional<Time> instant);
   bool contains_segment(SegmentId id) const;
   void mark_damaged(LpIndex lp, const std::vector<SegmentIndex>& indexes);
   void write_indexes(LpIndex lp, WriteBatch& batch);

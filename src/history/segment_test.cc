@@ -5,10 +5,13 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 #include <random>
 
+#include "base/compression.h"
 #include "history/codec.h"
 #include "history/segment_layout.h"
+#include "history/segment_sealer.h"
 
 namespace twinwarp {
 namespace {
@@ -129,6 +132,118 @@ TEST(SegmentTest, DetectsEveryDamagedByte) {
     if (const auto decoded = decode_segment(damaged); decoded.ok()) {
       EXPECT_EQ(encode_segment(*decoded, kEndTime), encoded) << index;
     }
+  }
+}
+
+// Has several parts of each kind, and many readings with equal times.
+Segment draw_large_segment(std::mt19937_64& random) {
+  Segment segment = draw_segment(random);
+  for (std::uint32_t count = 1; count < 100; ++count) {
+    const Segment other = draw_segment(random);
+    for (Reading reading : other.readings) {
+      reading.sensor += count % 10 * 5;
+      reading.sequence += 2 * count;
+      segment.readings.insert(reading);
+    }
+    for (Event event : other.events) {
+      event.sender += 1000 * count;
+      segment.events.push_back(event);
+    }
+  }
+  for (StateChange& change : segment.changes) change.state.bytes.resize(5000);
+  std::ranges::stable_sort(segment.changes, {}, [](const StateChange& change) {
+    return change.state.object;
+  });
+  return segment;
+}
+
+TEST(SegmentTest, LastReadingsAreTheLastValidOneAndALaterBadOne) {
+  std::mt19937_64 random(1);
+  const Segment segment = draw_large_segment(random);
+  std::map<SensorIndex, std::vector<Reading>> sensors;
+  std::vector<Reading> actual;
+  for (Time time = 1; time <= kEndTime; ++time) {
+    const ReadingRange readings = {
+        find_reading_after(segment.readings, time - 1),
+        find_reading_after(segment.readings, time)};
+    update_last_readings(readings, actual);
+
+    for (const Reading& reading : readings) {
+      std::erase_if(sensors[reading.sensor], [&](const Reading& earlier) {
+        return reading.value != Value::from_bad_quality() ||
+               earlier.value == Value::from_bad_quality();
+      });
+      sensors[reading.sensor].push_back(reading);
+    }
+    std::vector<Reading> expected;
+    for (const auto& [sensor, last] : sensors) {
+      expected.insert(expected.end(), last.begin(), last.end());
+    }
+    ASSERT_EQ(actual, expected) << "time=" << time;
+  }
+}
+
+TEST(SegmentTest, SealingInStepsKeepsEveryStateWhileTheTailChanges) {
+  constexpr Time kSealTime = 70;
+  constexpr Time kCommitTime = 80;
+  std::mt19937_64 random(1);
+  const Segment original = draw_large_segment(random);
+  Segment tail = original;
+
+  SegmentSealer sealer(tail, kSealTime);
+  std::uint32_t step_count = 0;
+  for (; sealer.seal_part(tail); ++step_count) {
+    tail.readings.insert({.time = kCommitTime + 1, .sensor = 100 + step_count});
+    erase_batches(tail,
+                  [&](Time time) { return time > kEndTime - step_count; });
+  }
+  const std::string encoded = sealer.finish_sealing(tail);
+
+  EXPECT_GE(step_count, 7);
+  const Segment sealed = decode_segment(encoded).value();
+  EXPECT_TRUE(std::ranges::equal(
+      sealed.readings, get_readings_through(original.readings, kSealTime)));
+  EXPECT_EQ(sealed.changes.size(), kSealTime);
+  EXPECT_EQ(sealed.events.size(), 100 * kSealTime);
+  for (Time time = 0; time <= kSealTime; time += 7) {
+    const LpState expected = restore_lp(original, time);
+    expect_equal_states(restore_lp(sealed, time), expected);
+    expect_equal_states(restore_lp(*decode_segment(encoded, time), time),
+                        expected);
+  }
+  for (const Time time : {kSealTime, kCommitTime}) {
+    expect_equal_states(restore_lp(tail, time), restore_lp(original, time));
+  }
+}
+
+TEST(SegmentTest, FindsReadingsInEveryPart) {
+  std::mt19937_64 random(1);
+  const Segment segment = draw_large_segment(random);
+  const std::string encoded = encode_segment(segment, kEndTime);
+  for (Time time = 1; time <= kEndTime; ++time) {
+    const ReadingSet expected(find_reading_after(segment.readings, time - 1),
+                              find_reading_after(segment.readings, time));
+    ReadingSet keys = expected;
+    keys.insert({.time = time, .sensor = 1000});
+
+    EXPECT_TRUE(std::ranges::equal(find_encoded_readings(encoded, keys).value(),
+                                   expected))
+        << "time=" << time;
+  }
+}
+
+TEST(SegmentTest, DetectsEveryMissingFrame) {
+  std::mt19937_64 random(1);
+  const std::string encoded =
+      encode_segment(draw_large_segment(random), kEndTime);
+  ASSERT_TRUE(check_encoded_segment(encoded).ok());
+  const std::vector<std::string_view> frames = split_frames(encoded).value();
+  for (const std::string_view frame : frames) {
+    std::string damaged = encoded;
+    damaged.erase(frame.data() - encoded.data(), frame.size());
+
+    EXPECT_TRUE(absl::IsDataLoss(check_encoded_segment(damaged)));
+    EXPECT_TRUE(absl::IsDataLoss(decode_segment(damaged).status()));
   }
 }
 

@@ -70,10 +70,17 @@ void HistoryMaintainer::seal_next_lp(int unsynced_count) {
     is_sealing_ = replicas_.has_complete_segment(lps_[seal_position_],
                                                  view_.commit_point);
   }
-  if (!is_sealing_) return;
+  if (is_sealing_) post_sealing_step(view_.commit_point, unsynced_count);
+}
+
+void HistoryMaintainer::post_sealing_step(const pb::CommitPoint& commit,
+                                          int unsynced_count) {
   context_.tasks.post_task(
-      WorkClass::kReadings, lifetime_.guard_callback([this, unsynced_count] {
-        replicas_.seal_segments(lps_[seal_position_], view_.commit_point);
+      WorkClass::kReadings,
+      lifetime_.guard_callback([this, commit, unsynced_count] {
+        if (replicas_.advance_sealing(lps_[seal_position_], commit)) {
+          return post_sealing_step(commit, unsynced_count);
+        }
         if (unsynced_count + 1 < kMaxUnsyncedLpCount) {
           return seal_next_lp(unsynced_count + 1);
         }

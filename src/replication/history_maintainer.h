@@ -36,6 +36,7 @@ class HistoryMaintainer {
 
  private:
   void seal_next_lp(int unsynced_count);
+  void post_sealing_step(const pb::CommitPoint& commit, int unsynced_count);
   SegmentIndexSet find_missing(LpIndex lp, SegmentIndex begin) const;
   void count_missing();
   void copy_next_segments();

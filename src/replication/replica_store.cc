@@ -38,7 +38,8 @@ void ReplicaStore::replay_log() {
   std::map<LpIndex, Replica> interrupted;
   const auto interrupt_replicas = [&] {
     for (LpIndex lp = 0; lp < replicas_.size(); ++lp) {
-      if (replicas_[lp]) interrupted[lp] = *std::exchange(replicas_[lp], {});
+      if (replicas_[lp])
+        interrupted[lp] = *std::exchange(replicas_[lp], std::nullopt);
     }
     reading_count_ = 0;
   };

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/node_context.h"
+#include "history/segment_sealer.h"
 #include "history/segment_store.h"
 #include "replication/replication.pb.h"
 
@@ -40,6 +41,8 @@ struct Replica {
   std::uint64_t base_sequence = 0;
   // The number of readings sealed since that record.
   std::size_t sealed_reading_count = 0;
+  // Present while segment `id` is being sealed.
+  std::optional<SegmentSealer> sealer;
 };
 
 // Adds the whole log of a restored node to `batch`.
@@ -85,6 +88,8 @@ class ReplicaStore {
   // Moves the segments of `lp` that end by `commit` to the SegmentStore, and
   // migrates the checkpoint if a version switch follows them.
   void seal_segments(LpIndex lp, const pb::CommitPoint& commit);
+  // Does one short step of seal_segments. Returns whether another must follow.
+  bool advance_sealing(LpIndex lp, const pb::CommitPoint& commit);
 
   // Calls `done`, possibly at once, when all sealed segments are durable.
   void await_sealed(std::function<void()> done) {
@@ -106,9 +111,9 @@ class ReplicaStore {
   void assign_missing_id(LpIndex lp);
   void erase_replica(LpIndex lp);
   void insert_readings(const pb::Readings& readings);
-  void seal_first_segment(Replica& replica);
-  // Returns whether the checkpoint had an earlier version than its segment.
-  bool migrate_checkpoint(Replica& replica) const;
+  void store_first_segment(Replica& replica);
+  // Does nothing unless the checkpoint has an earlier version than its segment.
+  void migrate_checkpoint(Replica& replica);
   void truncate_log(WriteBatch& batch);
 
   const NodeContext& context_;

@@ -7,7 +7,7 @@
 #include <tuple>
 #include <utility>
 
-#include "base/compression.h"
+#include "history/segment_codec.h"
 #include "membership/placement.h"
 #include "replication/replication.pb.h"
 
@@ -51,6 +51,13 @@ void SegmentLoader::load_segment(
     if (auto segment = segments_.read_segment(id)) return done(segment);
     done(get_missing_error(id));
   });
+}
+
+void SegmentLoader::search_segment(
+    SegmentId id, const ReadingSet& keys,
+    Callback<std::shared_ptr<const Segment>> done) {
+  if (auto segment = segments_.search_segment(id, keys)) return done(segment);
+  load_segment(id, std::move(done));
 }
 
 void SegmentLoader::copy_segment(SegmentId id, StatusCallback done) {
@@ -102,8 +109,7 @@ void SegmentLoader::ask_next_candidate(SegmentId id) {
   context_.messenger.call_peer<pb::SegmentReply>(
       node, Lane::kBulk, request, kCopyTimeout,
       [this, id, node](absl::StatusOr<pb::SegmentReply> reply) {
-        // Decompression verifies the checksum.
-        if (!reply.ok() || !decompress_bytes(reply->segment()).ok()) {
+        if (!reply.ok() || !check_encoded_segment(reply->segment()).ok()) {
           return ask_next_candidate(id);
         }
         last_holders_[id.lp] = node;

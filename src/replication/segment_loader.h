@@ -26,6 +26,9 @@ class SegmentLoader {
   // Calls `done`, possibly at once, with the segment or with kUnavailable.
   void load_segment(SegmentId id,
                     Callback<std::shared_ptr<const Segment>> done);
+  // The same for SegmentStore::search_segment.
+  void search_segment(SegmentId id, const ReadingSet& keys,
+                      Callback<std::shared_ptr<const Segment>> done);
 
   // Calls `done`, possibly at once, when a copy is durable here or no reachable
   // node has one.

@@ -37,8 +37,11 @@ void HistoryServer::post_segment(const std::shared_ptr<Job>& job) {
 
 void HistoryServer::find_segment(const std::shared_ptr<Job>& job) {
   const pb::HistoryRequest& request = job->request;
-  state_.replicas.seal_segments(request.lp(), request.commit());
   const Replica* replica = state_.replicas.find_replica(request.lp());
+  if (replica != nullptr && job->id >= replica->id &&
+      state_.replicas.advance_sealing(request.lp(), request.commit())) {
+    return post_segment(job);
+  }
   if (replica != nullptr && job->id == replica->id &&
       replica->has_history(request.commit().epoch(), request.to())) {
     return evaluate_segment(job, replica->tail);

@@ -1,0 +1,120 @@
+#include "history/reading_set.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace twinwarp {
+namespace {
+
+// Appends fill a chunk to kChunkFillCount. The remaining capacity is for
+// out-of-order insertions. A chunk takes 8 KiB.
+constexpr std::size_t kChunkFillCount = 152;
+constexpr std::size_t kChunkCapacity = 170;
+
+// std::partition_point, with an exponential search from the end of `elements`.
+template <typename Element, typename Predicate>
+std::size_t find_partition_index(const std::vector<Element>& elements,
+                                 Predicate is_before) {
+  std::size_t high = elements.size();
+  std::size_t step = 1;
+  for (; step <= high && !is_before(elements[high - step]); step *= 2) {
+    high -= step;
+  }
+  const std::size_t low = step <= high ? high - step + 1 : 0;
+  return std::partition_point(elements.begin() + low, elements.begin() + high,
+                              is_before) -
+         elements.begin();
+}
+
+}  // namespace
+
+ReadingSet::const_iterator ReadingSet::lower_bound(const Reading& key) const {
+  const auto is_before = [&key](const Reading& reading) {
+    return ReadingOrder()(reading, key);
+  };
+  const std::size_t chunk_index = find_partition_index(
+      chunks_, [&](const Chunk& chunk) { return is_before(chunk.back()); });
+  if (chunk_index == chunks_.size()) return end();
+  const Chunk& chunk = chunks_[chunk_index];
+  return {&chunk, find_partition_index(chunk, is_before)};
+}
+
+ReadingSet::const_iterator ReadingSet::upper_bound(const Reading& key) const {
+  const_iterator found = lower_bound(key);
+  return found == end() || ReadingOrder()(key, *found) ? found : ++found;
+}
+
+ReadingSet::const_iterator ReadingSet::find(const Reading& key) const {
+  const const_iterator found = lower_bound(key);
+  return found == end() || ReadingOrder()(key, *found) ? end() : found;
+}
+
+std::size_t ReadingSet::count_before(const_iterator position) const {
+  std::size_t count = position.index_;
+  for (const Chunk* chunk = chunks_.data(); chunk != position.chunk_; ++chunk) {
+    count += chunk->size();
+  }
+  return count;
+}
+
+std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
+    const Reading& reading) {
+  const const_iterator next = lower_bound(reading);
+  if (next != end() && !ReadingOrder()(reading, *next)) return {next, false};
+  size_ = size() + 1;
+  if (next == end()) {
+    if (chunks_.empty()) {
+      chunks_.emplace_back();
+    } else if (chunks_.back().size() >= kChunkFillCount) {
+      chunks_.emplace_back().reserve(kChunkCapacity);
+    }
+    Chunk& chunk = chunks_.back();
+    chunk.push_back(reading);
+    return {{&chunk, chunk.size() - 1}, true};
+  }
+  auto chunk = chunks_.begin() + (next.chunk_ - chunks_.data());
+  std::size_t index = next.index_;
+  if (chunk->size() == kChunkCapacity) {
+    constexpr std::size_t kSplitIndex = kChunkCapacity / 2;
+    Chunk upper_half;
+    upper_half.reserve(kChunkCapacity);
+    upper_half.assign(chunk->begin() + kSplitIndex, chunk->end());
+    chunk->resize(kSplitIndex);
+    chunk = chunks_.insert(chunk + 1, std::move(upper_half));
+    if (index < kSplitIndex) {
+      --chunk;
+    } else {
+      index -= kSplitIndex;
+    }
+  }
+  chunk->insert(chunk->begin() + index, reading);
+  return {{&*chunk, index}, true};
+}
+
+std::size_t ReadingSet::erase(const Reading& key) {
+  const const_iterator found = find(key);
+  if (found == end()) return 0;
+  const auto chunk = chunks_.begin() + (found.chunk_ - chunks_.data());
+  chunk->erase(chunk->begin() + found.index_);
+  if (chunk->empty()) chunks_.erase(chunk);
+  --size_;
+  return 1;
+}
+
+void ReadingSet::erase_prefix(const_iterator last) {
+  const auto last_chunk = chunks_.begin() + (last.chunk_ - chunks_.data());
+  size_ -= count_before(last);
+  if (last.index_ > 0) {
+    last_chunk->erase(last_chunk->begin(), last_chunk->begin() + last.index_);
+  }
+  chunks_.erase(chunks_.begin(), last_chunk);
+}
+
+ReadingSet::const_iterator find_reading_after(const ReadingSet& readings,
+                                              Time time) {
+  constexpr auto kMax = std::numeric_limits<std::uint32_t>::max();
+  return readings.upper_bound(
+      Reading{.time = time, .sensor = kMax, .sequence = kMax});
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <cstddef>
+#include <initializer_list>
+#include <iterator>
+#include <utility>
+#include <vector>
+
+#include "kernel/reading.h"
+
+namespace twinwarp {
+
+// A set in ReadingOrder, stored as sorted arrays of bounded size. A search
+// starts at the newest reading. Every modification invalidates all iterators.
+class ReadingSet {
+  // Never empty.
+  using Chunk = std::vector<Reading>;
+
+ public:
+  class const_iterator {
+   public:
+    using iterator_category = std::bidirectional_iterator_tag;
+    using value_type = Reading;
+    using difference_type = std::ptrdiff_t;
+    using pointer = const Reading*;
+    using reference = const Reading&;
+
+    const_iterator() = default;
+    const_iterator(const Chunk* chunk, std::size_t index)
+        : chunk_(chunk), index_(index) {}
+
+    const Reading& operator*() const { return (*chunk_)[index_]; }
+    const Reading* operator->() const { return &**this; }
+    const_iterator& operator++() {
+      if (++index_ == chunk_->size()) *this = {chunk_ + 1, 0};
+      return *this;
+    }
+    const_iterator operator++(int) {
+      const const_iterator previous = *this;
+      ++*this;
+      return previous;
+    }
+    const_iterator& operator--() {
+      if (index_ == 0) index_ = (--chunk_)->size();
+      --index_;
+      return *this;
+    }
+    const_iterator operator--(int) {
+      const const_iterator previous = *this;
+      --*this;
+      return previous;
+    }
+    bool operator==(const const_iterator&) const = default;
+
+   private:
+    friend class ReadingSet;
+    const Chunk* chunk_ = nullptr;
+    std::size_t index_ = 0;
+  };
+  using iterator = const_iterator;
+  using value_type = Reading;
+
+  ReadingSet() = default;
+  ReadingSet(std::initializer_list<Reading> readings) {
+    insert(readings.begin(), readings.end());
+  }
+  template <std::input_iterator Iterator>
+  ReadingSet(Iterator first, Iterator last) {
+    insert(first, last);
+  }
+
+  const_iterator begin() const { return {chunks_.data(), 0}; }
+  const_iterator end() const { return {chunks_.data() + chunks_.size(), 0}; }
+  bool empty() const { return chunks_.empty(); }
+  std::size_t size() const { return empty() ? 0 : size_; }
+
+  const_iterator lower_bound(const Reading& key) const;
+  const_iterator upper_bound(const Reading& key) const;
+  const_iterator find(const Reading& key) const;
+  // Takes time proportional to the number of chunks.
+  std::size_t count_before(const_iterator position) const;
+  bool contains(const Reading& key) const { return find(key) != end(); }
+
+  std::pair<const_iterator, bool> insert(const Reading& reading);
+  template <typename Iterator>
+  void insert(Iterator first, Iterator last) {
+    for (; first != last; ++first) insert(*first);
+  }
+  void clear() { chunks_.clear(); }
+  std::size_t erase(const Reading& key);
+  // Erases [begin(), last).
+  void erase_prefix(const_iterator last);
+
+ private:
+  std::vector<Chunk> chunks_;
+  // Undefined while chunks_ is empty, which keeps a moved-from set valid.
+  std::size_t size_ = 0;
+};
+
+// Returns the first reading after `time`.
+ReadingSet::const_iterator find_reading_after(const ReadingSet& readings,
+                                              Time time);
+
+// A range of a ReadingSet.
+struct ReadingRange {
+  ReadingSet::const_iterator begin() const { return first; }
+  ReadingSet::const_iterator end() const { return last; }
+
+  ReadingSet::const_iterator first;
+  ReadingSet::const_iterator last;
+};
+
+inline ReadingRange get_readings_after(const ReadingSet& readings, Time time) {
+  return {find_reading_after(readings, time), readings.end()};
+}
+
+inline ReadingRange get_readings_through(const ReadingSet& readings,
+                                         Time time) {
+  return {readings.begin(), find_reading_after(readings, time)};
+}
+
+}  // namespace twinwarp

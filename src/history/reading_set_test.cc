@@ -1,0 +1,45 @@
+#include "history/reading_set.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+#include <set>
+
+namespace twinwarp {
+namespace {
+
+TEST(ReadingSetTest, MatchesAnOrderedSet) {
+  for (const std::uint32_t disorder : {1, 50, 5000}) {
+    std::mt19937 random(disorder);
+    ReadingSet actual;
+    std::set<Reading, ReadingOrder> expected;
+    for (Time time = 0; time < 5000; ++time) {
+      const auto draw_reading = [&] {
+        return Reading{.time = time - static_cast<Time>(random() % disorder),
+                       .sensor = static_cast<SensorIndex>(random() % 2)};
+      };
+      const Reading inserted = draw_reading();
+      const auto [position, is_new] = actual.insert(inserted);
+      ASSERT_EQ(*position, inserted);
+      ASSERT_EQ(is_new, expected.insert(inserted).second);
+      const Reading key = draw_reading();
+      ASSERT_EQ(actual.contains(key), expected.contains(key));
+      if (random() % 10 == 0) {
+        ASSERT_EQ(actual.count_before(actual.upper_bound(key)),
+                  std::distance(expected.begin(), expected.upper_bound(key)));
+        ASSERT_EQ(actual.erase(key), expected.erase(key));
+      }
+      if (random() % 1500 == 0) {
+        ASSERT_TRUE(std::ranges::equal(actual, expected));
+        actual.erase_prefix(actual.lower_bound(key));
+        expected.erase(expected.begin(), expected.lower_bound(key));
+      }
+      ASSERT_EQ(actual.size(), expected.size());
+    }
+    EXPECT_TRUE(std::ranges::equal(actual, expected));
+  }
+}
+
+}  // namespace
+}  // namespace twinwarp

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "history/segment.h"
+
+// An encoded segment is a sequence of checksummed zstd frames, each with a
+// pb::Segment. Full parts of readings come first, and then full parts of
+// changes and events. The last frame has the checkpoint and the remainder.
+namespace twinwarp {
+
+namespace pb {
+class Segment;
+}
+
+// Encodes a segment through `end_time` in steps of bounded cost. Between the
+// steps, the readings through `end_time` must stay the same, and the changes
+// and events through `end_time` must also keep their indexes.
+class SegmentEncoder {
+ public:
+  explicit SegmentEncoder(Time end_time) : end_time_(end_time) {}
+
+  Time get_end_time() const { return end_time_; }
+  ReadingRange get_remaining_readings(const Segment& segment) const;
+
+  // Returns false, and does nothing, if less than a full part remains.
+  bool encode_part(const Segment& segment);
+  // Must be the last call.
+  std::string finish_encoding(const Segment& segment);
+
+ private:
+  bool pack_reading_part(const Segment& segment, pb::Segment& part);
+
+  Time end_time_;
+  std::string encoded_;
+  std::size_t part_count_ = 0;
+  std::vector<Time> reading_part_end_times_;
+  std::optional<Reading> last_encoded_reading_;
+  std::size_t change_index_ = 0;
+  std::size_t event_index_ = 0;
+};
+
+// Runs all steps of a SegmentEncoder.
+std::string encode_segment(const Segment& segment, Time end_time);
+
+// With `instant`, decodes only the entries that restoring that time needs.
+absl::StatusOr<Segment> decode_segment(std::string_view encoded,
+                                       std::optional<Time> instant = {});
+
+// Returns the stored readings with the identities of `keys`. Decodes only the
+// parts that could have them.
+absl::StatusOr<ReadingSet> find_encoded_readings(std::string_view encoded,
+                                                 const ReadingSet& keys);
+
+// Verifies that all frames are present and match their checksums.
+absl::Status check_encoded_segment(std::string_view encoded);
+
+}  // namespace twinwarp

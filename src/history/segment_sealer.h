@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "history/segment.h"
+#include "history/segment_codec.h"
+
+namespace twinwarp {
+
+// Splits the history through `end_time`, which is committed, off a tail, in
+// steps of bounded cost. Between the steps, the tail stays readable, and its
+// entries after `end_time` may be inserted and erased.
+class SegmentSealer {
+ public:
+  SegmentSealer(Segment& tail, Time end_time);
+
+  // Returns false, and does nothing, if only finish_sealing remains.
+  bool seal_part(const Segment& tail);
+  // Moves the checkpoint of `tail` to `end_time`, and returns the encoded
+  // segment. Must be the last call.
+  std::string finish_sealing(Segment& tail);
+
+ private:
+  void apply_readings(ReadingRange readings);
+
+  SegmentEncoder encoder_;
+  // Both include the readings that are encoded so far.
+  std::uint64_t reading_digest_;
+  std::vector<Reading> last_readings_;
+};
+
+}  // namespace twinwarp
