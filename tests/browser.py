@@ -71,10 +71,12 @@ class Browser:
         errors, self._page_errors = self._page_errors, []
         return errors
 
-    def wait_until(self, condition: Callable[[], Optional[Result]]) -> Result:
+    def wait_until(
+        self, condition: Callable[[], Optional[Result]], **options: float
+    ) -> Result:
         """Adds the page's text to a TimeoutError."""
         try:
-            return wait_until(condition)
+            return wait_until(condition, **options)
         except TimeoutError as error:
             error.add_note(f"page={self.get_text('body')!r}")
             raise
@@ -93,14 +95,14 @@ class Browser:
     def get_value(self, selector: str) -> str:
         return self.find_element(selector).get_property("value")
 
-    def wait_for_text(self, selector: str, expected: str) -> str:
+    def wait_for_text(self, selector: str, expected: str, **options: float) -> str:
         """Returns the element's whole text once it contains `expected`."""
 
         def get_matching_text() -> Optional[str]:
             text = self.get_text(selector)
             return text if expected in text else None
 
-        return self.wait_until(get_matching_text)
+        return self.wait_until(get_matching_text, **options)
 
     def enter_text(self, selector: str, text: str) -> None:
         """Replaces the text of a field; a trailing newline submits its form."""

@@ -10,7 +10,7 @@ from zoneinfo import ZoneInfo
 from api_contract import LINE_PLANT, SECOND, ApiClient, create_reading
 from browser import Browser
 from browser_drivers import TIME_ZONE
-from local_cluster import wait_until
+from local_cluster import parse_time, wait_until
 
 # Markup and URL syntax, which must stay text.
 HOSTILE_NAME = "<img src=x> #1/ü?%"
@@ -56,6 +56,22 @@ def commit_readings(api: ApiClient, values: dict[str, Any]) -> int:
     reading_time = wait_until(send_readings)
     api.cluster.wait_for_commit(reading_time)
     return reading_time
+
+
+def commit_changes(api: ApiClient, *changes: dict[str, Any]) -> int:
+    """Applies `changes` to the live plant, and returns their time once committed."""
+
+    def send_changes() -> int:
+        # With an explicit time, a repetition after 503 is a duplicate.
+        body = {"time": time.time_ns() + SECOND, "changes": list(changes)}
+        response = api.send_request("POST", "/v1/changes", body)
+        codes = {refusal["code"] for refusal in response.json["refused"]}
+        assert codes <= {"too_late"}, response.body
+        return 0 if codes else parse_time(response.json["time"])
+
+    change_time = wait_until(send_changes)
+    api.cluster.wait_for_commit(change_time)
+    return change_time
 
 
 def open_view(browser: Browser, url: str, view: str) -> None:

@@ -88,3 +88,13 @@ def test_cold_start_names_the_node_that_it_waits_for(cluster, browser):
     browser.wait_for_text(".banner", "Absent: node 4. The cluster waits for node 4.")
     cluster.start_node(4)
     browser.find_element(".map.committed:not(.stale)")
+
+
+def test_two_dead_nodes_warn_that_one_more_stops_the_cluster(cluster, browser):
+    open_view(browser, cluster.urls[SERVING_NODE], "plant")
+    for node in (0, 4):
+        cluster.kill_node(node)
+    expected = "The cluster stops if one more of nodes 1, 2, 3 fails."
+    browser.wait_for_text(".banner", expected)
+    cluster.start_node(0)
+    browser.wait_until(lambda: browser.get_text(".banner") == "Absent: node 4.")

@@ -230,3 +230,21 @@ def test_silent_gateway_is_named_in_the_plant_view(api, browser):
     browser.wait_for_text(".banner", f'No data from source "{HOSTILE_NAME}"')
     api.send_request("DELETE", "/v1/sources/" + quote(HOSTILE_NAME, safe=""))
     browser.wait_until(lambda: browser.count_elements(".banner") == 0)
+
+
+def test_gateway_that_falls_behind_is_called_late(api, browser):
+    def get_source_state(watermark):
+        api.post_readings([], source="slow", watermark=watermark)
+        sources = api.get_json("/v1/status")["sources"]
+        return next((x["state"] for x in sources if x["name"] == "slow"), None)
+
+    wait_until(lambda: get_source_state(time.time_ns()) == "current")
+    start_time = time.time_ns()
+
+    def is_called_late():
+        state = get_source_state(start_time + (time.time_ns() - start_time) // 10)
+        banner = browser.get_text(".banner")
+        return state == "expired" and 'Late data from source "slow"' in banner
+
+    browser.wait_until(is_called_late)
+    api.send_request("DELETE", "/v1/sources/slow")

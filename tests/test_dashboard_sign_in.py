@@ -38,6 +38,7 @@ def test_unusable_token_leads_back_to_the_form(cluster, browser):
     browser.find_element(".map.committed")
     browser.reload_page()
     browser.click_control("Sign out")
+    browser.wait_for_text(".token-form", "from this tab only")
     browser.reload_page()
     browser.find_element(TOKEN_FIELD)
 

@@ -6,6 +6,7 @@ import io
 import pytest
 
 from api_contract import ApiClient
+from browser import PAGE_SIZE
 from dashboard_support import HOSTILE_NAME, RENAMED_LINE_PLANT, select_card
 from local_cluster import REPOSITORY
 from pausable_proxy import start_proxy
@@ -20,6 +21,14 @@ const field = document.activeElement;
 const message = document.getElementById(field.getAttribute("aria-describedby"));
 const { top, bottom } = message?.getBoundingClientRect() ?? {};
 return top >= 0 && bottom <= innerHeight + 1 ? [field.name, message.textContent] : null;
+"""
+IS_IN_VIEW_SCRIPT = """
+const { top, bottom } = document.querySelector(arguments[0]).getBoundingClientRect();
+return top >= 0 && bottom <= innerHeight;
+"""
+LIST_LINK_LINE_COUNTS_SCRIPT = """
+const links = document.querySelectorAll("[aria-label=Areas] td a");
+return [...links].map((link) => link.getClientRects().length);
 """
 # The body in `slow` reaches `random` after 1 h, and leaves within another hour
 # with a probability of about 10%.
@@ -108,6 +117,10 @@ def test_result_states_the_target_and_the_interval_of_its_chance(browser):
     browser.click_control("Export CSV")
     rows = read_export(browser, "*.csv")
     assert rows[0]["period"] == "total" and "partial" not in rows[0]
+    assert rows[0]["question"] == (
+        f"{HOSTILE_NAME}, stop for 5m; target job_count at least 1500; "
+        "horizon 10m; replications 10"
+    )
 
 
 def test_uncertain_departure_is_shown_with_its_probability(start_cluster, browser):
@@ -245,3 +258,25 @@ def test_form_asks_each_planning_question(example_cluster, browser, question):
     assert scenario["request"]["name"] == question
     assert len(scenario["request"]["changes"]) == len(QUESTIONS[question])
     assert ("leaves within" in answers) == (question == "model mix")
+
+
+def test_search_finds_the_titles_that_the_list_shows(api, browser):
+    changes = [{"type": "station", "stop_for": "7s", "after": "2s"}]
+    titles = {"each station, stop for 7s, after 2s": changes, "9s without changes": []}
+    for title, changes in titles.items():
+        scenario = run_scenario(api, horizon="9s", changes=changes)
+        browser.enter_text("[name=scenario-search]", title)
+        browser.wait_for_text(f"td a[href*='{scenario['id']}']", title)
+
+
+def test_result_is_in_view_on_a_phone_and_names_are_whole(example_cluster, browser):
+    browser.set_page_size(390, 700)
+    try:
+        browser.open_page(example_cluster.url + "/#what-if")
+        browser.enter_text(TARGET_FIELD, "framing")
+        enter_fields(browser, horizon="2h", replications="2", value="30m\n")
+        browser.wait_for_text(STATUS, "done")
+        assert browser.run_script(IS_IN_VIEW_SCRIPT, f"{RESULT} .tiles")
+        assert set(browser.run_script(LIST_LINK_LINE_COUNTS_SCRIPT)) == {1}
+    finally:
+        browser.set_page_size(*PAGE_SIZE)

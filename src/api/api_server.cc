@@ -28,6 +28,8 @@ struct Attachment {
     add_status_routes(context);
     add_object_routes(context);
     add_summary_routes(context);
+    add_map_routes(context);
+    add_alarm_routes(context);
     add_export_routes(context);
     add_snapshot_routes(context);
     add_catalog_routes(context);

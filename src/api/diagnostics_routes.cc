@@ -110,37 +110,9 @@ json reduce_diagnostics(const PlantAnswer& answer) {
   return body;
 }
 
-std::string collect_alarms(const PlantVersion& plant, const Snapshot& snapshot,
-                           std::string_view /*argument*/) {
-  json alarms = json::array();
-  for (const ObjectState& state : snapshot.objects) {
-    for (json& alarm : plant.list_alarms(state.bytes)) {
-      alarm["object"] = plant.get_definition().objects[state.object].name;
-      alarms.push_back(std::move(alarm));
-    }
-  }
-  return serialize_json(alarms);
-}
-
-json reduce_alarms(const PlantAnswer& answer) {
-  std::vector<json> alarms;
-  for (const std::string& result : answer.results) {
-    for (json& alarm : json::parse(result)) alarms.push_back(std::move(alarm));
-  }
-  // The text of these times sorts as they do.
-  std::stable_sort(alarms.begin(), alarms.end(),
-                   [](const json& left, const json& right) {
-                     return left["since"] > right["since"];
-                   });
-  const std::size_t alarm_count = alarms.size();
-  alarms.resize(std::min(alarm_count, kMaxEntryCount));
-  return {{"alarms", alarms}, {"alarm_count", alarm_count}};
-}
-
 }  // namespace
 
 void add_diagnostics_routes(ApiContext& context) {
-  add_reduction_route(context, "alarms", collect_alarms, reduce_alarms);
   add_reduction_route(context, "diagnostics", diagnose_snapshot,
                       reduce_diagnostics);
 }

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "api/object_json.h"
 #include "api/request_parsing.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
 #include "cluster/version_history.h"
-#include "plant/tracking/sensors.h"
 
 namespace twinwarp {
 namespace {
@@ -20,41 +20,6 @@ constexpr Duration kHistoryWindow = 2 * kMinute;
 constexpr Duration kMaxHistoryLength = 8 * kHour;
 constexpr std::uint64_t kDefaultChangeCount = 1000;
 constexpr std::uint64_t kMaxChangeCount = 10'000;
-
-json convert_value(const Value& value) {
-  switch (value.get_type()) {
-    case Value::Type::kNumber:
-      return value.get_number();
-    case Value::Type::kBoolean:
-      return value.get_number() != 0;
-    case Value::Type::kString:
-      return value.get_string();
-    case Value::Type::kBadQuality:
-      break;
-  }
-  return nullptr;
-}
-
-// `last_readings` is as in LpState, and may include other objects' sensors.
-std::string describe_object(const PlantVersion& version, ObjectIndex object,
-                            std::string_view state,
-                            const std::vector<Reading>& last_readings) {
-  const plant::PlantDefinition& plant = version.get_definition();
-  json description = version.describe_state(object, state);
-  json& sensors = description["sensors"] = json::object();
-  for (const Reading& reading : last_readings) {
-    if (plant::get_sensor_object(plant, reading.sensor) != object) continue;
-    json& sensor = sensors[plant::get_sensor_name(plant, reading.sensor)];
-    if (sensor.is_null()) {
-      sensor = {{"time", format_time(reading.time)},
-                {"value", convert_value(reading.value)}};
-    }
-    if (reading.value.get_type() == Value::Type::kBadQuality) {
-      sensor["bad_quality_at"] = format_time(reading.time);
-    }
-  }
-  return serialize_json(description);
-}
 
 const std::string& get_state(const Snapshot& snapshot, ObjectIndex object) {
   return std::partition_point(
@@ -89,9 +54,9 @@ absl::Status get_object(ApiContext& context, HttpRequest& request,
             send_object(responder,
                         {estimate.time,
                          estimate.commit_point,
-                         {describe_object(
+                         {serialize_json(describe_object(
                              context.service.get_model().get_plant(), object,
-                             estimate.state, estimate.last_readings)}});
+                             estimate.state, estimate.last_readings))}});
           }));
   return absl::OkStatus();
 }
@@ -241,16 +206,17 @@ void add_object_routes(ApiContext& context) {
                            std::string_view argument) {
         const auto object = decode_record<ObjectIndex>(argument);
         const LpState lp = restore_lp(segment, time);
-        return describe_object(get_plant_version(context, segment.version),
-                               object, get_state(lp.snapshot, object),
-                               lp.last_readings);
+        return serialize_json(
+            describe_object(get_plant_version(context, segment.version), object,
+                            get_state(lp.snapshot, object), lp.last_readings));
       });
   // A forecast has no readings.
   context.snapshot_functions["object"] = [](const PlantVersion& plant,
                                             const Snapshot& snapshot,
                                             std::string_view argument) {
     const auto object = decode_record<ObjectIndex>(argument);
-    return describe_object(plant, object, get_state(snapshot, object), {});
+    return serialize_json(
+        describe_object(plant, object, get_state(snapshot, object), {}));
   };
   context.service.register_history_function(
       "object_changes",

@@ -4,6 +4,9 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
+#include "api/part_exit.h"
 #include "api/request_parsing.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
@@ -40,6 +43,18 @@ std::string locate_part(const PlantVersion& plant, const Snapshot& snapshot,
          serialize_json(plant.describe_part(*location));
 }
 
+// Returns the greatest ID in `snapshot` that equals `id` except for case.
+std::string find_part_spelling(const PlantVersion& plant,
+                               const Snapshot& snapshot, std::string_view id) {
+  const std::string expected(id);
+  std::string spelling;
+  for (const plant::PartLocation& part : plant.list_parts(snapshot)) {
+    if (absl::EqualsIgnoreCase(part.id, expected))
+      spelling = std::max(spelling, part.id);
+  }
+  return spelling;
+}
+
 // Returns the number of parts that have left the object in `argument`.
 std::string count_departures(const PlantVersion& plant,
                              const Snapshot& snapshot,
@@ -64,14 +79,16 @@ std::string look_up_departure(const PlantVersion& plant,
 class PartTracer : public std::enable_shared_from_this<PartTracer> {
  public:
   PartTracer(ApiContext& context, Responder responder, std::string id,
-             std::uint64_t limit)
+             TimeSelection selection, std::uint64_t limit, bool ignores_case)
       : context_(context),
         responder_(std::move(responder)),
         id_(std::move(id)),
+        selection_(selection),
+        ignores_case_(ignores_case),
         limit_(limit) {}
 
-  void start_trace(const TimeSelection& selection) {
-    query_location(selection, {}, &PartTracer::handle_first_location);
+  void start_trace() {
+    query_location(selection_, {}, &PartTracer::handle_first_location);
   }
 
  private:
@@ -86,9 +103,7 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
                  next](const absl::StatusOr<PlantAnswer>& answer) {
                   if (!answer.ok()) return self->handle_error(answer.status());
                   // At most one result is not empty.
-                  ((*self).*next)(*answer,
-                                  *std::max_element(answer->results.begin(),
-                                                    answer->results.end()));
+                  ((*self).*next)(*answer, std::ranges::max(answer->results));
                 });
   }
 
@@ -119,16 +134,36 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     // A forecast keeps no directory.
     const Time commit_point = std::max(
         *answer.commit_point, context_.service.get_statistics().commit_point);
-    query_location({.time = std::min(time_, commit_point)}, {},
-                   &PartTracer::handle_committed_location);
+    query_plant(context_, {.time = std::min(time_, commit_point)},
+                {kExitPendingFunction, id_},
+                responder_.on_result<PlantAnswer>(std::bind_front(
+                    &PartTracer::handle_committed_state, shared_from_this(),
+                    Interval{*answer.commit_point, time_})));
   }
 
-  void handle_committed_location(const PlantAnswer& answer,
-                                 std::string location) {
+  // The part is absent at the end of the interval `forecast`.
+  void handle_committed_state(Interval forecast, const PlantAnswer& answer) {
     time_ = absent_time_ = answer.time;
-    if (location.empty()) return find_absent_part();
-    body_["last_seen"] = format_time(time_);
-    append_location(answer, std::move(location));
+    if (!is_exit_pending(answer)) return find_absent_part();
+    predict_exit(context_, id_, forecast,
+                 responder_.on_result<std::optional<Time>>(
+                     std::bind_front(&PartTracer::handle_predicted_exit,
+                                     shared_from_this(), forecast.from)));
+  }
+
+  void handle_predicted_exit(Time fork_time, std::optional<Time> time) {
+    if (!time) return send_not_found();
+    body_["last_seen"] = format_time(*time);
+    body_["exit_predicted"] = true;
+    context_.query_forecast(
+        *time, {"part", id_},
+        responder_.on_result<PlantAnswer>(
+            [self = shared_from_this(), fork_time](const PlantAnswer& answer) {
+              if (answer.commit_point != fork_time) {
+                return self->handle_error(create_forecast_replaced_error());
+              }
+              self->append_location(answer, std::ranges::max(answer.results));
+            }));
   }
 
   void find_absent_part() {
@@ -180,7 +215,7 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     const pb::Genesis& genesis = context_.service.get_genesis();
     const std::vector<Time> times = list_switch_times(genesis, kMinTime, time_);
     if (genesis.model_version() > 1 || times.empty()) {
-      return responder_.send_error(absl::NotFoundError(
+      return handle_unknown_id(absl::NotFoundError(
           fmt::format("part={} has not been in the plant through time={}",
                       quote_text(id_), format_time(time_))));
     }
@@ -268,15 +303,39 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   }
 
   void send_not_found() {
-    responder_.send_error(absl::NotFoundError(fmt::format(
+    handle_unknown_id(absl::NotFoundError(fmt::format(
         "part={} is not in the plant at time={}, and was not found at sampled "
         "times back to {}; set at to a time when it was present",
         quote_text(id_), format_time(time_), format_time(absent_time_))));
   }
 
+  // Traces another spelling of the ID, or else sends `error`. Departures are
+  // found only by the exact ID, so upper case is tried for a part that has
+  // left.
+  void handle_unknown_id(const absl::Status& error) {
+    if (!ignores_case_) return responder_.send_error(error);
+    const Time commit_point = context_.service.get_statistics().commit_point;
+    query_plant(
+        context_,
+        {.time = std::min(selection_.time.value_or(kMaxTime), commit_point)},
+        {"part_spelling", id_},
+        responder_.on_result<PlantAnswer>(
+            [self = shared_from_this(), error](const PlantAnswer& answer) {
+              std::string id = std::ranges::max(answer.results);
+              if (id.empty()) id = absl::AsciiStrToUpper(self->id_);
+              if (id == self->id_) return self->responder_.send_error(error);
+              std::make_shared<PartTracer>(self->context_, self->responder_,
+                                           std::move(id), self->selection_,
+                                           self->limit_, /*ignores_case=*/false)
+                  ->start_trace();
+            }));
+  }
+
   ApiContext& context_;
   const Responder responder_;
   const std::string id_;
+  const TimeSelection selection_;
+  const bool ignores_case_;
   plant::PartId part_id_;
   bool has_departures_ = false;
   std::uint64_t limit_;
@@ -297,9 +356,15 @@ absl::Status get_part(ApiContext& context, HttpRequest& request,
   TWINWARP_ASSIGN_OR_RETURN(
       const auto limit,
       parse_integer_parameter(request, "limit", 1, kMaxLocationCount));
+  const auto ignore_case = request.find_query("ignore_case").value_or("false");
+  if (ignore_case != "true" && ignore_case != "false") {
+    return absl::InvalidArgumentError(fmt::format(
+        "ignore_case={} must be true or false", quote_text(ignore_case)));
+  }
   std::make_shared<PartTracer>(context, responder, request.path_parameter,
-                               limit.value_or(kDefaultLocationCount))
-      ->start_trace(selection);
+                               selection, limit.value_or(kDefaultLocationCount),
+                               ignore_case == "true")
+      ->start_trace();
   return absl::OkStatus();
 }
 
@@ -309,11 +374,14 @@ void add_part_routes(ApiContext& context) {
   register_snapshot_function(context, "part", locate_part);
   register_snapshot_function(context, "departures", count_departures);
   register_snapshot_function(context, "departure", look_up_departure);
-  context.router.add_route({.method = "GET",
-                            .pattern = "/v1/parts/{id}",
-                            .role = Role::kRead,
-                            .query_parameters = {"at", "consistency", "limit"},
-                            .handler = bind_context(context, get_part)});
+  register_snapshot_function(context, "part_spelling", find_part_spelling);
+  register_exit_function(context);
+  context.router.add_route(
+      {.method = "GET",
+       .pattern = "/v1/parts/{id}",
+       .role = Role::kRead,
+       .query_parameters = {"at", "consistency", "limit", "ignore_case"},
+       .handler = bind_context(context, get_part)});
 }
 
 }  // namespace twinwarp

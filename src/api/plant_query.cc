@@ -14,6 +14,8 @@
 namespace twinwarp {
 namespace {
 
+constexpr Duration kMaxRetentionMargin = kMinute;
+
 void query_committed(ApiContext& context, Time time, PlantQuery query,
                      Callback<PlantAnswer> done) {
   const auto reservation = context.queried_objects.reserve_amount(
@@ -152,7 +154,9 @@ void query_plant(ApiContext& context, const TimeSelection& selection,
 void add_reduction_route(
     ApiContext& context, const std::string& name,
     const SnapshotFunction& function,
-    const std::function<nlohmann::json(const PlantAnswer& answer)>& reduce) {
+    const std::function<nlohmann::json(const PlantAnswer& answer)>& reduce,
+    ReductionParameters parameters) {
+  parameters.names.insert(parameters.names.begin(), {"at", "consistency"});
   register_snapshot_function(context, name, function);
   const auto send_answer = [&context, reduce](const Responder& responder,
                                               PlantAnswer answer) {
@@ -167,16 +171,29 @@ void add_reduction_route(
       {.method = "GET",
        .pattern = "/v1/" + name,
        .role = Role::kRead,
-       .query_parameters = {"at", "consistency"},
-       .handler = [&context, name, send_answer](HttpRequest& request,
-                                                const Responder& responder) {
+       .query_parameters = std::move(parameters.names),
+       .handler = [&context, name, send_answer,
+                   parse_argument = std::move(parameters.parse_argument)](
+                      HttpRequest& request, const Responder& responder) {
          TWINWARP_ASSIGN_OR_RETURN(const TimeSelection selection,
                                    parse_time_selection(request));
-         query_plant(context, selection, {.function = name},
+         TWINWARP_ASSIGN_OR_RETURN(std::string argument,
+                                   parse_argument(request));
+         query_plant(context, selection, {name, std::move(argument)},
                      responder.on_result<PlantAnswer>(
                          std::bind_front(send_answer, responder)));
          return absl::OkStatus();
        }});
+}
+
+Time get_history_start(const ApiContext& context) {
+  const pb::Genesis& genesis = context.service.get_genesis();
+  const Duration retention = genesis.settings().retention();
+  const Time start_time = genesis.start_time();
+  const Time commit_point = context.service.get_statistics().commit_point;
+  if (retention == 0 || commit_point < start_time) return start_time;
+  return std::max(start_time, commit_point - retention +
+                                  std::min(retention / 4, kMaxRetentionMargin));
 }
 
 absl::Status confirm_interval(ApiContext& context, const HttpRequest& request,
@@ -191,16 +208,38 @@ absl::Status confirm_interval(ApiContext& context, const HttpRequest& request,
         "from={} is after to={}", format_time(*from), format_time(*to)));
   }
   const Time start_time = context.service.get_genesis().start_time();
-  confirm_time(context, to, "to", responder.on_result<Time>([=](Time end_time) {
-    if (from > end_time) {
-      return responder.send_error(absl::FailedPreconditionError(
-          fmt::format("from={} is after commit_point={}", format_time(*from),
-                      format_time(end_time))));
-    }
-    const Time begin_time = from.value_or(end_time - default_length);
-    on_success({std::max(begin_time, start_time), end_time});
-  }));
+  confirm_time(context, to, "to",
+               responder.on_result<Time>([=, &context](Time end_time) {
+                 if (from > end_time) {
+                   return responder.send_error(absl::FailedPreconditionError(
+                       fmt::format("from={} is after commit_point={}",
+                                   format_time(*from), format_time(end_time))));
+                 }
+                 const Time default_from =
+                     default_length == kMaxTime
+                         ? start_time
+                         : std::clamp(get_history_start(context),
+                                      end_time - default_length, end_time);
+                 on_success({std::max(from.value_or(default_from), start_time),
+                             end_time});
+               }));
   return absl::OkStatus();
+}
+
+absl::StatusOr<bool> parse_full_detail(const HttpRequest& request) {
+  const auto detail = request.find_query("detail");
+  if (!detail || *detail == "full") return detail.has_value();
+  return absl::InvalidArgumentError(
+      fmt::format(R"(detail={} must be "full")", quote_text(*detail)));
+}
+
+absl::StatusOr<std::optional<plant::AreaIndex>> parse_area(
+    const ApiContext& context, const HttpRequest& request) {
+  const auto name = request.find_query("area");
+  if (!name) return std::nullopt;
+  if (const auto area = context.plant.find_area(*name)) return area;
+  return absl::InvalidArgumentError(
+      fmt::format("area={} is not an area of the plant", quote_text(*name)));
 }
 
 absl::StatusOr<ObjectIndex> resolve_object(const ApiContext& context,

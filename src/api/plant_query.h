@@ -75,12 +75,25 @@ void confirm_time(ApiContext& context, std::optional<Time> time,
 void query_plant(ApiContext& context, const TimeSelection& selection,
                  PlantQuery query, Callback<PlantAnswer> done);
 
+// The further query parameters of a reduction route.
+struct ReductionParameters {
+  std::vector<std::string> names;
+  // Returns the argument of the route's function.
+  std::function<absl::StatusOr<std::string>(const HttpRequest& request)>
+      parse_argument = [](const HttpRequest&) { return std::string(); };
+};
+
 // Adds GET /v1/NAME, which evaluates `function` on all LPs and answers with
 // describe_consistency and the fields that `reduce` returns on a worker thread.
 void add_reduction_route(
     ApiContext& context, const std::string& name,
     const SnapshotFunction& function,
-    const std::function<nlohmann::json(const PlantAnswer& answer)>& reduce);
+    const std::function<nlohmann::json(const PlantAnswer& answer)>& reduce,
+    ReductionParameters parameters = {});
+
+// Returns the start of the retained history, with a margin in which a query can
+// complete before retention passes that time.
+Time get_history_start(const ApiContext& context);
 
 // The query parameters "from" and "to": the committed interval (from, to].
 struct Interval {
@@ -88,12 +101,20 @@ struct Interval {
   Time to = 0;
 };
 
-// `to` defaults to the commit point, and `from` to `default_length` before it.
+// `to` defaults to the commit point, and `from` to `default_length` before it
+// or else to get_history_start; kMaxTime selects all time, retained or not.
 // `from` is raised to the start time. Errors are sent to `responder`.
 absl::Status confirm_interval(ApiContext& context, const HttpRequest& request,
                               Duration default_length,
                               const Responder& responder,
                               std::function<void(Interval)> on_success);
+
+// Returns whether the query has "detail=full".
+absl::StatusOr<bool> parse_full_detail(const HttpRequest& request);
+
+// Parses the query parameter "area".
+absl::StatusOr<std::optional<plant::AreaIndex>> parse_area(
+    const ApiContext& context, const HttpRequest& request);
 
 // Fails with kNotFound.
 absl::StatusOr<ObjectIndex> resolve_object(const ApiContext& context,

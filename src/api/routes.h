@@ -6,6 +6,7 @@
 // Each function is defined in the file named after its routes.
 namespace twinwarp {
 
+void add_alarm_routes(ApiContext& context);
 void add_catalog_routes(ApiContext& context);
 void add_diagnostics_routes(ApiContext& context);
 void add_export_routes(ApiContext& context);
@@ -13,6 +14,7 @@ void add_export_routes(ApiContext& context);
 void add_influx_routes(ApiContext& context, const TagMap& tag_map);
 void add_ingest_routes(ApiContext& context);
 void add_kpi_routes(ApiContext& context);
+void add_map_routes(ApiContext& context);
 void add_object_routes(ApiContext& context);
 void add_part_routes(ApiContext& context);
 void add_refusal_routes(ApiContext& context);

@@ -88,20 +88,29 @@ std::string format_scenario_csv(const plant::PlantDefinition& plant,
       format_text_cell(request.name().empty() ? request.id() : request.name());
 
   std::string csv(kHeader);
-  std::string suffix = "\r\n";
+  std::string partial_cells;
   if (is_result_partial(record)) {
     csv += kPartialColumns;
-    suffix = fmt::format(",true,{},{}\r\n", result.scenario_runs_size(),
-                         request.replication_count());
+    partial_cells = fmt::format(",true,{},{}", result.scenario_runs_size(),
+                                request.replication_count());
   }
-  csv += "\r\n";
+  // The question can be long, so only the totals of the plant repeat it. A
+  // record of format version 2 or earlier has none.
+  const auto format_suffix = [&](const std::string& cells,
+                                 const std::string& question) {
+    return cells + (request.question().empty() ? "" : "," + question) + "\r\n";
+  };
+  csv += format_suffix("", "question");
+  const std::string suffix = format_suffix(partial_cells, "");
+  const std::string plant_suffix =
+      format_suffix(partial_cells, format_text_cell(request.question()));
   for (int scope = 0; scope <= area_series.areas_size(); ++scope) {
     const std::string area =
         scope == 0 ? "" : format_text_cell(plant.areas[scope - 1]);
     append_rows(plant, result.totals(), scope,
                 fmt::format("{},{},total,{},{},", name, area, times.front(),
                             times.back()),
-                suffix, csv);
+                scope == 0 ? plant_suffix : suffix, csv);
     const pb::KpiTable& series =
         scope == 0 ? result.plant_series() : area_series.areas(scope - 1);
     for (std::size_t row = 0; row + 1 < times.size(); ++row) {

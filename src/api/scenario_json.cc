@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "api/request_parsing.h"
+#include "api/scenario_text.h"
 #include "plant/model/names.h"
 #include "scenario/request.h"
 
@@ -192,6 +193,7 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
     request.set_fork_time(time);
   }
   TWINWARP_RETURN_IF_ERROR(validate_request(plant, request));
+  request.set_question(format_question(request));
   return request;
 }
 

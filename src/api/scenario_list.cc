@@ -8,6 +8,7 @@
 #include "absl/strings/match.h"
 #include "api/request_parsing.h"
 #include "api/scenario_json.h"
+#include "api/scenario_text.h"
 
 namespace twinwarp {
 namespace {
@@ -45,10 +46,12 @@ struct ScenarioSearch : std::enable_shared_from_this<ScenarioSearch> {
         }));
   }
 
-  bool matches_request(const pb::ScenarioRequest& request) const {
+  bool matches_request(const pb::ScenarioRequest& request,
+                       const std::string& title) const {
     return std::ranges::any_of(
         std::initializer_list<std::string_view>{
-            request.id(), request.name(), request.planner(), request.changes()},
+            request.id(), title, request.question(), request.planner(),
+            request.changes()},
         [this](std::string_view field) {
           return absl::StrContains(absl::AsciiStrToLower(std::string(field)),
                                    lowercase_text);
@@ -59,9 +62,11 @@ struct ScenarioSearch : std::enable_shared_from_this<ScenarioSearch> {
   std::optional<HttpResponse> add_page(const pb::ScenarioRecords& page) {
     for (const pb::ScenarioRecord& record : page.records()) {
       before_id = record.request().id();
-      if (!matches_request(record.request())) continue;
+      json text = describe_request_text(record.request());
+      if (!matches_request(record.request(), text["title"].get<std::string>()))
+        continue;
       if (matches.size() == limit) return create_response(true);
-      matches.push_back(describe_scenario(record));
+      matches.emplace_back(describe_scenario(record))["text"] = std::move(text);
     }
     if (std::cmp_less(page.records_size(), get_page_length())) {
       return create_response(false);

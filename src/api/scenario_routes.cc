@@ -8,6 +8,7 @@
 #include "api/scenario_json.h"
 #include "api/scenario_list.h"
 #include "api/scenario_result_json.h"
+#include "api/scenario_text.h"
 #include "scenario/request.h"
 
 namespace twinwarp {
@@ -20,15 +21,6 @@ struct ScenarioApi {
   ApiContext& context;
   ScenarioService& scenarios;
 };
-
-absl::StatusOr<OptionalArea> parse_area(const ScenarioApi& api,
-                                        const HttpRequest& request) {
-  const auto name = request.find_query("area");
-  if (!name) return OptionalArea();
-  if (const OptionalArea area = api.context.plant.find_area(*name)) return area;
-  return absl::InvalidArgumentError(
-      fmt::format("area={} is not an area of the plant", quote_text(*name)));
-}
 
 pb::ScenarioRead::Detail get_detail(OptionalArea area) {
   return area ? pb::ScenarioRead::AREA_SERIES : pb::ScenarioRead::RESULT;
@@ -58,14 +50,18 @@ Callback<pb::ScenarioRecord> render_record(const ScenarioApi& api,
 
 Callback<pb::ScenarioRecord> render_scenario(const ScenarioApi& api,
                                              const Responder& responder,
-                                             OptionalArea area) {
-  return render_record(
-      api, responder,
-      [&plant = api.context.plant, area](const pb::ScenarioRecord& record) {
-        json body = describe_scenario(record);
-        body["result"] = describe_result(plant, record, area);
-        return create_json_response(body);
-      });
+                                             OptionalArea area,
+                                             bool has_full_detail = false) {
+  return render_record(api, responder,
+                       [&plant = api.context.plant, area,
+                        has_full_detail](const pb::ScenarioRecord& record) {
+                         json body = describe_scenario(record);
+                         if (has_full_detail)
+                           body["text"] =
+                               describe_request_text(record.request());
+                         body["result"] = describe_result(plant, record, area);
+                         return create_json_response(body);
+                       });
 }
 
 void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
@@ -109,9 +105,13 @@ absl::Status list_scenarios(const ScenarioApi& api, HttpRequest& request,
 absl::Status get_scenario(const ScenarioApi& api, HttpRequest& request,
                           const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(const std::string id, parse_id(request));
-  TWINWARP_ASSIGN_OR_RETURN(const OptionalArea area, parse_area(api, request));
-  api.scenarios.read_scenario(id, get_detail(area),
-                              render_scenario(api, responder, area));
+  TWINWARP_ASSIGN_OR_RETURN(const OptionalArea area,
+                            parse_area(api.context, request));
+  TWINWARP_ASSIGN_OR_RETURN(const bool has_full_detail,
+                            parse_full_detail(request));
+  api.scenarios.read_scenario(
+      id, get_detail(area),
+      render_scenario(api, responder, area, has_full_detail));
   return absl::OkStatus();
 }
 
@@ -148,7 +148,8 @@ absl::Status get_scenario_csv(const ScenarioApi& api, HttpRequest& request,
 
 absl::Status get_forecast(const ScenarioApi& api, HttpRequest& request,
                           const Responder& responder) {
-  TWINWARP_ASSIGN_OR_RETURN(const OptionalArea area, parse_area(api, request));
+  TWINWARP_ASSIGN_OR_RETURN(const OptionalArea area,
+                            parse_area(api.context, request));
   const auto render_forecast = [&plant = api.context.plant, area,
                                 now = api.context.clock.get_wall_time()](
                                    const pb::ScenarioRecord& record) {
@@ -221,7 +222,8 @@ void add_scenario_routes(ApiContext& context, ScenarioService& scenarios) {
   add_route("POST", "/v1/scenarios", Role::kPlan, {}, post_scenario);
   add_route("GET", "/v1/scenarios", Role::kRead, {"limit", "before", "search"},
             list_scenarios);
-  add_route("GET", "/v1/scenarios/{id}", Role::kRead, {"area"}, get_scenario);
+  add_route("GET", "/v1/scenarios/{id}", Role::kRead, {"area", "detail"},
+            get_scenario);
   add_route("DELETE", "/v1/scenarios/{id}", Role::kPlan, {}, delete_scenario);
   add_route("GET", "/v1/scenarios/{id}/csv", Role::kRead, {}, get_scenario_csv);
   add_route("GET", "/v1/forecast", Role::kRead, {"area"}, get_forecast);

@@ -123,6 +123,7 @@ json describe_twin(const ApiContext& context, const pb::ClusterStatus& status) {
   return {{"node", context.service.get_node_index()},
           {"cluster_id", format_digest(genesis.cluster_id())},
           {"start_time", format_time(genesis.start_time())},
+          {"history_start", format_time(get_history_start(context))},
           {"seed", genesis.seed()},
           {"model_version", get_newest_model_version(genesis)},
           {"versions", describe_versions(genesis)},

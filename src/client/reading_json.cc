@@ -111,7 +111,9 @@ absl::StatusOr<std::uint32_t> parse_sequence_json(
   return static_cast<std::uint32_t>(sequence);
 }
 
-absl::StatusOr<NamedReading> parse_reading_json(
+namespace {
+
+absl::StatusOr<NamedReading> parse_reading_fields(
     simdjson::dom::element element) {
   simdjson::dom::object fields;
   if (element.get(fields) != simdjson::SUCCESS) {
@@ -155,6 +157,21 @@ absl::StatusOr<NamedReading> parse_reading_json(
   const char* const missing_field = has_time ? "value" : "time";
   return absl::InvalidArgumentError(fmt::format(
       "field \"{}\" is missing", has_sensor ? missing_field : "sensor"));
+}
+
+}  // namespace
+
+absl::StatusOr<NamedReading> parse_reading_json(
+    simdjson::dom::element element) {
+  absl::StatusOr<NamedReading> reading = parse_reading_fields(element);
+  simdjson::dom::element sensor;
+  if (!reading.ok() && element["sensor"].get(sensor) == simdjson::SUCCESS &&
+      sensor.is_string()) {
+    reading = absl::InvalidArgumentError(
+        fmt::format("sensor {}: {}", describe_element(sensor),
+                    std::string(reading.status().message())));
+  }
+  return reading;
 }
 
 void append_json_string(std::string& output, std::string_view text) {

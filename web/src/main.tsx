@@ -1,7 +1,7 @@
 import { render, type VNode } from "preact";
-import { useMemo } from "preact/hooks";
 import { ClusterView } from "./cluster/cluster_view";
 import { HealthBanner, HealthLine } from "./cluster/health";
+import { useSourceStates } from "./cluster/source_states";
 import { useStatusSamples } from "./cluster/status_samples";
 import { Button } from "./common/controls";
 import { PageLink } from "./common/links";
@@ -10,13 +10,12 @@ import { ResourceNotice } from "./common/resource_card";
 import { encodePath } from "./data/api";
 import { sessionStore, signOut } from "./data/session";
 import { useStore } from "./data/store";
-import type { Layout, PartAnswer } from "./data/types";
-import { useResource, useStatus } from "./data/use_resource";
-import { NameIndex } from "./plant/names";
-import { createGeometry } from "./plant/plant_geometry";
+import type { PartAnswer } from "./data/types";
+import { useStatus } from "./data/use_resource";
 import { PlantView } from "./plant/plant_view";
 import { SearchForm } from "./plant/search_form";
 import { useInstant, useTimeSelection } from "./plant/time_selection";
+import { usePlant } from "./plant/use_plant";
 import { SignInForm } from "./sign_in_form";
 import { WhatIfView } from "./what_if/what_if_view";
 import "./styles/base.css";
@@ -24,40 +23,40 @@ import "./styles/components.css";
 import "./styles/views.css";
 
 const BODY_POLL_INTERVAL_MS = 1000;
+const MAX_LOCATION_COUNT = 2000;
 
 function Dashboard({ isSignedIn }: { isSignedIn: boolean }): VNode {
   const { view, kind, name = "" } = useLocation();
-  const status = useStatus();
-  const samples = useStatusSamples(status.data);
-  const layout = useResource<Layout>("v1/layout");
-  const plant = useMemo(() => {
-    const geometry = layout.data && createGeometry(layout.data);
-    return geometry && { geometry, names: new NameIndex(geometry) };
-  }, [layout.data]);
+  const polledStatus = useStatus();
+  const samples = useStatusSamples(polledStatus.data);
+  const status = { ...polledStatus, data: useSourceStates(polledStatus.data) };
   const selection = useTimeSelection(status.data);
+  const { plant, map } = usePlant(selection, status.data !== undefined);
   // The search field reports an unknown ID, and the plant view shows the body.
   const body = useInstant<PartAnswer>(
     status.data && kind === "body" ? encodePath`v1/parts/${name}` : undefined,
     selection,
     BODY_POLL_INTERVAL_MS,
+    { limit: String(MAX_LOCATION_COUNT), ignore_case: "true" },
   );
 
   const renderView = (): VNode => {
     if (view === "cluster") {
       return <ClusterView status={status} samples={samples} />;
     }
-    if (!plant || !status.data) {
+    if (!plant.data || !status.data) {
       return (
         <main>
-          <ResourceNotice resource={plant ? status : layout} />
+          <ResourceNotice resource={plant.data ? status : plant} />
         </main>
       );
     }
     return view === "what-if" ? (
-      <WhatIfView {...plant} />
+      <WhatIfView {...plant.data} />
     ) : (
       <PlantView
-        geometry={plant.geometry}
+        geometry={plant.data.geometry}
+        map={map}
         status={status.data}
         selection={selection}
         body={body}
@@ -76,9 +75,9 @@ function Dashboard({ isSignedIn }: { isSignedIn: boolean }): VNode {
             </PageLink>
           ))}
         </nav>
-        {plant && (
+        {plant.data && (
           <SearchForm
-            names={plant.names}
+            names={plant.data.names}
             unknownId={body.error?.status === 404 ? name : undefined}
           />
         )}

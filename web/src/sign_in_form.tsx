@@ -24,6 +24,11 @@ export function SignInForm({ reason }: { reason: string }): VNode {
           onChange={setText}
         />
         <Button type="submit">Sign in</Button>
+        <p class="note">
+          Signing out removes the token from this tab only. Other tabs, also
+          those of other nodes, stay signed in until you close them or an
+          administrator revokes the token.
+        </p>
       </form>
     </Card>
   );

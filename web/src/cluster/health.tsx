@@ -6,8 +6,11 @@ import type { ClusterStatus } from "../data/types";
 import type { Resource } from "../data/use_resource";
 
 const MAX_NODE_LINK_COUNT = 4;
+const CONTROL_QUORUM = 3;
 const SOURCE_PROBLEMS = {
-  expired: "No data from",
+  silent: "No data from",
+  late: "Late data from",
+  expired: "Late or no data from",
   behind: "Delayed data from",
   wrong_clock: "Wrong clock at",
 };
@@ -73,6 +76,14 @@ function listProblems(status: ClusterStatus): string[] {
     );
   } else if (!status.confirmed) {
     problems.unshift("No coordinator answers, so nothing is being committed.");
+  }
+  const voters = status.voters.filter(
+    (node) => !status.absent_nodes.includes(node),
+  );
+  if (status.confirmed && voters.length === CONTROL_QUORUM) {
+    problems.unshift(
+      `The cluster stops if one more of ${formatNodes(voters)} fails.`,
+    );
   }
   if (status.absent_nodes.length > 0) {
     problems.unshift(`Absent: ${formatNodes(status.absent_nodes)}.`);

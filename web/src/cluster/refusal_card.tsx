@@ -18,7 +18,9 @@ function useRefusals(limit: number, source?: string): Resource<Refusals> {
   );
 }
 
-function describeEmptyList({ missing_nodes }: Refusals): string {
+function describeEmptyList({ counts, missing_nodes }: Refusals): string {
+  if (Object.keys(counts).length > 0)
+    return "No longer kept: newer refusals have displaced them.";
   return missing_nodes.length > 0 ? "None on the nodes that answered" : "None";
 }
 

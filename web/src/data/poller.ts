@@ -48,7 +48,7 @@ export interface PollState<T> {
 /** Fetches the JSON at one path, again after a failure and for each poll. */
 export class Poller<T> {
   readonly store = new Store<PollState<T>>({});
-  private readonly controller = new AbortController();
+  private controller = new AbortController();
   private pollTimer = 0;
   private overdueTimer = 0;
   private lastDurationMs = 0;
@@ -63,15 +63,27 @@ export class Poller<T> {
     const connections = REPORT_PATH.test(this.path)
       ? reportConnection
       : readConnections;
+    const { signal } = this.controller;
     try {
       const data = await (this.options.isHeartbeat
-        ? this.sendTimedRequest(HEARTBEAT_TIMEOUT_MS)
-        : connections.runTask(() => this.sendTimedRequest(READ_TIMEOUT_MS)));
-      if (!this.controller.signal.aborted) this.handleData(data);
+        ? this.sendTimedRequest(signal, HEARTBEAT_TIMEOUT_MS)
+        : connections.runTask(() =>
+            this.sendTimedRequest(signal, READ_TIMEOUT_MS),
+          ));
+      if (!signal.aborted) this.handleData(data);
     } catch (error) {
-      if (this.controller.signal.aborted) return;
+      if (signal.aborted) return;
       this.handleError(convertToApiError(error));
     }
+  }
+
+  /** Fetches a newer answer, and keeps the current one meanwhile. */
+  refreshData(): void {
+    this.stopPolling();
+    this.controller = new AbortController();
+    this.store.setValue({ ...this.store.value, isPolled: true });
+    this.scheduleOverdueMark(DEFAULT_OVERDUE_MS);
+    this.fetchData();
   }
 
   stopPolling(): void {
@@ -80,9 +92,12 @@ export class Poller<T> {
     clearTimeout(this.overdueTimer);
   }
 
-  private async sendTimedRequest(timeoutMs: number): Promise<T> {
+  private async sendTimedRequest(
+    stopSignal: AbortSignal,
+    timeoutMs: number,
+  ): Promise<T> {
     const signal = AbortSignal.any([
-      this.controller.signal,
+      stopSignal,
       AbortSignal.timeout(timeoutMs),
     ]);
     const startTime = performance.now();
@@ -106,9 +121,15 @@ export class Poller<T> {
     const delayMs = Math.max(pollIntervalMs, IDLE_FACTOR * this.costMs);
     const graceMs = getOverdueMs?.(data) ?? DEFAULT_OVERDUE_MS;
     this.schedulePoll(delayMs);
+    this.scheduleOverdueMark(
+      Math.min(delayMs + this.costMs + graceMs, MAX_AGE_MS),
+    );
+  }
+
+  private scheduleOverdueMark(delayMs: number): void {
     this.overdueTimer = setTimeout(
       () => this.store.setValue({ ...this.store.value, isOverdue: true }),
-      Math.min(delayMs + this.costMs + graceMs, MAX_AGE_MS),
+      delayMs,
     );
   }
 

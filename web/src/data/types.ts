@@ -25,7 +25,8 @@ export interface ClusterStatus {
   epoch: number;
   coordinator: number;
   now: string;
-  start_time: string;
+  history_start: string;
+  voters: number[];
   commit_point: string;
   commit_lag_seconds: number;
   holding_commit: string;
@@ -45,6 +46,7 @@ export interface ClusterStatus {
     name: string;
     state: string;
     holding: boolean;
+    watermark: string;
     lag_seconds: number;
   }[];
 }
@@ -69,8 +71,17 @@ export interface Answer {
   commit_point?: string;
 }
 
+export interface InsertedObject {
+  name: string;
+  type: string;
+  area: string;
+  status: string;
+  next: string[];
+}
+
 export interface MapAnswer extends Answer {
   statuses: string;
+  inserted_objects?: InsertedObject[];
 }
 
 export interface PartLocation {
@@ -130,7 +141,9 @@ export interface ObjectHistory {
 }
 
 export interface PartAnswer extends Answer {
+  id: string;
   present: boolean;
+  exit_predicted?: true;
   last_seen?: string;
   departure?: { time: string; object: string; fate: string };
   truncated: boolean;
@@ -161,8 +174,18 @@ export interface Refusals {
   }[];
 }
 
+export interface Alarm {
+  object: string;
+  /** Present if `object` is a robot of a station. */
+  station?: string;
+  sensor: string;
+  since: string;
+  value?: SensorValue | null;
+  unit?: string;
+}
+
 export interface Alarms extends Answer {
-  alarms: { object: string; sensor: string; since: string }[];
+  alarms: Alarm[];
   alarm_count: number;
 }
 
@@ -246,11 +269,9 @@ export interface Scenario {
   progress: number;
   submitted_at: string;
   error?: { message: string };
+  text: { title: string; changes: string[] };
   request: {
-    name?: string;
-    horizon: string;
     replications: number;
-    changes: Change[];
     target?: Target;
   };
   result?: ScenarioResult | null;

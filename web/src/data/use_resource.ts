@@ -1,4 +1,4 @@
-import { useLayoutEffect, useMemo } from "preact/hooks";
+import { useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import type { ApiError } from "./api";
 import { Poller, type PollOptions, type PollState } from "./poller";
 import { Store, useStore } from "./store";
@@ -27,6 +27,8 @@ export interface Resource<T> {
 export interface ResourceOptions<T> extends PollOptions<T> {
   /** The answer describes the commit point, and is stale when that stalls. */
   followsCommit?: boolean;
+  /** The answer is fetched again whenever this changes. */
+  revision?: string;
 }
 
 // What the status says about all other resources.
@@ -34,10 +36,10 @@ const isNodeSilentStore = new Store(false);
 const commitStalledSinceStore = new Store<number | undefined>(undefined);
 const emptyStore = new Store<PollState<never>>({});
 
-/** `options` may change only together with `path`. */
+/** Except for `revision`, `options` may change only together with `path`. */
 function usePoller<T>(
   path: string | undefined,
-  options: PollOptions<T>,
+  options: ResourceOptions<T>,
 ): PollState<T> {
   const poller = useMemo(
     () => (path === undefined ? undefined : new Poller(path, options)),
@@ -47,6 +49,11 @@ function usePoller<T>(
     poller?.fetchData();
     return () => poller?.stopPolling();
   }, [poller]);
+  const previousPoller = useRef<Poller<T> | undefined>(undefined);
+  useLayoutEffect(() => {
+    if (previousPoller.current === poller) poller?.refreshData();
+    previousPoller.current = poller;
+  }, [poller, options.revision]);
   return useStore<PollState<T>>(poller?.store ?? emptyStore);
 }
 

@@ -1,26 +1,49 @@
 import type { VNode } from "preact";
 import { Table } from "../common/components";
 import { formatDateTime, formatNumber } from "../common/format";
-import { PageLink } from "../common/links";
+import { PageLink, PlantLink } from "../common/links";
 import { ResourceCard } from "../common/resource_card";
-import type { Alarms } from "../data/types";
-import type { Area, PlantGeometry } from "./plant_geometry";
+import type { Alarm, Alarms } from "../data/types";
+import { formatValue } from "./sensor_list";
 import { type TimeSelection, useInstant } from "./time_selection";
 
 // The request reads the whole plant.
 const POLL_INTERVAL_MS = 5000;
 
+function AlarmRow({
+  object,
+  station = object,
+  sensor,
+  since,
+  value,
+  unit,
+}: Alarm): VNode {
+  return (
+    <>
+      <p class="row spread">
+        <PageLink to={{ kind: "object", name: object }}>{sensor}</PageLink>
+        {value != null && <b class="error">{formatValue(value, unit)}</b>}
+      </p>
+      <p class="note">
+        at <PlantLink kind="object" name={station} /> since{" "}
+        {formatDateTime(since)}
+      </p>
+    </>
+  );
+}
+
 /** Lists the alarms in `area`, or in the whole plant. */
 export function AlarmCard(props: {
-  geometry: PlantGeometry;
-  area?: Area;
+  area?: string;
   selection: TimeSelection;
 }): VNode {
-  const { geometry, area, selection } = props;
-  const resource = useInstant<Alarms>("v1/alarms", selection, POLL_INTERVAL_MS);
-  const isInArea = (name: string): boolean =>
-    !area ||
-    area.objectIndexes.includes(geometry.objectIndexes.get(name) ?? -1);
+  const { area, selection } = props;
+  const resource = useInstant<Alarms>(
+    "v1/alarms",
+    selection,
+    POLL_INTERVAL_MS,
+    { area, detail: "full" },
+  );
   return (
     <ResourceCard
       title="Alarms"
@@ -29,22 +52,12 @@ export function AlarmCard(props: {
     >
       {({ alarms, alarm_count }) => (
         <>
-          <Table
-            rows={alarms
-              .filter(({ object }) => isInArea(object))
-              .map(({ object, sensor, since }) => [
-                <>
-                  <PageLink to={{ kind: "object", name: object }}>
-                    {sensor}
-                  </PageLink>
-                  <p class="note">since {formatDateTime(since)}</p>
-                </>,
-              ])}
-          />
+          <Table rows={alarms.map((alarm) => [<AlarmRow {...alarm} />])} />
           {alarm_count > alarms.length && (
             <p class="error">
-              The plant has {formatNumber(alarm_count - alarms.length)} older
-              alarms that are not listed.
+              Older alarms that are no longer kept in this list:{" "}
+              {formatNumber(alarm_count - alarms.length)}. Select{" "}
+              {area ? "an object" : "an area"} to see its own.
             </p>
           )}
         </>

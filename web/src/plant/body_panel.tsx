@@ -42,6 +42,14 @@ function BodyPosition({ body }: { body: PartAnswer }): VNode {
   }
   const [part] = body.locations;
   const link = <PlantLink kind="object" name={part.object} />;
+  if (body.exit_predicted && body.last_seen) {
+    return (
+      <p class="position">
+        Predicted to leave the plant from {link} at about{" "}
+        {formatDateTime(body.last_seen)}
+      </p>
+    );
+  }
   if (!body.present) {
     return (
       <p class="position">
@@ -73,7 +81,7 @@ export function BodyPanel(props: {
   }
   return (
     <ResourceCard
-      title={`Body ${id}`}
+      title={`Body ${body.data?.id ?? id}`}
       class={body.data?.consistency}
       resource={body}
     >

@@ -2,7 +2,6 @@ import { getStatusColor, STATUSES } from "../common/statuses";
 import type { MapState } from "./map_state";
 import {
   type Area,
-  type Bounds,
   containsPoint,
   overlapsBounds,
   type PlantGeometry,
@@ -13,6 +12,11 @@ import type { Viewport } from "./viewport";
 const MIN_LINK_PITCH_PIXELS = 10;
 const MIN_NAME_PITCH_PIXELS = 36;
 const MIN_AREA_NAME_PIXELS = 40;
+const MIN_HEADER_AREA_HEIGHT_PIXELS = 24;
+const MIN_TEXT_HEIGHT_PIXELS = 10;
+// In the name column, a name can extend into the gaps between the areas.
+const MIN_COLUMN_TEXT_HEIGHT_PIXELS = 6;
+const MAX_UNLABELED_MARK_PIXELS = 30;
 const MARK_HEIGHT_PIXELS = 15;
 const MIN_MARK_PIXELS = 5;
 // Drawn flat, so that the stations stand out.
@@ -36,8 +40,10 @@ export class MapRenderer {
     const visibleBounds = viewport.visibleBounds;
     const visibleObjects: number[] = [];
     context.font = "11px system-ui, sans-serif";
+    const visibleAreas: Area[] = [];
     geometry.areas.forEach((area, areaIndex) => {
       if (!overlapsBounds(area.bounds, visibleBounds)) return;
+      visibleAreas.push(area);
       this.drawArea(area, this.state?.areaCounts[areaIndex] ?? []);
       if (!viewport.showsObjects) return;
       for (const index of area.objectIndexes) {
@@ -49,6 +55,7 @@ export class MapRenderer {
     if (viewport.pitch >= MIN_LINK_PITCH_PIXELS) this.drawLinks(visibleObjects);
     this.drawObjects(visibleObjects);
     if (viewport.pitch >= MIN_NAME_PITCH_PIXELS) this.drawNames(visibleObjects);
+    for (const area of visibleAreas) this.drawAreaName(area);
     // Drawn last, so that an overlapping area cannot cover a mark.
     this.state?.areaDownCounts.forEach((downCount, areaIndex) => {
       if (downCount > 0)
@@ -61,73 +68,94 @@ export class MapRenderer {
     return Math.round(Math.min(0.55 * this.viewport.pitch, 26));
   }
 
-  private convertToRectangle({ left, top, right, bottom }: Bounds): DOMRect {
-    const { x, y } = this.viewport.convertToPixels({ x: left, y: top });
-    const { scale } = this.viewport;
-    return new DOMRect(
-      x,
-      y,
-      (right - left) * scale.x,
-      (bottom - top) * scale.y,
-    );
-  }
-
-  private drawArea({ name, bounds, objectIndexes }: Area, counts: number[]) {
+  private drawArea(area: Area, counts: number[]): void {
     const { context, viewport } = this;
-    const { x, y, width, height } = this.convertToRectangle(bounds);
-    context.fillStyle = "#ffffff90";
+    const { x, y, width, height } = viewport.getAreaRectangle(area);
+    context.fillStyle = "#ffffffc0";
     context.fillRect(x, y, width, height);
     context.strokeStyle = LINE_COLOR;
     context.strokeRect(x, y, width, height);
-    const hasName = width >= MIN_AREA_NAME_PIXELS && height >= 24;
-    if (hasName) {
-      context.fillStyle = TEXT_COLOR;
-      context.textAlign = "left";
-      const baseline = viewport.showsObjects ? y - 3 : y + 14;
-      context.fillText(name, x + 2, baseline, width - 4);
-    }
     if (viewport.showsObjects) return;
-    // A stacked bar of the statuses fills the area.
-    const nameHeight = hasName ? Math.min(20, height / 2 + 4) : 0;
-    let left = x;
+    // A stacked bar of the statuses fills what the name leaves of the area.
+    const { nameColumnWidth } = viewport;
+    const hasHeader =
+      nameColumnWidth === 0 &&
+      width >= MIN_AREA_NAME_PIXELS &&
+      height >= MIN_HEADER_AREA_HEIGHT_PIXELS;
+    const headerHeight = hasHeader ? Math.min(20, height / 2 + 4) : 0;
+    let left = x + nameColumnWidth;
     counts.forEach((count, status) => {
-      const barWidth = (width * count) / objectIndexes.length;
+      const barWidth =
+        ((width - nameColumnWidth) * count) / area.objectIndexes.length;
       context.fillStyle = STATUSES[status].color;
-      context.fillRect(left, y + nameHeight, barWidth, height - nameHeight);
+      context.fillRect(left, y + headerHeight, barWidth, height - headerHeight);
       left += barWidth;
     });
   }
 
+  /** The name is inside the rectangle, where it cannot seem to name another. */
+  private drawAreaName(area: Area): void {
+    const { context, viewport } = this;
+    const { x, y, right, bottom } = viewport.getAreaRectangle(area);
+    const [left, top] = [Math.max(x, 0), Math.max(y, 0)];
+    const width = Math.min(right - left, viewport.nameColumnWidth || Infinity);
+    const minHeight =
+      viewport.nameColumnWidth > 0
+        ? MIN_COLUMN_TEXT_HEIGHT_PIXELS
+        : MIN_TEXT_HEIGHT_PIXELS;
+    if (width < MIN_AREA_NAME_PIXELS || bottom - top < minHeight) return;
+    const baseline = top + Math.min(13, (bottom - top) / 2 + 4);
+    context.textAlign = "left";
+    // The outline keeps the name legible on a bar or on objects.
+    context.strokeStyle = "#ffffffc0";
+    context.lineJoin = "round";
+    context.lineWidth = 3;
+    context.strokeText(area.name, left + 4, baseline, width - 8);
+    context.lineWidth = 1;
+    context.fillStyle = TEXT_COLOR;
+    context.fillText(area.name, left + 4, baseline, width - 8);
+  }
+
   /** A few stopped objects are too small to see, so their area is marked. */
-  private drawDownMark({ bounds }: Area, downCount: number): void {
-    const { context } = this;
-    const { x, bottom, width, height } = this.convertToRectangle(bounds);
-    if (this.viewport.showsObjects) {
+  private drawDownMark(area: Area, downCount: number): void {
+    const { context, viewport } = this;
+    const { x, y, right, bottom, width, height } =
+      viewport.getAreaRectangle(area);
+    if (viewport.showsObjects || viewport.nameColumnWidth > 0) {
       context.strokeStyle = DOWN_COLOR;
       context.lineWidth = 2;
-      context.strokeRect(x, bottom - height, width, height);
+      context.strokeRect(x, y, width, height);
       context.lineWidth = 1;
-      return;
     }
+    if (viewport.showsObjects) return;
     // The mark has the longest label that fits, and exists at every size.
+    const barWidth = width - viewport.nameColumnWidth;
     const getLabelWidth = (text: string): number =>
       context.measureText(text).width + 6;
     const label = [`${downCount} down`, `${downCount}`].find(
-      (text) => height >= MARK_HEIGHT_PIXELS && getLabelWidth(text) <= width,
+      (text) =>
+        height >= MIN_TEXT_HEIGHT_PIXELS && getLabelWidth(text) <= barWidth,
     );
     const markWidth = Math.max(
       MIN_MARK_PIXELS,
-      label ? getLabelWidth(label) : width,
+      label
+        ? getLabelWidth(label)
+        : Math.min(barWidth, MAX_UNLABELED_MARK_PIXELS),
     );
     const markHeight = Math.max(
       MIN_MARK_PIXELS,
       Math.min(height, MARK_HEIGHT_PIXELS),
     );
     context.fillStyle = DOWN_COLOR;
-    context.fillRect(x, bottom - markHeight, markWidth, markHeight);
+    context.fillRect(
+      right - markWidth,
+      bottom - markHeight,
+      markWidth,
+      markHeight,
+    );
     context.fillStyle = "white";
-    context.textAlign = "left";
-    context.fillText(label ?? "", x + 3, bottom - 4);
+    context.textAlign = "right";
+    context.fillText(label ?? "", right - 3, bottom - markHeight / 2 + 4);
   }
 
   private drawLinks(indexes: number[]): void {

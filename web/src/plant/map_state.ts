@@ -1,9 +1,21 @@
 import { STATUSES } from "../common/statuses";
-import type { PlantGeometry } from "./plant_geometry";
+import type { LayoutObject, MapAnswer } from "../data/types";
+import type { Area, PlantGeometry } from "./plant_geometry";
 
 const ALL_LETTERS = STATUSES.map((status) => status.letter).join("");
 // An object whose handler has failed is stopped too.
 const DOWN_LETTERS = "df";
+const STATION_TYPES = new Set(["station", "robot", "assembly", "inspection"]);
+const STALLED_LETTERS = `sb${DOWN_LETTERS}`;
+// A running line has some waiting stations at every instant.
+const MIN_STALLED_SHARE = 0.8;
+
+/** An area in which most stations are starved, blocked or down. */
+export interface StalledArea {
+  area: Area;
+  /** For each status, the number of stations. */
+  stationCounts: number[];
+}
 
 /** The statuses of one GET /v1/map. */
 export interface MapState {
@@ -15,25 +27,51 @@ export interface MapState {
   downIndexes: number[];
   /** For each area, the number of those objects. */
   areaDownCounts: number[];
+  stalledAreas: StalledArea[];
+}
+
+/** A robot without a successor belongs to a station, and is not one. */
+function isStation({ type, next }: LayoutObject): boolean {
+  return next.length > 0 && STATION_TYPES.has(type);
+}
+
+function isStalled({ stationCounts }: StalledArea): boolean {
+  let [stalledCount, totalCount] = [0, 0];
+  stationCounts.forEach((count, status) => {
+    totalCount += count;
+    if (STALLED_LETTERS.includes(ALL_LETTERS[status])) stalledCount += count;
+  });
+  return stalledCount / totalCount >= MIN_STALLED_SHARE;
 }
 
 export function createMapState(
   geometry: PlantGeometry,
-  letters: string,
+  { statuses, inserted_objects = [] }: MapAnswer,
 ): MapState {
-  const state: MapState = {
+  const letters =
+    statuses +
+    inserted_objects
+      .map(({ status }) => STATUSES.find(({ name }) => name === status)?.letter)
+      .join("");
+  const state: Omit<MapState, "stalledAreas"> = {
     statusIndexes: new Uint8Array(letters.length),
     areaCounts: geometry.areas.map(() => STATUSES.map(() => 0)),
     downIndexes: [],
     areaDownCounts: geometry.areas.map(() => 0),
   };
-  geometry.objects.forEach(({ area }, index) => {
+  const areas = geometry.areas.map((area) => ({
+    area,
+    stationCounts: STATUSES.map(() => 0),
+  }));
+  geometry.objects.forEach((object, index) => {
+    const { area } = object;
     const status = ALL_LETTERS.indexOf(letters[index]);
     state.statusIndexes[index] = status;
     ++state.areaCounts[area][status];
+    if (isStation(object)) ++areas[area].stationCounts[status];
     if (!DOWN_LETTERS.includes(letters[index])) return;
     state.downIndexes.push(index);
     ++state.areaDownCounts[area];
   });
-  return state;
+  return { ...state, stalledAreas: areas.filter(isStalled) };
 }

@@ -32,9 +32,8 @@ function findTarget(
   viewport: Viewport,
   { offsetX, offsetY }: MouseEvent,
 ): { kind: "object" | "area"; name?: string } {
-  const position = viewport.convertToMeters({ x: offsetX, y: offsetY });
-  const areas = geometry.areas.filter(({ bounds }) =>
-    containsPoint(bounds, position),
+  const areas = geometry.areas.filter((area) =>
+    containsPoint(viewport.getAreaRectangle(area), { x: offsetX, y: offsetY }),
   );
   if (!viewport.showsObjects) return { kind: "area", name: areas.at(-1)?.name };
   let name: string | undefined;

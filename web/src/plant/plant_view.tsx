@@ -1,6 +1,6 @@
 import type { VNode } from "preact";
 import { useMemo } from "preact/hooks";
-import { ConsistencyLabel, StatusLabel } from "../common/components";
+import { ConsistencyLabel, StatusLabel, Table } from "../common/components";
 import { formatNumber } from "../common/format";
 import { PlantLink } from "../common/links";
 import {
@@ -10,13 +10,8 @@ import {
 } from "../common/location";
 import { ResourceCard, ResourceNotice } from "../common/resource_card";
 import { STATUSES } from "../common/statuses";
-import type {
-  ClusterStatus,
-  Forecast,
-  MapAnswer,
-  PartAnswer,
-} from "../data/types";
-import { type Resource, useResource } from "../data/use_resource";
+import type { ClusterStatus, MapAnswer, PartAnswer } from "../data/types";
+import type { Resource } from "../data/use_resource";
 import { AlarmCard } from "./alarm_card";
 import { BodyPanel } from "./body_panel";
 import { DiagnosticsCard } from "./diagnostics_card";
@@ -26,27 +21,36 @@ import { ObjectPanel } from "./object_panel";
 import type { Area, PlantGeometry } from "./plant_geometry";
 import { PlantMap } from "./plant_map";
 import { StatusHistory } from "./status_history";
-import { type TimeSelection, useInstant } from "./time_selection";
+import type { TimeSelection } from "./time_selection";
 import { TimeSlider } from "./time_slider";
 
-const MAP_POLL_INTERVAL_MS = 2000;
-const FORECAST_POLL_INTERVAL_MS = 10_000;
 const MAX_LISTED_OBJECT_COUNT = 200;
+
+function StatusCounts(props: {
+  counts: [status: number, count: number][];
+}): VNode {
+  return (
+    <p class="row status-counts">
+      {props.counts
+        .filter(([, count]) => count > 0)
+        .map(([status, count]) => (
+          <span>
+            <StatusLabel name={STATUSES[status].name} />{" "}
+            <b>{formatNumber(count)}</b>
+          </span>
+        ))}
+    </p>
+  );
+}
 
 function Legend({ areaCounts }: MapState): VNode {
   return (
-    <p class="row">
-      {STATUSES.map(({ name }, status) => {
-        const count = areaCounts.reduce((sum, area) => sum + area[status], 0);
-        return (
-          count > 0 && (
-            <span>
-              <StatusLabel name={name} /> <b>{formatNumber(count)}</b>
-            </span>
-          )
-        );
-      })}
-    </p>
+    <StatusCounts
+      counts={STATUSES.map((_, status) => [
+        status,
+        areaCounts.reduce((sum, area) => sum + area[status], 0),
+      ])}
+    />
   );
 }
 
@@ -72,6 +76,31 @@ function DownObjects(props: {
   );
 }
 
+/** Lists each stalled area with its stations, the most frequent status first. */
+function StalledAreas({
+  state,
+  area,
+}: {
+  state: MapState;
+  area?: Area;
+}): VNode {
+  return (
+    <Table
+      columns={["Area", "Stations"]}
+      rows={state.stalledAreas
+        .filter((entry) => !area || entry.area === area)
+        .map((entry) => [
+          <PlantLink kind="area" name={entry.area.name} />,
+          <StatusCounts
+            counts={[...entry.stationCounts.entries()].sort(
+              (left, right) => right[1] - left[1],
+            )}
+          />,
+        ])}
+    />
+  );
+}
+
 function selectTime(time: number | undefined, isContinuation: boolean): void {
   const at = time === undefined ? undefined : new Date(time).toISOString();
   if (isContinuation) replaceParameters({ at });
@@ -82,18 +111,16 @@ export function PlantView(props: {
   geometry: PlantGeometry;
   status: ClusterStatus;
   selection: TimeSelection;
+  map: Resource<MapAnswer>;
   body: Resource<PartAnswer>;
 }): VNode {
-  const { geometry, status, selection, body } = props;
+  const { geometry, status, selection, map, body } = props;
+  const { forecast } = selection;
   const { kind, name = "" } = useLocation();
-  const map = useInstant<MapAnswer>("v1/map", selection, MAP_POLL_INTERVAL_MS);
   const state = useMemo(
-    () => map.data && createMapState(geometry, map.data.statuses),
+    () => map.data && createMapState(geometry, map.data),
     [geometry, map.data],
   );
-  const forecast = useResource<Forecast>("v1/forecast", {
-    pollIntervalMs: FORECAST_POLL_INTERVAL_MS,
-  });
   const objectName = kind === "object" ? name : body.data?.locations[0]?.object;
   const object =
     geometry.objects[geometry.objectIndexes.get(objectName ?? "") ?? -1];
@@ -119,7 +146,7 @@ export function PlantView(props: {
         </div>
         <TimeSlider
           // Parsing rounds down to a millisecond, to before the history.
-          startTime={Date.parse(status.start_time) + 1}
+          startTime={Date.parse(status.history_start) + 1}
           commitPoint={Date.parse(status.commit_point)}
           forecastEnd={forecast.data && Date.parse(forecast.data.result.to)}
           time={selection.time ? Date.parse(selection.time) : undefined}
@@ -141,7 +168,13 @@ export function PlantView(props: {
                 <DownObjects geometry={geometry} state={data} area={area} />
               )}
             </ResourceCard>
-            <AlarmCard geometry={geometry} area={area} selection={selection} />
+            <ResourceCard
+              title="Stalled areas"
+              resource={{ ...map, data: state }}
+            >
+              {(data) => <StalledAreas state={data} area={area} />}
+            </ResourceCard>
+            <AlarmCard area={area?.name} selection={selection} />
             <KpiPanel area={areaName} selection={selection} />
             {!areaName && <DiagnosticsCard selection={selection} />}
           </>

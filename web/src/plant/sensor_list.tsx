@@ -18,7 +18,7 @@ function roundValue(value: SensorValue, { min, max }: Sensor): SensorValue {
   return [min, max].map(roundNumber).includes(rounded) ? value : rounded;
 }
 
-function formatValue(value: SensorValue, unit?: string): string {
+export function formatValue(value: SensorValue, unit?: string): string {
   return unit ? `${value} ${unit}` : String(value);
 }
 

@@ -1,38 +1,59 @@
 import { useLocation } from "../common/location";
 import { formatQuery, type QueryParameters } from "../data/api";
-import type { ClusterStatus } from "../data/types";
+import type { ClusterStatus, Forecast } from "../data/types";
 import { type Resource, useResource } from "../data/use_resource";
+
+const FORECAST_POLL_INTERVAL_MS = 10_000;
 
 /** The instant that the plant view shows. */
 export interface TimeSelection {
   /** RFC 3339; absent to follow the commit point. */
   time?: string;
   isForecast: boolean;
+  /** The current rolling forecast. */
+  forecast: Resource<Forecast>;
 }
 
-export const LIVE_SELECTION: TimeSelection = { isForecast: false };
+export const LIVE_SELECTION: TimeSelection = {
+  isForecast: false,
+  forecast: {},
+};
 
 /** Reads the URL's parameter `at`. */
 export function useTimeSelection(status?: ClusterStatus): TimeSelection {
-  const time = Date.parse(useLocation().parameters.at ?? "");
-  if (Number.isNaN(time)) return LIVE_SELECTION;
+  const { view, parameters } = useLocation();
+  const forecast = useResource<Forecast>(
+    view === "plant" ? "v1/forecast" : undefined,
+    {
+      pollIntervalMs: FORECAST_POLL_INTERVAL_MS,
+      followsCommit: true,
+    },
+  );
+  const time = Date.parse(parameters.at ?? "");
+  if (Number.isNaN(time)) return { isForecast: false, forecast };
   return {
     time: new Date(time).toISOString(),
     isForecast: time > Date.parse(status?.commit_point ?? ""),
+    forecast,
   };
 }
 
-/** Fetches the answer for the instant `selection`. */
+/** Fetches the answer for the instant `selection`, again for each forecast. */
 export function useInstant<T>(
   path: string | undefined,
-  { time, isForecast }: TimeSelection,
+  { time, isForecast, forecast }: TimeSelection,
   pollIntervalMs: number,
+  parameters: QueryParameters = {},
 ): Resource<T> {
   const consistency = isForecast ? "speculative" : undefined;
-  return useResource<T>(
-    path && path + formatQuery({ at: time, consistency }),
-    time ? {} : { pollIntervalMs, followsCommit: true },
+  const revision = isForecast ? forecast.data?.result.from : undefined;
+  const resource = useResource<T>(
+    path && path + formatQuery({ ...parameters, at: time, consistency }),
+    time ? { revision } : { pollIntervalMs, followsCommit: true },
   );
+  return isForecast && resource.data
+    ? { ...resource, staleSince: resource.staleSince ?? forecast.staleSince }
+    : resource;
 }
 
 /** Fetches the committed interval that ends at or before `selection`. */

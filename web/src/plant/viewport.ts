@@ -1,4 +1,4 @@
-import type { Bounds, PlantGeometry, Point } from "./plant_geometry";
+import type { Area, Bounds, PlantGeometry, Point } from "./plant_geometry";
 
 // The on-screen length of a median link at the highest zoom.
 const MAX_PITCH_PIXELS = 130;
@@ -7,6 +7,7 @@ const MIN_OBJECT_PITCH_PIXELS = 7;
 // The most that the overview stretches one axis against the other.
 const MAX_STRETCH = 12;
 const MARGIN_PIXELS = 56;
+const NAME_COLUMN_PIXELS = 84;
 
 /**
  * Maps meters to CSS pixels. The overview stretches the plant to fill the
@@ -27,6 +28,11 @@ export class Viewport {
     return Math.min(this.scale.x, this.scale.y) * this.geometry.spacing;
   }
 
+  /** The width that each area's rectangle has on its left for its name. */
+  get nameColumnWidth(): number {
+    return this.geometry.hasStackedAreas ? NAME_COLUMN_PIXELS : 0;
+  }
+
   get showsObjects(): boolean {
     return this.pitch >= MIN_OBJECT_PITCH_PIXELS;
   }
@@ -39,16 +45,26 @@ export class Viewport {
 
   convertToPixels({ x, y }: Point): Point {
     return {
-      x: (x - this.center.x) * this.scale.x + this.width / 2,
+      x: (x - this.center.x) * this.scale.x + this.centerPixelX,
       y: (y - this.center.y) * this.scale.y + this.height / 2,
     };
   }
 
   convertToMeters({ x, y }: Point): Point {
     return {
-      x: (x - this.width / 2) / this.scale.x + this.center.x,
+      x: (x - this.centerPixelX) / this.scale.x + this.center.x,
       y: (y - this.height / 2) / this.scale.y + this.center.y,
     };
+  }
+
+  getAreaRectangle({ bounds }: Area): DOMRect {
+    const { x, y } = this.convertToPixels({ x: bounds.left, y: bounds.top });
+    return new DOMRect(
+      x - this.nameColumnWidth,
+      y,
+      (bounds.right - bounds.left) * this.scale.x + this.nameColumnWidth,
+      (bounds.bottom - bounds.top) * this.scale.y,
+    );
   }
 
   setSize(width: number, height: number): void {
@@ -88,9 +104,15 @@ export class Viewport {
     this.setZoom(Math.min(...zooms));
   }
 
+  private get centerPixelX(): number {
+    return (this.width + this.nameColumnWidth) / 2;
+  }
+
   private computeFittingScale(bounds: Bounds): Point {
     return {
-      x: Math.max(1, this.width - MARGIN_PIXELS) / (bounds.right - bounds.left),
+      x:
+        Math.max(1, this.width - MARGIN_PIXELS - this.nameColumnWidth) /
+        (bounds.right - bounds.left),
       y:
         Math.max(1, this.height - MARGIN_PIXELS) / (bounds.bottom - bounds.top),
     };

@@ -4,6 +4,7 @@ import {
   formatKpi,
   formatPercent,
   formatTimeRange,
+  KPIS,
 } from "../common/format";
 import type {
   Departure,
@@ -12,14 +13,22 @@ import type {
   ScenarioResult,
   Target,
 } from "../data/types";
-import { describeTarget } from "./descriptions";
+
+function describeTarget({ kpi, area, at_least, at_most }: Target): string {
+  const bounds = [
+    at_least !== undefined && `≥ ${formatKpi(kpi, at_least)}`,
+    at_most !== undefined && `≤ ${formatKpi(kpi, at_most)}`,
+  ].filter(Boolean);
+  const label = KPIS[kpi]?.label ?? kpi;
+  return `${label}${area ? ` in ${area}` : ""} ${bounds.join(" and ")}`;
+}
 
 /** States the count of runs, since 10 of 10 is not a certainty. */
 export function formatRunCount(probability: number, runCount: number): string {
   return `${Math.round(probability * runCount)} of ${runCount} runs`;
 }
 
-function describeChance({ low, high }: Probability): string {
+function formatProbabilityInterval({ low, high }: Probability): string {
   return `chance ${formatPercent(low)} to ${formatPercent(high)}`;
 }
 
@@ -39,7 +48,7 @@ export function describeDeparture(
   runCount: number,
 ): Tile {
   const { id, time, probability } = departure;
-  const notes = [describeChance(departure)];
+  const notes = [formatProbabilityInterval(departure)];
   if (time?.mean) {
     const range =
       time.low && time.high
@@ -62,14 +71,14 @@ export function listAnswers(result: ScenarioResult, target?: Target): Tile[] {
   if (jobs.difference) {
     answers.push(describeJobs("Against baseline", jobs.difference));
   }
-  const addChance = (label: string, chance?: Probability): void => {
-    if (!chance) return;
-    const value = formatRunCount(chance.probability, runCount);
-    answers.push([label, value, describeChance(chance)]);
+  const addProbabilityTile = (label: string, estimate?: Probability): void => {
+    if (!estimate) return;
+    const value = formatRunCount(estimate.probability, runCount);
+    answers.push([label, value, formatProbabilityInterval(estimate)]);
   };
   if (target) {
-    addChance(describeTarget(target), result.target);
-    addChance("The same in the baseline", result.target?.baseline);
+    addProbabilityTile(describeTarget(target), result.target);
+    addProbabilityTile("The same in the baseline", result.target?.baseline);
   }
   return answers;
 }

@@ -6,7 +6,6 @@ import { encodePath, sendRequest } from "../data/api";
 import type { Scenario } from "../data/types";
 import { useAction } from "../data/use_action";
 import { useResource } from "../data/use_resource";
-import { describeChange, describeScenario } from "./descriptions";
 import { ResultCards } from "./scenario_result";
 
 function isFinished({ status }: Scenario): boolean {
@@ -28,9 +27,9 @@ async function downloadFile(path: string): Promise<void> {
 
 export function ScenarioDetails({ id }: { id: string }): VNode {
   const path = encodePath`v1/scenarios/${id}`;
-  const scenario = useResource<Scenario>(path, POLL_OPTIONS);
+  const scenario = useResource<Scenario>(`${path}?detail=full`, POLL_OPTIONS);
   const { runTask, error } = useAction();
-  const title = scenario.data ? describeScenario(scenario.data) : id;
+  const title = scenario.data?.text.title ?? id;
   return (
     <>
       <ResourceCard title={title} resource={scenario}>
@@ -38,8 +37,8 @@ export function ScenarioDetails({ id }: { id: string }): VNode {
           <>
             <p class="row">
               <b role="status">{data.status}</b>
-              {data.request.changes.map((change) => (
-                <span class="change">{describeChange(change)}</span>
+              {data.text.changes.map((change) => (
+                <span class="change">{change}</span>
               ))}
               {!isFinished(data) && <progress value={data.progress} />}
               {!isFinished(data) && (

@@ -31,6 +31,7 @@ import {
   locateServerError,
   RequestBuilder,
 } from "./scenario_request";
+import { resolveWatchedBodies } from "./watched_bodies";
 
 /** Reads the URL, which is newer than the last render after a fast edit. */
 function readFields(): FormFields {
@@ -103,8 +104,11 @@ export function ScenarioForm(props: {
   const submitForm = async (): Promise<void> => {
     const builder = new RequestBuilder(props.names);
     const request = builder.buildRequest(readFields());
-    if (Object.keys(builder.errors).length > 0)
-      return rejectForm(builder.errors);
+    const fieldErrors = {
+      ...builder.errors,
+      ...(await resolveWatchedBodies(request.changes)),
+    };
+    if (Object.keys(fieldErrors).length > 0) return rejectForm(fieldErrors);
     setErrors({});
     await submitRequest(request).catch((error) => {
       const isInvalid = error instanceof ApiError && error.status === 400;

@@ -8,7 +8,6 @@ import { ResourceView } from "../common/resource_card";
 import { formatQuery } from "../data/api";
 import type { Scenario } from "../data/types";
 import { useResource } from "../data/use_resource";
-import { describeScenario } from "./descriptions";
 
 const POLL_INTERVAL_MS = 2000;
 const PAGE_LENGTH = 10;
@@ -25,7 +24,7 @@ export function ScenarioList(): VNode {
     <Card title="What-ifs">
       <TextField
         name="scenario-search"
-        label="Find by name, planner, object or ID"
+        label="Find by title, planner, object or ID"
         value={search}
         onChange={(text) =>
           replaceParameters({ search: text, before: undefined })
@@ -36,15 +35,15 @@ export function ScenarioList(): VNode {
           <>
             <Table
               rows={scenarios.map((scenario) => [
-                <>
+                <div class="scenario-title">
                   <PageLink
                     to={{ kind: "scenario", name: scenario.id }}
                     isCurrent={scenario.id === selectedId}
                   >
-                    {describeScenario(scenario)}
+                    {scenario.text.title}
                   </PageLink>
                   <p class="note">{formatDateTime(scenario.submitted_at)}</p>
-                </>,
+                </div>,
                 scenario.status,
               ])}
             />

@@ -42,7 +42,10 @@ export class RequestBuilder {
 
   constructor(private readonly names: NameIndex) {}
 
-  buildRequest(fields: FormFields): object {
+  buildRequest(fields: FormFields): {
+    changes: Change[];
+    [field: string]: unknown;
+  } {
     const hasTarget = fields.target.trim() !== "";
     return {
       name: fields.name,

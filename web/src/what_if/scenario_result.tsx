@@ -12,8 +12,9 @@ import {
   useResource,
 } from "../data/use_resource";
 import { KpiChart } from "./kpi_chart";
-import { describeDeparture, listAnswers } from "./result_answers";
+import { listAnswers } from "./result_answers";
 import { AreaTable, KpiTable } from "./result_tables";
+import { DepartureAnswer } from "./watched_bodies";
 
 /** A scenario, or the rolling forecast, which has no request. */
 type ResultSource = Pick<Scenario, "result"> & Partial<Scenario>;
@@ -78,13 +79,9 @@ export function ResultCards<T extends ResultSource>(props: {
               requestedCount={request?.replications}
             />
             <Tiles values={listAnswers(result, request?.target)} />
-            {result.departures.length > 0 && (
-              <Tiles
-                values={result.departures.map((departure) =>
-                  describeDeparture(departure, result.replication_count),
-                )}
-              />
-            )}
+            {result.departures.map((departure) => (
+              <DepartureAnswer departure={departure} result={result} />
+            ))}
             <p class="note">
               Ranges, bands and brackets are 95% confidence intervals. A bold
               difference excludes 0.

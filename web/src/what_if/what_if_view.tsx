@@ -1,4 +1,5 @@
 import type { VNode } from "preact";
+import { useEffect, useRef } from "preact/hooks";
 import { useLocation } from "../common/location";
 import { ResourceCard } from "../common/resource_card";
 import type { Forecast } from "../data/types";
@@ -38,13 +39,18 @@ export function WhatIfView(props: {
   names: NameIndex;
 }): VNode {
   const { name: id } = useLocation();
+  const details = useRef<HTMLDivElement>(null);
+  // On a narrow screen the result is below the form and the list.
+  useEffect(() => {
+    if (id) details.current?.scrollIntoView();
+  }, [id]);
   return (
     <main class="what-if-view">
       <div class="column">
         <ScenarioForm {...props} />
         <ScenarioList />
       </div>
-      <div class="column">
+      <div ref={details} class="column scenario-details">
         {id ? <ScenarioDetails key={id} id={id} /> : <ForecastDetails />}
       </div>
     </main>

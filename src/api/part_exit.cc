@@ -1,0 +1,109 @@
+#include "api/part_exit.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "api/request_parsing.h"
+#include "plant/tracking/directory.h"
+
+namespace twinwarp {
+namespace {
+
+// Each halving costs one simulation from a checkpoint of the forecast.
+constexpr Duration kPredictedExitPrecision = 100 * kMillisecond;
+
+bool is_release_pending(const PlantVersion& version, const Snapshot& snapshot,
+                        const plant::PartId& id) {
+  const plant::PlantDefinition& plant = version.get_definition();
+  if (plant::is_real_id(plant, id)) return false;
+  const auto origin = std::ranges::find(snapshot.objects, id.get_origin(),
+                                        &ObjectState::object);
+  return origin != snapshot.objects.end() &&
+         plant.objects[origin->object].type == plant::ObjectType::kSource &&
+         version.count_parts({.objects = {*origin}}).handoff_count <=
+             id.get_serial_number() % plant::kUnreadSerialOffset;
+}
+
+// Bisects the interval for the time at which the exit stops being pending.
+class ExitSearch : public std::enable_shared_from_this<ExitSearch> {
+ public:
+  ExitSearch(ApiContext& context, std::string id, Interval interval,
+             Callback<std::optional<Time>> done)
+      : context_(context),
+        id_(std::move(id)),
+        fork_time_(interval.from),
+        interval_(interval),
+        done_(std::move(done)) {}
+
+  void probe_forecast(Time time) {
+    context_.query_forecast(
+        time, {kExitPendingFunction, id_},
+        [self = shared_from_this()](const absl::StatusOr<PlantAnswer>& answer) {
+          if (!answer.ok()) return self->done_(answer.status());
+          self->handle_probe(*answer);
+        });
+  }
+
+ private:
+  // The first two probes are at the ends of the interval.
+  void handle_probe(const PlantAnswer& answer) {
+    if (answer.commit_point != fork_time_) {
+      return done_(create_forecast_replaced_error());
+    }
+    const bool is_pending = is_exit_pending(answer);
+    if (answer.time == fork_time_) {
+      if (is_pending) return probe_forecast(interval_.to);
+      return done_(absl::UnavailableError(
+          fmt::format("part={} was identified after the forecast's "
+                      "commit_point={}; the next forecast will have it",
+                      quote_text(id_), format_time(fork_time_))));
+    }
+    if (answer.time == interval_.to && is_pending) return done_(std::nullopt);
+    (is_pending ? interval_.from : interval_.to) = answer.time;
+    if (interval_.to - interval_.from <= kPredictedExitPrecision) {
+      return done_(interval_.from);
+    }
+    probe_forecast(std::midpoint(interval_.from, interval_.to));
+  }
+
+  ApiContext& context_;
+  const std::string id_;
+  const Time fork_time_;
+  Interval interval_;
+  const Callback<std::optional<Time>> done_;
+};
+
+}  // namespace
+
+void register_exit_function(ApiContext& context) {
+  register_snapshot_function(context, kExitPendingFunction,
+                             [](const PlantVersion& plant,
+                                const Snapshot& snapshot, std::string_view id) {
+                               const bool is_pending =
+                                   plant.find_part(snapshot, id) ||
+                                   is_release_pending(
+                                       plant, snapshot,
+                                       plant::PartId::parse_text(id).value());
+                               return std::string(is_pending ? "pending" : "");
+                             });
+}
+
+bool is_exit_pending(const PlantAnswer& answer) {
+  return !std::ranges::all_of(answer.results, &std::string::empty);
+}
+
+void predict_exit(ApiContext& context, std::string id, Interval interval,
+                  Callback<std::optional<Time>> done) {
+  TWINWARP_CHECK(interval.from < interval.to);
+  std::make_shared<ExitSearch>(context, std::move(id), interval,
+                               std::move(done))
+      ->probe_forecast(interval.from);
+}
+
+absl::Status create_forecast_replaced_error() {
+  return absl::UnavailableError("the forecast was replaced during the request");
+}
+
+}  // namespace twinwarp

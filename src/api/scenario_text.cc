@@ -1,0 +1,91 @@
+#include "api/scenario_text.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "api/http.h"
+#include "base/time.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+// The fields of a change, in the order and with the prefix of its text.
+constexpr std::pair<const char*, const char*> kChangePrefixes[] = {
+    {"object", ""},
+    {"area", ""},
+    {"sensor", ""},
+    {"type", "each "},
+    {"stop_for", "stop for "},
+    {"insert", "insert "},
+    {"add_sensor", "add sensor "},
+    {"remove", "remove "},
+    {"set", ""},
+    {"watch", "departure of "},
+    {"after", "after "}};
+
+std::string format_change_value(const json& value) {
+  return value.is_string() ? value.get<std::string>() : serialize_json(value);
+}
+
+std::string format_change(const json& change) {
+  std::vector<std::string> phrases;
+  for (const auto& [name, prefix] : kChangePrefixes) {
+    const json value = change.value(name, json());
+    if (value.is_null()) continue;
+    if (std::string_view(name) != "set") {
+      phrases.push_back(prefix + format_change_value(value));
+      continue;
+    }
+    for (const auto& parameter : value.items()) {
+      phrases.push_back(parameter.key() + " " +
+                        format_change_value(parameter.value()));
+    }
+  }
+  return fmt::to_string(fmt::join(phrases, ", "));
+}
+
+std::vector<std::string> format_changes(const pb::ScenarioRequest& request) {
+  std::vector<std::string> texts;
+  if (request.changes().empty()) return texts;
+  for (const json& change : json::parse(request.changes())) {
+    texts.push_back(format_change(change));
+  }
+  return texts;
+}
+
+std::string format_target(const pb::ScenarioTarget& target) {
+  std::string text = "target " + target.kpi();
+  if (!target.area().empty()) text += " in " + target.area();
+  if (target.has_at_least())
+    text += fmt::format(" at least {}", target.at_least());
+  if (target.has_at_most())
+    text += fmt::format(" at most {}", target.at_most());
+  return text;
+}
+
+}  // namespace
+
+json describe_request_text(const pb::ScenarioRequest& request) {
+  const std::vector<std::string> changes = format_changes(request);
+  std::string title = request.name();
+  if (title.empty()) title = fmt::to_string(fmt::join(changes, "; "));
+  if (title.empty())
+    title = format_duration(request.horizon()) + " without changes";
+  return {{"title", title}, {"changes", changes}};
+}
+
+std::string format_question(const pb::ScenarioRequest& request) {
+  std::vector<std::string> texts = format_changes(request);
+  if (texts.empty()) texts.emplace_back("no changes");
+  if (request.has_target()) texts.push_back(format_target(request.target()));
+  return fmt::format("{}; horizon {}; replications {}", fmt::join(texts, "; "),
+                     format_duration(request.horizon()),
+                     request.replication_count());
+}
+
+}  // namespace twinwarp

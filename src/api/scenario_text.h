@@ -1,0 +1,18 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "scenario/scenario.pb.h"
+
+// A valid what-if request in words. Thread-safe.
+namespace twinwarp {
+
+// Returns {"title", "changes": [TEXT]}. The title is the name, or else what the
+// request changes.
+nlohmann::json describe_request_text(const pb::ScenarioRequest& request);
+
+// Returns the changes, the target, the horizon and the replication count.
+std::string format_question(const pb::ScenarioRequest& request);
+
+}  // namespace twinwarp

@@ -1,0 +1,50 @@
+import { useRef } from "preact/hooks";
+import type { ClusterStatus } from "../data/types";
+
+// How long a watermark must stay constant before its source counts as silent:
+// from the first status that lists the source, and from an advance.
+const FIRST_SILENCE_MS = 3000;
+const LATE_SILENCE_MS = 30_000;
+
+interface Observation {
+  watermark: string;
+  state: "expired" | "late";
+  /** In the cluster's time, as milliseconds since the Unix epoch. */
+  silenceDeadline: number;
+}
+
+/**
+ * Returns `status` with the state "expired" refined to "late" or "silent", once
+ * successive statuses show whether the source's watermark still advances.
+ */
+export function useSourceStates(
+  status?: ClusterStatus,
+): ClusterStatus | undefined {
+  const observations = useRef(new Map<string, Observation>());
+  if (!status) return undefined;
+  const now = Date.parse(status.now);
+  const previous = observations.current;
+  observations.current = new Map();
+  const sources = status.sources.map((source) => {
+    if (source.state !== "expired") return source;
+    const { name, watermark } = source;
+    let observation: Observation = previous.get(name) ?? {
+      watermark,
+      state: "expired",
+      silenceDeadline: now + FIRST_SILENCE_MS,
+    };
+    if (watermark > observation.watermark) {
+      observation = {
+        watermark,
+        state: "late",
+        silenceDeadline: now + LATE_SILENCE_MS,
+      };
+    }
+    observations.current.set(name, observation);
+    return {
+      ...source,
+      state: now < observation.silenceDeadline ? observation.state : "silent",
+    };
+  });
+  return { ...status, sources };
+}
