@@ -111,7 +111,7 @@ def run_benchmark(deployment: Deployment, options: argparse.Namespace) -> Any:
     print(f"before verify: {json.dumps(report)}", file=sys.stderr)
     end = client.get_commit_point()
     parts = report["parts"] = client.get_json(f"/v1/summary?at={end}")["parts"]
-    part_count = parts["present"] + parts["shipped"] + parts["scrapped"]
+    part_count = sum(count for name, count in parts.items() if name != "entered")
     report["is_correct"] = parts["entered"] == part_count
     if options.check_output:
         report["output"] = compare_output(

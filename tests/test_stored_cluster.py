@@ -46,14 +46,14 @@ def check_answers(cluster, answers):
 
 
 def check_switch(cluster, record, switch_time):
-    """Checks that history has one switch, if the stored model is an earlier one."""
+    """Checks that history has one switch, from the stored model version."""
     cluster.get_json("/v1/summary")
     first, *later = ApiClient(cluster).get_json("/v1/status")["versions"]
     assert first == {"model_version": record["model_version"], "after": None}
     version = cluster.get_json("/v1/node")["model_version"]
     assert [
         (entry["model_version"], parse_time(entry["after"])) for entry in later
-    ] == [(version, switch_time)] * (version != record["model_version"])
+    ] == [(version, switch_time)]
 
 
 def continue_history(cluster, record):
@@ -75,12 +75,7 @@ def check_continuation(cluster, record):
         (parse_time(line["time"]), line["sensor"], line["value"])
         for line in map(json.loads, lines)
     ) == sorted((entry["time"], entry["sensor"], entry["value"]) for entry in expected)
-    # Without a switch, the replay would begin at the start time.
-    has_switch = len(cluster.get_json("/v1/status")["versions"]) > 1
-    report = run_twinwarp_json(
-        *("verify", "--url", cluster.url, "--at", end_time),
-        *(() if has_switch else ("--from", switch_time)),
-    )
+    report = run_twinwarp_json("verify", "--url", cluster.url, "--at", end_time)
     assert parse_time(report["from"]) == switch_time
     assert report["reading_count"] == len(expected)
     check_switch(cluster, record, switch_time)

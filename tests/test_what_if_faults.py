@@ -78,4 +78,4 @@ def test_distributed_forecast_is_recomputed_after_a_node_fails(start_cluster, tm
     api.cluster.kill_node(3)
     wait_until(lambda: read_future_state()["commit_point"] > before["commit_point"])
     parts = read_future_state()["parts"]
-    assert parts["entered"] == parts["present"] + parts["shipped"] + parts["scrapped"]
+    assert parts["entered"] == sum(parts[name] for name in parts.keys() - {"entered"})

@@ -35,11 +35,16 @@ class ObjectState(TypedDict):
     state: dict[str, Any]
 
 
-class PartTotals(TypedDict):
+class _RequiredPartTotals(TypedDict):
     entered: int
     present: int
     shipped: int
     scrapped: int
+
+
+class PartTotals(_RequiredPartTotals, total=False):
+    #: Absent in history of model versions 1 and 2.
+    withdrawn: int
 
 
 class Summary(TypedDict):

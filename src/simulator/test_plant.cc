@@ -127,7 +127,8 @@ TestModel create_plant_model(LpIndex lp_count, Random& random) {
   model.compute_part_balance = [definition](const Snapshot& snapshot) {
     const plant::PartTotals totals = plant::count_parts(*definition, snapshot);
     return static_cast<std::int64_t>(totals.present + totals.shipped +
-                                     totals.scrapped - totals.entered);
+                                     totals.scrapped + totals.withdrawn -
+                                     totals.entered);
   };
   return model;
 }

@@ -108,10 +108,10 @@ def check_scenarios(record: Record) -> Iterator[str]:
 def check_part_totals(record: Record) -> Iterator[str]:
     totals = [(t, x["parts"]) for t, x in sorted(_map_summaries(record).items())]
     for time, parts in totals:
-        if parts["entered"] != parts["present"] + parts["shipped"] + parts["scrapped"]:
+        if parts["entered"] != sum(parts[key] for key in parts.keys() - {"entered"}):
             yield f"parts={parts} are not conserved at time={time}"
     for (_, earlier), (time, later) in itertools.pairwise(totals):
-        if any(later[key] < earlier[key] for key in ("entered", "shipped", "scrapped")):
+        if any(later[key] < earlier[key] for key in earlier.keys() - {"present"}):
             yield f"parts decreased from {earlier} to {later} at time={time}"
 
 

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "model/version1/records.h"
+#include "model/version2/reader.h"
 #include "plant/model/current_object.h"
 #include "plant/model/held_parts.h"
 
@@ -52,15 +53,15 @@ void clear_redefined_counters(KpiCounters& counters) {
       counters.ideal_milliseconds = 0;
 }
 
-class Reader : public PlantVersion {
+class Reader : public version2::Reader {
  public:
-  using PlantVersion::PlantVersion;
+  using version2::Reader::Reader;
 
   bool has_gates() const override { return false; }
 
   json describe_state(ObjectIndex object,
                       std::string_view state) const override {
-    json description = PlantVersion::describe_state(object, state);
+    json description = version2::Reader::describe_state(object, state);
     // A failed object may have no state.
     if (!description.contains("parts")) return description;
     description.erase("unaccounted_count");
@@ -74,7 +75,7 @@ class Reader : public PlantVersion {
   }
 
   std::vector<plant::Wait> list_waits(const Snapshot& snapshot) const override {
-    std::vector<plant::Wait> waits = PlantVersion::list_waits(snapshot);
+    std::vector<plant::Wait> waits = version2::Reader::list_waits(snapshot);
     for (const ObjectState& state : snapshot.objects) {
       visit_unlocated_parts(state, [&](const plant::Slot& slot) {
         if (slot.part.carrier_pool == plant::kNoIndex) return;
@@ -86,7 +87,7 @@ class Reader : public PlantVersion {
   }
 
   plant::PartTotals count_parts(const Snapshot& snapshot) const override {
-    plant::PartTotals totals = PlantVersion::count_parts(snapshot);
+    plant::PartTotals totals = version2::Reader::count_parts(snapshot);
     for (const ObjectState& state : snapshot.objects) {
       visit_unlocated_parts(state, [&](const plant::Slot& slot) {
         totals.present += slot.part.unit_count;
@@ -100,7 +101,7 @@ class Reader : public PlantVersion {
   // last.
   std::vector<PartLocation> list_parts(
       const Snapshot& snapshot) const override {
-    std::vector<PartLocation> parts = PlantVersion::list_parts(snapshot);
+    std::vector<PartLocation> parts = version2::Reader::list_parts(snapshot);
     for (const ObjectState& state : snapshot.objects) {
       std::ranges::move(list_unlocated_parts(state), std::back_inserter(parts));
     }
@@ -112,7 +113,7 @@ class Reader : public PlantVersion {
 
   std::optional<PartLocation> find_part(const Snapshot& snapshot,
                                         std::string_view id) const override {
-    if (auto part = PlantVersion::find_part(snapshot, id)) return part;
+    if (auto part = version2::Reader::find_part(snapshot, id)) return part;
     const std::optional<plant::PartId> expected = plant::PartId::parse_text(id);
     for (const ObjectState& state : snapshot.objects) {
       for (PartLocation& part : list_unlocated_parts(state)) {
@@ -126,7 +127,7 @@ class Reader : public PlantVersion {
   // First-pass yield counted each body's first inspection, where it happened.
   plant::KpiTotals count_kpis(const Snapshot& snapshot) const override {
     const plant::PlantDefinition& definition = get_definition();
-    plant::KpiTotals totals = PlantVersion::count_kpis(snapshot);
+    plant::KpiTotals totals = version2::Reader::count_kpis(snapshot);
     clear_redefined_counters(totals.plant);
     for (auto& [area, counters] : totals.areas)
       clear_redefined_counters(counters);
@@ -155,7 +156,8 @@ class Reader : public PlantVersion {
 
   KpiCounters count_object_kpis(const Snapshot& snapshot,
                                 ObjectIndex object) const override {
-    KpiCounters counters = PlantVersion::count_object_kpis(snapshot, object);
+    KpiCounters counters =
+        version2::Reader::count_object_kpis(snapshot, object);
     const auto state = std::ranges::lower_bound(snapshot.objects, object, {},
                                                 &ObjectState::object);
     counters.ideal_milliseconds =

@@ -97,14 +97,21 @@ void create_links(PlantDraft& draft, ObjectIndex index,
   for (const ObjectIndex sender : predecessors) {
     const std::vector<ObjectIndex>& successors =
         draft.objects[sender].successors;
+    CreditMode mode = shared_mode;
+    if (contains_object(fields.components, sender)) {
+      mode = CreditMode::kComponent;
+    } else if (mode == CreditMode::kBatched &&
+               object.type == ObjectType::kConveyor && successors.size() > 1) {
+      // Such a link often joins two LPs. A batched grant would answer the
+      // sender's last part without delay, and so roll the sender back.
+      mode = CreditMode::kImmediate;
+    }
     Link link = {
         .peer = sender,
         .peer_link = static_cast<std::uint16_t>(
             std::find(successors.begin(), successors.end(), index) -
             successors.begin()),
-        .credit_mode = contains_object(fields.components, sender)
-                           ? CreditMode::kComponent
-                           : shared_mode,
+        .credit_mode = mode,
         .crosses_areas = draft.plant.objects[sender].area != object.area,
         .delay = fields.link_delay};
     object.inputs.push_back(link);

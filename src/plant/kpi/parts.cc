@@ -11,6 +11,7 @@ PartTotals& PartTotals::operator+=(const PartTotals& other) {
   present += other.present;
   shipped += other.shipped;
   scrapped += other.scrapped;
+  withdrawn += other.withdrawn;
   adopted += other.adopted;
   unlocated += other.unlocated;
   handoff_count += other.handoff_count;
@@ -30,6 +31,7 @@ PartTotals count_parts(const PlantDefinition& definition,
     totals.adopted += record.adopted_units;
     totals.shipped += record.shipped_units;
     totals.scrapped += record.scrapped_units;
+    totals.withdrawn += state.copy_record<WithdrawalRecord>().unit_count;
     for (const OutputState& output : state.get_outputs()) {
       totals.handoff_count += output.sent_count;
     }
@@ -54,7 +56,8 @@ nlohmann::json convert_to_json(const PartTotals& totals) {
   return {{"entered", totals.entered},
           {"present", totals.present},
           {"shipped", totals.shipped},
-          {"scrapped", totals.scrapped}};
+          {"scrapped", totals.scrapped},
+          {"withdrawn", totals.withdrawn}};
 }
 
 PartLocation create_location(ObjectIndex object, const Slot& slot,

@@ -19,7 +19,7 @@ struct PartTotals {
   bool operator==(const PartTotals&) const = default;
 
   // Components count with their assembly. For a whole plant,
-  // entered = present + shipped + scrapped.
+  // entered = present + shipped + scrapped + withdrawn.
   std::uint64_t entered = 0;
   std::uint64_t present = 0;
   std::uint64_t shipped = 0;
@@ -32,6 +32,9 @@ struct PartTotals {
   std::uint64_t handoff_count = 0;
   std::uint64_t discrepancy_count = 0;
   std::uint64_t failed_object_count = 0;
+  // Parts that only the model had supplied. Last, because the stored what-if
+  // results of model versions 1 and 2 end before it.
+  std::uint64_t withdrawn = 0;
 };
 
 PartTotals count_parts(const PlantDefinition& definition,
@@ -41,7 +44,7 @@ PartTotals count_parts(const PlantDefinition& definition,
 // scrapped.
 std::uint64_t count_unaccounted_parts(const Snapshot& snapshot);
 
-// Returns {"entered", "present", "shipped", "scrapped"}.
+// Returns {"entered", "present", "shipped", "scrapped", "withdrawn"}.
 nlohmann::json convert_to_json(const PartTotals& totals);
 
 struct PartLocation {

@@ -15,7 +15,8 @@ inline void check_parts(const PlantDefinition& plant,
                         const Snapshot& snapshot) {
   const PartTotals totals = count_parts(plant, snapshot);
   ASSERT_EQ(totals.failed_object_count, 0);
-  ASSERT_EQ(totals.entered, totals.present + totals.shipped + totals.scrapped);
+  ASSERT_EQ(totals.entered, totals.present + totals.shipped + totals.scrapped +
+                                totals.withdrawn);
   std::set<std::string> ids;
   for (const PartLocation& part : list_parts(plant, snapshot)) {
     ASSERT_TRUE(ids.insert(part.id).second) << part.id << " exists twice";

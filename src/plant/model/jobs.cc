@@ -378,4 +378,11 @@ void remove_unaccounted_part(Step& step) {
   retire_part(step, slot.part, Fate::kUnaccounted);
 }
 
+void withdraw_part(Step& step, std::uint32_t position) {
+  Slot slot = step.remove_slot(position);
+  if (slot.vehicle != kNoIndex) return_vehicle(step, slot);
+  step.upsert_record<WithdrawalRecord>().unit_count += slot.part.unit_count;
+  discard_part(step, slot.part, Fate::kWithdrawn);
+}
+
 }  // namespace twinwarp::plant

@@ -59,4 +59,8 @@ bool retire_first_part(Step& step);
 // Takes the part at position 0 out of the plant, because it cannot move.
 void remove_unaccounted_part(Step& step);
 
+// Takes the part at `position` out of the plant, because only the model had
+// supplied it.
+void withdraw_part(Step& step, std::uint32_t position);
+
 }  // namespace twinwarp::plant

@@ -321,9 +321,10 @@ enum class Fate : std::uint32_t {
   kJoined,
   // The part got another ID.
   kRenamed,
+  kWithdrawn,
 };
-inline constexpr std::array<std::string_view, 5> kFateNames = {
-    "shipped", "scrapped", "unaccounted", "joined", "renamed"};
+inline constexpr std::array<std::string_view, 6> kFateNames = {
+    "shipped", "scrapped", "unaccounted", "joined", "renamed", "withdrawn"};
 
 // On the home object of an ID that has left the plant. The oldest is first.
 struct DepartureRecord {
@@ -363,6 +364,14 @@ struct UnaccountedRecord {
   static constexpr std::uint16_t kKind = 42;
 
   std::uint64_t count = 0;
+};
+
+// The parts that left the plant here because only the model had supplied them.
+struct WithdrawalRecord {
+  static constexpr std::uint16_t kKind = 47;
+
+  // With their components.
+  std::uint64_t unit_count = 0;
 };
 
 // The latest series of discrepancies in the number of parts.

@@ -149,9 +149,9 @@ plant::KpiTotals get_sample_totals(const pb::RunResult& result,
 }
 
 plant::PartTotals get_part_totals(const pb::RunOutcome& outcome) {
-  std::string_view encoded = outcome.parts();
-  return remove_trailer<plant::PartTotals>(encoded).value_or(
-      plant::PartTotals());
+  std::string encoded = outcome.parts();
+  encoded.resize(sizeof(plant::PartTotals));
+  return decode_record<plant::PartTotals>(encoded);
 }
 
 }  // namespace twinwarp
