@@ -1,5 +1,6 @@
 """Committed and speculative reads, on a line whose behavior is known exactly."""
 
+import ctypes
 import time
 
 import pytest
@@ -158,6 +159,24 @@ def test_catalogs_describe_the_plant(line_api, fault_time):
     assert objects[1]["name"] == "weld"
     assert line_api.get_json("/v1/map", at=fault_time)["statuses"][1] == "d"
     assert line_api.get_json("/v1/diagnostics")["deadlocks"] == []
+
+
+@pytest.mark.parametrize("name", ["plant", "sensors", "sensor-slots", "layout"])
+def test_compressed_catalog_equals_the_plain_one(line_api, name):
+    plain, compressed, cached = (
+        line_api.cluster.send_request(
+            "GET", f"/v1/{name}", headers={"Accept-Encoding": codings}
+        )
+        for codings in ("gzip, zstd;q=0", "gzip, zstd", "zstd")
+    )
+    assert "Content-Encoding" not in plain.headers
+    assert compressed.headers["Content-Encoding"] == "zstd"
+    assert cached.body == compressed.body
+    output = ctypes.create_string_buffer(len(plain.body))
+    size = ctypes.CDLL("libzstd.so.1").ZSTD_decompress(
+        output, len(output), compressed.body, len(compressed.body)
+    )
+    assert (size, output.raw) == (len(plain.body), plain.body)
 
 
 def test_status_and_routing_name_three_replicas_of_each_lp(line_api):

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_split.h"
 #include "api/routes.h"
 #include "client/reading_json.h"
 
@@ -128,24 +130,119 @@ ChunkGenerator generate_plant_file(const ApiContext& context) {
       };
 }
 
-// The generator runs on a worker thread.
+using GeneratorFactory = ChunkGenerator (*)(const ApiContext&);
+
+// Returns what compress_bytes would, without holding the whole document.
+std::string compress_document(const ApiContext& context,
+                              GeneratorFactory create_generator) {
+  std::size_t size = 0;
+  ChunkGenerator generator = create_generator(context);
+  for (std::string chunk; !(chunk = generator()).empty();) size += chunk.size();
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> encoder(
+      ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(encoder.get(), ZSTD_c_checksumFlag, 1);
+  ZSTD_CCtx_setPledgedSrcSize(encoder.get(), size);
+  std::string compressed;
+  std::string buffer(ZSTD_CStreamOutSize(), '\0');
+  generator = create_generator(context);
+  for (bool is_last = false; !is_last;) {
+    const std::string chunk = generator();
+    is_last = chunk.empty();
+    ZSTD_inBuffer input = {chunk.data(), chunk.size()};
+    std::size_t unflushed_size = 0;
+    do {
+      ZSTD_outBuffer output = {buffer.data(), buffer.size()};
+      unflushed_size = ZSTD_compressStream2(
+          encoder.get(), &output, &input, is_last ? ZSTD_e_end : ZSTD_e_flush);
+      TWINWARP_CHECK(!ZSTD_isError(unflushed_size));
+      compressed.append(buffer, 0, output.pos);
+    } while (unflushed_size > 0 || input.pos < input.size);
+  }
+  return compressed;
+}
+
+// `compressed` must outlive the response.
+HttpResponse create_compressed_response(std::string_view compressed) {
+  return {
+      .headers = {{"Content-Encoding", "zstd"}, {"Vary", "Accept-Encoding"}},
+      .chunk_source = [rest = std::make_shared<std::string_view>(compressed)](
+                          const Callback<std::string>& done) {
+        const std::string_view chunk = rest->substr(0, kChunkBytes);
+        rest->remove_prefix(chunk.size());
+        done(std::string(chunk));
+      }};
+}
+
+// A coding with a quality value counts as absent, which is always allowed.
+bool accepts_zstd(const HttpRequest& request) {
+  const std::string codings(
+      request.find_header("accept-encoding").value_or(""));
+  const std::vector<std::string> names = absl::StrSplit(codings, ',');
+  return std::ranges::any_of(names, [](const std::string& name) {
+    return absl::StripAsciiWhitespace(name) == "zstd";
+  });
+}
+
+// Serves one document. Many clients start together, so those that accept zstd
+// share one compressed copy. Generators run on worker threads.
+class DocumentServer {
+ public:
+  DocumentServer(ApiContext& context, GeneratorFactory create_generator,
+                 std::string_view compressed)
+      : context_(context),
+        create_generator_(create_generator),
+        compressed_(compressed) {}
+
+  void serve_request(const HttpRequest& request, const Responder& responder) {
+    if (!accepts_zstd(request)) return stream_document(responder);
+    waiters_.push_back(responder);
+    if (!compressed_.empty()) return answer_waiters();
+    if (waiters_.size() > 1) return;
+    context_.workers.run_task(
+        std::bind_front(compress_document, std::cref(context_),
+                        create_generator_),
+        [this](std::string compressed) {
+          compressed_ = buffer_ = std::move(compressed);
+          answer_waiters();
+        });
+  }
+
+ private:
+  void answer_waiters() {
+    for (const Responder& responder : std::exchange(waiters_, {})) {
+      responder.send_response(create_compressed_response(compressed_));
+    }
+  }
+
+  void stream_document(const Responder& responder) {
+    const auto generator =
+        std::make_shared<ChunkGenerator>(create_generator_(context_));
+    responder.send_response(
+        {.chunk_source = [this, generator](Callback<std::string> done) {
+          context_.workers.run_task([generator] { return (*generator)(); },
+                                    std::move(done));
+        }});
+  }
+
+  ApiContext& context_;
+  const GeneratorFactory create_generator_;
+  std::string buffer_;
+  // Empty until it is known.
+  std::string_view compressed_;
+  std::vector<Responder> waiters_;
+};
+
 void add_document_route(ApiContext& context, const std::string& pattern,
-                        Role role,
-                        ChunkGenerator (*create_generator)(const ApiContext&)) {
+                        Role role, GeneratorFactory create_generator,
+                        std::string_view compressed = {}) {
   context.router.add_route(
       {.method = "GET",
        .pattern = pattern,
        .role = role,
-       .handler = [&context, create_generator](HttpRequest& /*request*/,
-                                               const Responder& responder) {
-         const auto generator =
-             std::make_shared<ChunkGenerator>(create_generator(context));
-         responder.send_response(
-             {.chunk_source = [&context,
-                               generator](Callback<std::string> done) {
-               context.workers.run_task([generator] { return (*generator)(); },
-                                        std::move(done));
-             }});
+       .handler = [server = std::make_shared<DocumentServer>(
+                       context, create_generator, compressed)](
+                      HttpRequest& request, const Responder& responder) {
+         server->serve_request(request, responder);
          return absl::OkStatus();
        }});
 }
@@ -162,7 +259,8 @@ void add_catalog_routes(ApiContext& context) {
        .role = Role::kRead,
        .handler = bind_context(context, get_object_sensors)});
   add_document_route(context, "/v1/layout", Role::kRead, generate_layout);
-  add_document_route(context, "/v1/plant", Role::kRead, generate_plant_file);
+  add_document_route(context, "/v1/plant", Role::kRead, generate_plant_file,
+                     context.service.get_genesis().definition());
 }
 
 }  // namespace twinwarp

@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/compression.h"
 #include "transport/host_resolver.h"
 
 namespace twinwarp {
@@ -159,6 +160,8 @@ class AsyncHttpClient::Connection
     request_.method_string(request.method);
     request_.target(request.target);
     request_.set(http::field::host, endpoint_.authority);
+    if (request.method == "GET")
+      request_.set(http::field::accept_encoding, "zstd");
     if (!options_.token.empty()) {
       request_.set(http::field::authorization, "Bearer " + options_.token);
     }
@@ -203,10 +206,19 @@ class AsyncHttpClient::Connection
 
   void handle_response_part() {
     auto& response = parser_->get();
+    const bool is_compressed =
+        response[http::field::content_encoding] == "zstd";
+    if (is_compressed && parser_->is_done()) {
+      absl::StatusOr<std::string> body = decompress_bytes(response.body());
+      if (!body.ok()) return fail_request(body.status());
+      response.body() = *std::move(body);
+    }
     if (consume_body_ && response.result_int() / 100 == 2) {
-      const absl::Status status = consume_body_(response.body());
+      // An empty piece tells the consumer that the transfer makes progress.
+      const bool is_readable = !is_compressed || parser_->is_done();
+      const absl::Status status =
+          consume_body_(is_readable ? std::exchange(response.body(), {}) : "");
       if (!status.ok()) return fail_request(status);
-      response.body().clear();
     }
     if (!parser_->is_done()) return read_response();
     if (!response.keep_alive()) stream_.close();
