@@ -19,6 +19,8 @@ constexpr std::size_t kMaxReusedParserBytes = 256 << 10;
 // A reading has a brace and at most four commas. Counting these first bounds
 // the size of the parsed document.
 constexpr std::ptrdiff_t kMaxDelimiterCount = 6 * kMaxReadingsPerRequest;
+// The number of sensor lookups whose cache misses overlap.
+constexpr std::uint32_t kPrefetchDistance = 4;
 
 bool has_too_many_values(const std::string& body) {
   return std::ssize(body) > kMaxDelimiterCount &&
@@ -70,7 +72,17 @@ absl::Status parse_readings(element value, const plant::PlantDefinition& plant,
   request.readings.reserve(readings.size());
   request.indexes.reserve(readings.size());
   std::uint32_t index = 0;
+  auto prefetched = readings.begin();
+  std::uint32_t prefetched_count = 0;
   for (const element entry : readings) {
+    for (; prefetched_count <= index + kPrefetchDistance &&
+           prefetched != readings.end();
+         ++prefetched, ++prefetched_count) {
+      if (std::string_view name;
+          (*prefetched)["sensor"].get(name) == simdjson::SUCCESS) {
+        plant.sensor_names.prefetch_name(name);
+      }
+    }
     if (const auto reading = parse_reading_json(entry); reading.ok()) {
       add_named_reading(plant, request, index, reading->sensor, reading->time,
                         reading->value, reading->sequence);

@@ -18,16 +18,14 @@ using simdjson::dom::element;
 // The two functions throw if `entry` lacks a field or has an unknown value.
 
 void add_object(element entry, plant::PlantDefinition& catalog) {
-  const auto index = static_cast<ObjectIndex>(catalog.objects.size());
   plant::ObjectDefinition& object = catalog.objects.emplace_back();
   object.name = std::string_view(entry["name"]);
   object.lp = entry["lp"].get_uint64();
-  catalog.object_indexes.emplace(object.name, index);
+  catalog.object_names.append_name(object.name);
   catalog.lp_count = std::max(catalog.lp_count, object.lp + 1);
 }
 
 void add_sensor(element entry, plant::PlantDefinition& catalog) {
-  const auto index = static_cast<SensorIndex>(catalog.sensors.size());
   plant::SensorDefinition& sensor = catalog.sensors.emplace_back();
   sensor.name = std::string_view(entry["name"]);
   sensor.object = catalog.find_object(entry["object"]).value();
@@ -36,7 +34,7 @@ void add_sensor(element entry, plant::PlantDefinition& catalog) {
                     .value();
   if (!entry["min"].error()) sensor.min = entry["min"].get_double();
   if (!entry["max"].error()) sensor.max = entry["max"].get_double();
-  catalog.sensor_indexes.emplace(sensor.name, index);
+  catalog.sensor_names.append_name(sensor.name);
 }
 
 // Calls `add_entry` for each element of the array `key` in GET `target`.

@@ -97,9 +97,9 @@ SeriesResolver::SeriesResolver(const plant::PlantDefinition& plant,
       bindings_(bindings),
       options_(std::move(options)) {
   if (!options_.ignores_case) return;
-  for (const auto& [name, sensor] : plant.sensor_indexes) {
-    const auto [entry, is_new] =
-        sensors_by_lower_case_.emplace(absl::AsciiStrToLower(name), sensor);
+  for (SensorIndex sensor = 0; sensor < plant.sensors.size(); ++sensor) {
+    const auto [entry, is_new] = sensors_by_lower_case_.emplace(
+        absl::AsciiStrToLower(plant.sensors[sensor].name), sensor);
     if (!is_new) entry->second.reset();
   }
 }

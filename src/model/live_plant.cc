@@ -50,6 +50,10 @@ PartitionedModel create_live_plant(const SharedDefinition& definition,
   }
   partitioned.plant_versions.push_back(
       std::make_shared<PlantVersion>(definition));
+  partitioned.sensor_lps.reserve(definition->sensors.size());
+  for (const plant::SensorDefinition& sensor : definition->sensors) {
+    partitioned.sensor_lps.push_back(partitioned.object_lps[sensor.object]);
+  }
   return partitioned;
 }
 

@@ -20,6 +20,7 @@ using ModelVersion = std::uint32_t;
 // LPs with nearby indexes tend to be placed on the same node.
 struct PartitionedModel {
   LpIndex get_sensor_lp(SensorIndex sensor) const {
+    if (sensor < sensor_lps.size()) return sensor_lps[sensor];
     return object_lps[model->get_reading_receiver(sensor)];
   }
 
@@ -39,6 +40,8 @@ struct PartitionedModel {
 
   std::shared_ptr<const Model> model;
   std::vector<LpIndex> object_lps;
+  // The results of get_sensor_lp for the first sensors. May be empty.
+  std::vector<LpIndex> sensor_lps;
   LpIndex lp_count = 0;
   ModelVersion version = 1;
   // Deterministic, because each replica of an LP migrates its own copy, and

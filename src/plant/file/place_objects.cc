@@ -99,7 +99,8 @@ void append_spares(PlantDraft& draft) {
     std::string name;
     do {
       name = "spare-" + std::to_string(++number);
-    } while (!plant.object_indexes.emplace(name, plant.objects.size()).second);
+    } while (plant.find_object(name));
+    plant.object_names.append_name(name);
     plant.objects.push_back({.type = ObjectType::kSpare,
                              .name = std::move(name),
                              .lp = static_cast<std::uint32_t>(

@@ -363,12 +363,11 @@ void read_objects(FieldReader& file, PlantDraft& draft) {
   plant.objects.reserve(object_count + draft.spare_count);
   plant.objects.resize(object_count);
   draft.objects.resize(object_count);
-  plant.object_indexes.reserve(object_count);
   for (ObjectIndex index = 0; index < object_count; ++index) {
     std::string_view name;
-    if (draft.elements[index]["name"].get(name) == simdjson::SUCCESS) {
-      plant.object_indexes.emplace(std::string(name), index);
-    }
+    // read_object reports a missing name.
+    std::ignore = draft.elements[index]["name"].get(name);
+    plant.object_names.append_name(name);
   }
   absl::flat_hash_map<std::string, AreaIndex> area_indexes;
   for (ObjectIndex index = 0; index < object_count; ++index) {

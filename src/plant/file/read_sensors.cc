@@ -81,7 +81,7 @@ void read_sensor(FieldReader& reader, PlantDefinition& plant) {
   if (!sensor.name.empty() && find_sensor(plant, sensor.name)) {
     reader.add_error("name", "is already the name of a sensor or a parameter");
   }
-  plant.sensor_indexes.emplace(sensor.name, index);
+  plant.sensor_names.append_name(sensor.name);
   reader.require_field("object");
   reader.require_field("kind");
   const auto object_index = read_object_name(reader, "object", plant);
@@ -134,7 +134,6 @@ void read_analog_fields(FieldReader& reader, SensorDefinition& sensor,
 void read_sensors(FieldReader& file, PlantDraft& draft) {
   const std::vector<JsonElement> elements = file.read_array("sensors");
   draft.plant.sensors.reserve(elements.size());
-  draft.plant.sensor_indexes.reserve(elements.size());
   for (std::size_t index = 0; index < elements.size(); ++index) {
     FieldReader reader(elements[index], {"sensors", index}, draft.errors);
     read_sensor(reader, draft.plant);

@@ -34,9 +34,7 @@ const Link* find_only_input(const ObjectDefinition& object) {
 
 std::optional<ObjectIndex> PlantDefinition::find_object(
     std::string_view name) const {
-  const auto entry = object_indexes.find(convert_to_absl(name));
-  if (entry == object_indexes.end()) return std::nullopt;
-  return entry->second;
+  return object_names.find_index(name);
 }
 
 std::optional<AreaIndex> PlantDefinition::find_area(

@@ -13,6 +13,7 @@
 #include "kernel/huge_page_vector.h"
 #include "plant/model/calendar.h"
 #include "plant/model/distribution.h"
+#include "plant/model/name_table.h"
 
 namespace twinwarp::plant {
 
@@ -329,8 +330,8 @@ struct PlantDefinition {
   std::uint32_t lp_count = 0;
   bool has_body_id_sensors = false;
 
-  absl::flat_hash_map<std::string, ObjectIndex> object_indexes;
-  absl::flat_hash_map<std::string, SensorIndex> sensor_indexes;
+  NameTable object_names;
+  NameTable sensor_names;
 };
 
 }  // namespace twinwarp::plant

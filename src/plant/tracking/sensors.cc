@@ -29,8 +29,9 @@ std::string format_value(const Value& value) {
 
 std::optional<SensorIndex> find_sensor(const PlantDefinition& definition,
                                        std::string_view name) {
-  const auto entry = definition.sensor_indexes.find(convert_to_absl(name));
-  if (entry != definition.sensor_indexes.end()) return entry->second;
+  if (const auto sensor = definition.sensor_names.find_index(name)) {
+    return sensor;
+  }
   const std::size_t separator = name.rfind(':');
   if (separator == std::string_view::npos) return std::nullopt;
   const auto object = definition.find_object(name.substr(0, separator));
