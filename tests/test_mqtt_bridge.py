@@ -221,7 +221,8 @@ def test_reads_each_message_of_the_current_filters_once(cluster, broker, peer):
 
 def test_repeats_a_late_state_and_reports_a_dead_device(cluster, broker, peer):
     with run_bridge(cluster, broker, "--will-topic", "plant/+/status") as bridge:
-        start, late = time.time_ns(), cluster.get_commit_point()
+        cluster.wait_for_commit(time.time_ns())
+        late = cluster.get_commit_point()
         peer.publish(
             "plant/cell/weld.fault",
             [{"time": late - 1, "value": 1}, {"time": late, "value": 0}],
@@ -229,7 +230,7 @@ def test_repeats_a_late_state_and_reports_a_dead_device(cluster, broker, peer):
         assert [item["code"] for item in peer.receive_refusals(2)] == ["too_late"] * 2
         peer.publish("plant/cell/status", b"offline")
 
-        readings = export_readings(cluster, start, get_future_time())
+        readings = export_readings(cluster, late + 1, get_future_time())
         assert [value for _, _, value in readings] == [0, None]
         assert bridge.stop()["resent"] >= 1
 

@@ -105,7 +105,6 @@ def test_late_state_is_sent_again_but_no_late_event(client):
     late = client.get_commit_point()
     refusals = []
     with twinwarp.Writer(client, "outage", on_refusal=refusals.append) as writer:
-        start = time.time_ns()
         writer.write("weld.fault", False, late)
         writer.write("weld.fault", True, late - 1)
         writer.write("weld.body", "B1", late)
@@ -113,7 +112,7 @@ def test_late_state_is_sent_again_but_no_late_event(client):
     client.wait_for_commit(end)
 
     assert [refusal.code for refusal in refusals] == ["too_late"] * 3
-    stored = [(r.sensor, r.value) for r in client.iterate_readings(start, end)]
+    stored = [(r.sensor, r.value) for r in client.iterate_readings(late, end)]
     assert stored == [("weld.fault", False)]
 
 

@@ -18,9 +18,7 @@ from twinwarp.model import (
     Value,
     convert_to_nanoseconds,
     convert_value,
-    parse_time,
 )
-from twinwarp.resender import LATE_CODES, STATE_KINDS, StateResender
 
 _LOGGER = logging.getLogger("twinwarp")
 _MAX_REQUEST_SIZE = 4000
@@ -29,7 +27,6 @@ _MIN_DIRECT_REQUEST_SIZE = 250
 _PARALLEL_REQUEST_COUNT = 4
 _ATTEMPT_TIMEOUT_SECONDS = 0.5
 _ROUTING_INTERVAL_SECONDS = 10.0
-_RESEND_MARGIN_NANOSECONDS = 100_000_000
 _encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
 
 
@@ -52,8 +49,8 @@ class Writer:
     Refusals go to `on_refusal`, on the background thread. Without it, the next
     flush() or close() raises RefusedError.
 
-    If the newest reading of a state, such as a fault, is refused as late, its
-    value is sent again at the current time, unless `resend_late` is false.
+    If the newest reading of a state, such as a fault, is refused as late, the
+    cluster stores its value after the commit point, unless `resend_late` is false.
     """
 
     MAX_KEPT_REFUSAL_COUNT = 1000
@@ -83,13 +80,11 @@ class Writer:
         self._on_refusal = on_refusal or self._keep_refusal
         sensors = client.list_sensors()
         self._sensor_lps = {item["name"]: item["lp"] for item in sensors}
-        states = {item["name"] for item in sensors if item["kind"] in STATE_KINDS}
-        self._resender = StateResender(states) if resend_late else None
+        self._resend_late = resend_late
         self._primaries = client.get_routing()
         self._routing_time = monotonic()
         self._main_url: Optional[str] = None
         self._watermark = 0
-        self._commit_point = 0
 
         # Guards the fields below.
         self._condition = threading.Condition()
@@ -224,8 +219,6 @@ class Writer:
         newest = max((entry.reading.time for entry in entries), default=now)
         watermark = self._advance_watermark(min(newest, now))
         refusals = self._send_entries(executor, entries, watermark)
-        if self._resender:
-            self._resend_states(executor, self._resender, entries, refusals)
         for refusal in refusals:
             self._on_refusal(refusal)
         with self._condition:
@@ -248,27 +241,6 @@ class Writer:
         if watermark is not None:
             self._send_request([], self._main_url, watermark)
         return refusals
-
-    def _resend_states(
-        self,
-        executor: ThreadPoolExecutor,
-        resender: StateResender,
-        entries: list[_Entry],
-        refusals: list[Refusal],
-    ) -> None:
-        """Records the decisions on `entries`, and sends what becomes due."""
-        is_resent = False
-        while entries:
-            codes = {id(refusal.reading): refusal.code for refusal in refusals}
-            for reading, _ in entries:
-                code = codes.get(id(reading))
-                if code is None or code in LATE_CODES:
-                    resender.record_decision(reading, code is None, is_resent)
-            # The second term matters if this clock is behind the cluster's.
-            now = max(time_ns(), self._commit_point + _RESEND_MARGIN_NANOSECONDS)
-            entries = list(map(_create_entry, resender.take_due_readings(now)))
-            refusals = self._send_entries(executor, entries) if entries else []
-            is_resent = True
 
     def _advance_watermark(self, newest_time: int) -> Optional[int]:
         if self._max_disorder is None:
@@ -311,7 +283,13 @@ class Writer:
         watermark: Optional[int] = None,
         timeout: float = math.inf,
     ) -> list[Refusal]:
-        header = _encode_json({"source": self._source, "watermark": watermark})
+        header = _encode_json(
+            {
+                "source": self._source,
+                "watermark": watermark,
+                "resend_late": self._resend_late,
+            }
+        )
         readings = b",".join(entry.encoded for entry in entries)
         start_time = monotonic()
         response = self._client.transport.send_until_decided(
@@ -328,8 +306,6 @@ class Writer:
             self._routing_time = -math.inf
         result = json.loads(response.data)
         refused = result["refused"]
-        if refused:
-            self._commit_point = parse_time(result["commit_point"])
         if result["accepted"] + result["duplicates"] + len(refused) != len(entries):
             raise TwinwarpError(f"the response does not account for {len(entries)=}")
         return [

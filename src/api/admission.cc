@@ -46,6 +46,12 @@ HttpResponse create_ingest_response(const IngestOutcome& outcome) {
                         refusal.index, get_refusal_name(refusal.code),
                         serialize_json(refusal.message));
   }
+  for (const Resend& resend : outcome.resends) {
+    body += &resend == outcome.resends.data() ? R"(],"resent":[)" : ",";
+    body +=
+        fmt::format(R"({{"index":{},"time":"{}","sequence":{}}})", resend.index,
+                    format_time(resend.time), resend.sequence);
+  }
   body += "]}\n";
   return {.status = outcome.refusals.empty() ? 200 : 422,
           .body = std::move(body)};
@@ -75,6 +81,7 @@ struct ReadingAdmission::Submission {
   }
 
   IngestRequest request;
+  DerivedWatermark derived_watermark;
   // Empty after an error.
   Callback<IngestOutcome> done;
   IngestResult result;
@@ -133,14 +140,18 @@ void ReadingAdmission::submit_request(IngestRequest request,
         fmt::format("{} requires the field source",
                     request.watermark ? "watermark" : "max_disorder")));
   }
+  const auto submission = std::make_shared<Submission>();
   if (!request.watermark && request.max_disorder) {
     const absl::StatusOr<Time> now = service_.get_cluster_time();
     if (!now.ok()) return done(now.status());
-    request.watermark = derive_watermark(
-        request.readings, request.readings.empty() && request.refusals.empty(),
-        *request.max_disorder, *now, service_.get_genesis());
+    DisorderedRequest disordered{*request.max_disorder, request.readings,
+                                 request.heartbeat_time};
+    if (request.readings.empty() && request.refusals.empty()) {
+      disordered.arrival_time = *now - service_.get_max_request_age();
+    }
+    submission->derived_watermark =
+        derive_watermark(disordered, *now, service_.get_genesis());
   }
-  const auto submission = std::make_shared<Submission>();
   const std::size_t count = request.readings.size() + request.refusals.size();
   submission->reservation =
       pending_readings_.reserve_amount(count > kSliceReadingCount ? count : 0);
@@ -182,8 +193,12 @@ void ReadingAdmission::submit_slice(
   const std::size_t end = std::min(count, offset + kSliceReadingCount);
   IngestBatch batch{.source = request.source,
                     .readings = {request.readings.begin() + offset,
-                                 request.readings.begin() + end}};
-  if (count <= kSliceReadingCount) batch.watermark = request.watermark;
+                                 request.readings.begin() + end},
+                    .resend_options = request.resend_options};
+  if (count <= kSliceReadingCount) {
+    batch.watermark = request.watermark;
+    batch.derived_watermark = submission->derived_watermark;
+  }
   service_.submit_readings(
       std::move(batch),
       submission->on_result([this, submission, offset](const auto& result) {
@@ -202,13 +217,20 @@ void ReadingAdmission::handle_slice_result(
             submission->result.admissions.begin() + offset);
   submission->decided_count += result.admissions.size();
   const IngestRequest& request = submission->request;
+  for (Resend resend : result.resends) {
+    resend.index = request.indexes[offset + resend.index];
+    submission->result.resends.push_back(resend);
+  }
   if (submission->decided_count < request.readings.size()) return;
-  if (request.readings.size() <= kSliceReadingCount || !request.watermark) {
+  if (request.readings.size() <= kSliceReadingCount ||
+      (!request.watermark && !request.max_disorder)) {
     return finish_submission(submission);
   }
   // The watermark counts only once every slice is durable.
   service_.submit_readings(
-      {.source = request.source, .watermark = request.watermark},
+      {.source = request.source,
+       .watermark = request.watermark,
+       .derived_watermark = submission->derived_watermark},
       submission->on_result([this, submission](const auto& /*result*/) {
         finish_submission(submission);
       }));
@@ -235,7 +257,9 @@ void ReadingAdmission::finish_submission(
 IngestOutcome ReadingAdmission::create_outcome(Submission& submission) const {
   IngestOutcome outcome{.refusals = std::move(submission.request.refusals),
                         .commit_point = submission.result.commit_point,
+                        .resends = std::move(submission.result.resends),
                         .reservation = submission.reservation};
+  std::ranges::stable_sort(outcome.resends, {}, &Resend::index);
   const std::size_t parser_refusal_count = outcome.refusals.size();
   const auto& admissions = submission.result.admissions;
   for (std::size_t position = 0; position < admissions.size(); ++position) {

@@ -31,6 +31,9 @@ struct IngestRequest {
   std::optional<Time> watermark;
   // Derives the watermark from the newest reading.
   std::optional<Duration> max_disorder;
+  // The timestamp of a heartbeat, which then replaces the newest reading's.
+  std::optional<Time> heartbeat_time;
+  ResendOptions resend_options;
 
   std::vector<Reading> readings;
   // The index of each entry of `readings`.
@@ -44,6 +47,8 @@ struct IngestOutcome {
   // Sorted by index.
   std::vector<Refusal> refusals;
   Time commit_point = kMinTime;
+  // Sorted by index.
+  std::vector<Resend> resends;
   // Accounts for the refusals until the response exists.
   Quota::Reservation reservation;
 };

@@ -101,6 +101,10 @@ std::string format_lines(const plant::PlantDefinition& plant,
     append_value_json(lines, reading.value);
     lines += R"(,"sequence":)";
     lines += fmt::format_int(reading.sequence).c_str();
+    if (reading.value.is_resent()) {
+      lines += fmt::format(R"(,"original_time":"{}")",
+                           format_time(reading.get_original_time()));
+    }
     lines += "}\n";
   }
   return lines;

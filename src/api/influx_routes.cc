@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 
 #include "absl/strings/str_split.h"
-#include "api/late_state_resend.h"
 #include "api/request_parsing.h"
 #include "api/routes.h"
 #include "formats/inflate.h"
@@ -39,13 +38,7 @@ struct WriteOptions {
 
 struct ParsedWrite {
   IngestRequest request;
-  std::vector<ReadingBatch::Entry> newest_states;
   IgnoredCounts ignored;
-};
-
-struct WriteCounts {
-  std::uint64_t ignored_count = 0;
-  std::uint64_t resent_count = 0;
 };
 
 absl::StatusOr<FieldOptions> parse_field_options(const HttpRequest& request) {
@@ -99,7 +92,11 @@ absl::StatusOr<WriteOptions> parse_options(const HttpRequest& request) {
 
 IngestRequest create_ingest_request(DecodedLines lines,
                                     const WriteOptions& options) {
-  IngestRequest request{.source = options.source};
+  IngestRequest request{
+      .source = options.source,
+      // Telegraf gives a change of quality the timestamp of the last value.
+      .resend_options = {.resends_late_states = options.resends_late_states,
+                         .resends_quality_changes = true}};
   for (const ReadingBatch::Entry& entry : lines.batch.entries) {
     request.readings.push_back(entry.reading);
     request.indexes.push_back(entry.index);
@@ -111,14 +108,10 @@ IngestRequest create_ingest_request(DecodedLines lines,
                                     : RefusalCode::kInvalid,
                                 std::move(refusal.message)});
   }
-  if (options.max_disorder && lines.heartbeat_time >= 0) {
-    request.watermark = std::min(lines.heartbeat_time.value_or(0),
-                                 options.format.arrival_time) -
-                        *options.max_disorder - 1;
-  }
+  if (lines.heartbeat_time >= 0) request.heartbeat_time = lines.heartbeat_time;
   // Without a time in the body, the watermark would follow this node's clock
   // and pass readings that the sender still buffers.
-  if (!request.readings.empty() || request.watermark) {
+  if (!request.readings.empty() || request.heartbeat_time) {
     request.max_disorder = options.max_disorder;
   }
   return request;
@@ -135,9 +128,6 @@ absl::StatusOr<ParsedWrite> parse_write_request(
   TWINWARP_ASSIGN_OR_RETURN(
       DecodedLines lines, decode_line_protocol(body, resolver, options.format));
   ParsedWrite parsed{.ignored = lines.batch.ignored};
-  if (options.resends_late_states) {
-    parsed.newest_states = list_newest_states(plant, lines.batch.entries);
-  }
   parsed.request = create_ingest_request(std::move(lines), options);
   return parsed;
 }
@@ -162,15 +152,15 @@ HttpResponse create_write_error(const absl::Status& error) {
 }
 
 HttpResponse create_write_response(const IngestOutcome& outcome,
-                                   WriteCounts counts) {
+                                   std::uint64_t ignored_count) {
   HttpResponse response{.status = 204};
   if (!outcome.refusals.empty()) {
     const Refusal& first = outcome.refusals.front();
     const std::string resent_text =
-        counts.resent_count == 0
+        outcome.resends.empty()
             ? ""
             : fmt::format("; {} late states are stored at a later time",
-                          counts.resent_count);
+                          outcome.resends.size());
     response = add_influx_error(
         create_ingest_response(outcome), "unprocessable entity",
         fmt::format("partial write: {} readings are stored and {} are refused; "
@@ -180,49 +170,49 @@ HttpResponse create_write_response(const IngestOutcome& outcome,
                     get_refusal_name(first.code), first.message, resent_text));
   }
   response.headers.emplace_back("Twinwarp-Ignored",
-                                std::to_string(counts.ignored_count));
+                                std::to_string(ignored_count));
   return response;
 }
 
 void submit_write(ApiContext& context, ParsedWrite parsed,
                   const Responder& responder) {
-  const std::string source = parsed.request.source;
   context.admission.submit_request(
       std::move(parsed.request),
-      [&context, responder, source, states = std::move(parsed.newest_states),
-       ignored_count = parsed.ignored.get_total_count()](
+      [&context, responder, ignored_count = parsed.ignored.get_total_count()](
           absl::StatusOr<IngestOutcome> result) {
         if (!result.ok()) {
           return responder.send_response(create_write_error(result.status()));
         }
         if (result->refusals.empty()) {
           return responder.send_response(
-              create_write_response(*result, {ignored_count}));
+              create_write_response(*result, ignored_count));
         }
-        const auto outcome =
-            std::make_shared<IngestOutcome>(*std::move(result));
-        resend_late_states(
-            context, source, states, *outcome,
-            [&context, responder, outcome,
-             ignored_count](const absl::StatusOr<std::uint64_t>& count) {
-              if (!count.ok()) {
-                return responder.send_response(
-                    create_write_error(count.status()));
-              }
-              context.workers.respond_from_worker(
-                  responder,
-                  [outcome, counts = WriteCounts{ignored_count, *count}] {
-                    return create_write_response(*outcome, counts);
-                  });
+        context.workers.respond_from_worker(
+            responder, [outcome = *std::move(result), ignored_count] {
+              return create_write_response(outcome, ignored_count);
             });
       });
+}
+
+// Lines without a timestamp, and changes of quality, are ordered by their
+// arrival. A request that the sender may have repeated elsewhere is refused.
+absl::StatusOr<Time> get_arrival_time(const TwinService& service) {
+  constexpr Duration kMaxRequestAge = 1500 * kMillisecond;
+  if (const Duration age = service.get_max_request_age();
+      age > kMaxRequestAge) {
+    return absl::UnavailableError(
+        fmt::format("node {} was suspended, so the request may be {} old",
+                    service.get_node_index(),
+                    format_duration(age / kMillisecond * kMillisecond)));
+  }
+  return service.get_cluster_time();
 }
 
 absl::Status post_write(ApiContext& context,
                         const std::shared_ptr<WriteEndpoint>& endpoint,
                         HttpRequest& request, const Responder& responder) {
   absl::StatusOr<WriteOptions> options = parse_options(request);
-  const absl::StatusOr<Time> now = context.service.get_cluster_time();
+  const absl::StatusOr<Time> now = get_arrival_time(context.service);
   if (!options.ok() || !now.ok()) {
     responder.send_response(
         create_write_error(options.ok() ? now.status() : options.status()));

@@ -97,10 +97,11 @@ absl::Status parse_readings(element value, const plant::PlantDefinition& plant,
 // Parses a field other than "readings". Null means absent.
 absl::Status parse_option(std::string_view name, element value,
                           IngestRequest& request) {
-  if (name != "source" && name != "watermark" && name != "max_disorder") {
+  if (name != "source" && name != "watermark" && name != "max_disorder" &&
+      name != "resend_late") {
     return absl::InvalidArgumentError(
         fmt::format("unknown field {}; expected one of: source, watermark, "
-                    "max_disorder, readings",
+                    "max_disorder, resend_late, readings",
                     quote_text(name)));
   }
   if (value.is_null()) return absl::OkStatus();
@@ -108,6 +109,12 @@ absl::Status parse_option(std::string_view name, element value,
     TWINWARP_ASSIGN_OR_RETURN(request.watermark,
                               add_field_name(parse_time_json(value), name));
     return absl::OkStatus();
+  }
+  if (name == "resend_late") {
+    return value.get(request.resend_options.resends_late_states) ==
+                   simdjson::SUCCESS
+               ? absl::OkStatus()
+               : create_type_error(name, value, "a boolean");
   }
   std::string_view text;
   if (value.get(text) != simdjson::SUCCESS) {

@@ -9,10 +9,26 @@ Time TaskQueue::get_running_time() {
   // The clock is sampled at every tick, so a longer gap is a suspension.
   constexpr Duration kMaxSampleGap = 100 * kMillisecond;
   const Time sample = clock_.get_monotonic_time();
-  suspended_duration_ +=
-      std::max<Duration>(0, sample - last_sample_ - kMaxSampleGap);
+  if (const Duration gap = sample - last_sample_; gap > kMaxSampleGap) {
+    constexpr Duration kMaxDrainDuration = kSecond;
+    suspended_duration_ += gap - kMaxSampleGap;
+    suspensions_.push_back(
+        {last_sample_,
+         sample - suspended_duration_ + std::min(gap, kMaxDrainDuration)});
+  }
   last_sample_ = sample;
-  return sample - suspended_duration_;
+  const Time running_time = sample - suspended_duration_;
+  while (!suspensions_.empty() &&
+         suspensions_.front().drain_time < running_time) {
+    suspensions_.pop_front();
+  }
+  return running_time;
+}
+
+Duration TaskQueue::get_max_input_age() {
+  get_running_time();
+  return suspensions_.empty() ? 0
+                              : last_sample_ - suspensions_.front().start_time;
 }
 
 void TaskQueue::schedule_timer(Duration delay, Task task) {

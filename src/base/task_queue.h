@@ -33,6 +33,9 @@ class TaskQueue {
   // Monotonic time without the intervals in which this process was suspended.
   // Timeouts use it, so that a node that resumes does not blame its peers.
   Time get_running_time();
+  // How long input that is handled now may have waited in a socket because this
+  // process was suspended.
+  Duration get_max_input_age();
 
   // Runs `task` from run_due_timers once `delay` of running time has passed.
   void schedule_timer(Duration delay, Task task);
@@ -51,7 +54,15 @@ class TaskQueue {
     return queues_[static_cast<std::size_t>(work_class)];
   }
 
+  struct Suspension {
+    // Monotonic time.
+    Time start_time = 0;
+    // The running time by which the input that it delayed has been read.
+    Time drain_time = 0;
+  };
+
   const Clock& clock_;
+  std::deque<Suspension> suspensions_;
   Time last_sample_;
   Duration suspended_duration_ = 0;
   std::multimap<Time, Task> timers_;

@@ -146,7 +146,8 @@ absl::StatusOr<NamedReading> parse_reading_fields(
     } else if (field.key == "sequence") {
       TWINWARP_ASSIGN_OR_RETURN(reading.sequence,
                                 parse_sequence_json(field.value));
-    } else {
+    } else if (field.key != "original_time") {
+      // An export has that field on resends; a replay does not depend on it.
       return absl::InvalidArgumentError(fmt::format(
           "unknown field \"{:.80}\"; a reading has the fields sensor, time, "
           "value and sequence",

@@ -8,18 +8,15 @@
 #include <map>
 #include <utility>
 
-#include "base/system_clock.h"
-
 namespace twinwarp {
 namespace {
-
-constexpr Duration kResendMargin = 100 * kMillisecond;
 
 bool is_earlier(const OutgoingReading& left, const OutgoingReading& right) {
   return left.reading.time < right.reading.time;
 }
 
 std::string encode_batch(std::string_view source, std::optional<Time> watermark,
+                         bool resends_late_states,
                          std::span<const OutgoingReading> readings) {
   constexpr std::size_t kTypicalReadingBytes = 100;
   std::string body = R"({"source":)";
@@ -29,6 +26,7 @@ std::string encode_batch(std::string_view source, std::optional<Time> watermark,
     body += R"(,"watermark":)";
     body += std::to_string(*watermark);
   }
+  if (resends_late_states) body += R"(,"resend_late":true)";
   body += R"(,"readings":[)";
   for (const OutgoingReading& entry : readings) {
     append_reading_json(body, entry.reading);
@@ -176,7 +174,8 @@ void ReadingWriter::send_request(Request& request,
       request.endpoint,
       {.method = "POST",
        .target = "/v1/readings",
-       .body = encode_batch(source_, watermark, request.readings)},
+       .body = encode_batch(source_, watermark, resends_late_states_,
+                            request.readings)},
       [this, &request, start_time = std::chrono::steady_clock::now()](
           const absl::StatusOr<ClientResponse>& response) {
         const auto latency = std::chrono::steady_clock::now() - start_time;
@@ -188,32 +187,9 @@ void ReadingWriter::send_request(Request& request,
 }
 
 void ReadingWriter::finish_round() {
-  if (resender_) {
-    // The second term matters if this machine's clock is behind the cluster's.
-    const Time current_time =
-        std::max(SystemClock().get_wall_time(), commit_point_ + kResendMargin);
-    for (OutgoingReading& entry : resender_->take_due_readings(current_time)) {
-      add_reading(std::move(entry));
-      is_flush_due_ = true;
-    }
-  }
   if (is_flush_due_ && status_.ok()) return start_round();
   for (const StatusCallback& done : std::exchange(idle_callbacks_, {})) {
     done(status_);
-  }
-}
-
-void ReadingWriter::record_decisions(const WriteResult& result) {
-  std::vector<std::string_view> codes(result.readings.size());
-  for (const WriteRefusal& refusal : result.refusals) {
-    codes[refusal.index] = refusal.code;
-  }
-  for (std::size_t index = 0; index < codes.size(); ++index) {
-    const std::string_view code = codes[index];
-    if (code.empty() || code == "too_late" || code == "expired" ||
-        code == "conflict") {
-      resender_->record_decision(result.readings[index], code.empty());
-    }
   }
 }
 
@@ -229,9 +205,18 @@ absl::Status ReadingWriter::handle_response(const Request& request,
     const simdjson::dom::element body = parser_.parse(response.body);
     result.accepted_count = body["accepted"];
     result.duplicate_count = body["duplicates"];
-    if (simdjson::dom::element time; !body["commit_point"].get(time)) {
-      commit_point_ =
-          std::max(commit_point_, parse_time_json(time).value_or(0));
+    if (simdjson::dom::array resends; !body["resent"].get(resends)) {
+      for (const simdjson::dom::element resend : resends) {
+        const std::uint64_t index = resend["index"];
+        const absl::StatusOr<Time> time = parse_time_json(resend["time"]);
+        is_valid &= index < request.readings.size() && time.ok();
+        if (!is_valid) break;
+        NamedReading& reading =
+            result.resends.emplace_back(request.readings[index]).reading;
+        reading.time = *time;
+        reading.sequence =
+            static_cast<std::uint32_t>(std::uint64_t(resend["sequence"]));
+      }
     }
     for (const simdjson::dom::element refusal : body["refused"]) {
       result.refusals.push_back(
@@ -251,7 +236,6 @@ absl::Status ReadingWriter::handle_response(const Request& request,
         "readings: {:.200}",
         request.readings.size(), response.body));
   }
-  if (resender_) record_decisions(result);
   handle_result_(result);
   return absl::OkStatus();
 }

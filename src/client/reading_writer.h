@@ -10,9 +10,15 @@
 #include <vector>
 
 #include "client/cluster_client.h"
-#include "client/state_resender.h"
+#include "client/reading_json.h"
 
 namespace twinwarp {
+
+struct OutgoingReading {
+  NamedReading reading;
+  // Not sent; identifies the reading to the caller in a WriteResult.
+  std::uint64_t context = 0;
+};
 
 struct WriteRefusal {
   // An index into WriteResult::readings.
@@ -28,6 +34,8 @@ struct WriteResult {
   // Includes readings that an earlier attempt of this request stored.
   std::uint64_t duplicate_count = 0;
   std::vector<WriteRefusal> refusals;
+  // The values that the cluster has stored again, with their new identities.
+  std::vector<OutgoingReading> resends;
   // From the first attempt to the decision.
   Duration latency = 0;
 };
@@ -51,10 +59,8 @@ class ReadingWriter {
   ReadingWriter(ClusterClient& client, std::string source,
                 ResultHandler handle_result);
 
-  // From now on, sends a sensor's newest value again if its time is refused.
-  void enable_resending(StateResender::SensorPredicate is_state_sensor) {
-    resender_.emplace(std::move(is_state_sensor));
-  }
+  // From now on, the cluster stores a state again if its time is refused.
+  void enable_resending() { resends_late_states_ = true; }
 
   // Buffers a reading. The caller must bound the undecided readings.
   void add_reading(OutgoingReading reading);
@@ -90,7 +96,6 @@ class ReadingWriter {
   absl::Status handle_response(const Request& request,
                                const ClientResponse& response,
                                Duration latency);
-  void record_decisions(const WriteResult& result);
   void finish_round();
 
   ClusterClient& client_;
@@ -100,9 +105,7 @@ class ReadingWriter {
   std::deque<OutgoingReading> buffer_;
   // The length of the prefix of `buffer_` that is sorted by time.
   std::size_t sorted_count_ = 0;
-  std::optional<StateResender> resender_;
-  // The highest that a response has reported.
-  Time commit_point_ = 0;
+  bool resends_late_states_ = false;
   std::optional<Time> watermark_;
   std::optional<Time> sent_watermark_;
   bool is_flush_due_ = false;

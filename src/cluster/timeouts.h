@@ -25,6 +25,10 @@ inline constexpr Duration kRecoveryCallTimeout = 10 * kSecond;
 // doubles each time, because copying large tails may take any time.
 inline constexpr Duration kRecoveryTimeout = 30 * kSecond;
 
+// The longest that a client is expected to wait before it repeats a request
+// that the cluster could not decide. It does not count against a source's hold.
+inline constexpr Duration kClientRetryDuration = 3 * kSecond;
+
 // A router retries a request at least twice in this time, for which the commit
 // point waits after a short interruption.
 inline constexpr Duration kShortReopenDuration = 200 * kMillisecond;

@@ -150,6 +150,10 @@ void CommitDriver::start_wave() {
   directive.mutable_wave()->set_has_lost_messages(
       in_flight_since_ && context_.get_running_time() - *in_flight_since_ >
                               2 * context_.get_heartbeat_interval());
+  if (const auto limit = sources_.get_limit();
+      limit && limit->watermark <= persisted_time_) {
+    directive.mutable_wave()->set_limiting_source(limit->source);
+  }
   announced_losses_ = sources_.get_unlogged_losses();
   directive.mutable_wave()->mutable_lost_sources()->Add(
       announced_losses_.begin(), announced_losses_.end());
@@ -164,9 +168,6 @@ void CommitDriver::finish_wave(const pb::Report& report) {
     sources_.extend_holds(now);
     reopen_end_time_ =
         now + kBlockedDuration + context_.get_settings().lateness();
-  }
-  if (report.is_ingest_throttled()) {
-    sources_.extend_throttled_holds(close_time_, context_.get_running_time());
   }
   const std::optional<Time> gvt =
       GvtReport{report.minimum_time(), report.in_flight_count()}.get_gvt();

@@ -61,7 +61,8 @@ void ControlNode::tick() {
 void ControlNode::record_watermarks(const pb::Watermarks& watermarks) {
   const Time now = context_.get_running_time();
   for (const pb::Watermarks::Entry& entry : watermarks.entries()) {
-    state_.sources.record_watermark(entry.source(), entry.time(), now);
+    state_.sources.record_report(entry.source(), unpack_source_report(entry),
+                                 now);
   }
   if (coordinator_) coordinator_->handle_watermarks();
 }

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 #include "base/check.h"
@@ -25,7 +24,6 @@ Coordinator::Coordinator(const NodeContext& context, CoordinatorState& state)
     : context_(context),
       state_(state),
       membership_(state.membership),
-      sources_(state.sources),
       clock_(state.clock),
       proposer_(context, std::bind_front(&ClusterClock::record_sample, &clock_),
                 membership_.get_highest_epoch(), [this] {
@@ -72,33 +70,15 @@ void Coordinator::get_commit_point(Callback<pb::CommitPoint> reply) {
 
 void Coordinator::hold_sources(const pb::HoldRequest& request,
                                Callback<pb::HoldReply> reply) {
-  pb::HoldReply result;
-  result.set_source_version(proposer_.get_state().source_version());
-  const auto& holders = proposer_.get_state().sources();
-  int added_count = 0;
-  for (const std::string& source : request.sources()) {
-    if (std::binary_search(holders.begin(), holders.end(), source)) continue;
-    if (holders.size() + added_count >= kMaxHolderCount) {
-      result.add_refused_sources(source);
-      continue;
-    }
-    ++added_count;
-    sources_.add_holder(source, driver_->get_commit_time(),
-                        context_.get_running_time());
-  }
-  const auto done = [reply = std::move(reply), result] { reply(result); };
-  if (added_count > 0) return write_sources(false, done);
-  proposer_.confirm_leadership(done);
+  holds_.hold_sources(request, driver_->get_commit_time(), std::move(reply));
 }
 
 void Coordinator::close_source(const std::string& source,
                                Callback<pb::Empty> reply) {
   // The reply waits until no node believes any longer that the source holds.
-  auto done = [this, reply = std::move(reply)] {
+  holds_.close_source(source, [this, reply = std::move(reply)] {
     driver_->notify_after_broadcast([reply] { reply(pb::Empty()); });
-  };
-  if (sources_.remove_source(source)) return write_sources(true, done);
-  proposer_.confirm_leadership(done);
+  });
 }
 
 void Coordinator::drain_node(const pb::DrainRequest& request,
@@ -185,9 +165,7 @@ pb::ClusterStatus Coordinator::get_status() const {
   for (const pb::LostNode& lost : proposer_.get_state().lost_nodes()) {
     status.add_lost_nodes(lost.index());
   }
-  for (pb::SourceStatus& source : sources_.get_statuses(status.now())) {
-    *status.add_sources() = std::move(source);
-  }
+  const bool are_sources_current = holds_.add_status(status);
   if (!driver_ || !driver_->get_report()) {
     // Whoever waits for 0 before stopping a node must keep waiting.
     status.set_missing_segment_count(context_.model.lp_count);
@@ -205,18 +183,15 @@ pb::ClusterStatus Coordinator::get_status() const {
   status.set_failed_object_count(report.failed_object_count());
   *status.mutable_disagreements() = report.disagreements();
   status.set_disagreement_count(report.disagreement_count());
-  *status.mutable_warnings() = report.problems();
+  status.mutable_warnings()->MergeFrom(report.problems());
   add_warnings(status);
 
-  bool is_healthy = !driver_->is_stalled() &&
+  bool is_healthy = are_sources_current && !driver_->is_stalled() &&
                     !membership_.has_suspects(configuration_.epoch()) &&
                     report.missing_segment_count() == 0 &&
                     status.now() - status.commit_point() <
                         std::max(kCurrentSourceLag,
                                  context_.get_settings().lateness() + kSecond);
-  for (const pb::SourceStatus& source : status.sources()) {
-    is_healthy &= source.state() != "behind";
-  }
   for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
     is_healthy &= !is_participant(configuration_, voter) ||
                   std::binary_search(voters.begin(), voters.end(), voter);
@@ -320,11 +295,8 @@ void Coordinator::activate_epoch() {
     state_.reopen_end_time =
         std::max(state_.reopen_end_time,
                  context_.get_running_time() + get_reopen_duration());
-    const auto& holders = proposer_.get_state().sources();
-    sources_.reset_holders({holders.begin(), holders.end()},
-                           proposer_.get_commit_time(),
-                           context_.get_running_time());
-    driver_.emplace(context_, proposer_, clock_, sources_,
+    holds_.start_epoch();
+    driver_.emplace(context_, proposer_, clock_, state_.sources,
                     state_.reopen_end_time);
     driver_->advance_round();
   });
@@ -367,16 +339,7 @@ void Coordinator::supervise_epoch() {
 }
 
 void Coordinator::supervise_commit() {
-  const auto limit = sources_.get_limit();
-  if (const auto stepped = clock_.get_stepped_time();
-      stepped && limit &&
-      std::abs(*stepped - limit->watermark) <= kCurrentSourceLag) {
-    clock_.accept_step();
-  }
-  if (!driver_->is_stalled() &&
-      sources_.expire_holders(clock_.get_time(), context_.get_running_time())) {
-    write_sources(true, [] {});
-  }
+  holds_.supervise_sources(driver_->is_stalled());
   if (const auto slow = driver_->take_slow_node();
       slow && !context_.has_unbounded_optimism) {
     membership_.relieve_node(*slow);
@@ -397,16 +360,6 @@ void Coordinator::request_set_aside() const {
   }
 }
 
-void Coordinator::write_sources(bool has_removal, std::function<void()> done) {
-  const std::vector<std::string> holders = sources_.get_holders();
-  proposer_.write_state(
-      [&](pb::ControlState& state) {
-        state.mutable_sources()->Assign(holders.begin(), holders.end());
-        if (has_removal) state.set_source_version(state.source_version() + 1);
-      },
-      std::move(done));
-}
-
 std::set<NodeIndex> Coordinator::get_drained_nodes() const {
   const auto& nodes = proposer_.get_state().drained_nodes();
   return {nodes.begin(), nodes.end()};
@@ -423,12 +376,6 @@ std::set<NodeIndex> Coordinator::get_excluded_nodes() const {
 void Coordinator::add_warnings(pb::ClusterStatus& status) const {
   if (context_.get_replica_count() == 1) {
     status.add_warnings(kOneNodeWarning);
-  }
-  if (const auto stepped = clock_.get_stepped_time()) {
-    status.add_warnings(fmt::format(
-        "the control nodes' clocks stepped to {}; the cluster follows "
-        "monotonic time until they return or the holding sources agree",
-        format_time(*stepped)));
   }
   if (status.missing_segment_count() > 0) {
     status.add_warnings(
@@ -450,13 +397,6 @@ void Coordinator::add_warnings(pb::ClusterStatus& status) const {
                (!drained.contains(member.index()) ||
                 member.index() < context_.get_voter_count())) {
       status.add_warnings(fmt::format("node {} is evicted", member.index()));
-    }
-  }
-  for (const pb::SourceStatus& source : status.sources()) {
-    if (source.state() == "wrong_clock") {
-      status.add_warnings(fmt::format(
-          "source \"{}\" has a wrong clock: its watermarks stepped backward",
-          source.name()));
     }
   }
 }

@@ -8,6 +8,7 @@
 #include "cluster/node_context.h"
 #include "commit/commit_driver.h"
 #include "commit/coordinator_state.h"
+#include "commit/hold_manager.h"
 #include "consensus/proposer.h"
 
 namespace twinwarp {
@@ -62,7 +63,6 @@ class Coordinator {
   void supervise_epoch();
   void supervise_commit();
   void request_set_aside() const;
-  void write_sources(bool has_removal, std::function<void()> done);
   std::set<NodeIndex> get_drained_nodes() const;
   // The nodes that get no LPs: those drained and those declared lost.
   std::set<NodeIndex> get_excluded_nodes() const;
@@ -71,7 +71,6 @@ class Coordinator {
   const NodeContext& context_;
   CoordinatorState& state_;
   Membership& membership_;
-  SourceTable& sources_;
   ClusterClock& clock_;
   Phase phase_ = Phase::kElecting;
   Time phase_start_time_ = 0;
@@ -81,6 +80,7 @@ class Coordinator {
   bool should_resign_ = false;
   pb::Configuration configuration_;
   Proposer proposer_;
+  HoldManager holds_{context_, proposer_, clock_, state_.sources};
   std::optional<CommitDriver> driver_;
 };
 

@@ -25,7 +25,7 @@ struct CoordinatorState {
       : view(cluster_view),
         clock(cluster_clock),
         membership(context),
-        sources(context.get_settings().max_hold()) {}
+        sources(context.get_settings()) {}
 
   const ClusterView& view;
   ClusterClock& clock;

@@ -38,8 +38,7 @@ void HoldRegistrar::register_source(const std::string& source, Time watermark,
     return done(absl::UnavailableError(fmt::format(
         "node {} does not know the cluster's time yet", context_.get_index())));
   }
-  if (holders_.contains(source) ||
-      watermark < clock_.get_time() - kCurrentSourceLag) {
+  if (holders_.contains(source) || !is_current(watermark)) {
     return done(absl::OkStatus());
   }
   const auto pending = std::make_shared<StatusCallback>(std::move(done));
@@ -62,6 +61,12 @@ void HoldRegistrar::register_source(const std::string& source, Time watermark,
         absl::UnavailableError("the coordinator did not answer in time"));
   });
   send_request();
+}
+
+bool HoldRegistrar::is_current(Time watermark) const {
+  const Time now = clock_.get_time();
+  return watermark >= now - kCurrentSourceLag &&
+         !is_too_far_ahead(watermark, now, context_.get_settings());
 }
 
 void HoldRegistrar::send_request() {

@@ -21,10 +21,13 @@ class HoldRegistrar {
                 const ClusterClock& clock);
 
   // Calls `done`, possibly at once, when `source` is in the register or
-  // `watermark` is too old for it to become a holder. Fails with kUnavailable,
+  // `watermark` is not current. Fails with kUnavailable,
   // within `timeout`, if it should be repeated.
   void register_source(const std::string& source, Time watermark,
                        Duration timeout, StatusCallback done);
+
+  // Whether `watermark` is close enough to wall-clock to start a hold.
+  bool is_current(Time watermark) const;
 
   // Gives up on the request to the last epoch's parent.
   void start_epoch() { finish_request(absl::UnavailableError("new epoch")); }

@@ -2,14 +2,15 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <set>
+
+#include "base/check.h"
 
 namespace twinwarp {
 namespace {
 
-// How long a source that stopped holding remains in the status.
-constexpr Duration kFormerHolderLifetime = 10 * kMinute;
-// How long watermarks must advance below an earlier one to show a wrong clock.
+// How long a silent source that never held remains in the status.
+constexpr Duration kNonHolderLifetime = 10 * kMinute;
+// How long timestamps must advance below the watermark to show a wrong clock.
 constexpr Duration kRegressionDuration = 500 * kMillisecond;
 constexpr int kRegressionCount = 4;
 // How far such a series may deviate from real time.
@@ -17,167 +18,250 @@ constexpr Duration kRegressionTolerance = 250 * kMillisecond;
 // The least decrease in lag that counts as catching up.
 constexpr Duration kMinimumProgress = 100 * kMillisecond;
 
+pb::SourceStatus create_source_status(const std::string& name, Time watermark,
+                                      bool is_holding, const char* state) {
+  pb::SourceStatus status;
+  status.set_name(name);
+  status.set_watermark(watermark);
+  status.set_holding(is_holding);
+  status.set_state(state);
+  return status;
+}
+
 }  // namespace
 
-void SourceTable::reset_holders(const std::vector<std::string>& sources,
+void SourceTable::reset_sources(const std::vector<std::string>& holders,
+                                std::vector<pb::SourceStatus> lost_sources,
                                 Time commit_time, Time running_time) {
-  const std::set<std::string> names(sources.begin(), sources.end());
-  std::erase_if(sources_, [&names](const auto& entry) {
-    return entry.second.state == State::kHolding &&
-           !names.contains(entry.first);
-  });
+  const std::set<std::string> names(holders.begin(), holders.end());
+  for (auto holder = holders_.begin(); holder != holders_.end();) {
+    holder = names.contains(holder->first) ? std::next(holder)
+                                           : erase_holder(holder);
+  }
   for (const std::string& name : names) {
     add_holder(name, commit_time, running_time);
-    Source& source = sources_[name];
-    if (source.watermark < commit_time) source = {.watermark = commit_time};
   }
+  for (auto& entry : holders_) {
+    if (entry.second.watermark >= commit_time) continue;
+    set_watermark(entry, commit_time);
+    entry.second = {.watermark = commit_time};
+  }
+  lost_sources_ = std::move(lost_sources);
   extend_holds(running_time);
 }
 
 void SourceTable::extend_holds(Time running_time) {
-  for (auto& [name, source] : sources_) {
-    if (source.state == State::kHolding) start_hold(source, running_time);
-  }
-}
-
-void SourceTable::extend_throttled_holds(Time close_time, Time running_time) {
-  for (auto& [name, source] : sources_) {
-    if (source.state == State::kHolding &&
-        (source.watermark > close_time ||
-         source.watermark > source.throttled_watermark)) {
-      start_hold(source, running_time);
-    }
-    source.throttled_watermark = source.watermark;
-  }
+  for (auto& [name, holder] : holders_) restart_hold(holder, running_time);
 }
 
 bool SourceTable::add_holder(const std::string& source, Time commit_time,
                              Time running_time) {
-  const auto [entry, is_new] = sources_.try_emplace(source);
-  if (!is_new && entry->second.state == State::kHolding) return false;
-  entry->second = {.watermark = commit_time};
-  start_hold(entry->second, running_time);
+  const auto [entry, is_new] = holders_.try_emplace(source);
+  if (!is_new) return false;
+  set_watermark(*entry, commit_time);
+  restart_hold(entry->second, running_time);
+  erase_lost_source(source);
+  non_holders_.erase(source);
   unlogged_losses_.erase(source);
   return true;
 }
 
 bool SourceTable::remove_source(const std::string& source) {
-  const auto entry = sources_.extract(source);
-  return !entry.empty() && entry.mapped().state == State::kHolding;
+  non_holders_.erase(source);
+  const auto holder = holders_.find(source);
+  if (holder == holders_.end()) return erase_lost_source(source);
+  erase_holder(holder);
+  return true;
 }
 
-void SourceTable::record_watermark(const std::string& source, Time watermark,
-                                   Time running_time) {
-  const auto found = sources_.find(source);
-  if (found == sources_.end()) return;
-  Source& entry = found->second;
-  if (watermark >= entry.watermark) {
-    entry.watermark = watermark;
-    entry.has_reported = true;
-    entry.regression.reset();
+void SourceTable::record_report(const std::string& source,
+                                const SourceReport& report, Time running_time) {
+  const auto found = holders_.find(source);
+  if (found == holders_.end()) {
+    // Any other report is a delayed one of a source that was closed.
+    if (report.is_unregistered && (non_holders_.size() < kMaxNonHolderCount ||
+                                   non_holders_.contains(source))) {
+      non_holders_[source] = {report, running_time};
+    }
     return;
   }
-  // Retries, and nodes that repeat what an epoch may have lost, deliver old
-  // watermarks in any order. A clock that stepped back produces a series that
-  // advances in real time below the old maximum.
-  if (!entry.has_reported) return;
-  const Duration offset = watermark - running_time;
-  std::optional<Regression>& series = entry.regression;
-  if (!series || watermark <= series->last_watermark ||
-      std::abs(offset - series->offset) > kRegressionTolerance) {
-    series = {.start_time = running_time, .offset = offset};
+  Holder& holder = found->second;
+  if (report.wait_duration > 0) {
+    holder.wait_end_time =
+        std::max(holder.wait_end_time, running_time + report.wait_duration);
   }
-  series->last_watermark = watermark;
-  entry.has_wrong_clock =
-      ++series->count >= kRegressionCount &&
-      running_time - series->start_time >= kRegressionDuration;
+  if (!report.watermark && !report.clock_time) return;
+  holder.clock_time = report.clock_time;
+  if (report.clock_time && *report.clock_time < holder.watermark &&
+      holder.has_reported) {
+    return detect_regression(holder, *report.clock_time, running_time);
+  }
+  holder.regression.reset();
+  if (report.watermark && *report.watermark >= holder.watermark) {
+    holder.has_advanced |= *report.watermark > holder.watermark;
+    holder.has_reported = true;
+    set_watermark(*found, *report.watermark);
+  }
 }
 
 bool SourceTable::expire_holders(Time now, Time running_time) {
   bool has_expired = false;
-  for (auto& [name, source] : sources_) {
-    if (source.state != State::kHolding ||
-        evaluate_hold(source, now, running_time)) {
+  for (auto entry = holders_.begin(); entry != holders_.end();) {
+    auto& [name, holder] = *entry;
+    if (evaluate_hold(holder, now, running_time)) {
+      ++entry;
       continue;
     }
-    source.state =
-        source.has_wrong_clock ? State::kWrongClock : State::kExpired;
-    source.deadline = running_time + kFormerHolderLifetime;
+    const bool has_wrong_clock =
+        holder.has_clock_regressed ||
+        is_too_far_ahead(holder.watermark, now, settings_);
+    lost_sources_.push_back(
+        create_source_status(name, holder.watermark, false,
+                             has_wrong_clock ? "wrong_clock" : "expired"));
     unlogged_losses_.insert(name);
     has_expired = true;
+    entry = erase_holder(entry);
   }
-  std::erase_if(sources_, [running_time](const auto& entry) {
-    return entry.second.state != State::kHolding &&
-           entry.second.deadline < running_time;
+  if (lost_sources_.size() > kMaxNonHolderCount) {
+    lost_sources_.erase(lost_sources_.begin(),
+                        lost_sources_.end() - kMaxNonHolderCount);
+  }
+  std::erase_if(non_holders_, [running_time](const auto& entry) {
+    return entry.second.report_time < running_time - kNonHolderLifetime;
   });
+  TWINWARP_CHECK(watermarks_.size() == holders_.size());
   return has_expired;
 }
 
-std::vector<std::string> SourceTable::get_holders() const {
-  std::vector<std::string> holders;
-  for (const auto& [name, source] : sources_) {
-    if (source.state == State::kHolding) holders.push_back(name);
+bool SourceTable::confirms_clock_step(Time stepped_time) const {
+  const auto agrees = [stepped_time](Time time) {
+    return time >= stepped_time - kCurrentSourceLag &&
+           time <= stepped_time + kCurrentSourceLag;
+  };
+  bool is_confirmed = std::ranges::any_of(non_holders_, [&](const auto& entry) {
+    return agrees(entry.second.report.clock_time.value_or(kMinTime));
+  });
+  for (const auto& [name, holder] : holders_) {
+    // Heartbeats without a timestamp show nothing about the source's clock.
+    if (holder.has_reported && !holder.clock_time) continue;
+    if (!agrees(
+            std::max(holder.watermark, holder.clock_time.value_or(kMinTime)))) {
+      return false;
+    }
+    is_confirmed = true;
   }
-  return holders;
+  return is_confirmed;
+}
+
+std::vector<std::string> SourceTable::get_holders() const {
+  std::vector<std::string> names;
+  names.reserve(holders_.size());
+  for (const auto& [name, holder] : holders_) names.push_back(name);
+  return names;
 }
 
 std::optional<SourceTable::Limit> SourceTable::get_limit() const {
-  const std::pair<const std::string, Source>* lowest = nullptr;
-  for (const auto& entry : sources_) {
-    if (entry.second.state == State::kHolding &&
-        (lowest == nullptr ||
-         entry.second.watermark < lowest->second.watermark)) {
-      lowest = &entry;
-    }
-  }
-  if (lowest == nullptr) return std::nullopt;
-  return Limit{lowest->first, lowest->second.watermark};
+  if (watermarks_.empty()) return std::nullopt;
+  const auto& [watermark, source] = *watermarks_.begin();
+  return Limit{std::string(source), watermark};
 }
 
 std::vector<pb::SourceStatus> SourceTable::get_statuses(Time now) const {
-  std::vector<pb::SourceStatus> statuses;
-  for (const auto& [name, source] : sources_) {
-    pb::SourceStatus& status = statuses.emplace_back();
-    status.set_name(name);
-    status.set_watermark(source.watermark);
-    status.set_holding(source.state == State::kHolding);
-    if (status.holding()) {
-      status.set_state(source.watermark >= now - kCurrentSourceLag ? "current"
-                                                                   : "behind");
-    } else {
-      status.set_state(source.state == State::kExpired ? "expired"
-                                                       : "wrong_clock");
-    }
+  std::vector<pb::SourceStatus> statuses = lost_sources_;
+  const auto get_state = [&](Time time, bool is_holding) {
+    if (is_too_far_ahead(time, now, settings_)) return "wrong_clock";
+    return is_holding && time >= now - kCurrentSourceLag ? "current" : "behind";
+  };
+  for (const auto& [name, holder] : holders_) {
+    statuses.push_back(create_source_status(name, holder.watermark, true,
+                                            get_state(holder.watermark, true)));
   }
+  for (const auto& [name, source] : non_holders_) {
+    const Time time =
+        source.report.watermark.value_or(source.report.clock_time.value_or(0));
+    statuses.push_back(
+        create_source_status(name, time, false, get_state(time, false)));
+  }
+  // A lost source that sends its backlog keeps the state of its loss.
+  std::ranges::stable_sort(statuses, {}, &pb::SourceStatus::name);
+  statuses.erase(
+      std::ranges::unique(statuses, {}, &pb::SourceStatus::name).begin(),
+      statuses.end());
   return statuses;
 }
 
-void SourceTable::start_hold(Source& source, Time running_time) const {
-  source.deadline = running_time + max_hold_;
-  source.reference_lag = 0;
-  source.is_extended = false;
+void SourceTable::restart_hold(Holder& holder, Time running_time) {
+  holder.evaluation_time = running_time;
+  holder.advance_time = holder.own_time;
+  // The next evaluation reduces it to the whole lag.
+  holder.excused_lag = kMaxTime / 2;
+  holder.catch_up.reset();
 }
 
-bool SourceTable::evaluate_hold(Source& source, Time now,
+// Retries, and nodes that repeat what an epoch may have lost, deliver old
+// timestamps in any order. A clock that stepped back produces a series that
+// advances in real time below the watermark.
+void SourceTable::detect_regression(Holder& holder, Time clock_time,
+                                    Time running_time) {
+  const Duration offset = clock_time - running_time;
+  std::optional<Regression>& series = holder.regression;
+  if (!series || clock_time <= series->last_clock_time ||
+      std::abs(offset - series->offset) > kRegressionTolerance) {
+    series = {.start_time = running_time, .offset = offset};
+  }
+  series->last_clock_time = clock_time;
+  holder.has_clock_regressed =
+      ++series->count >= kRegressionCount &&
+      running_time - series->start_time >= kRegressionDuration;
+}
+
+bool SourceTable::evaluate_hold(Holder& holder, Time now,
                                 Time running_time) const {
-  if (source.has_wrong_clock) return false;
-  if (source.watermark >= now - kCurrentSourceLag) {
-    start_hold(source, running_time);
+  if (holder.has_clock_regressed) return false;
+  const Duration max_hold = settings_.max_hold();
+  const Time start_time = std::exchange(holder.evaluation_time, running_time);
+  TWINWARP_CHECK(start_time <= running_time);
+  const Duration wait_duration =
+      std::clamp(holder.wait_end_time, start_time, running_time) - start_time;
+  holder.own_time += running_time - start_time - wait_duration;
+  const Duration lag = now - std::min(holder.watermark, now);
+  holder.excused_lag = std::min(holder.excused_lag + wait_duration, lag);
+
+  const bool has_advanced = std::exchange(holder.has_advanced, false);
+  if ((!has_advanced && lag > kCurrentSourceLag) ||
+      is_too_far_ahead(holder.watermark, now, settings_)) {
+    return holder.own_time - holder.advance_time <= max_hold;
+  }
+  holder.advance_time = holder.own_time;
+
+  const Duration own_lag = lag - holder.excused_lag;
+  if (own_lag <= kCurrentSourceLag + max_hold) {
+    holder.catch_up.reset();
     return true;
   }
-  const Duration lag = now - source.watermark;
-  if (running_time < source.deadline) {
-    if (!source.is_extended) {
-      source.reference_lag = std::max(source.reference_lag, lag);
-    }
-    return true;
+  if (!holder.catch_up ||
+      own_lag <= holder.catch_up->own_lag - kMinimumProgress) {
+    holder.catch_up = {own_lag, holder.own_time + max_hold / 2};
   }
-  if (lag > source.reference_lag - kMinimumProgress) return false;
-  // The source is catching up. It must beat this lag to be extended again.
-  source.deadline = running_time + max_hold_ / 2;
-  source.reference_lag = lag;
-  source.is_extended = true;
-  return true;
+  return holder.own_time <= holder.catch_up->deadline;
+}
+
+void SourceTable::set_watermark(Holders::value_type& holder, Time watermark) {
+  watermarks_.erase({holder.second.watermark, holder.first});
+  holder.second.watermark = watermark;
+  watermarks_.emplace(watermark, holder.first);
+}
+
+SourceTable::Holders::iterator SourceTable::erase_holder(
+    Holders::iterator holder) {
+  watermarks_.erase({holder->second.watermark, holder->first});
+  return holders_.erase(holder);
+}
+
+bool SourceTable::erase_lost_source(const std::string& source) {
+  return std::erase_if(lost_sources_, [&](const pb::SourceStatus& lost) {
+           return lost.name() == source;
+         }) > 0;
 }
 
 }  // namespace twinwarp

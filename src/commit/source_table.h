@@ -4,10 +4,13 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
 #include "cluster/cluster.pb.h"
+#include "commit/source_report.h"
 
 namespace twinwarp {
 
@@ -15,9 +18,19 @@ namespace twinwarp {
 inline constexpr Duration kCurrentSourceLag = 2 * kSecond;
 
 inline constexpr int kMaxHolderCount = 10000;
+// The limit for lost sources, and for those that never held.
+inline constexpr std::size_t kMaxNonHolderCount = 1000;
+
+// Whether a source's timestamp `time` shows that its clock is wrong.
+inline bool is_too_far_ahead(Time time, Time now,
+                             const pb::Settings& settings) {
+  return time >
+         now + std::max<Duration>(settings.max_ahead(), kCurrentSourceLag);
+}
 
 // The coordinator's record of which sources hold the commit point, and where.
-// `now` is the cluster's wall-clock, and `running_time` is for timeouts.
+// `now` is the cluster's wall-clock, and `running_time` is for timeouts. See
+// journal/hold-expiry.md.
 class SourceTable {
  public:
   struct Limit {
@@ -25,30 +38,32 @@ class SourceTable {
     Time watermark = 0;
   };
 
-  explicit SourceTable(Duration max_hold) : max_hold_(max_hold) {}
+  // `settings` must outlive the table.
+  explicit SourceTable(const pb::Settings& settings) : settings_(settings) {}
 
-  // Makes exactly `sources` the holders and starts max_hold afresh for each. A
+  // Adopts the register's lists and starts max_hold afresh for each holder. A
   // holder that has not been heard is at `commit_time`.
-  void reset_holders(const std::vector<std::string>& sources, Time commit_time,
-                     Time running_time);
+  void reset_sources(const std::vector<std::string>& holders,
+                     std::vector<pb::SourceStatus> lost_sources,
+                     Time commit_time, Time running_time);
   // Starts max_hold afresh after a stall that was not the sources' fault.
   void extend_holds(Time running_time);
-  // The same while we slow the sources down, except for those that stay at
-  // `close_time`: their readings would be admitted, so they are silent.
-  void extend_throttled_holds(Time close_time, Time running_time);
 
   // Returns false if `source` already holds.
   bool add_holder(const std::string& source, Time commit_time,
                   Time running_time);
-  // Returns false if `source` did not hold.
+  // Returns false if `source` neither held nor was lost.
   bool remove_source(const std::string& source);
 
-  void record_watermark(const std::string& source, Time watermark,
-                        Time running_time);
+  void record_report(const std::string& source, const SourceReport& report,
+                     Time running_time);
 
   // Stops the holds that have expired or have a wrong clock. Returns whether
   // there were any.
   bool expire_holders(Time now, Time running_time);
+
+  // Whether some source's clock shows `stepped_time`, and no holder's differs.
+  bool confirms_clock_step(Time stepped_time) const;
 
   // The sources that have lost their holds, until the primaries have logged it.
   const std::set<std::string>& get_unlogged_losses() const {
@@ -59,43 +74,75 @@ class SourceTable {
   }
 
   std::vector<std::string> get_holders() const;
+  // Oldest loss first.
+  const std::vector<pb::SourceStatus>& get_lost_sources() const {
+    return lost_sources_;
+  }
   // The holder with the lowest watermark.
   std::optional<Limit> get_limit() const;
+  // Sorted by name.
   std::vector<pb::SourceStatus> get_statuses(Time now) const;
 
  private:
-  enum class State { kHolding, kExpired, kWrongClock };
-  // An unbroken, advancing series of watermarks below Source::watermark.
+  // An unbroken, advancing series of timestamps below Holder::watermark.
   struct Regression {
     Time start_time;
-    // The first watermark minus start_time.
+    // The first timestamp minus start_time.
     Duration offset;
-    Time last_watermark;
+    Time last_clock_time;
     int count;
   };
-  struct Source {
-    State state = State::kHolding;
+  // A holder that is too far behind must reduce `own_lag` before `deadline`,
+  // which is a Holder::own_time.
+  struct CatchUpTarget {
+    Duration own_lag;
+    Duration deadline;
+  };
+  struct Holder {
     Time watermark = kMinTime;
-    // The watermark at the last extend_throttled_holds.
-    Time throttled_watermark = kMinTime;
-    // The end of the hold, or of the entry if it no longer holds.
-    Time deadline = 0;
-    // The highest lag since the source fell behind or, if is_extended, the lag
-    // at the last extension.
-    Duration reference_lag = 0;
-    bool is_extended = false;
     // Whether `watermark` came from the source and not from the commit time.
     bool has_reported = false;
+    // Since the last evaluation.
+    bool has_advanced = false;
+    // Of the last request; empty if that had no timestamp.
+    std::optional<Time> clock_time;
     std::optional<Regression> regression;
-    bool has_wrong_clock = false;
+    bool has_clock_regressed = false;
+
+    // The running times of the last evaluation, and until which the source
+    // waits for the cluster.
+    Time evaluation_time = 0;
+    Time wait_end_time = kMinTime;
+    // The running time during which the source did not wait for the cluster.
+    Duration own_time = 0;
+    // The own_time at which it last advanced or was current.
+    Duration advance_time = 0;
+    // The part of its lag that the cluster caused.
+    Duration excused_lag = 0;
+    std::optional<CatchUpTarget> catch_up;
   };
+  // A source whose watermarks are too far from wall-clock for it to hold.
+  struct NonHolder {
+    SourceReport report;
+    Time report_time = 0;
+  };
+  using Holders = std::map<std::string, Holder>;
 
-  void start_hold(Source& source, Time running_time) const;
-  // Returns whether `source` may go on holding.
-  bool evaluate_hold(Source& source, Time now, Time running_time) const;
+  static void restart_hold(Holder& holder, Time running_time);
+  static void detect_regression(Holder& holder, Time clock_time,
+                                Time running_time);
+  // Returns whether `holder` may go on holding.
+  bool evaluate_hold(Holder& holder, Time now, Time running_time) const;
+  void set_watermark(Holders::value_type& holder, Time watermark);
+  Holders::iterator erase_holder(Holders::iterator holder);
+  bool erase_lost_source(const std::string& source);
 
-  const Duration max_hold_;
-  std::map<std::string, Source> sources_;
+  const pb::Settings& settings_;
+  Holders holders_;
+  // The watermark and name of each entry of holders_.
+  std::set<std::pair<Time, std::string_view>> watermarks_;
+  std::vector<pb::SourceStatus> lost_sources_;
+  std::map<std::string, NonHolder> non_holders_;
   std::set<std::string> unlogged_losses_;
 };
 

@@ -4,6 +4,8 @@
 
 #include <functional>
 
+#include "cluster/settings.h"
+
 namespace twinwarp {
 namespace {
 
@@ -20,7 +22,8 @@ class SourceTableTest : public testing::Test {
                  const std::function<Time(Time)>& get_watermark = {}) {
     for (; now_ < end_time; now_ += kFlushInterval) {
       if (get_watermark) {
-        table_.record_watermark("gateway", get_watermark(now_), now_);
+        table_.record_report("gateway",
+                             {get_watermark(now_), get_watermark(now_)}, now_);
       }
       table_.expire_holders(now_, now_);
     }
@@ -29,7 +32,8 @@ class SourceTableTest : public testing::Test {
     return table_.get_statuses(now_).at(0).state();
   }
 
-  SourceTable table_{kMaxHold};
+  pb::Settings settings_ = get_default_settings();
+  SourceTable table_{settings_};
   Time now_ = 0;
 };
 
@@ -53,23 +57,45 @@ TEST_F(SourceTableTest, SourceThatFallsFurtherBehindExpires) {
   EXPECT_EQ(get_state(), "expired");
 }
 
-TEST_F(SourceTableTest, ThrottledSourceExpiresOnlyIfSilentAtTheCloseTime) {
-  const auto run_throttled = [this](Time close_time, Duration step) {
-    for (int count = 0; count < 30; ++count) {
-      const Time watermark = table_.get_statuses(now_).at(0).watermark() + step;
-      run_until(now_ + kSecond, [watermark](Time) { return watermark; });
-      table_.extend_throttled_holds(close_time, now_);
-    }
+TEST_F(SourceTableTest, SourceWithAConstantLagHoldsUpToMaxHoldBeyondCurrent) {
+  const auto run_with_lag = [this](Duration lag) {
+    run_until(now_ + kMinute,
+              [lag](Time now) { return std::max<Time>(0, now - lag); });
     return get_state();
   };
-  EXPECT_EQ(run_throttled(kMaxTime, kMillisecond), "behind");
-  EXPECT_EQ(run_throttled(0, 0), "behind");
-  EXPECT_EQ(run_throttled(kMaxTime, 0), "expired");
+  EXPECT_EQ(run_with_lag(kCurrentSourceLag + kMaxHold - 200 * kMillisecond),
+            "behind");
+  EXPECT_EQ(run_with_lag(kCurrentSourceLag + kMaxHold + 200 * kMillisecond),
+            "expired");
+}
+
+TEST_F(SourceTableTest, RepeatingOneWatermarkIsNoAdvance) {
+  run_until(kCurrentSourceLag + kMaxHold + kSecond, [](Time) { return 1; });
+  EXPECT_EQ(get_state(), "expired");
+}
+
+TEST_F(SourceTableTest, WaitingCountsNeitherAsSilenceNorAsLag) {
+  while (now_ < kMinute) {
+    table_.record_report("gateway", {.wait_duration = kSecond}, now_);
+    run_until(now_ + kSecond);
+  }
+  run_until(2 * kMinute, [](Time now) { return now - kMinute; });
+  EXPECT_EQ(get_state(), "behind");
+  run_until(now_ + kMaxHold + kSecond);
+  EXPECT_EQ(get_state(), "expired");
+}
+
+TEST_F(SourceTableTest, SilentHolderThatIsAnHourAheadHasAWrongClock) {
+  run_until(kSecond, [](Time now) { return now + kHour; });
+  EXPECT_EQ(get_state(), "wrong_clock");
+  run_until(kMaxHold + kSecond);
+  EXPECT_EQ(get_state(), "wrong_clock");
+  EXPECT_FALSE(table_.get_limit().has_value());
 }
 
 TEST_F(SourceTableTest, FailoverStartsMaxHoldAfresh) {
   run_until(10 * kSecond);
-  table_.reset_holders({"gateway"}, 0, now_);
+  table_.reset_sources({"gateway"}, {}, 0, now_);
   run_until(19 * kSecond);
   EXPECT_EQ(get_state(), "behind");
 }

@@ -18,31 +18,33 @@ WatermarkRelay::WatermarkRelay(
     : context_(context),
       view_(view),
       deliver_(std::move(deliver)),
-      unsent_([](SourceWatermarks& total, std::pair<std::string, Time> entry) {
-        Time& watermark =
-            total.try_emplace(std::move(entry.first), entry.second)
-                .first->second;
-        watermark = std::max(watermark, entry.second);
-      }) {
+      unsent_(
+          [](SourceReports& total, std::pair<std::string, SourceReport> entry) {
+            total[std::move(entry.first)].merge_report(entry.second);
+          }) {
   context.messenger.register_receiver<pb::Watermarks>(
       [this](Peer, pb::Watermarks& watermarks) {
         for (const pb::Watermarks::Entry& entry : watermarks.entries()) {
-          unsent_.add_part({entry.source(), entry.time()});
+          unsent_.add_part({entry.source(), unpack_source_report(entry)});
         }
       });
 }
 
-void WatermarkRelay::publish_watermark(const std::string& source,
-                                       Time watermark) {
-  if (Published& last = published_[source]; watermark >= last.watermark) {
-    last = {watermark, context_.get_running_time()};
+void WatermarkRelay::publish_report(const std::string& source,
+                                    const SourceReport& report) {
+  if (report.watermark) {
+    if (Published& last = published_[source];
+        report.watermark >= last.report.watermark) {
+      last = {{report.watermark, report.clock_time},
+              context_.get_running_time()};
+    }
   }
-  unsent_.add_part({source, watermark});
+  unsent_.add_part({source, report});
 }
 
 void WatermarkRelay::start_epoch() {
   for (const auto& [source, last] : published_) {
-    unsent_.add_part({source, last.watermark});
+    unsent_.add_part({source, last.report});
   }
 }
 
@@ -57,10 +59,10 @@ void WatermarkRelay::flush_watermarks() {
   next_send_time_ = now + kSendInterval;
   if (!unsent_.has_parts()) return;
   pb::Watermarks watermarks;
-  for (const auto& [source, time] : unsent_.take_total()) {
+  for (const auto& [source, report] : unsent_.take_total()) {
     pb::Watermarks::Entry& entry = *watermarks.add_entries();
     entry.set_source(source);
-    entry.set_time(time);
+    pack_source_report(report, entry);
   }
   if (is_root) {
     deliver_(watermarks);

@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_view.h"
 #include "cluster/node_context.h"
+#include "commit/source_report.h"
 #include "rpc/reduction.h"
 
 namespace twinwarp {
@@ -17,8 +18,7 @@ class WatermarkRelay {
   WatermarkRelay(const NodeContext& context, const ClusterView& view,
                  std::function<void(const pb::Watermarks&)> deliver);
 
-  // Requires: the source's readings through `watermark` are decided.
-  void publish_watermark(const std::string& source, Time watermark);
+  void publish_report(const std::string& source, const SourceReport& report);
   void forget_source(const std::string& source) { published_.erase(source); }
 
   // Repeats the recent watermarks, which the last epoch may have lost.
@@ -27,17 +27,17 @@ class WatermarkRelay {
 
  private:
   struct Published {
-    Time watermark = kMinTime;
+    SourceReport report;
     Time running_time = 0;
   };
 
-  using SourceWatermarks = std::map<std::string, Time>;
+  using SourceReports = std::map<std::string, SourceReport>;
 
   const NodeContext& context_;
   const ClusterView& view_;
   const std::function<void(const pb::Watermarks&)> deliver_;
   std::map<std::string, Published> published_;
-  Reduction<SourceWatermarks, std::pair<std::string, Time>> unsent_;
+  Reduction<SourceReports, std::pair<std::string, SourceReport>> unsent_;
   Time next_send_time_ = 0;
   Time next_expiry_time_ = 0;
 };

@@ -67,14 +67,6 @@ fetch_sensor_catalog(const ClusterClientOptions& options) {
   return catalog;
 }
 
-StateResender::SensorPredicate create_state_predicate(
-    const plant::PlantDefinition& plant) {
-  return [&plant](std::string_view name) {
-    const std::optional<SensorIndex> sensor = plant::find_sensor(plant, name);
-    return sensor && is_state_sensor(plant, *sensor);
-  };
-}
-
 SensorLps list_sensor_lps(const plant::PlantDefinition& plant) {
   SensorLps sensor_lps;
   sensor_lps.reserve(plant.sensors.size());

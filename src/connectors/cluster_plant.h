@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "client/cluster_client.h"
-#include "client/state_resender.h"
 #include "plant/model/definition.h"
 
 namespace twinwarp {
@@ -13,11 +12,6 @@ namespace twinwarp {
 // to resolve and route readings, but not to simulate. Blocks.
 absl::StatusOr<std::shared_ptr<const plant::PlantDefinition>>
 fetch_sensor_catalog(const ClusterClientOptions& options);
-
-// Returns the argument of ReadingWriter::enable_resending. `plant` must outlive
-// it.
-StateResender::SensorPredicate create_state_predicate(
-    const plant::PlantDefinition& plant);
 
 // Returns the argument of ClusterClient::start_routing.
 SensorLps list_sensor_lps(const plant::PlantDefinition& plant);

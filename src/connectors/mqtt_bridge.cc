@@ -42,7 +42,7 @@ class MqttBridge {
         client_(io_context_, options.cluster),
         writer_(client_, options.source,
                 [this](const WriteResult& result) { handle_result(result); }) {
-    writer_.enable_resending(create_state_predicate(plant));
+    writer_.enable_resending();
     client_.start_routing(list_sensor_lps(plant));
     signals_.async_wait([this](auto... /*result*/) { is_stopping_ = true; });
   }

@@ -6,11 +6,9 @@
 namespace twinwarp {
 
 void WriteStatistics::add_result(const WriteResult& result) {
-  const auto count =
-      std::ranges::count_if(result.readings, &OutgoingReading::is_resent);
-  sent_count += count;
-  resent_count += count;
-  accepted_count += result.accepted_count;
+  sent_count += result.resends.size();
+  resent_count += result.resends.size();
+  accepted_count += result.accepted_count + result.resends.size();
   duplicate_count += result.duplicate_count;
   for (const WriteRefusal& refusal : result.refusals) {
     add_refusal(refusal.code, refusal.message);

@@ -205,11 +205,4 @@ bool is_event_sensor(const plant::PlantDefinition& plant, SensorIndex sensor) {
          kind == SensorKind::kVerdict;
 }
 
-bool is_state_sensor(const plant::PlantDefinition& plant, SensorIndex sensor) {
-  const std::optional<SensorKind> kind = find_kind(plant, sensor);
-  return kind == SensorKind::kAnalog || kind == SensorKind::kFault ||
-         kind == SensorKind::kRunning || kind == SensorKind::kPresence ||
-         kind == SensorKind::kCount;
-}
-
 }  // namespace twinwarp

@@ -36,9 +36,4 @@ std::optional<TextWithUnit> split_unit(const plant::PlantDefinition& plant,
 // repeated.
 bool is_event_sensor(const plant::PlantDefinition& plant, SensorIndex sensor);
 
-// Whether the value of `sensor` holds until its next reading, so that it may be
-// sent again at a later time. A counter does not qualify: an old count after a
-// newer one would be a reset.
-bool is_state_sensor(const plant::PlantDefinition& plant, SensorIndex sensor);
-
 }  // namespace twinwarp

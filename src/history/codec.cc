@@ -6,6 +6,7 @@ namespace {
 constexpr std::uint64_t kTypeMask = 3;
 constexpr std::uint64_t kSequenceFlag = 4;
 constexpr int kSensorShift = 3;
+constexpr std::uint64_t kResendFlag = std::uint64_t{1} << 35;
 
 }  // namespace
 
@@ -15,8 +16,12 @@ void append_reading(const Reading& reading, pb::Readings& columns) {
   columns.set_last_time(reading.time);
   columns.add_headers(std::uint64_t{reading.sensor} << kSensorShift |
                       (reading.sequence != 0 ? kSequenceFlag : 0) |
+                      (reading.value.is_resent() ? kResendFlag : 0) |
                       static_cast<std::uint64_t>(type));
   if (reading.sequence != 0) columns.add_sequences(reading.sequence);
+  if (reading.value.is_resent()) {
+    columns.add_original_times(reading.get_original_time());
+  }
   if (type == Value::Type::kString) {
     columns.add_strings(std::string(reading.value.get_string()));
   } else if (type != Value::Type::kBadQuality) {
@@ -31,6 +36,7 @@ std::vector<Reading> unpack_readings(const pb::Readings& columns) {
   int sequence_index = 0;
   int number_index = 0;
   int string_index = 0;
+  int resend_index = 0;
   for (int index = 0; index < columns.headers_size(); ++index) {
     const std::uint64_t header = columns.headers(index);
     reading.time += columns.time_deltas(index);
@@ -51,6 +57,10 @@ std::vector<Reading> unpack_readings(const pb::Readings& columns) {
       case Value::Type::kBadQuality:
         reading.value = Value::from_bad_quality();
         break;
+    }
+    if ((header & kResendFlag) != 0) {
+      reading.value = reading.value.with_original_time(
+          columns.original_times(resend_index++));
     }
     readings.push_back(reading);
   }

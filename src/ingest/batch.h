@@ -9,13 +9,35 @@
 
 namespace twinwarp {
 
+// See derive_watermark.
+struct DerivedWatermark {
+  std::optional<Time> time;
+  // As in SourceReport.
+  std::optional<Time> clock_time;
+};
+
+// Which values the primary stores again; see ResendPlanner.
+struct ResendOptions {
+  // States and bad quality that are refused because of their time.
+  bool resends_late_states = false;
+  // A duplicate that changes the quality of the value at its timestamp.
+  bool resends_quality_changes = false;
+};
+
 struct IngestBatch {
+  std::optional<Time> get_watermark() const {
+    return watermark ? watermark : derived_watermark.time;
+  }
+
   // Empty for an anonymous writer, which cannot hold the commit point.
   std::string source;
   // The source has no further readings at or before this time.
   std::optional<Time> watermark;
   // Every sensor exists in the model.
   std::vector<Reading> readings;
+  // Counts only without `watermark`.
+  DerivedWatermark derived_watermark;
+  ResendOptions resend_options;
 };
 
 enum class Admission : std::uint8_t {
@@ -27,11 +49,19 @@ enum class Admission : std::uint8_t {
   kExpired,
 };
 
+// The value of the reading at `index` is stored again with this identity.
+struct Resend {
+  std::uint32_t index = 0;
+  Time time = 0;
+  std::uint32_t sequence = 0;
+};
+
 struct IngestResult {
   // One entry for each reading of the batch.
   std::vector<Admission> admissions;
   // A committed time, at or after every kTooLate reading.
   Time commit_point = kMinTime;
+  std::vector<Resend> resends;
 };
 
 }  // namespace twinwarp

@@ -5,29 +5,39 @@
 #include <span>
 
 #include "cluster/cluster.pb.h"
-#include "kernel/reading.h"
+#include "ingest/batch.h"
 
 namespace twinwarp {
 
-// Returns the watermark of a source whose later readings are at most
-// `max_disorder` older than its newest. `now` is the cluster's time: a node's
-// own clock may be wrong. A heartbeat stands for a reading at `now`.
-inline std::optional<Time> derive_watermark(std::span<const Reading> readings,
-                                            bool is_heartbeat,
-                                            Duration max_disorder, Time now,
-                                            const pb::Genesis& genesis) {
-  std::optional<Time> newest;
-  if (is_heartbeat) newest = now;
-  // A reading with a wrong date must not release the source's other readings.
-  for (const Reading& reading : readings) {
+// A request of a source whose later readings are at most `max_disorder` older
+// than its newest.
+struct DisorderedRequest {
+  Duration max_disorder = 0;
+  std::span<const Reading> readings;
+  // The source's timestamp on a heartbeat. It overrides those of the readings.
+  std::optional<Time> heartbeat_time;
+  // For a heartbeat without a timestamp: the earliest time of its arrival.
+  std::optional<Time> arrival_time;
+};
+
+// `now` is the cluster's time: a node's own clock may be wrong.
+inline DerivedWatermark derive_watermark(const DisorderedRequest& request,
+                                         Time now, const pb::Genesis& genesis) {
+  DerivedWatermark derived;
+  std::optional<Time> newest = request.arrival_time;
+  for (const Reading& reading : request.readings) {
+    derived.clock_time = std::max(derived.clock_time, {reading.time});
+    // A reading with a wrong date must not release the source's other readings.
     if (reading.time > genesis.start_time() &&
         reading.time <= now + genesis.settings().max_ahead()) {
-      newest = std::max(newest.value_or(kMinTime), std::min(reading.time, now));
+      newest = std::max(newest, {reading.time});
     }
   }
-  if (!newest) return std::nullopt;
+  if (request.heartbeat_time)
+    newest = derived.clock_time = request.heartbeat_time;
   // A later reading may be exactly max_disorder older than the newest.
-  return *newest - max_disorder - 1;
+  if (newest) derived.time = std::min(*newest, now) - request.max_disorder - 1;
+  return derived;
 }
 
 }  // namespace twinwarp

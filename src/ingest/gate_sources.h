@@ -13,6 +13,11 @@ namespace twinwarp {
 // The sequence of the bad-quality readings that record a source's lost hold.
 inline constexpr std::uint32_t kLostHoldSequence = 0xffffffff;
 
+inline bool is_outage_reading(const Reading& reading) {
+  return reading.sequence == kLostHoldSequence &&
+         reading.value == Value::from_bad_quality();
+}
+
 // Remembers which source feeds each sensor whose silence means no production,
 // so that the silence of the source itself can be logged as bad quality.
 class GateSources {

@@ -30,7 +30,17 @@ PrimaryAdmission::PrimaryAdmission(
       loader_(loader),
       writer_(writer),
       gate_sources_(gate_sources),
-      on_admitted_(std::move(on_admitted)) {
+      on_admitted_(std::move(on_admitted)),
+      resend_planner_(*context.model.model) {
+  // This epoch admits readings before the uncommitted resends of the last one.
+  for (const LpIndex lp :
+       list_primary_lps(view.configuration, context.get_index())) {
+    for (const Reading& reading :
+         get_readings_after(replicas.find_replica(lp)->tail.readings,
+                            view.commit_point.time())) {
+      if (reading.value.is_resent()) resend_planner_.record_resend(reading);
+    }
+  }
   gate_sources_.erase_sensors([&](SensorIndex sensor) {
     return get_primary(view.configuration, context.model.get_sensor_lp(
                                                sensor)) != context.get_index();
@@ -39,8 +49,9 @@ PrimaryAdmission::PrimaryAdmission(
 
 void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                                       Callback<pb::AdmitReply> reply) {
-  const std::vector<Reading> readings = unpack_readings(message.readings());
-  if (absl::Status status = check_request(readings); !status.ok()) {
+  std::vector<Reading> readings = unpack_readings(message.readings());
+  if (absl::Status status = check_request(message.source(), readings);
+      !status.ok()) {
     return reply(std::move(status));
   }
   const RequestId id = ++last_request_id_;
@@ -64,22 +75,38 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
       request.admissions[position] =
           decide_reading(reading, tail.readings, admitted, request);
     }
+    if (resend_planner_.has_open_resends() &&
+        request.admissions[position] == Admission::kAccepted) {
+      for (const Reading& resend : resend_planner_.plan_corrections(reading)) {
+        admitted.insert(resend);
+        request.resends.push_back({static_cast<std::uint32_t>(position),
+                                   resend.time, resend.sequence});
+      }
+    }
   }
-  writer_.write_readings(admitted);
+  store_readings(admitted);
   for (const Reading& reading : admitted) {
-    on_admitted_(reading);
     if (context_.model.model->is_silence_significant(reading.sensor)) {
       gate_sources_.record_reading(message.source(), reading);
     }
   }
 
-  request.awaited_count = lookups.size() + 1;
+  request.awaited_count = lookups.size();
+  request.resend_options = {message.resends_late_states(),
+                            message.resends_quality_changes()};
+  request.readings = std::move(readings);
+  if (is_decided(request)) store_resends(request);
   for (auto& [segment, entries] : lookups) {
     search_segment(id, segment, std::move(entries));
   }
   // A duplicate or a conflict also waits: its original may not be durable yet.
-  writer_.await_durable(lifetime_.guard_callback(
-      [this, id](const absl::Status& status) { finish_step(id, status); }));
+  await_durable(id);
+}
+
+void PrimaryAdmission::handle_wave(const pb::Directive::Wave& wave) {
+  log_outages(wave);
+  close_time(wave.close_time());
+  limiting_source_ = wave.limiting_source();
 }
 
 void PrimaryAdmission::log_outages(const pb::Directive::Wave& wave) {
@@ -88,30 +115,66 @@ void PrimaryAdmission::log_outages(const pb::Directive::Wave& wave) {
   for (const Reading& reading : gate_sources_.create_outage_readings(
            {wave.lost_sources().begin(), wave.lost_sources().end()},
            closed_time_, view_.configuration.epoch())) {
-    const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
-    if (!replicas_.find_replica(lp)->tail.readings.contains(reading)) {
+    if (!get_tail(reading.sensor).readings.contains(reading)) {
       admitted.insert(reading);
     }
   }
   // The next commit batch follows them in the log, so they are durable before
   // their time is committed.
-  writer_.write_readings(admitted);
-  for (const Reading& reading : admitted) on_admitted_(reading);
+  store_readings(admitted);
+}
+
+const Segment& PrimaryAdmission::get_tail(SensorIndex sensor) const {
+  return replicas_.find_replica(context_.model.get_sensor_lp(sensor))->tail;
+}
+
+void PrimaryAdmission::store_readings(const ReadingSet& readings) {
+  writer_.write_readings(readings);
+  for (const Reading& reading : readings) on_admitted_(reading);
+}
+
+bool PrimaryAdmission::store_resends(Request& request) {
+  const std::vector<Reading> readings = std::exchange(request.readings, {});
+  const std::vector<std::uint32_t> candidates =
+      resend_planner_.select_candidates(readings, request.admissions,
+                                        request.resend_options);
+  if (candidates.empty()) return false;
+  ReadingSet admitted;
+  for (const std::uint32_t index : candidates) {
+    const Segment& tail = get_tail(readings[index].sensor);
+    const std::optional<Reading> resend = ResendPlanner::plan_resend(
+        readings[index], request.admissions[index], tail, closed_time_);
+    if (!resend) continue;
+    request.resends.push_back({index, resend->time, resend->sequence});
+    if (resend->time > closed_time_ && !tail.readings.contains(*resend)) {
+      admitted.insert(*resend);
+      resend_planner_.record_resend(*resend);
+    }
+  }
+  store_readings(admitted);
+  return true;
+}
+
+void PrimaryAdmission::await_durable(RequestId id) {
+  ++requests_.at(id).awaited_count;
+  writer_.await_durable(lifetime_.guard_callback(
+      [this, id](const absl::Status& status) { finish_step(id, status); }));
 }
 
 void PrimaryAdmission::close_time(Time time) {
   closed_time_ = std::max(closed_time_, time);
+  resend_planner_.close_time(closed_time_);
 }
 
 void PrimaryAdmission::record_commit(Time time) {
   if (time <= commit_time_) return;
   commit_time_ = time;
   close_time(time);
-  std::erase_if(requests_, [this](const auto& entry) {
-    if (!is_decided(entry.second)) return false;
-    send_reply(entry.second);
-    return true;
-  });
+  for (auto entry = requests_.begin(); entry != requests_.end();) {
+    const RequestId id = entry->first;
+    finish_if_decided(id);
+    entry = requests_.upper_bound(id);
+  }
 }
 
 void PrimaryAdmission::abort_requests(Time start_time) {
@@ -138,7 +201,7 @@ bool PrimaryAdmission::is_too_far_ahead(const Reading& reading) const {
 }
 
 absl::Status PrimaryAdmission::check_request(
-    const std::vector<Reading>& readings) const {
+    const std::string& source, const std::vector<Reading>& readings) const {
   const auto refuse = [this](std::string_view reason) {
     return absl::FailedPreconditionError(
         fmt::format("node {} {}", context_.get_index(), reason));
@@ -160,8 +223,9 @@ absl::Status PrimaryAdmission::check_request(
   if (is_disk_full(context_.storage.get_space())) {
     return refuse("has a full disk");
   }
-  // Memory is freed only as the commit point advances, which may wait for the
-  // readings just after it. Refusing those would lose them.
+  // Memory is freed only as the commit point advances, so the readings for
+  // which it waits are admitted at any cost.
+  if (!source.empty() && source == limiting_source_) return absl::OkStatus();
   const bool is_urgent = earliest_time <= closed_time_ + kUrgentWindow;
   if (is_urgent ? get_memory_bytes() > context_.memory_budget_bytes
                 : is_over_budget()) {
@@ -192,6 +256,8 @@ Admission PrimaryAdmission::decide_reading(const Reading& reading,
 
 void PrimaryAdmission::search_segment(RequestId id, SegmentId segment,
                                       std::vector<Lookup> lookups) {
+  ReadingSet keys;
+  for (const Lookup& lookup : lookups) keys.insert(lookup.reading);
   auto on_loaded = lifetime_.guard_callback(
       [this, id, lookups = std::move(lookups)](
           const absl::StatusOr<std::shared_ptr<const Segment>>& loaded) {
@@ -208,11 +274,11 @@ void PrimaryAdmission::search_segment(RequestId id, SegmentId segment,
       });
   context_.tasks.post_task(
       WorkClass::kReadings,
-      lifetime_.guard_callback(
-          [this, id, segment, on_loaded = std::move(on_loaded)] {
-            if (requests_.contains(id))
-              loader_.load_segment(segment, on_loaded);
-          }));
+      lifetime_.guard_callback([this, id, segment, keys = std::move(keys),
+                                on_loaded = std::move(on_loaded)] {
+        if (requests_.contains(id))
+          loader_.search_segment(segment, keys, on_loaded);
+      }));
 }
 
 void PrimaryAdmission::finish_step(RequestId id, const absl::Status& status) {
@@ -221,12 +287,22 @@ void PrimaryAdmission::finish_step(RequestId id, const absl::Status& status) {
   Request& request = found->second;
   if (status.ok()) {
     --request.awaited_count;
-    if (!is_decided(request)) return;
-    send_reply(request);
-  } else {
-    request.reply(status);
+    return finish_if_decided(id);
   }
+  request.reply(status);
   requests_.erase(found);
+}
+
+void PrimaryAdmission::finish_if_decided(RequestId id) {
+  Request& request = requests_.at(id);
+  if (!is_decided(request)) return;
+  if (!request.readings.empty()) {
+    if (!writer_.get_status().ok())
+      return finish_step(id, writer_.get_status());
+    if (store_resends(request)) return await_durable(id);
+  }
+  send_reply(request);
+  requests_.erase(id);
 }
 
 bool PrimaryAdmission::is_decided(const Request& request) const {
@@ -239,6 +315,12 @@ void PrimaryAdmission::send_reply(const Request& request) const {
   reply.set_admissions(request.admissions.data(), request.admissions.size());
   reply.set_commit_time(commit_time_);
   reply.set_epoch(view_.configuration.epoch());
+  for (const Resend& resend : request.resends) {
+    pb::AdmitReply::Resend& entry = *reply.add_resends();
+    entry.set_index(resend.index);
+    entry.set_time(resend.time);
+    entry.set_sequence(resend.sequence);
+  }
   request.reply(std::move(reply));
 }
 

@@ -12,6 +12,7 @@
 #include "ingest/batch.h"
 #include "ingest/gate_sources.h"
 #include "ingest/ingest.pb.h"
+#include "ingest/resend_planner.h"
 #include "replication/log_writer.h"
 #include "replication/segment_loader.h"
 
@@ -31,12 +32,11 @@ class PrimaryAdmission {
   void admit_readings(const pb::AdmitRequest& message,
                       Callback<pb::AdmitReply> reply);
 
-  // Admits a bad-quality reading for each gate of the wave's lost sources. Must
-  // precede close_time for that wave.
-  void log_outages(const pb::Directive::Wave& wave);
+  // Admits a bad-quality reading for each gate of the wave's lost sources. No
+  // new reading at or before its close_time is admitted for the rest of the
+  // epoch.
+  void handle_wave(const pb::Directive::Wave& wave);
 
-  // No new reading at or before `time` is admitted for the rest of the epoch.
-  void close_time(Time time);
   // `time` is committed in this epoch.
   void record_commit(Time time);
 
@@ -57,15 +57,29 @@ class PrimaryAdmission {
     // A refusal as late is final only once its time is committed; until then a
     // new epoch would admit the reading.
     Time latest_refused_time = kMinTime;
+    // The request's readings, until its resends are stored.
+    std::vector<Reading> readings;
+    ResendOptions resend_options;
+    std::vector<Resend> resends;
   };
   struct Lookup {
     std::size_t position = 0;
     Reading reading;
   };
 
+  void log_outages(const pb::Directive::Wave& wave);
+  void close_time(Time time);
+  const Segment& get_tail(SensorIndex sensor) const;
+  void store_readings(const ReadingSet& readings);
+  // Returns whether `request` had candidates. Requires: its refusals are final.
+  bool store_resends(Request& request);
+  void await_durable(RequestId id);
+  // Replies and erases the request, unless it has to wait.
+  void finish_if_decided(RequestId id);
   std::size_t get_memory_bytes() const;
   bool is_too_far_ahead(const Reading& reading) const;
-  absl::Status check_request(const std::vector<Reading>& readings) const;
+  absl::Status check_request(const std::string& source,
+                             const std::vector<Reading>& readings) const;
   Admission decide_reading(const Reading& reading, const ReadingSet& stored,
                            ReadingSet& admitted, Request& request) const;
   void search_segment(RequestId id, SegmentId segment,
@@ -82,6 +96,8 @@ class PrimaryAdmission {
   LogWriter& writer_;
   GateSources& gate_sources_;
   const std::function<void(const Reading&)> on_admitted_;
+  ResendPlanner resend_planner_;
+  std::string limiting_source_;
   Time closed_time_ = kMinTime;
   Time commit_time_ = kMinTime;
   RequestId last_request_id_ = 0;

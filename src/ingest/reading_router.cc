@@ -12,8 +12,11 @@
 namespace twinwarp {
 namespace {
 
+// A source whose request is undecided for this long waits for the cluster.
+constexpr Duration kWaitReportInterval = 100 * kMillisecond;
+
 bool has_watermark(const IngestBatch& batch) {
-  return !batch.source.empty() && batch.watermark.has_value();
+  return !batch.source.empty() && batch.get_watermark().has_value();
 }
 
 void call_once(Callback<IngestResult>& done,
@@ -31,7 +34,12 @@ void ReadingRouter::submit_readings(IngestBatch batch,
                  .done = std::move(done),
                  .retries = context_.create_request_schedule(),
                  .result = {std::vector<Admission>(reading_count)},
-                 .undecided_count = reading_count});
+                 .undecided_count = reading_count,
+                 .is_decided = std::vector<bool>(reading_count)});
+  if (!submission->batch.source.empty()) {
+    wait_reports_.emplace_back(
+        context_.get_running_time() + kWaitReportInterval, submission);
+  }
   start_submission(submission);
 }
 
@@ -51,8 +59,9 @@ void ReadingRouter::start_submission(
     route_part(std::move(part));
   };
   if (!has_watermark(submission->batch)) return start_routing(absl::OkStatus());
-  registrar_.register_source(submission->batch.source,
-                             submission->batch.watermark.value_or(kMinTime),
+  const Time watermark = submission->batch.get_watermark().value_or(kMinTime);
+  submission->is_unregistered = !registrar_.is_current(watermark);
+  registrar_.register_source(submission->batch.source, watermark,
                              get_remaining_time(*submission), start_routing);
 }
 
@@ -66,6 +75,17 @@ void ReadingRouter::start_epoch() {
   for (Part& part : orphans) {
     part.may_be_stored = true;
     route_part(std::move(part));
+  }
+}
+
+void ReadingRouter::tick() {
+  const Time now = context_.get_running_time();
+  while (!wait_reports_.empty() && wait_reports_.front().first <= now) {
+    const auto submission = wait_reports_.front().second.lock();
+    wait_reports_.pop_front();
+    if (!submission || !submission->done) continue;
+    report_waiting(*submission, 2 * kWaitReportInterval);
+    wait_reports_.emplace_back(now + kWaitReportInterval, submission);
   }
 }
 
@@ -92,6 +112,9 @@ void ReadingRouter::route_part(Part part) {
 void ReadingRouter::send_part(Part part) {
   pb::AdmitRequest request;
   request.set_source(part.submission->batch.source);
+  const ResendOptions& options = part.submission->batch.resend_options;
+  request.set_resends_late_states(options.resends_late_states);
+  request.set_resends_quality_changes(options.resends_quality_changes);
   for (const std::uint32_t position : part.positions) {
     append_reading(part.submission->batch.readings[position],
                    *request.mutable_readings());
@@ -119,11 +142,16 @@ void ReadingRouter::handle_reply(Part part,
     const auto admission = static_cast<Admission>(reply->admissions()[index]);
     // Whether this request or an earlier one stored the reading is unknown.
     if (admission == Admission::kDuplicate && part.may_be_stored) {
-      return call_once(
-          submission.done,
+      return fail_submission(
+          submission,
           absl::UnavailableError("a failover interrupted the request"));
     }
     submission.result.admissions[part.positions[index]] = admission;
+    submission.is_decided[part.positions[index]] = true;
+  }
+  for (const pb::AdmitReply::Resend& resend : reply->resends()) {
+    submission.result.resends.push_back(
+        {part.positions[resend.index()], resend.time(), resend.sequence()});
   }
   view_.record_commit(reply->epoch(), reply->commit_time());
   submission.undecided_count -= part.positions.size();
@@ -143,11 +171,40 @@ void ReadingRouter::finish_submission(
         fmt::format("node {} cannot reach the cluster", context_.get_index()),
         [this, submission] { finish_submission(submission); });
   }
-  if (has_watermark(batch)) {
-    relay_.publish_watermark(batch.source, batch.watermark.value_or(kMinTime));
+  const SourceReport report{
+      .watermark = batch.get_watermark(),
+      .clock_time = batch.watermark ? batch.watermark
+                                    : batch.derived_watermark.clock_time,
+      .is_unregistered = submission->is_unregistered};
+  if (!batch.source.empty() && (report.watermark || report.clock_time)) {
+    relay_.publish_report(batch.source, report);
   }
   submission->result.commit_point = view_.commit_point.time();
   call_once(submission->done, std::move(submission->result));
+}
+
+void ReadingRouter::fail_submission(Submission& submission,
+                                    absl::Status error) {
+  if (!submission.done) return;
+  if (!submission.batch.source.empty())
+    report_waiting(submission, kClientRetryDuration);
+  call_once(submission.done, std::move(error));
+}
+
+void ReadingRouter::report_waiting(const Submission& submission,
+                                   Duration wait_duration) {
+  const IngestBatch& batch = submission.batch;
+  SourceReport report{.wait_duration = wait_duration};
+  if (std::optional<Time> watermark = batch.get_watermark()) {
+    for (std::size_t index = 0; index < batch.readings.size(); ++index) {
+      if (!submission.is_decided[index] &&
+          batch.readings[index].time <= *watermark) {
+        watermark = std::max(batch.readings[index].time, kInfinitePast) - 1;
+      }
+    }
+    report.watermark = watermark;
+  }
+  relay_.publish_report(batch.source, report);
 }
 
 void ReadingRouter::schedule_retry(
@@ -156,7 +213,7 @@ void ReadingRouter::schedule_retry(
   const auto delay =
       submission->retries.take_next_delay(context_.get_running_time());
   if (!delay) {
-    return call_once(submission->done, absl::UnavailableError(failure_reason));
+    return fail_submission(*submission, absl::UnavailableError(failure_reason));
   }
   context_.tasks.schedule_timer(*delay, std::move(retry));
 }

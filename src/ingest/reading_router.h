@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -27,6 +28,7 @@ class ReadingRouter {
 
   // Resends what waits for a primary that the new epoch no longer has.
   void start_epoch();
+  void tick();
 
  private:
   struct Submission {
@@ -36,6 +38,9 @@ class ReadingRouter {
     RetrySchedule retries;
     IngestResult result;
     std::size_t undecided_count = 0;
+    std::vector<bool> is_decided;
+    // As in SourceReport.
+    bool is_unregistered = true;
   };
   // Some readings of a submission.
   struct Part {
@@ -51,6 +56,10 @@ class ReadingRouter {
   void send_part(Part part);
   void handle_reply(Part part, const absl::StatusOr<pb::AdmitReply>& reply);
   void finish_submission(const std::shared_ptr<Submission>& submission);
+  void fail_submission(Submission& submission, absl::Status error);
+  // Tells the coordinator that the source waits for `wait_duration`, and
+  // advances its watermark over the readings that are decided.
+  void report_waiting(const Submission& submission, Duration wait_duration);
   // Runs `retry` after a delay, or fails the submission at its deadline.
   void schedule_retry(const std::shared_ptr<Submission>& submission,
                       const std::string& failure_reason, TaskQueue::Task retry);
@@ -60,6 +69,8 @@ class ReadingRouter {
   ClusterView& view_;
   HoldRegistrar& registrar_;
   WatermarkRelay& relay_;
+  // The submissions of sources, with the running time of their next report.
+  std::deque<std::pair<Time, std::weak_ptr<Submission>>> wait_reports_;
   std::uint64_t last_part_id_ = 0;
   std::map<std::uint64_t, Part> sent_parts_;
 };

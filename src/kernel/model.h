@@ -60,6 +60,10 @@ class Model {
     return false;
   }
 
+  // Whether a value of `sensor` holds until its next reading, so that repeating
+  // it invents no event. An old count after a newer one would be a reset.
+  virtual bool is_state_sensor(SensorIndex /*sensor*/) const { return false; }
+
   // For status reports. `state` includes the kernel header.
   virtual std::optional<Disagreement> find_disagreement(
       std::string_view /*state*/) const {

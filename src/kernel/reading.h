@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <cstring>
+#include <optional>
 #include <string_view>
 #include <tuple>
 
@@ -45,9 +46,36 @@ class Value {
   // Requires: kString.
   std::string_view get_string() const { return {bytes_.data(), size_}; }
 
+  // A resend is stored later than its value was measured, and carries the time
+  // of the measurement. The model and the digests do not see that attribute.
+  // Requires: not kString, whose bytes it shares.
+  Value with_original_time(Time time) const {
+    TWINWARP_CHECK(type_ != Type::kString);
+    Value value = *this;
+    value.bytes_[kResendFlagOffset] = 1;
+    std::memcpy(&value.bytes_[kOriginalTimeOffset], &time, sizeof(time));
+    return value;
+  }
+  Value without_original_time() const {
+    return is_resent() ? Value(type_, bytes_.data(), size_) : *this;
+  }
+  bool is_resent() const {
+    return type_ != Type::kString && bytes_[kResendFlagOffset] != 0;
+  }
+  std::optional<Time> get_original_time() const {
+    if (!is_resent()) return std::nullopt;
+    Time time = 0;
+    std::memcpy(&time, &bytes_[kOriginalTimeOffset], sizeof(time));
+    return time;
+  }
+
   bool operator==(const Value&) const = default;
 
  private:
+  static constexpr std::size_t kOriginalTimeOffset = sizeof(double);
+  static constexpr std::size_t kResendFlagOffset =
+      kOriginalTimeOffset + sizeof(Time);
+
   Value(Type type, const void* data, std::size_t size)
       : type_(type), size_(static_cast<std::uint8_t>(size)) {
     std::memcpy(bytes_.data(), data, size);
@@ -62,6 +90,10 @@ class Value {
 struct Reading {
   // Identifies the reading and orders it like the key of its event.
   auto get_identity() const { return std::tuple(time, sensor, sequence); }
+  // When the value was measured.
+  Time get_original_time() const {
+    return value.get_original_time().value_or(time);
+  }
   bool operator==(const Reading&) const = default;
 
   Time time = 0;
@@ -83,7 +115,7 @@ inline Event convert_to_event(const Reading& reading, ObjectIndex receiver) {
           .sender = reading.sensor | kSensorSenderFlag,
           .index = reading.sequence,
           .receiver = receiver,
-          .payload = Payload::encode(reading.value)};
+          .payload = Payload::encode(reading.value.without_original_time())};
 }
 
 // Requires: event.is_reading().

@@ -12,7 +12,9 @@ namespace twinwarp {
 
 std::uint64_t hash_reading(const Reading& reading) {
   static_assert(std::has_unique_object_representations_v<Reading>);
-  return XXH3_64bits(&reading, sizeof(reading));
+  Reading hashed = reading;
+  hashed.value = reading.value.without_original_time();
+  return XXH3_64bits(&hashed, sizeof(hashed));
 }
 
 std::uint64_t compute_digest(const Snapshot& snapshot) {

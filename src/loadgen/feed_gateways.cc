@@ -15,7 +15,7 @@ constexpr std::uint64_t kOriginal = 0;
 constexpr std::uint64_t kDuplicate = 1;
 
 bool is_distinct(const OutgoingReading& entry) {
-  return entry.context == kOriginal || entry.is_resent;
+  return entry.context == kOriginal;
 }
 
 }  // namespace
@@ -37,10 +37,9 @@ FeedGateways::FeedGateways(boost::asio::io_context& io_context,
   }
 }
 
-void FeedGateways::enable_resending(
-    const StateResender::SensorPredicate& is_state_sensor) {
+void FeedGateways::enable_resending() {
   for (Gateway& gateway : gateways_) {
-    gateway.writer->enable_resending(is_state_sensor);
+    gateway.writer->enable_resending();
   }
 }
 
@@ -138,8 +137,12 @@ void FeedGateways::release_readings(Gateway& gateway, Time time) {
 
 void FeedGateways::handle_result(const WriteResult& result) {
   statistics_.add_result(result);
+  for (const OutgoingReading& resend : result.resends) {
+    if (!is_distinct(resend)) continue;
+    observe_(resend.reading);
+    ++acknowledged_count_;
+  }
   for (const OutgoingReading& entry : result.readings) {
-    if (entry.is_resent) observe_(entry.reading);
     if (is_distinct(entry)) ++acknowledged_count_;
   }
   for (const WriteRefusal& refusal : result.refusals) {

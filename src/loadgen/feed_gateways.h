@@ -55,7 +55,7 @@ class FeedGateways {
                GatewayOptions options, GatewayShard shard);
 
   // See ReadingWriter::enable_resending.
-  void enable_resending(const StateResender::SensorPredicate& is_state_sensor);
+  void enable_resending();
 
   // Registers the sources. No reading at or before `watermark` may follow.
   void register_sources(Time watermark, StatusCallback done);

@@ -103,7 +103,7 @@ class Feed {
     }
     // The last values of an old file are not the plant's current state.
     if (!recording_ || options_.is_shifted_to_now) {
-      gateways_.enable_resending(create_state_predicate(*definition_));
+      gateways_.enable_resending();
     }
     client_.start_routing(list_sensor_lps(*definition_));
     return absl::OkStatus();

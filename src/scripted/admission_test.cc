@@ -113,7 +113,9 @@ TEST_F(AdmissionTest, ANodeWithAWrongClockUsesTheClustersTime) {
   EXPECT_NEAR(*service.get_cluster_time(), cluster.get_time(),
               10 * kMillisecond);
   EXPECT_EQ(
-      derive_watermark({}, true, kSecond, watermark, service.get_genesis()),
+      derive_watermark({.max_disorder = kSecond, .arrival_time = watermark},
+                       watermark, service.get_genesis())
+          .time,
       watermark - kSecond - 1);
   cluster.run_for(5 * kSecond);
   EXPECT_EQ(*read_commit_point(0), watermark);

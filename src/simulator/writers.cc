@@ -107,7 +107,7 @@ void HoldingSource::send_unacknowledged() {
         absl::Status status = max_disorder_
                                   ? add_derived_watermark(service, received)
                                   : absl::OkStatus();
-        *watermark = received.watermark.value_or(kMinTime);
+        *watermark = received.get_watermark().value_or(kMinTime);
         return status;
       });
 }
@@ -116,19 +116,24 @@ absl::Status HoldingSource::add_derived_watermark(const TwinService& service,
                                                   IngestBatch& batch) {
   const absl::StatusOr<Time> now = service.get_cluster_time();
   if (!now.ok()) return now.status();
-  const bool is_heartbeat = batch.readings.empty();
-  batch.watermark =
-      derive_watermark(batch.readings, is_heartbeat, *max_disorder_, *now,
-                       service.get_genesis());
+  DisorderedRequest request{*max_disorder_, batch.readings};
+  if (batch.readings.empty()) {
+    // A heartbeat's max_disorder must cover the delay that a node cannot
+    // detect.
+    constexpr Duration kMaxUndetectedDelay = 150 * kMillisecond;
+    request.max_disorder += kMaxUndetectedDelay;
+    request.arrival_time = *now - service.get_max_request_age();
+  }
+  batch.derived_watermark =
+      derive_watermark(request, *now, service.get_genesis());
   const Time limit =
-      get_time() + get_checker().get_clock_error() - *max_disorder_;
-  if (batch.watermark > limit) {
+      get_time() + get_checker().get_clock_error() - request.max_disorder;
+  if (batch.get_watermark() > limit) {
     throw Violation(
         "P2: node {} derived watermark={}, after wall-clock minus max_disorder",
-        service.get_node_index(), format_offset(batch.watermark.value_or(0)));
+        service.get_node_index(),
+        format_offset(batch.get_watermark().value_or(0)));
   }
-  // A heartbeat stands for a reading at the time of its arrival.
-  if (is_heartbeat) held_since_ = std::max(held_since_, limit);
   return absl::OkStatus();
 }
 

@@ -61,8 +61,7 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   active_->admission.record_commit(directive.commit_time());
 
   if (directive.has_wave()) {
-    active_->admission.log_outages(directive.wave());
-    active_->admission.close_time(directive.wave().close_time());
+    active_->admission.handle_wave(directive.wave());
     timeline_->close_time(directive.wave().close_time());
     unanswered_wave_ = directive.wave().number();
     return;

@@ -39,6 +39,7 @@ LiveTwin::LiveTwin(const NodeContext& context)
 
 void LiveTwin::tick() {
   participant_.tick();
+  router_.tick();
   coordinator_.tick();
   operator_client_.tick();
   if (control_node_) control_node_->tick();

@@ -36,6 +36,9 @@ class LiveTwin : public TwinService {
     return participant_.get_statistics();
   }
   absl::StatusOr<Time> get_cluster_time() const override;
+  Duration get_max_request_age() const override {
+    return context_.tasks.get_max_input_age();
+  }
   void submit_readings(IngestBatch batch, Callback<IngestResult> done) override;
   void close_source(std::string source, StatusCallback done) override;
   void get_commit_point(Callback<Time> done) override;

@@ -88,6 +88,9 @@ class TwinService {
   // Wall-clock as the cluster agrees on it. Fails with kUnavailable until this
   // node has learned it. A node's own clock may be wrong.
   virtual absl::StatusOr<Time> get_cluster_time() const = 0;
+  // How long a request that is handled now may have waited while this node was
+  // suspended.
+  virtual Duration get_max_request_age() const = 0;
 
   // Succeeds once every reading is durable or refused.
   virtual void submit_readings(IngestBatch batch,

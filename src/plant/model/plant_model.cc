@@ -165,6 +165,14 @@ void PlantModel::initialize_object(EventContext& context) const {
   advance_object(step);
 }
 
+bool PlantModel::is_state_sensor(SensorIndex sensor) const {
+  if (sensor >= definition_->sensors.size()) return false;
+  const SensorKind kind = definition_->sensors[sensor].kind;
+  return kind == SensorKind::kAnalog || kind == SensorKind::kFault ||
+         kind == SensorKind::kRunning || kind == SensorKind::kPresence ||
+         kind == SensorKind::kCount;
+}
+
 bool PlantModel::is_silence_significant(SensorIndex sensor) const {
   return sensor < definition_->sensors.size() &&
          is_gate(definition_->sensors[sensor].kind);

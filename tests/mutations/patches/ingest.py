@@ -12,8 +12,8 @@ MUTATIONS = [
     Mutation(
         "acknowledge_duplicate_before_original_is_durable",
         "ingest/primary_admission.cc",
-        "  writer_.await_durable(",
-        "if (MUTANT && admitted.empty()) return finish_step(id, {}); ORIGINAL",
+        "  // A duplicate or a conflict also waits",
+        "if (MUTANT && admitted.empty()) return finish_if_decided(id); ORIGINAL",
     ),
     Mutation(
         "refuse_as_late_without_covering_history",

@@ -1,0 +1,94 @@
+#include "commit/hold_manager.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace twinwarp {
+
+void HoldManager::start_epoch() {
+  const pb::ControlState& state = proposer_.get_state();
+  sources_.reset_sources(
+      {state.sources().begin(), state.sources().end()},
+      {state.lost_sources().begin(), state.lost_sources().end()},
+      proposer_.get_commit_time(), context_.get_running_time());
+}
+
+void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
+                               Callback<pb::HoldReply> reply) {
+  pb::HoldReply result;
+  result.set_source_version(proposer_.get_state().source_version());
+  const auto& holders = proposer_.get_state().sources();
+  int added_count = 0;
+  for (const std::string& source : request.sources()) {
+    if (std::binary_search(holders.begin(), holders.end(), source)) continue;
+    if (holders.size() + added_count >= kMaxHolderCount) {
+      result.add_refused_sources(source);
+      continue;
+    }
+    ++added_count;
+    sources_.add_holder(source, commit_time, context_.get_running_time());
+  }
+  const auto done = [reply = std::move(reply), result] { reply(result); };
+  if (added_count > 0) return write_sources(false, done);
+  proposer_.confirm_leadership(done);
+}
+
+void HoldManager::close_source(const std::string& source,
+                               std::function<void()> done) {
+  if (sources_.remove_source(source)) {
+    return write_sources(true, std::move(done));
+  }
+  proposer_.confirm_leadership(std::move(done));
+}
+
+void HoldManager::supervise_sources(bool is_commit_stalled) {
+  if (const auto stepped = clock_.get_stepped_time();
+      stepped && sources_.confirms_clock_step(*stepped)) {
+    clock_.accept_step();
+    sources_.extend_holds(context_.get_running_time());
+  }
+  if (!is_commit_stalled &&
+      sources_.expire_holders(clock_.get_time(), context_.get_running_time())) {
+    write_sources(true, [] {});
+  }
+}
+
+bool HoldManager::add_status(pb::ClusterStatus& status) const {
+  const auto stepped = clock_.get_stepped_time();
+  if (stepped) {
+    status.add_warnings(fmt::format(
+        "the control nodes' clocks stepped to {}; the cluster follows "
+        "monotonic time until they return or the holding sources agree",
+        format_time(*stepped)));
+  }
+  bool is_current = !stepped;
+  for (pb::SourceStatus& source : sources_.get_statuses(status.now())) {
+    is_current &= !source.holding() || source.state() == "current";
+    if (source.state() == "wrong_clock") {
+      status.add_warnings(fmt::format(
+          "source \"{}\" has a wrong clock: its watermarks {}", source.name(),
+          source.watermark() > status.now() + kCurrentSourceLag
+              ? "are ahead of wall-clock"
+              : "stepped backward"));
+    }
+    *status.add_sources() = std::move(source);
+  }
+  return is_current;
+}
+
+void HoldManager::write_sources(bool has_removal, std::function<void()> done) {
+  const std::vector<std::string> holders = sources_.get_holders();
+  const std::vector<pb::SourceStatus>& lost = sources_.get_lost_sources();
+  proposer_.write_state(
+      [&](pb::ControlState& state) {
+        state.mutable_sources()->Assign(holders.begin(), holders.end());
+        state.mutable_lost_sources()->Assign(lost.begin(), lost.end());
+        if (has_removal) state.set_source_version(state.source_version() + 1);
+      },
+      std::move(done));
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "cluster/control.pb.h"
+#include "cluster/node_context.h"
+#include "commit/cluster_clock.h"
+#include "commit/source_table.h"
+#include "consensus/proposer.h"
+
+namespace twinwarp {
+
+// Keeps the register and the SourceTable of one coordinator in agreement.
+class HoldManager {
+ public:
+  HoldManager(const NodeContext& context, Proposer& proposer,
+              ClusterClock& clock, SourceTable& sources)
+      : context_(context),
+        proposer_(proposer),
+        clock_(clock),
+        sources_(sources) {}
+
+  // Loads the sources from the register, at the activation of the epoch.
+  void start_epoch();
+
+  // A new holder starts at `commit_time`.
+  void hold_sources(const pb::HoldRequest& request, Time commit_time,
+                    Callback<pb::HoldReply> reply);
+  // Calls `done` once the register does not list `source`.
+  void close_source(const std::string& source, std::function<void()> done);
+
+  // Follows a clock step that the sources confirm, and ends expired holds
+  // unless `is_commit_stalled`.
+  void supervise_sources(bool is_commit_stalled);
+
+  // Adds the sources and the warnings about clocks. Returns whether every
+  // holder is current and the cluster follows wall-clock.
+  bool add_status(pb::ClusterStatus& status) const;
+
+ private:
+  void write_sources(bool has_removal, std::function<void()> done);
+
+  const NodeContext& context_;
+  Proposer& proposer_;
+  ClusterClock& clock_;
+  SourceTable& sources_;
+};
+
+}  // namespace twinwarp

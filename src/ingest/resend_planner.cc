@@ -1,0 +1,145 @@
+#include "ingest/resend_planner.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/check.h"
+#include "ingest/gate_sources.h"
+
+namespace twinwarp {
+namespace {
+
+// What an LP has stored for the sensor of a candidate.
+struct SensorHistory {
+  std::optional<Reading> last;
+  // The last that a source sent, which has the latest original time.
+  std::optional<Reading> newest;
+  // The last resend of the candidate.
+  std::optional<Reading> resend;
+};
+
+bool has_bad_quality(const Reading& reading) {
+  return reading.value.get_type() == Value::Type::kBadQuality;
+}
+
+SensorHistory search_history(const Reading& candidate, const Segment& tail) {
+  const Value resent_value = candidate.value.with_original_time(candidate.time);
+  SensorHistory history;
+  // Returns whether older readings are irrelevant.
+  const auto search_readings = [&](const auto& readings) {
+    for (auto entry = readings.end(); entry != readings.begin();) {
+      const Reading& stored = *--entry;
+      if (stored.sensor != candidate.sensor) continue;
+      if (!history.last) history.last = stored;
+      if (is_outage_reading(stored)) continue;
+      if (!history.newest) history.newest = stored;
+      if (stored.value == resent_value) history.resend = stored;
+      if (history.resend || stored.time < candidate.time) return true;
+    }
+    return false;
+  };
+  if (!search_readings(tail.readings)) {
+    search_readings(std::ranges::equal_range(
+        tail.checkpoint.last_readings, candidate.sensor, {}, &Reading::sensor));
+  }
+  return history;
+}
+
+// Returns the first resend of `reading` at or after `time` that follows `last`.
+Reading create_resend(const Reading& reading, Time time,
+                      const std::optional<Reading>& last) {
+  Reading resend{time, reading.sensor, kFirstResendSequence,
+                 reading.value.with_original_time(reading.time)};
+  if (last && !ReadingOrder()(*last, resend)) {
+    const bool has_free_sequence = last->sequence < kLostHoldSequence - 1;
+    resend.time = last->time + (has_free_sequence ? 0 : 1);
+    if (has_free_sequence) {
+      resend.sequence = std::max(resend.sequence, last->sequence + 1);
+    }
+  }
+  TWINWARP_CHECK(resend.time >= reading.time);
+  return resend;
+}
+
+}  // namespace
+
+std::vector<std::uint32_t> ResendPlanner::select_candidates(
+    std::span<const Reading> readings, std::span<const Admission> admissions,
+    ResendOptions options) const {
+  std::map<SensorIndex, std::uint32_t> newest_indexes;
+  for (std::uint32_t index = 0; index < readings.size(); ++index) {
+    const Admission admission = admissions[index];
+    if (admission == Admission::kAccepted ||
+        admission == Admission::kTooFarAhead ||
+        !(admission == Admission::kDuplicate ? options.resends_quality_changes
+                                             : options.resends_late_states)) {
+      continue;
+    }
+    std::uint32_t& newest_index =
+        newest_indexes.try_emplace(readings[index].sensor, index).first->second;
+    if (!ReadingOrder()(readings[index], readings[newest_index])) {
+      newest_index = index;
+    }
+  }
+  std::vector<std::uint32_t> indexes;
+  for (const auto& [sensor, index] : newest_indexes) {
+    if (is_repeatable(readings[index])) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+std::optional<Reading> ResendPlanner::plan_resend(const Reading& candidate,
+                                                  Admission admission,
+                                                  const Segment& tail,
+                                                  Time closed_time) {
+  const auto [last, newest, resend] = search_history(candidate, tail);
+  if (newest && newest->get_original_time() > candidate.time) return resend;
+  const bool is_duplicate = admission == Admission::kDuplicate;
+  if (newest && newest->get_original_time() == candidate.time) {
+    // Of two values with one timestamp the later arrival counts, unless it is a
+    // retry or has the lower sequence.
+    const bool is_replacement =
+        has_bad_quality(*newest) != has_bad_quality(candidate) ||
+        (!is_duplicate && !resend &&
+         newest->value.without_original_time() != candidate.value &&
+         (newest->value.is_resent() || newest->sequence <= candidate.sequence));
+    if (!is_replacement) return resend;
+  } else if (is_duplicate) {
+    return std::nullopt;
+  }
+  return create_resend(candidate, std::max(closed_time + 1, candidate.time),
+                       last);
+}
+
+void ResendPlanner::record_resend(const Reading& resend) {
+  TWINWARP_CHECK(resend.value.is_resent());
+  open_resends_[{resend.sensor, resend.time}] = resend;
+}
+
+void ResendPlanner::close_time(Time time) {
+  std::erase_if(open_resends_, [time](const auto& entry) {
+    return entry.second.time <= time;
+  });
+}
+
+std::vector<Reading> ResendPlanner::plan_corrections(const Reading& reading) {
+  std::vector<Reading> corrections;
+  for (auto entry = open_resends_.lower_bound({reading.sensor, reading.time});
+       entry != open_resends_.end() && entry->first.first == reading.sensor;
+       ++entry) {
+    Reading& resend = entry->second;
+    if (resend.get_original_time() <= reading.time && is_repeatable(reading)) {
+      resend =
+          corrections.emplace_back(create_resend(reading, resend.time, resend));
+    }
+  }
+  return corrections;
+}
+
+bool ResendPlanner::is_repeatable(const Reading& reading) const {
+  return has_bad_quality(reading) ||
+         (reading.value.get_type() != Value::Type::kString &&
+          model_.is_state_sensor(reading.sensor));
+}
+
+}  // namespace twinwarp

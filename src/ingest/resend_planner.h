@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "history/segment.h"
+#include "ingest/batch.h"
+#include "kernel/model.h"
+
+namespace twinwarp {
+
+// Resends count from this sequence, so that none takes the identity of a
+// measurement.
+inline constexpr std::uint32_t kFirstResendSequence = 0xff000000;
+
+// Decides, on a sensor's primary, when a value that was refused because of its
+// time is stored again, so that the twin does not keep an old state. A resend
+// never supersedes a reading with a later original time. Performs no I/O. See
+// journal/late-state.md.
+class ResendPlanner {
+ public:
+  explicit ResendPlanner(const Model& model) : model_(model) {}
+
+  // Returns the indexes of the readings that `options` select. Each is the
+  // newest of its sensor among those.
+  std::vector<std::uint32_t> select_candidates(
+      std::span<const Reading> readings, std::span<const Admission> admissions,
+      ResendOptions options) const;
+
+  // Returns the resend of `candidate`, which an earlier attempt may have put in
+  // `tail`, or nothing if that has a newer value. A new one is after
+  // `closed_time`.
+  static std::optional<Reading> plan_resend(const Reading& candidate,
+                                            Admission admission,
+                                            const Segment& tail,
+                                            Time closed_time);
+
+  // Records a stored resend whose time is not closed.
+  void record_resend(const Reading& resend);
+  void close_time(Time time);
+
+  // Returns the resends that keep the newly admitted `reading` from being
+  // superseded by a recorded resend of an older value, and records them.
+  std::vector<Reading> plan_corrections(const Reading& reading);
+  bool has_open_resends() const { return !open_resends_.empty(); }
+
+ private:
+  bool is_repeatable(const Reading& reading) const;
+
+  const Model& model_;
+  // The last resend of each sensor and time.
+  std::map<std::pair<SensorIndex, Time>, Reading> open_resends_;
+};
+
+}  // namespace twinwarp
