@@ -17,6 +17,7 @@ class ReadingSet {
   using Chunk = std::vector<Reading>;
 
  public:
+  // NOLINTNEXTLINE(readability-identifier-naming): a standard member type.
   class const_iterator {
    public:
     using iterator_category = std::bidirectional_iterator_tag;
