@@ -228,6 +228,7 @@ def test_repeats_a_late_state_and_reports_a_dead_device(cluster, broker, peer):
             [{"time": late - 1, "value": 1}, {"time": late, "value": 0}],
         )
         assert [item["code"] for item in peer.receive_refusals(2)] == ["too_late"] * 2
+        cluster.wait_for_commit(time.time_ns())
         peer.publish("plant/cell/status", b"offline")
 
         readings = export_readings(cluster, late + 1, get_future_time())

@@ -136,7 +136,8 @@ class Client:
                 entry = json.loads(line)
                 if "error" in entry:
                     raise UnavailableError(create_api_error(503, line))
-                yield Reading(**entry | {"time": parse_time(entry["time"])})
+                times = entry.keys() & {"time", "original_time"}
+                yield Reading(**entry | {x: parse_time(entry[x]) for x in times})
         except urllib3.exceptions.HTTPError as error:
             raise UnavailableError(f"the export is incomplete: {error}") from error
         finally:

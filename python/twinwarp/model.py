@@ -21,6 +21,8 @@ class Reading(NamedTuple):
     time: int
     value: Value
     sequence: int = 0
+    #: Only on a resend in history: when its value was measured.
+    original_time: Optional[int] = None
 
 
 class Refusal(NamedTuple):

@@ -36,7 +36,9 @@ class _Entry(NamedTuple):
 
 
 def _create_entry(reading: Reading) -> _Entry:
-    return _Entry(reading, _encode_json(reading._asdict()).encode())
+    fields = reading._asdict()
+    del fields["original_time"]
+    return _Entry(reading, _encode_json(fields).encode())
 
 
 class Writer:
