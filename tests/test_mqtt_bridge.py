@@ -21,15 +21,22 @@ from ingest_support import (
     list_holding_sources,
 )
 from local_cluster import BINARY, run_twinwarp, wait_until
+from mqtt_mocks import (
+    encode_varint,
+    run_merging_broker,
+    run_proxy_without_acknowledgements,
+)
 
 # The bridge holds the commit point through every outage of these tests.
 CLUSTER_OPTIONS = ("--lateness", "0s", "--max-hold", "2m")
+TOPICS = ("plant/#", "spBv1.0/#")
 
 
 class Broker:
     def __init__(self, directory, settings="allow_anonymous true"):
         with socket.create_server(("127.0.0.1", 0)) as listener:
             self.port = listener.getsockname()[1]
+        self.directory = directory
         self.config = directory / "mosquitto.conf"
         self.config.write_text(
             f"listener {self.port} 127.0.0.1\n{settings}\n"
@@ -61,9 +68,9 @@ class Broker:
 class Peer:
     """A gateway that publishes, and receives refusals and commands."""
 
-    def __init__(self, broker):
+    def __init__(self, broker, protocol=mqtt.MQTTv311):
         self.messages = queue.Queue()
-        self.client = mqtt.Client()
+        self.client = mqtt.Client(protocol=protocol)
         self.client.on_message = lambda _, __, message: self.messages.put(message)
         self.client.on_subscribe = lambda *_: self.messages.put(None)
         self.client.connect("127.0.0.1", broker.port)
@@ -71,10 +78,10 @@ class Peer:
         self.client.loop_start()
         assert self.messages.get(timeout=60) is None
 
-    def publish(self, topic, payload, **options):
+    def publish(self, topic, payload, qos=1, **options):
         if not isinstance(payload, bytes):
             payload = json.dumps(payload)
-        info = self.client.publish(topic, payload, qos=1, **options)
+        info = self.client.publish(topic, payload, qos=qos, **options)
         info.wait_for_publish(60)
         assert info.is_published()
 
@@ -99,10 +106,11 @@ class Peer:
 
 
 class Bridge:
-    def __init__(self, cluster, broker, *options):
+    def __init__(self, cluster, broker, *options, topics=TOPICS):
         self.command = [BINARY, "mqtt-bridge", "--json", "--url", *cluster.urls]
         self.command += ["--broker=127.0.0.1", f"--broker-port={broker.port}"]
-        self.command += ["--topic", "plant/#", "spBv1.0/#", *options]
+        self.command += ["--topic", *topics, *options]
+        self.command += [f"--state-file={broker.directory}/arrivals"]
         self.start()
 
     def start(self):
@@ -120,8 +128,8 @@ class Bridge:
 
 
 @contextlib.contextmanager
-def run_bridge(cluster, broker, *options):
-    bridge = Bridge(cluster, broker, "--max-disorder=1500ms", *options)
+def run_bridge(cluster, broker, *options, topics=TOPICS):
+    bridge = Bridge(cluster, broker, "--max-disorder=1500ms", *options, topics=topics)
     try:
         wait_until(lambda: "mqtt" in list_holding_sources(cluster))
         yield bridge
@@ -151,12 +159,6 @@ def peer(broker):
 
 def assert_stored_once(cluster, readings):
     assert export_readings(cluster, readings[0][1], readings[-1][1]) == readings
-
-
-def encode_varint(number):
-    if number < 128:
-        return bytes([number])
-    return bytes([number & 127 | 128]) + encode_varint(number >> 7)
 
 
 def encode_fields(*fields):
@@ -263,6 +265,60 @@ def test_follows_a_sparkplug_session(cluster, broker, peer):
             "weld.current": None,
             "seal.flow": None,
         }
+
+
+def test_reads_one_sparkplug_device_in_order_of_sequence(cluster, broker, peer):
+    name, alias, double_value = 1, 2, 13
+    with run_bridge(cluster, broker, topics=["spBv1.0/paint/+/edge/seal"]) as bridge:
+        t = get_future_time()
+        for topic, sequence, metric in [
+            ("NBIRTH/edge", 0, {name: b"bdSeq"}),
+            ("DBIRTH/edge/seal", 1, {name: b"seal.flow", alias: 1, double_value: 1.0}),
+            ("DBIRTH/edge/hvac", 2, {name: b"flow", alias: 2, double_value: 2.0}),
+            ("DDATA/edge/seal", 3, {alias: 1, double_value: 3.0}),
+            ("DDATA/edge/seal", 5, {alias: 1, double_value: 5.0}),
+        ]:
+            payload = encode_payload(t, sequence, metric)
+            peer.publish(f"spBv1.0/paint/{topic}", payload, qos=0)
+
+        # The last message waits for sequence 4 until the reorder timeout.
+        assert peer.messages.get(timeout=60).topic == "spBv1.0/paint/NCMD/edge"
+        assert_stored_once(cluster, [("seal.flow", t, 1), ("seal.flow", t, 3)])
+        assert bridge.stop()["refused"] == 1
+
+
+def test_overlapping_filters_work_on_a_broker_that_sends_one_copy(cluster, tmp_path):
+    with (
+        run_merging_broker(tmp_path) as broker,
+        contextlib.closing(Peer(broker, mqtt.MQTTv5)) as peer,
+        run_bridge(cluster, broker, "--will-topic", "plant/+/status"),
+    ):
+        peer.publish("plant/weld/status", b"online")
+
+        assert_stored_once(cluster, peer.publish_series(3))
+
+
+def test_redelivery_keeps_its_arrival_time(start_cluster, broker, peer):
+    cluster = start_cluster(*CLUSTER_OPTIONS, plant=INGEST_PLANT, node_count=1)
+    with run_bridge(cluster, broker, "--use-arrival-time") as bridge:
+        start = time.time_ns()
+        bridge.stop()
+        peer.publish("plant/weld.body", b"B1")
+        with run_proxy_without_acknowledgements(broker) as proxy:
+            first_bridge = Bridge(cluster, proxy, "--use-arrival-time", "--no-hold")
+            try:
+                path = "/v1/objects/weld?consistency=speculative"
+                wait_until(lambda: cluster.get_json(path)["state"]["sensors"])
+            finally:
+                first_bridge.kill()
+        bridge.start()
+        peer.publish("plant/weld.body", b"B1")
+        peer.publish("plant/unknown", 1)
+        peer.receive_refusals(1)
+
+        readings = export_readings(cluster, start, time.time_ns())
+        assert [value for _, _, value in readings] == ["B1", "B1"]
+        assert bridge.stop()["duplicates"] == 1
 
 
 def test_killed_bridge_has_acknowledged_nothing_undecided(start_cluster, broker, peer):

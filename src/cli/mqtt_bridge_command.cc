@@ -1,3 +1,6 @@
+#include <fmt/format.h>
+
+#include <cstdlib>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -27,6 +30,13 @@ void add_broker_options(CLI::App& command, MqttOptions& options) {
       ->check(CLI::ExistingFile);
 }
 
+std::filesystem::path get_default_state_file(const BridgeOptions& options) {
+  const char* const home = secure_getenv("HOME");
+  return fmt::format("{}/.local/state/twinwarp/{}-{}-{}.arrivals",
+                     home == nullptr ? "." : home, options.broker.host,
+                     options.broker.port, options.source);
+}
+
 }  // namespace
 
 void add_mqtt_bridge_command(CLI::App& app) {
@@ -43,7 +53,11 @@ void add_mqtt_bridge_command(CLI::App& app) {
   command.add_option("--will-topic", options->will_filters,
                      "Topic filters on which devices report being offline");
   command.add_flag("--use-arrival-time", options->format.uses_arrival_time,
-                   "Accept values without a time; a redelivery repeats them");
+                   "Accept values without a time");
+  command.add_option(
+      "--state-file", options->state_file,
+      "Where --use-arrival-time keeps the times of unacknowledged messages; "
+      "default: in ~/.local/state/twinwarp");
   add_duration_option(command, "--max-disorder", options->max_disorder,
                       "Longest time from a timestamp to the broker");
   add_duration_option(command, "--reconnect-grace", options->reconnect_grace,
@@ -53,6 +67,9 @@ void add_mqtt_bridge_command(CLI::App& app) {
       "Print one JSON object at the end");
 
   command.callback([options, json] {
+    if (options->state_file.empty() && options->format.uses_arrival_time) {
+      options->state_file = get_default_state_file(*options);
+    }
     WriteStatistics statistics;
     throw_if_error(run_mqtt_bridge(*options, statistics));
     print_write_report(statistics.convert_to_json(), json->count() > 0);

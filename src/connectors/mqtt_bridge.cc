@@ -9,6 +9,7 @@
 #include "absl/strings/numbers.h"
 #include "base/system_clock.h"
 #include "client/blocking_retry.h"
+#include "connectors/arrival_log.h"
 #include "connectors/cluster_plant.h"
 #include "connectors/subscription_filter.h"
 #include "plant/tracking/sensors.h"
@@ -39,6 +40,7 @@ class MqttBridge {
         topic_prefix_("twinwarp/" + options.source),
         plant_(plant),
         decoder_(plant, options.format),
+        arrivals_(options.state_file),
         client_(io_context_, options.cluster),
         writer_(client_, options.source,
                 [this](const WriteResult& result) { handle_result(result); }) {
@@ -61,13 +63,27 @@ class MqttBridge {
   }
 
  private:
-  absl::Status run_session() {
+  MqttOptions create_session_options() {
     MqttOptions broker = options_.broker;
     broker.client_id = "twinwarp-" + options_.source;
     broker.topic_filters.insert(broker.topic_filters.end(),
                                 options_.will_filters.begin(),
                                 options_.will_filters.end());
     broker.topic_filters.push_back(get_marker_topic());
+    for (const std::string& filter : options_.broker.topic_filters) {
+      if (const auto wider_filter = widen_sparkplug_filter(filter)) {
+        broker.optional_filters.push_back(*wider_filter);
+      }
+    }
+    if (!delivers_copies_.ok()) {
+      delivers_copies_ = probe_delivers_copies(broker, get_marker_topic());
+    }
+    broker.uses_subscription_ids = delivers_copies_.value_or(false);
+    return broker;
+  }
+
+  absl::Status run_session() {
+    const MqttOptions broker = create_session_options();
     TWINWARP_ASSIGN_OR_RETURN(session_, MqttSession::connect_to_broker(broker));
     copies_ = {};
     is_new_session_ = true;
@@ -81,6 +97,12 @@ class MqttBridge {
       if (!std::exchange(was_subscribed, true)) {
         fmt::print(stderr, "mqtt-bridge: subscribed at {}:{}\n", broker.host,
                    broker.port);
+        if (!delivers_copies_.ok()) {
+          fmt::print(stderr,
+                     "mqtt-bridge: overlapping filters may repeat messages, "
+                     "because the probe of the broker failed: {}\n",
+                     std::string(delivers_copies_.status().message()));
+        }
       }
       publish_marker();
     }
@@ -98,6 +120,11 @@ class MqttBridge {
     for (std::size_t index = 0; index < messages_.size(); ++index) {
       add_message(index);
     }
+    const MqttDecoder::Times times = get_decoder_times();
+    add_result(decoder_.expire_messages(times.arrival_time, times), kNoMessage);
+    if (const absl::Status status = arrivals_.save_file(); !status.ok()) {
+      log_warning("--state-file: " + std::string(status.message()));
+    }
     writer_.flush_readings(std::exchange(unsent_watermark_, std::nullopt));
     is_idle_ = false;
     writer_.wait_until_idle([this](const absl::Status&) { is_idle_ = true; });
@@ -109,6 +136,7 @@ class MqttBridge {
 
   void add_message(std::size_t index) {
     const ReceivedMessage& message = messages_[index];
+    arrivals_.release_packet_id(message);
     if (message.topic == get_marker_topic()) return handle_marker(message);
     // The traffic of bridges is no input.
     if (message.topic.starts_with("twinwarp/") &&
@@ -122,11 +150,28 @@ class MqttBridge {
       add_result(decoder_.decode_will(message, get_decoder_times()), index);
     } else if (matches_any_filter(options_.broker.topic_filters,
                                   message.topic)) {
-      add_result(decoder_.decode_message(message, get_decoder_times()), index);
+      add_result(decode_message(message), index);
     } else {
       // The session keeps the subscriptions of earlier runs.
       statistics_.ignored.add_count("topic that no --topic matches");
+      add_result(decoder_.skip_message(message, get_decoder_times()), index);
     }
+  }
+
+  // A redelivery gets its first arrival time, and so is a duplicate.
+  MqttDecoder::Result decode_message(const ReceivedMessage& message) {
+    MqttDecoder::Times times = get_decoder_times();
+    const std::optional<Time> first_time = arrivals_.find_first_time(message);
+    times.arrival_time = first_time.value_or(times.arrival_time);
+    MqttDecoder::Result result = decoder_.decode_message(message, times);
+    const auto has_arrival_time = [&](const ReadingBatch::Entry& entry) {
+      return entry.reading.time == times.arrival_time;
+    };
+    if (!first_time &&
+        std::ranges::any_of(result.batch.entries, has_arrival_time)) {
+      arrivals_.add_message(message, times.arrival_time);
+    }
+    return result;
   }
 
   void add_result(const MqttDecoder::Result& result, std::size_t index) {
@@ -164,7 +209,12 @@ class MqttBridge {
         time < 0 || time > clock_.get_wall_time()) {
       return;
     }
-    watermark_ = unsent_watermark_ = time - options_.max_disorder - 1;
+    // The marker was sent after the acknowledgements of earlier messages.
+    arrivals_.erase_before(time);
+    watermark_ = unsent_watermark_ =
+        std::min(time - options_.max_disorder,
+                 decoder_.get_earliest_waiting_time()) -
+        1;
   }
 
   void publish_marker() {
@@ -231,6 +281,8 @@ class MqttBridge {
   std::string topic_prefix_;
   const plant::PlantDefinition& plant_;
   MqttDecoder decoder_;
+  ArrivalLog arrivals_;
+  absl::StatusOr<bool> delivers_copies_;
   CopyDetector copies_;
   SystemClock clock_;
   boost::asio::io_context io_context_{1};

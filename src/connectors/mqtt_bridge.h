@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ struct BridgeOptions {
   MqttFormatOptions format;
   // Topic filters for the wills of devices that publish JSON or text.
   std::vector<std::string> will_filters;
+  // Of the ArrivalLog. Used only with format.uses_arrival_time.
+  std::filesystem::path state_file;
   bool is_holding = true;
   // The longest time from a reading's timestamp to its arrival at the broker.
   Duration max_disorder = 500 * kMillisecond;

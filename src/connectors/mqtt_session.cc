@@ -25,10 +25,12 @@ constexpr std::uint32_t kSessionExpirySeconds = 24 * 3600;
 constexpr int kMaxBatchSize = 10000;
 // How long a batch waits for further messages after its first.
 constexpr Duration kLingerDuration = 5 * kMillisecond;
+constexpr Duration kProbeTimeout = 3 * kSecond;
 
-mosquitto* create_client(const std::string& client_id, void* context) {
+mosquitto* create_client(const MqttOptions& options, void* context) {
   mosquitto_lib_init();
-  return mosquitto_new(client_id.c_str(), /*clean_session=*/false, context);
+  return mosquitto_new(options.client_id.c_str(),
+                       /*clean_session=*/!options.is_persistent, context);
 }
 
 void destroy_client(mosquitto* client) {
@@ -46,7 +48,11 @@ bool is_temporary_refusal(int reason) {
 
 MqttSession::MqttSession(MqttOptions options)
     : options_(std::move(options)),
-      client_(create_client(options_.client_id, this), destroy_client) {}
+      filters_(options_.topic_filters),
+      client_(create_client(options_, this), destroy_client) {
+  filters_.insert(filters_.end(), options_.optional_filters.begin(),
+                  options_.optional_filters.end());
+}
 
 absl::StatusOr<std::unique_ptr<MqttSession>> MqttSession::connect_to_broker(
     const MqttOptions& options) {
@@ -79,8 +85,9 @@ absl::Status MqttSession::open_connection() {
         client, options_.ca_file.c_str(), nullptr, nullptr, nullptr, nullptr)));
   }
   mosquitto_property* properties = nullptr;
-  mosquitto_property_add_int32(&properties, MQTT_PROP_SESSION_EXPIRY_INTERVAL,
-                               kSessionExpirySeconds);
+  mosquitto_property_add_int32(
+      &properties, MQTT_PROP_SESSION_EXPIRY_INTERVAL,
+      options_.is_persistent ? kSessionExpirySeconds : 0);
   absl::Status status = convert_result(
       mosquitto_connect_bind_v5(client, options_.host.c_str(), options_.port,
                                 kKeepaliveSeconds, nullptr, properties));
@@ -104,13 +111,27 @@ void MqttSession::set_callbacks() {
                         int /*count*/, const int* reasons) {
         static_cast<MqttSession*>(self)->handle_suback(*reasons);
       });
+  // libmosquitto reports the DUP flag only in its log.
+  mosquitto_log_callback_set(
+      client_.get(),
+      [](mosquitto* /*client*/, void* self, int /*level*/, const char* text) {
+        constexpr std::string_view kPrefix = " received PUBLISH (d";
+        const std::string_view line = text;
+        if (const std::size_t offset = line.find(kPrefix);
+            offset != std::string_view::npos) {
+          static_cast<MqttSession*>(self)->has_dup_flag_ =
+              line.substr(offset + kPrefix.size()).starts_with('1');
+        }
+      });
   mosquitto_message_v5_callback_set(
       client_.get(),
       [](mosquitto* /*client*/, void* self, const mosquitto_message* message,
          const mosquitto_property* properties) {
         const char* const payload = static_cast<char*>(message->payload);
-        ReceivedMessage received{
-            {message->topic, {payload, payload + message->payloadlen}}};
+        ReceivedMessage received{{message->topic,
+                                  {payload, payload + message->payloadlen},
+                                  static_cast<std::uint16_t>(message->mid)}};
+        received.is_redelivery = static_cast<MqttSession*>(self)->has_dup_flag_;
         mosquitto_property_read_varint(
             properties, MQTT_PROP_SUBSCRIPTION_IDENTIFIER,
             &received.subscription_id, /*skip_first=*/false);
@@ -129,9 +150,9 @@ void MqttSession::handle_connack(int reason, bool supports_subscription_ids) {
     return;
   }
   // A retained message is an old value, not a new reading.
-  for (const std::string& filter : options_.topic_filters) {
+  for (const std::string& filter : filters_) {
     mosquitto_property* properties = nullptr;
-    if (supports_subscription_ids) {
+    if (supports_subscription_ids && options_.uses_subscription_ids) {
       mosquitto_property_add_varint(&properties,
                                     MQTT_PROP_SUBSCRIPTION_IDENTIFIER,
                                     compute_subscription_id(filter));
@@ -145,13 +166,14 @@ void MqttSession::handle_connack(int reason, bool supports_subscription_ids) {
 
 void MqttSession::handle_suback(int reason) {
   if (is_subscribed()) return;
-  if (reason != MQTT_RC_GRANTED_QOS1) {
+  if (reason != MQTT_RC_GRANTED_QOS1 &&
+      suback_count_ < options_.topic_filters.size()) {
     status_.Update(absl::PermissionDeniedError(
         fmt::format("the broker did not grant QoS 1 for topic=\"{}\": {}",
-                    options_.topic_filters[granted_count_],
+                    options_.topic_filters[suback_count_],
                     mosquitto_reason_string(reason))));
   }
-  ++granted_count_;
+  ++suback_count_;
 }
 
 absl::StatusOr<std::vector<ReceivedMessage>>
@@ -198,6 +220,40 @@ absl::Status MqttSession::convert_result(int result) const {
                                    : absl::StatusCode::kUnavailable,
           fmt::format("broker {}:{}: {}", options_.host, options_.port,
                       mosquitto_strerror(result))};
+}
+
+absl::StatusOr<bool> probe_delivers_copies(MqttOptions options,
+                                           const std::string& topic) {
+  options.client_id += "-probe";
+  options.is_persistent = false;
+  // "TOPIC/#" also matches "TOPIC".
+  options.topic_filters = {topic, topic + "/#"};
+  options.optional_filters.clear();
+  TWINWARP_ASSIGN_OR_RETURN(const auto session,
+                            MqttSession::connect_to_broker(options));
+  const SystemClock clock;
+  const Time deadline = clock.get_monotonic_time() + kProbeTimeout;
+  int copy_count = 0;
+  for (bool has_published = false; clock.get_monotonic_time() < deadline;) {
+    TWINWARP_ASSIGN_OR_RETURN(
+        const std::vector<ReceivedMessage> messages,
+        session->acknowledge_and_receive(kLingerDuration));
+    for (const ReceivedMessage& message : messages) {
+      if (message.payload == "probe end") {
+        session->acknowledge_and_disconnect();
+        return copy_count > 1;
+      }
+      copy_count += message.payload == "probe" ? 1 : 0;
+    }
+    if (session->is_subscribed() && !std::exchange(has_published, true)) {
+      TWINWARP_RETURN_IF_ERROR(session->publish_message({topic, "probe"}, 1));
+      TWINWARP_RETURN_IF_ERROR(
+          session->publish_message({topic, "probe end"}, 1));
+    }
+  }
+  return absl::DeadlineExceededError(
+      fmt::format("no message returned on topic=\"{}\" within {}", topic,
+                  format_duration(kProbeTimeout)));
 }
 
 }  // namespace twinwarp

@@ -19,6 +19,11 @@ struct MqttOptions {
   // The broker keeps this client's subscriptions and messages while it is away.
   std::string client_id;
   std::vector<std::string> topic_filters;
+  // The broker may deny these.
+  std::vector<std::string> optional_filters;
+  bool is_persistent = true;
+  // Set it to the result of probe_delivers_copies.
+  bool uses_subscription_ids = false;
   std::string username;
   std::string password;
   // If set, the connection uses TLS.
@@ -28,6 +33,8 @@ struct MqttOptions {
 struct ReceivedMessage : MqttMessage {
   // 0 if the broker sent none. See compute_subscription_id.
   std::uint32_t subscription_id = 0;
+  // The DUP flag.
+  bool is_redelivery = false;
 };
 
 // One connection to an MQTT 5 broker, with a persistent session and QoS 1
@@ -51,10 +58,8 @@ class MqttSession {
   // Queues a message, which is sent with the next acknowledgements.
   absl::Status publish_message(const MqttMessage& message, int qos);
 
-  // Whether the broker has granted all subscriptions.
-  bool is_subscribed() const {
-    return granted_count_ == options_.topic_filters.size();
-  }
+  // Whether the broker has answered all subscriptions.
+  bool is_subscribed() const { return suback_count_ == filters_.size(); }
 
  private:
   explicit MqttSession(MqttOptions options);
@@ -66,11 +71,21 @@ class MqttSession {
   absl::Status convert_result(int result) const;
 
   MqttOptions options_;
+  // The required ones, then the optional ones.
+  std::vector<std::string> filters_;
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
   std::vector<ReceivedMessage> received_;
-  std::size_t granted_count_ = 0;
+  std::size_t suback_count_ = 0;
+  // Of the PUBLISH packet that was read last.
+  bool has_dup_flag_ = false;
   // An error that a callback has met.
   absl::Status status_;
 };
+
+// Whether the broker delivers a message once for each matching subscription.
+// Other brokers deliver it once with all subscription identifiers, which
+// libmosquitto rejects as a duplicate property. Uses a connection of its own.
+absl::StatusOr<bool> probe_delivers_copies(MqttOptions options,
+                                           const std::string& topic);
 
 }  // namespace twinwarp

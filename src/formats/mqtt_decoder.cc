@@ -53,20 +53,18 @@ MqttDecoder::MqttDecoder(const plant::PlantDefinition& plant,
 
 MqttDecoder::Result MqttDecoder::decode_message(const MqttMessage& message,
                                                 Times times) {
-  builder_.start_message(absl::HashOf(message.topic, message.payload));
   if (is_sparkplug_topic(message.topic)) {
-    const std::optional<MqttMessage> command = sparkplug_.decode_message(
-        message, times.earliest_time, times.arrival_time);
-    Result result{take_batch()};
-    if (command) result.commands.push_back(*command);
-    return result;
+    sparkplug_.decode_message(message, /*reads_metrics=*/true,
+                              times.earliest_time, times.arrival_time);
+    return take_result();
   }
+  builder_.start_message(absl::HashOf(message.topic, message.payload));
   decode_json_message(message, options_,
                       options_.uses_arrival_time
                           ? std::optional(times.arrival_time)
                           : std::nullopt,
                       builder_);
-  Result result{take_batch()};
+  Result result = take_result();
   if (result.batch.entries.empty()) return result;
   std::set<SensorIndex>& sensors = sensors_by_topic_[message.topic + '/'];
   for (const ReadingBatch::Entry& entry : result.batch.entries) {
@@ -82,7 +80,7 @@ MqttDecoder::Result MqttDecoder::decode_will(const MqttMessage& message,
   if (!is_online) {
     builder_.add_invalid(fmt::format(
         "will=\"{:.60}\" must be online or offline", message.payload));
-    return {take_batch()};
+    return take_result();
   }
   // Empty if the topic has one level.
   const std::string parent =
@@ -98,24 +96,35 @@ MqttDecoder::Result MqttDecoder::decode_will(const MqttMessage& message,
     builder_.add_death(sensor, times.earliest_time);
   }
   if (sensors.empty()) builder_.add_ignored("will that affects no sensor");
-  return {take_batch()};
+  return take_result();
 }
 
 MqttDecoder::Result MqttDecoder::handle_reconnect(Times times) {
-  builder_.start_message(times.arrival_time);
-  Result result{.commands = sparkplug_.end_sessions(times.earliest_time,
-                                                    times.arrival_time)};
-  result.batch = take_batch();
+  sparkplug_.end_sessions(times.earliest_time, times.arrival_time);
   // The broker may deliver messages again, and they must get the same
   // sequences.
   for (const auto& [topic, sensors] : sensors_by_topic_) {
     for (const SensorIndex sensor : sensors) builder_.reset_sequence(sensor);
   }
-  return result;
+  return take_result();
 }
 
-ReadingBatch MqttDecoder::take_batch() {
-  return std::exchange(builder_.get_batch(), {});
+MqttDecoder::Result MqttDecoder::skip_message(const MqttMessage& message,
+                                              Times times) {
+  if (is_sparkplug_topic(message.topic)) {
+    sparkplug_.decode_message(message, /*reads_metrics=*/false,
+                              times.earliest_time, times.arrival_time);
+  }
+  return take_result();
+}
+
+MqttDecoder::Result MqttDecoder::expire_messages(Time deadline, Times times) {
+  sparkplug_.expire_messages(deadline, times.arrival_time);
+  return take_result();
+}
+
+MqttDecoder::Result MqttDecoder::take_result() {
+  return {std::exchange(builder_.get_batch(), {}), sparkplug_.take_commands()};
 }
 
 }  // namespace twinwarp

@@ -39,6 +39,16 @@ class MqttDecoder {
 
   Result decode_message(const MqttMessage& message, Times times);
 
+  // Call this for a message whose values are not to be read.
+  Result skip_message(const MqttMessage& message, Times times);
+
+  // See SparkplugDecoder. Call this before acknowledging messages, and keep the
+  // watermark below get_earliest_waiting_time.
+  Result expire_messages(Time deadline, Times times);
+  Time get_earliest_waiting_time() const {
+    return sparkplug_.get_earliest_waiting_time();
+  }
+
   // Decodes the will of a device that publishes JSON or text. If it says that
   // the device is offline, reports bad quality for each sensor whose topic is
   // at or below the parent of the will's topic.
@@ -48,7 +58,7 @@ class MqttDecoder {
   Result handle_reconnect(Times times);
 
  private:
-  ReadingBatch take_batch();
+  Result take_result();
 
   const MqttFormatOptions& options_;
   SeriesBindings bindings_;

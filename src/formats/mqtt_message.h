@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 namespace twinwarp {
@@ -7,6 +8,8 @@ namespace twinwarp {
 struct MqttMessage {
   std::string topic;
   std::string payload;
+  // Of a received message; 0 for QoS 0.
+  std::uint16_t packet_id = 0;
 };
 
 }  // namespace twinwarp

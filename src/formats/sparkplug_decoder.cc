@@ -14,6 +14,8 @@ namespace {
 using Metric = pb::SparkplugMetric;
 
 constexpr std::uint64_t kSequenceModulus = 256;
+// A larger gap is a restart or a loss, so no message waits for it to close.
+constexpr std::uint64_t kMaxReorderDistance = 32;
 
 bool is_protocol_metric(std::string_view name) {
   return name == "bdSeq" || name.starts_with("Node Control/") ||
@@ -143,76 +145,157 @@ class SparkplugDecoder::PayloadDecoder {
   bool has_unknown_alias_ = false;
 };
 
-std::optional<MqttMessage> SparkplugDecoder::decode_message(
-    const MqttMessage& message, Time earliest_time, Time now) {
+std::optional<std::string> widen_sparkplug_filter(const std::string& filter) {
+  std::vector<std::string> levels = absl::StrSplit(filter, '/');
+  if (!is_sparkplug_topic(filter) || levels.size() < 4) return std::nullopt;
+  levels.resize(5);
+  if (levels[2] == "+" && (levels[3] == "#" || levels[4] == "#"))
+    return std::nullopt;
+  return fmt::format("spBv1.0/{}/+/{}/#", levels[1],
+                     levels[3] == "#" ? "+" : levels[3]);
+}
+
+std::uint64_t SparkplugDecoder::EdgeNode::count_missing_messages(
+    const Message& message) const {
+  if (!message.payload.has_seq() || !last_sequence ||
+      message.payload_hash == last_payload_hash) {
+    return 0;
+  }
+  return (message.payload.seq() - *last_sequence - 1) % kSequenceModulus;
+}
+
+void SparkplugDecoder::decode_message(const MqttMessage& message,
+                                      bool reads_metrics, Time earliest_time,
+                                      Time now) {
   // spBv1.0/GROUP/TYPE/NODE[/DEVICE]
   std::vector<std::string> levels = absl::StrSplit(message.topic, '/');
   const std::size_t level_count = levels.size();
   levels.resize(5);
   const std::string& type = levels[2];
   if (levels[1] == "STATE" || type == "NCMD" || type == "DCMD") {
-    builder_.add_ignored("Sparkplug command or host state");
-    return std::nullopt;
+    return builder_.add_ignored("Sparkplug command or host state");
   }
   const bool is_device_message = level_count == 5 && type.starts_with('D');
   const bool is_node_message = level_count == 4 && type.starts_with('N');
   const std::string action =
       is_device_message || is_node_message ? type.substr(1) : "";
-  const absl::StatusOr<pb::SparkplugPayload> payload =
+  absl::StatusOr<pb::SparkplugPayload> payload =
       action == "BIRTH" || action == "DATA" || action == "DEATH"
           ? parse_sparkplug_payload(message.payload)
           : absl::InvalidArgumentError(
                 "topic must be spBv1.0/GROUP/TYPE/NODE[/DEVICE]");
   if (!payload.ok()) {
-    builder_.add_invalid(std::string(payload.status().message()));
-    return std::nullopt;
+    if (reads_metrics)
+      builder_.add_invalid(std::string(payload.status().message()));
+    return;
   }
-
-  const NodeId node_id(levels[1], levels[3]);
-  EdgeNode& node = edge_nodes_[node_id];
-  if (type == "NDEATH") {
-    apply_node_death(node, find_birth_sequence(*payload), earliest_time);
-    return std::nullopt;
-  }
-  const std::size_t hash = std::hash<std::string>()(message.payload);
-  const bool is_in_order =
-      !payload->has_seq() || !node.last_sequence ||
-      payload->seq() == (*node.last_sequence + 1) % kSequenceModulus ||
-      hash == node.last_payload_hash;
-  // A gap may hide a birth that gave the aliases other meanings.
-  if (type == "NBIRTH" || !is_in_order) {
-    for (auto& [id, device] : node.devices) device.alias_names.clear();
-    node.is_in_session = type == "NBIRTH";
-  }
-  if (type == "NBIRTH") node.birth_sequence = find_birth_sequence(*payload);
-  node.last_payload_hash = hash;
-  if (payload->has_seq()) node.last_sequence = payload->seq();
-
-  Device& device = node.devices[levels[4]];
-  bool needs_rebirth = !node.is_in_session;
-  if (action == "DEATH") {
-    end_device(device, convert_sparkplug_timestamp(payload->timestamp())
-                           .value_or(earliest_time));
-  } else {
-    if (action == "BIRTH") device = {.sensors = std::move(device.sensors)};
-    std::vector<PathSegment> path = {{levels[1]}, {levels[3]}};
-    if (is_device_message) path.push_back({levels[4]});
-    needs_rebirth |=
-        !PayloadDecoder(builder_, device, std::move(path), action == "BIRTH")
-             .decode_payload(*payload);
-  }
-  if (!needs_rebirth || now < node.next_rebirth_time) return std::nullopt;
-  return request_rebirth(node_id, node, now);
+  order_message(
+      {levels[1], levels[3]},
+      {.action = action,
+       .device_id = is_device_message ? std::optional(levels[4]) : std::nullopt,
+       .payload = *std::move(payload),
+       .payload_hash = std::hash<std::string>()(message.payload),
+       .reads_metrics = reads_metrics,
+       .earliest_time = earliest_time,
+       .deadline = now + (message.packet_id == 0 ? kReorderTimeout : 0)},
+      now);
 }
 
-std::vector<MqttMessage> SparkplugDecoder::end_sessions(Time earliest_time,
-                                                        Time now) {
-  std::vector<MqttMessage> requests;
-  for (auto& [id, node] : edge_nodes_) {
-    end_node(node, earliest_time);
-    requests.push_back(request_rebirth(id, node, now));
+void SparkplugDecoder::order_message(const NodeId& id, Message message,
+                                     Time now) {
+  const EdgeNode& node = edge_nodes_[id];
+  const bool changes_session = !message.device_id && message.action != "DATA";
+  if (changes_session || !node.is_in_session ||
+      node.count_missing_messages(message) > kMaxReorderDistance) {
+    release_messages(id, /*skips_gaps=*/true, now);
+    return apply_message(id, message, now);
   }
-  return requests;
+  waiting_messages_[id].push_back(std::move(message));
+  release_messages(id, /*skips_gaps=*/false, now);
+}
+
+void SparkplugDecoder::release_messages(const NodeId& id, bool skips_gaps,
+                                        Time now) {
+  auto entry = waiting_messages_.extract(id);
+  if (entry.empty()) return;
+  const EdgeNode& node = edge_nodes_[id];
+  const auto count_missing = [&](const Message& message) {
+    return node.count_missing_messages(message);
+  };
+  for (std::vector<Message>& messages = entry.mapped(); !messages.empty();) {
+    const auto next = std::ranges::min_element(messages, {}, count_missing);
+    if (!skips_gaps && count_missing(*next) > 0) {
+      waiting_messages_.insert(std::move(entry));
+      return;
+    }
+    apply_message(id, *next, now);
+    messages.erase(next);
+  }
+}
+
+void SparkplugDecoder::expire_messages(Time deadline, Time now) {
+  std::set<NodeId> ids;
+  for (const auto& [id, messages] : waiting_messages_) {
+    for (const Message& message : messages) {
+      if (message.deadline <= deadline) ids.insert(id);
+    }
+  }
+  for (const NodeId& id : ids) release_messages(id, /*skips_gaps=*/true, now);
+}
+
+Time SparkplugDecoder::get_earliest_waiting_time() const {
+  Time time = kMaxTime;
+  for (const auto& [id, messages] : waiting_messages_) {
+    time = std::min(time, messages.front().earliest_time);
+  }
+  return time;
+}
+
+void SparkplugDecoder::apply_message(const NodeId& id, const Message& message,
+                                     Time now) {
+  EdgeNode& node = edge_nodes_[id];
+  const pb::SparkplugPayload& payload = message.payload;
+  builder_.start_message(message.payload_hash);
+  if (!message.device_id && message.action == "DEATH") {
+    return apply_node_death(node, find_birth_sequence(payload),
+                            message.earliest_time);
+  }
+  const bool is_birth = message.action == "BIRTH";
+  const bool is_node_birth = is_birth && !message.device_id;
+  // A gap may hide a birth that gave the aliases other meanings.
+  if (is_node_birth || node.count_missing_messages(message) > 0) {
+    for (auto& [device_id, device] : node.devices) device.alias_names.clear();
+    node.is_in_session = is_node_birth;
+  }
+  if (is_node_birth) node.birth_sequence = find_birth_sequence(payload);
+  node.last_payload_hash = message.payload_hash;
+  if (payload.has_seq()) node.last_sequence = payload.seq();
+
+  Device& device = node.devices[message.device_id.value_or("")];
+  bool needs_rebirth = !node.is_in_session;
+  if (message.action == "DEATH") {
+    end_device(device, convert_sparkplug_timestamp(payload.timestamp())
+                           .value_or(message.earliest_time));
+  } else if (message.reads_metrics) {
+    if (is_birth) device = {.sensors = std::move(device.sensors)};
+    std::vector<PathSegment> path = {{id.first}, {id.second}};
+    if (message.device_id) path.push_back({*message.device_id});
+    needs_rebirth |=
+        !PayloadDecoder(builder_, device, std::move(path), is_birth)
+             .decode_payload(payload);
+  }
+  if (needs_rebirth && message.reads_metrics && now >= node.next_rebirth_time) {
+    request_rebirth(id, node, now);
+  }
+}
+
+void SparkplugDecoder::end_sessions(Time earliest_time, Time now) {
+  for (auto& [id, node] : edge_nodes_) {
+    request_rebirth(id, node, now);
+    release_messages(id, /*skips_gaps=*/true, now);
+    builder_.start_message(now);
+    end_node(node, earliest_time);
+  }
 }
 
 void SparkplugDecoder::end_device(Device& device, Time time) {
@@ -244,11 +327,11 @@ void SparkplugDecoder::apply_node_death(EdgeNode& node,
   end_node(node, time);
 }
 
-MqttMessage SparkplugDecoder::request_rebirth(const NodeId& id, EdgeNode& node,
-                                              Time now) {
+void SparkplugDecoder::request_rebirth(const NodeId& id, EdgeNode& node,
+                                       Time now) {
   node.next_rebirth_time = now + kRebirthInterval;
-  return {fmt::format("spBv1.0/{}/NCMD/{}", id.first, id.second),
-          encode_rebirth_request(now)};
+  commands_.push_back({fmt::format("spBv1.0/{}/NCMD/{}", id.first, id.second),
+                       encode_rebirth_request(now)});
 }
 
 }  // namespace twinwarp

@@ -6,11 +6,13 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "formats/batch_builder.h"
 #include "formats/mqtt_message.h"
+#include "formats/sparkplug.pb.h"
 
 namespace twinwarp {
 
@@ -18,7 +20,11 @@ inline bool is_sparkplug_topic(std::string_view topic) {
   return topic.starts_with("spBv1.0/");
 }
 
-// Decodes Sparkplug B messages in order of arrival, and keeps what the births
+// All messages of an edge node share one sequence. Returns a filter for them if
+// the Sparkplug filter `filter` matches only some.
+std::optional<std::string> widen_sparkplug_filter(const std::string& filter);
+
+// Decodes Sparkplug B messages in order of sequence, and keeps what the births
 // of each edge node declared. Performs no I/O and reads no clock.
 //
 // Each `earliest_time` is after the bridge's watermark, and no later than any
@@ -28,16 +34,31 @@ class SparkplugDecoder {
   // The minimum time between requests for a rebirth of one edge node.
   static constexpr Duration kRebirthInterval = 5 * kSecond;
 
+  // How long a message waits for those with lower sequence numbers.
+  static constexpr Duration kReorderTimeout = 250 * kMillisecond;
+
   // `builder` must outlive this object.
   explicit SparkplugDecoder(BatchBuilder& builder) : builder_(builder) {}
 
-  // Returns a request for a rebirth, if one is to be published.
-  std::optional<MqttMessage> decode_message(const MqttMessage& message,
-                                            Time earliest_time, Time now);
+  // Unless `reads_metrics`, the message only advances its edge node's session.
+  void decode_message(const MqttMessage& message, bool reads_metrics,
+                      Time earliest_time, Time now);
+
+  // Decodes the messages that wait for a missing one and whose timeout ends at
+  // or before `deadline`. One with QoS 1 has a timeout of 0.
+  void expire_messages(Time deadline, Time now);
+
+  // Returns the lowest `earliest_time` of a waiting message, or kMaxTime.
+  Time get_earliest_waiting_time() const;
+
+  // Returns the requests for rebirths that are to be published.
+  std::vector<MqttMessage> take_commands() {
+    return std::exchange(commands_, {});
+  }
 
   // Call this when messages may have been missed. Reports bad quality for all
-  // metrics, forgets the aliases, and returns the requests for rebirths.
-  std::vector<MqttMessage> end_sessions(Time earliest_time, Time now);
+  // metrics, forgets the aliases, and requests rebirths.
+  void end_sessions(Time earliest_time, Time now);
 
  private:
   class PayloadDecoder;
@@ -49,7 +70,23 @@ class SparkplugDecoder {
     std::set<SensorIndex> sensors;
   };
 
+  struct Message {
+    // "BIRTH", "DATA" or "DEATH".
+    std::string action;
+    // Absent for a message of the edge node itself.
+    std::optional<std::string> device_id;
+    pb::SparkplugPayload payload;
+    std::size_t payload_hash = 0;
+    bool reads_metrics = true;
+    Time earliest_time = 0;
+    // When it stops waiting.
+    Time deadline = 0;
+  };
+
   struct EdgeNode {
+    // Returns how many messages are missing before `message`, modulo 256.
+    std::uint64_t count_missing_messages(const Message& message) const;
+
     // By device ID; the edge node's own metrics have the empty ID.
     std::map<std::string, Device> devices;
     // Whether no message has been missed since an NBIRTH.
@@ -64,15 +101,21 @@ class SparkplugDecoder {
   // The group ID and the edge node ID.
   using NodeId = std::pair<std::string, std::string>;
 
+  void order_message(const NodeId& id, Message message, Time now);
+  // Applies waiting messages in order, up to the first gap unless `skips_gaps`.
+  void release_messages(const NodeId& id, bool skips_gaps, Time now);
+  void apply_message(const NodeId& id, const Message& message, Time now);
   void end_device(Device& device, Time time);
   void end_node(EdgeNode& node, Time time);
   void apply_node_death(EdgeNode& node, std::optional<std::uint64_t> sequence,
                         Time time);
-  static MqttMessage request_rebirth(const NodeId& id, EdgeNode& node,
-                                     Time now);
+  void request_rebirth(const NodeId& id, EdgeNode& node, Time now);
 
   BatchBuilder& builder_;
   std::map<NodeId, EdgeNode> edge_nodes_;
+  // No entry is empty.
+  std::map<NodeId, std::vector<Message>> waiting_messages_;
+  std::vector<MqttMessage> commands_;
 };
 
 }  // namespace twinwarp

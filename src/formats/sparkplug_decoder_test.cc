@@ -112,6 +112,36 @@ TEST_F(SparkplugDecoderTest, RequestsRebirthAfterGapButNotAfterWrapOrRepeat) {
   EXPECT_THAT(decode_payload("NDATA/n", "seq: 92"), ElementsAre(kRebirthTopic));
 }
 
+TEST_F(SparkplugDecoderTest, RestoresTheOrderOfSwappedMessages) {
+  const auto decode_data = [this](int sequence) {
+    return decode_payload(
+        "NDATA/n",
+        fmt::format(
+            "timestamp: 200 seq: {0} metrics {{alias: 1 int_value: {0}}}",
+            sequence));
+  };
+
+  EXPECT_THAT(decode_data(2), IsEmpty());
+  EXPECT_EQ(decoder.get_earliest_waiting_time(), times.earliest_time);
+  EXPECT_THAT(decode_data(1), ElementsAre("a@200=1", "a@200#1=2"));
+  EXPECT_EQ(decoder.get_earliest_waiting_time(), kMaxTime);
+  EXPECT_THAT(decode_data(3), ElementsAre("a@200#2=3"));
+  EXPECT_THAT(decode_data(5), IsEmpty());
+  constexpr Time kDeadline = SparkplugDecoder::kReorderTimeout;
+  EXPECT_THAT(format_result(decoder.expire_messages(kDeadline - 1, times)),
+              IsEmpty());
+  EXPECT_THAT(format_result(decoder.expire_messages(kDeadline, times)),
+              ElementsAre(HasSubstr("alias=1"), kRebirthTopic));
+}
+
+TEST(SparkplugFilterTest, WidensAFilterThatOmitsMessagesOfAnEdgeNode) {
+  EXPECT_EQ(widen_sparkplug_filter("spBv1.0/g/+/n/d"), "spBv1.0/g/+/n/#");
+  EXPECT_EQ(widen_sparkplug_filter("spBv1.0/g/DDATA/#"), "spBv1.0/g/+/+/#");
+  for (const std::string filter : {"spBv1.0/#", "spBv1.0/g/+/n/#", "p/a/b/c"}) {
+    EXPECT_EQ(widen_sparkplug_filter(filter), std::nullopt);
+  }
+}
+
 TEST_F(SparkplugDecoderTest, AliasesDoNotOutliveALostBirth) {
   const std::string data =
       "timestamp: 200 metrics {alias: 1 double_value: 61} seq: ";
