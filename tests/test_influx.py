@@ -83,6 +83,26 @@ def test_tag_map_separates_series_and_counts_what_it_ignores(start_cluster, tmp_
     assert b'ignored_fields_total{rule="tag map row plc.spare"} 1' in metrics
 
 
+def test_sensor_keeps_its_series_on_every_node_and_after_a_restart(start_cluster):
+    cluster = start_cluster(plant=INGEST_PLANT)
+
+    def write_device(name, node):
+        line = f"plc,device={name} seal.flow=1 {get_future_time(30 * SECOND)}"
+        path = "/api/v2/write"
+        return cluster.send_until_decided("POST", path, line.encode(), node=node)
+
+    assert write_device("oven", 0).status == 204
+    assert "would merge" in write_device("booth", 1).json["message"]
+    for index in range(5):
+        cluster.kill_node(index)
+    cluster.start()
+    for index in (0, 1):
+        cluster.kill_node(index)
+
+    assert "would merge" in write_device("booth", 2).json["message"]
+    assert write_device("oven", 3).status == 204
+
+
 def test_bad_quality_may_repeat_the_last_timestamp(cluster):
     t = get_future_time()
     for status in ("StatusGood (0x0)", "StatusBadNoCommunication (0x80310000)"):

@@ -8,6 +8,7 @@
 #include "absl/strings/str_split.h"
 #include "api/request_parsing.h"
 #include "api/routes.h"
+#include "api/series_claims.h"
 #include "formats/inflate.h"
 #include "formats/line_protocol_decoder.h"
 
@@ -21,6 +22,7 @@ struct WriteEndpoint {
   explicit WriteEndpoint(const TagMap& map) : tag_map(map) {}
 
   const TagMap& tag_map;
+  // Those that the cluster has confirmed.
   SeriesBindings bindings;
   // Only for the protocol thread.
   IgnoredCounts ignored;
@@ -32,13 +34,14 @@ struct WriteOptions {
   bool is_compressed = false;
   bool resends_late_states = false;
   // Derived from ignore_fields, which changes the names of series.
-  std::string binding_scope;
+  std::uint64_t binding_scope = 0;
   LineProtocolOptions format;
 };
 
 struct ParsedWrite {
   IngestRequest request;
   IgnoredCounts ignored;
+  std::vector<SeriesBinding> unconfirmed_bindings;
 };
 
 absl::StatusOr<FieldOptions> parse_field_options(const HttpRequest& request) {
@@ -83,8 +86,8 @@ absl::StatusOr<WriteOptions> parse_options(const HttpRequest& request) {
       .max_disorder = max_disorder,
       .is_compressed = encoding == "gzip",
       .resends_late_states = resend == "true",
-      .binding_scope = std::to_string(std::hash<std::string_view>()(
-          request.find_query("ignore_fields").value_or(""))),
+      .binding_scope = std::hash<std::string_view>()(
+          request.find_query("ignore_fields").value_or("")),
       .format = {.precision = precisions.at(name),
                  .fields = std::move(fields),
                  .max_item_count = kMaxReadingsPerRequest}};
@@ -123,11 +126,14 @@ absl::StatusOr<ParsedWrite> parse_write_request(
   if (options.is_compressed) {
     TWINWARP_ASSIGN_OR_RETURN(body, inflate_bytes(body, kMaxIngestBodyBytes));
   }
-  const SeriesResolver resolver(plant, endpoint.tag_map, endpoint.bindings,
-                                {.binding_scope = options.binding_scope});
+  SeriesBindings bindings(&endpoint.bindings);
+  const SeriesResolver resolver(
+      plant, endpoint.tag_map, bindings,
+      {.binding_scope = options.binding_scope + endpoint.tag_map.get_hash()});
   TWINWARP_ASSIGN_OR_RETURN(
       DecodedLines lines, decode_line_protocol(body, resolver, options.format));
-  ParsedWrite parsed{.ignored = lines.batch.ignored};
+  ParsedWrite parsed{.ignored = lines.batch.ignored,
+                     .unconfirmed_bindings = bindings.list_own_bindings()};
   parsed.request = create_ingest_request(std::move(lines), options);
   return parsed;
 }
@@ -196,8 +202,9 @@ void submit_write(ApiContext& context, ParsedWrite parsed,
 
 // Lines without a timestamp, and changes of quality, are ordered by their
 // arrival. A request that the sender may have repeated elsewhere is refused.
+constexpr Duration kMaxRequestAge = 1500 * kMillisecond;
+
 absl::StatusOr<Time> get_arrival_time(const TwinService& service) {
-  constexpr Duration kMaxRequestAge = 1500 * kMillisecond;
   if (const Duration age = service.get_max_request_age();
       age > kMaxRequestAge) {
     return absl::UnavailableError(
@@ -206,6 +213,42 @@ absl::StatusOr<Time> get_arrival_time(const TwinService& service) {
                     format_duration(age / kMillisecond * kMillisecond)));
   }
   return service.get_cluster_time();
+}
+
+// Parses `body` again once the cluster has decided the owners of new series.
+void start_write(ApiContext& context,
+                 const std::shared_ptr<WriteEndpoint>& endpoint,
+                 const WriteOptions& options,
+                 const std::shared_ptr<const std::string>& body,
+                 const Responder& responder) {
+  context.workers.run_task(
+      [&plant = context.plant, endpoint, options, body] {
+        return parse_write_request(plant, *endpoint, options, *body);
+      },
+      [=, &context](absl::StatusOr<ParsedWrite> parsed) {
+        if (!parsed.ok()) {
+          return responder.send_response(create_write_error(parsed.status()));
+        }
+        if (parsed->unconfirmed_bindings.empty()) {
+          endpoint->ignored.add_counts(parsed->ignored);
+          return submit_write(context, *std::move(parsed), responder);
+        }
+        const Time deadline = options.format.arrival_time + kMaxRequestAge;
+        confirm_bindings(
+            context.service, std::move(parsed->unconfirmed_bindings),
+            endpoint->bindings, [=, &context](absl::Status status) {
+              if (context.service.get_cluster_time().value_or(kMaxTime) >
+                  deadline) {
+                status.Update(
+                    absl::UnavailableError("the control nodes took too long to "
+                                           "record the new series"));
+              }
+              if (!status.ok()) {
+                return responder.send_response(create_write_error(status));
+              }
+              start_write(context, endpoint, options, body, responder);
+            });
+      });
 }
 
 absl::Status post_write(ApiContext& context,
@@ -219,18 +262,9 @@ absl::Status post_write(ApiContext& context,
     return absl::OkStatus();
   }
   options->format.arrival_time = *now;
-  context.workers.run_task(
-      [&plant = context.plant, endpoint, options = *std::move(options),
-       body = std::move(request.body)]() mutable {
-        return parse_write_request(plant, *endpoint, options, std::move(body));
-      },
-      [&context, endpoint, responder](absl::StatusOr<ParsedWrite> parsed) {
-        if (!parsed.ok()) {
-          return responder.send_response(create_write_error(parsed.status()));
-        }
-        endpoint->ignored.add_counts(parsed->ignored);
-        submit_write(context, *std::move(parsed), responder);
-      });
+  start_write(context, endpoint, *options,
+              std::make_shared<std::string>(std::move(request.body)),
+              responder);
   return absl::OkStatus();
 }
 

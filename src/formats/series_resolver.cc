@@ -79,14 +79,27 @@ SeriesName SeriesName::from_path(std::span<const PathSegment> path,
   return name;
 }
 
-std::optional<std::string> SeriesBindings::bind_series(const std::string& key,
-                                                       const std::string& tag) {
+std::string SeriesBindings::bind_series(const SeriesBinding& binding) {
+  const std::pair key(binding.sensor, binding.scope);
+  if (parent_ != nullptr) {
+    const std::scoped_lock lock(parent_->mutex_);
+    const auto entry = parent_->tags_.find(key);
+    if (entry != parent_->tags_.end()) return entry->second;
+  }
   // Several times the sensors of the largest plant; only scopes can exceed it.
   constexpr std::size_t kMaxBindingCount = 4'000'000;
   const std::scoped_lock lock(mutex_);
   if (tags_.size() > kMaxBindingCount) tags_.clear();
-  const std::string& bound_tag = tags_.try_emplace(key, tag).first->second;
-  return bound_tag == tag ? std::nullopt : std::optional(bound_tag);
+  return tags_.try_emplace(key, binding.tag).first->second;
+}
+
+std::vector<SeriesBinding> SeriesBindings::list_own_bindings() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<SeriesBinding> bindings;
+  bindings.reserve(tags_.size());
+  for (const auto& [key, tag] : tags_)
+    bindings.push_back({key.first, key.second, tag});
+  return bindings;
 }
 
 SeriesResolver::SeriesResolver(const plant::PlantDefinition& plant,
@@ -166,23 +179,23 @@ SeriesResolution SeriesResolver::bind_series(const SeriesName& name,
                                              const std::string& short_name,
                                              SensorIndex sensor) const {
   const std::string sensor_name = plant::get_sensor_name(plant_, sensor);
-  std::string key = sensor_name;
   // A name such as "weld.current" was chosen for this plant, unlike one such as
   // "Temperature". So each form may carry it, once.
   const std::string& object =
       plant_.objects[plant::get_sensor_object(plant_, sensor)].name;
   const bool is_qualified =
-      key.starts_with(object) && key[object.size()] == '.';
-  key += '\0';
-  if (is_qualified) key += static_cast<char>(name.form);
-  key += options_.binding_scope;
+      sensor_name.starts_with(object) && sensor_name[object.size()] == '.';
+  const std::uint64_t scope =
+      options_.binding_scope +
+      (is_qualified ? static_cast<std::uint64_t>(name.form) : 0);
   const bool is_bare = short_name.find_first_of("./=") == std::string::npos;
-  const std::string& tag =
-      is_bare || name.device_tag.empty() ? name.tag : name.device_tag;
-  const std::optional<std::string> other_tag = bindings_.bind_series(
-      key, options_.ignores_case ? absl::AsciiStrToLower(tag) : tag);
-  if (!other_tag) return {Outcome::kSensor, sensor};
-  return create_conflict_resolution(name, sensor_name, *other_tag);
+  SeriesBinding binding{
+      sensor_name, scope,
+      is_bare || name.device_tag.empty() ? name.tag : name.device_tag};
+  if (options_.ignores_case) absl::AsciiStrToLower(&binding.tag);
+  const std::string owner = bindings_.bind_series(binding);
+  if (owner == binding.tag) return {Outcome::kSensor, sensor};
+  return create_conflict_resolution(name, sensor_name, owner);
 }
 
 }  // namespace twinwarp

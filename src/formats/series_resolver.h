@@ -52,17 +52,31 @@ struct SeriesName {
   SeriesForm form = SeriesForm::kField;
 };
 
+struct SeriesBinding {
+  std::string sensor;
+  // A sensor has one binding in each scope.
+  std::uint64_t scope = 0;
+  std::string tag;
+};
+
 // Remembers the first series that reached each sensor by a short name.
 // Thread-safe.
 class SeriesBindings {
  public:
-  // Binds `tag` to `key`, unless `key` has another tag, which it then returns.
-  std::optional<std::string> bind_series(const std::string& key,
-                                         const std::string& tag);
+  SeriesBindings() = default;
+  // The bindings of `parent` apply too. It must outlive this object.
+  explicit SeriesBindings(const SeriesBindings* parent) : parent_(parent) {}
+
+  // Adds `binding` unless its sensor has one, and returns the sensor's tag.
+  std::string bind_series(const SeriesBinding& binding);
+
+  // Returns those that are not the parent's.
+  std::vector<SeriesBinding> list_own_bindings() const;
 
  private:
-  std::mutex mutex_;
-  absl::flat_hash_map<std::string, std::string> tags_;
+  const SeriesBindings* parent_ = nullptr;
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<std::pair<std::string, std::uint64_t>, std::string> tags_;
 };
 
 struct SeriesResolution {
@@ -92,7 +106,7 @@ class SeriesResolver {
     // Historians do not distinguish case in tags.
     bool ignores_case = false;
     // Bindings apply only among resolvers with the same scope.
-    std::string binding_scope;
+    std::uint64_t binding_scope = 0;
   };
 
   // The first three arguments must outlive this object.

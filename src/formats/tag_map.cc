@@ -41,6 +41,7 @@ absl::StatusOr<TagMap> TagMap::parse_csv(std::string_view text) {
           rule.sensor)));
     }
     if (is_prefix) map.prefix_rules_.push_back(rule);
+    map.hash_ += std::hash<std::string>()(rule.tag + '\0' + rule.sensor);
     map.sensors_.insert(rule.sensor);
     std::string& tag = map.tags_by_lower_case_
                            .emplace(absl::AsciiStrToLower(rule.tag), rule.tag)

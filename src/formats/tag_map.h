@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -36,6 +37,8 @@ class TagMap {
     return sensors_.contains(sensor);
   }
   bool is_empty() const { return rules_.empty(); }
+  // Of the rules in any order; the same in every process.
+  std::uint64_t get_hash() const { return hash_; }
 
  private:
   absl::flat_hash_map<std::string, Rule> rules_;
@@ -43,6 +46,7 @@ class TagMap {
   absl::flat_hash_map<std::string, std::string> tags_by_lower_case_;
   std::vector<Rule> prefix_rules_;
   absl::flat_hash_set<std::string> sensors_;
+  std::uint64_t hash_ = 0;
 };
 
 absl::StatusOr<TagMap> load_tag_map(const std::filesystem::path& path);

@@ -6,6 +6,7 @@
 #include "commit/control_node.h"
 #include "commit/coordinator_client.h"
 #include "ingest/reading_router.h"
+#include "ingest/series_registry.h"
 #include "twin/history_server.h"
 #include "twin/participant.h"
 #include "twin/twin_service.h"
@@ -54,6 +55,10 @@ class LiveTwin : public TwinService {
   void set_missing_record_count(std::uint64_t count) override {
     state_.missing_record_count = count;
   }
+  void claim_series(const pb::SeriesClaims& claims,
+                    Callback<pb::SeriesClaims> done) override {
+    series_registry_.claim_series(claims, std::move(done));
+  }
   Messenger& get_messenger() override { return context_.messenger; }
 
  private:
@@ -76,6 +81,7 @@ class LiveTwin : public TwinService {
   ReadingRouter router_;
   HistoryServer history_server_;
   Participant participant_;
+  SeriesRegistry series_registry_{context_};
 };
 
 }  // namespace twinwarp

@@ -11,6 +11,7 @@
 #include "cluster/cluster.pb.h"
 #include "history/segment.h"
 #include "ingest/batch.h"
+#include "ingest/series.pb.h"
 #include "model/partitioned_model.h"
 #include "rpc/messenger.h"
 
@@ -126,6 +127,11 @@ class TwinService {
   // A higher layer has yet to copy `count` replicated records to this node.
   // They count as missing segments, so the cluster is not repaired meanwhile.
   virtual void set_missing_record_count(std::uint64_t count) = 0;
+
+  // Returns `claims`, in which the tag of each sensor that belongs to another
+  // series is replaced by that series' tag.
+  virtual void claim_series(const pb::SeriesClaims& claims,
+                            Callback<pb::SeriesClaims> done) = 0;
 
   // For the remote calls of higher layers, which use Lane::kBulk.
   virtual Messenger& get_messenger() = 0;
