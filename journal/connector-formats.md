@@ -17,7 +17,7 @@ writes the same random values in four formats and compares each result with one 
 | Match only full tags | Breaks every documented use of a short name. |
 | Refuse both series once there are two | A stray publisher stops a working sensor. |
 | Let a binding expire after a silence | A sensor that reports only changes is taken over. |
-| **The first series keeps the sensor** | The binding is in memory: another may be first after a restart, or at another node. The refusals then show it, unless each node gets only one of the series. |
+| **The first series keeps the sensor** | The binding is in memory: another may be first after a restart, or at another node. A bridge's refusals show that. For line protocol see [series-claims.md](series-claims.md). |
 
 A gateway may send `weld.current` both as a topic and as a field of a larger message. That
 name was chosen for the plant, unlike `Temperature`, so it has one binding for each form.
@@ -44,6 +44,30 @@ Refusing every unused column would reject exports with a unit or a row number. T
 checked a few names and whether a column varies within a tag. It passed 10 of 11 one-row probe
 files with a column such as `Flags`, `QC` or an offset. So more names, numeric content and
 variation are all checked, and only ever to refuse.
+
+That was the wrong guess. The next set of ordinary inputs had a `shift`, an `order`, a
+`receivedAt` and an `error: false`, and all were refused. Worse, the list of quality names did
+not only refuse: `status: "ERROR"` beside a fault code stored the fault as `null`.
+
+| Option | Flaw |
+|---|---|
+| More exceptions for harmless names | Each export has new ones, and the lists had already needed two rounds. |
+| No conventional names at all | Every `quality` or `ts` would need an option. |
+| **A role needs the user's word, the format's definition, or a name that can mean nothing else** | A `status` column of OPC DA codes, or a device column with an unusual name, is now only counted as ignored. The changelog has the upgrade step. |
+
+Two findings on the way:
+
+- With the check of unused columns gone, a second quality column such as `Questionable` would
+  have been dropped, so all quality columns now apply.
+- Dropping every unknown tag of line protocol would merge `phase=1` and `phase=2`. Unlike `host`
+  or `shift`, such a tag has two values at one instant, and that is refused within a request.
+
+Error codes were stored as values because the general walk knew no format. OPC UA's variants
+are now read by type (Part 6, 5.4.2.17 and H.8). That text omits only a null value, but
+node-opcua's compact encoding also omits `false`, so an omitted value is the type's default.
+
+The aim was a smaller `formats/`, and it was missed: the inference was shorter than OPC UA,
+Neuron, context segments and the reordering of Sparkplug together.
 
 ## Speed
 

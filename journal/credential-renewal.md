@@ -28,3 +28,10 @@ not the sensors `OBJECT:sensor1` of an object without declared sensors, such as 
 Unpacking the package had shown none of its three faults, which all need systemd and a machine without
 procps or `/var/lib/twinwarp`. A stub `systemctl` would only repeat our assumptions, such as that disabling
 a template disables its instances. `tools/check-package` boots a minimal Debian in QEMU, in two minutes.
+
+## An authority that the user supplied
+
+`renew` signed every self-signed authority again, with a new serial number. An authority whose
+key identifier includes its serial number then verified nothing. Keeping the serial number would
+give two certificates one identity, and would still extend a validity that the user chose. So
+`renew` changes only an authority with the name that `create` gives.

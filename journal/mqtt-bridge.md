@@ -65,6 +65,40 @@ keeps the subscriptions of earlier runs. MQTT cannot list them.
 | Start a clean session when the filters change | Loses the same backlog. |
 | **Subscription identifiers: an equal message with an identifier not yet seen is a copy** | Stale subscriptions still cost traffic; they are counted as ignored. |
 
+That stopped the bridge for good on RabbitMQ, which sends one copy with all identifiers, as MQTT
+allows. libmosquitto 2.0.11 rejects the packet as a duplicate property, at each redelivery too.
+
+| Option | Flaw |
+|---|---|
+| Merge overlapping filters into one | Does not cover the subscriptions of earlier runs, and may exceed the ACL. Not built. |
+| Drop the identifiers after that error | A broker that stores them with the message repeats the error. Not built. |
+| **Probe the broker on a second connection, and use identifiers only if it sends copies** | One more filter for the ACL. If the probe fails, the bridge warns and uses none. |
+
+On RabbitMQ with `--will-topic`, 6 of 6 readings are stored, against 1.
+
+## Redelivery without a timestamp
+
+With `--use-arrival-time` a redelivery got a new time, and so counted a second job.
+
+| Option | Flaw |
+|---|---|
+| Derive the time from the next marker | The marker may be behind the broker's window, which opens only with an acknowledgement. Not built. |
+| Remember the last batch in memory | A killed bridge is the usual cause of a redelivery. Not built. |
+| **A file of packet identifier, hash and time, written before the readings are sent** | One durable write for each batch with such values. |
+
+Identifier and hash do not suffice, since identifiers are reused and every completion has the
+payload `1`. The DUP flag decides. libmosquitto shows it only in its log text, so
+`test_redelivery_keeps_its_arrival_time` holds that assumption.
+
+## Sparkplug sequence numbers
+
+A gap made the aliases invalid at once, so two swapped messages, or a filter on one device,
+refused everything until a rebirth. A message up to 32 ahead now waits 250 ms, and the watermark
+waits with it. The timeout is short because it adds to the commit lag. A QoS 1 message waits only
+within its batch, since it would be acknowledged before it is durable. Ignoring gaps for a narrow
+filter would bring back the wrong alias after a lost birth, so the bridge subscribes to the whole
+edge node instead.
+
 ## Found by the kill tests
 
 The bridge used to exit if no node answered at its start. After a power cut it may

@@ -19,9 +19,12 @@ absl::StatusOr<Time> parse_time(std::string_view text) {
   const auto integer = std::from_chars(text.data(), end, nanoseconds);
   if (integer.ec == std::errc() && integer.ptr == end) return nanoseconds;
 
+  // RFC 3339 allows a space in place of the "T".
+  constexpr std::size_t kDateSize = 10;
+  std::string normalized(text);
+  if (text.find(' ') == kDateSize) normalized[kDateSize] = 'T';
   absl::Time parsed;
-  if (!absl::ParseTime(absl::RFC3339_full, std::string(text), &parsed,
-                       nullptr) ||
+  if (!absl::ParseTime(absl::RFC3339_full, normalized, &parsed, nullptr) ||
       parsed <= absl::FromUnixNanos(kMinTime) ||
       parsed >= absl::FromUnixNanos(kMaxTime)) {
     return absl::InvalidArgumentError(fmt::format(

@@ -119,6 +119,19 @@ TEST_F(HistorianCsvTest, TagMapRenamesAndIgnoresInAnyCase) {
   EXPECT_FALSE(TagMap::parse_csv("tag,sensor\nI,a\nI,b").ok());
 }
 
+TEST_F(HistorianCsvTest, TagMapMatchesEitherEncodingOfAccentsAndSpaces) {
+  options.tag_map =
+      create_tag_map("PLC\u00A0Sto\u0308rung,a\nT\u00FCr,weld.b\n*,");
+
+  EXPECT_THAT(parse_text("time,PLC St\u00F6rung,Tu\u0308r\n$0,1,2"),
+              ElementsAre("a@0=1", "weld.b@0=2"));
+}
+
+TEST_F(HistorianCsvTest, JsonLinesMayHaveASpaceAfterTheDate) {
+  EXPECT_THAT(parse_text(R"({"sensor": "a", "time": "$1+01:00", "value": 2})"),
+              ElementsAre("a@1000=2"));
+}
+
 TEST_F(HistorianCsvTest, ReadsQualityUnderEachCommonHeader) {
   for (const std::string name : {"Quality", "DataQuality", "OPCQuality",
                                  "StatusCode", "Status", "Data Quality"}) {

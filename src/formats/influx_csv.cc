@@ -93,8 +93,8 @@ class InfluxCsvReader {
   }
 
   SeriesName get_name() const {
-    return series_.get_field_name(field_,
-                                  collector_.get_resolver().has_tag_map());
+    return InfluxFieldNamer(series_, collector_.get_resolver().has_tag_map())
+        .get_field_name(field_);
   }
 
   bool is_quality_row() const {
@@ -104,7 +104,8 @@ class InfluxCsvReader {
   }
 
   std::string get_point_key(const CsvRow& row) const {
-    return series_.format_key() + ' ' + std::string(row.get_cell(time_column_));
+    return InfluxFieldNamer(series_, /*has_tag_map=*/false).get_key() + ' ' +
+           std::string(row.get_cell(time_column_));
   }
 
   ReadingCollector& collector_;

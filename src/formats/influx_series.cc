@@ -1,7 +1,5 @@
 #include "formats/influx_series.h"
 
-#include <algorithm>
-
 #include "absl/strings/str_cat.h"
 #include "formats/field_names.h"
 
@@ -13,47 +11,41 @@ bool is_context_tag(std::string_view key) {
          role != FieldRole::kLocation;
 }
 
-std::string InfluxSeries::format_key() const {
-  std::string key = measurement;
-  for (const auto& [name, value] : tags) {
-    absl::StrAppend(&key, ",", name, "=", value);
-  }
-  return key;
-}
-
-SeriesName InfluxSeries::get_field_name(const std::string& field,
-                                        bool has_tag_map) const {
-  const auto sensor_tag = std::ranges::find_if(
-      tags, [](const auto& tag) { return tag.first == "sensor"; });
-  const bool has_sensor_tag = sensor_tag != tags.end();
-  const std::string& prefix = has_sensor_tag ? sensor_tag->second : measurement;
-  SeriesName name{.tag = absl::StrCat(format_key(), " ", field),
-                  .form = SeriesForm::kMeasurement};
-  name.device_tag = measurement;
-  for (const auto& [key, value] : tags) {
-    if (!is_context_tag(key))
-      absl::StrAppend(&name.device_tag, ",", key, "=", value);
-  }
-  absl::StrAppend(&name.device_tag, " ", field);
-  std::vector<std::string>& names = name.short_names;
-  names.reserve(3);
-  if (has_tag_map && tags.size() > 1) {
-    for (const auto& [key, value] : tags) {
-      names.push_back(
-          absl::StrCat(measurement, ",", key, "=", value, " ", field));
+InfluxFieldNamer::InfluxFieldNamer(const InfluxSeries& series, bool has_tag_map)
+    : key_(series.measurement), device_key_(key_), prefix_(key_) {
+  for (const auto& [name, value] : series.tags) {
+    const std::string tag = absl::StrCat(",", name, "=", value);
+    key_ += tag;
+    if (name == "sensor" || !is_context_tag(name)) device_key_ += tag;
+    if (has_tag_map && series.tags.size() > 1)
+      partial_keys_.push_back(series.measurement + tag);
+    if (name == "sensor" && !has_sensor_tag_) {
+      prefix_ = value;
+      has_sensor_tag_ = true;
+    } else {
+      has_other_tags_ = true;
     }
   }
-  names.push_back(absl::StrCat(prefix, ".", field));
+}
+
+SeriesName InfluxFieldNamer::get_field_name(const std::string& field) const {
+  SeriesName name{.tag = absl::StrCat(key_, " ", field),
+                  .device_tag = absl::StrCat(device_key_, " ", field),
+                  .form = SeriesForm::kMeasurement};
+  std::vector<std::string>& names = name.short_names;
+  names.reserve(partial_keys_.size() + 2);
+  for (const std::string& key : partial_keys_) {
+    names.push_back(absl::StrCat(key, " ", field));
+  }
+  names.push_back(absl::StrCat(prefix_, ".", field));
   if (field == "value") {
-    names.push_back(prefix);
-  } else if (!has_sensor_tag) {
+    names.push_back(prefix_);
+  } else if (!has_sensor_tag_) {
     names.push_back(field);
   }
   // A line without other tags spells out its sensor, unless only its field
   // matches.
-  if (tags.size() == (has_sensor_tag ? 1 : 0)) {
-    name.unique_name_count = field == "value" ? 2 : 1;
-  }
+  if (!has_other_tags_) name.unique_name_count = field == "value" ? 2 : 1;
   return name;
 }
 

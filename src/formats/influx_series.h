@@ -14,16 +14,31 @@ bool is_context_tag(std::string_view key);
 
 // The measurement and tags of an InfluxDB point.
 struct InfluxSeries {
-  // Returns "MEASUREMENT,KEY=VALUE,KEY=VALUE", without escapes.
-  std::string format_key() const;
-
-  // Returns the names of the series' field `field`; see docs/ingest.md.
-  // `has_tag_map` adds those that only a tag map can know.
-  SeriesName get_field_name(const std::string& field, bool has_tag_map) const;
-
   std::string measurement;
   // Sorted by key.
   std::vector<std::pair<std::string, std::string>> tags;
+};
+
+// Names the fields of one series; see docs/ingest.md.
+class InfluxFieldNamer {
+ public:
+  // `has_tag_map` adds the names that only a tag map can know.
+  InfluxFieldNamer(const InfluxSeries& series, bool has_tag_map);
+
+  // Returns "MEASUREMENT,KEY=VALUE,KEY=VALUE", without escapes.
+  const std::string& get_key() const { return key_; }
+  SeriesName get_field_name(const std::string& field) const;
+
+ private:
+  std::string key_;
+  // The key without context tags.
+  std::string device_key_;
+  // The measurement with each one of the tags.
+  std::vector<std::string> partial_keys_;
+  // The tag "sensor", or else the measurement.
+  std::string prefix_;
+  bool has_sensor_tag_ = false;
+  bool has_other_tags_ = false;
 };
 
 }  // namespace twinwarp

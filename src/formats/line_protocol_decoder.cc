@@ -81,27 +81,26 @@ class PointDecoder {
     std::erase_if(point_.series.tags, [this](const auto& tag) {
       return consume_metadata(tag.first, tag.second);
     });
-    for (const Field& field : point_.fields) classify_field(field);
+    const InfluxFieldNamer namer(point_.series,
+                                 builder_.get_resolver().has_tag_map());
+    for (const Field& field : point_.fields) {
+      classify_field(field, namer.get_field_name(field.key));
+    }
     for (const auto& [field, name] : values_) add_value(*field, name, sample);
     if (has_value_field_ || !has_quality_) return;
     // Telegraf omits the field of a node that has never had a good value.
-    const SeriesName name = get_name("value");
+    const SeriesName name = namer.get_field_name("value");
     if (is_good_.value_or(true) ||
         !builder_.get_resolver().is_known_series(name)) {
       return builder_.add_invalid(fmt::format(
           "tag=\"{:.300}\": the line has a quality but no value; with the tag "
           "sensor=NAME, a bad quality is stored",
-          point_.series.format_key()));
+          namer.get_key()));
     }
     add_value({}, name, sample);
   }
 
  private:
-  SeriesName get_name(const std::string& field) const {
-    return point_.series.get_field_name(field,
-                                        builder_.get_resolver().has_tag_map());
-  }
-
   bool has_field(std::string_view key) {
     if (keys_.empty()) {
       for (const Field& field : point_.fields) keys_.insert(field.key);
@@ -134,8 +133,7 @@ class PointDecoder {
     return true;
   }
 
-  void classify_field(const Field& field) {
-    SeriesName name = get_name(field.key);
+  void classify_field(const Field& field, SeriesName name) {
     const std::string_view text = get_plain_text(field);
     if (options_.find_declared_role(field.key) != FieldRole::kNone ||
         !builder_.get_resolver().is_known_series(name)) {

@@ -1,14 +1,36 @@
 #include "formats/tag_map.h"
 
 #include <fmt/format.h>
+#include <utf8proc.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <memory>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
+#include "absl/strings/str_replace.h"
 #include "base/files.h"
 #include "base/status.h"
 #include "formats/csv_table.h"
 
 namespace twinwarp {
+namespace {
+
+// Editors differ in how they encode accents and spaces. Returns `tag` in NFC.
+std::string normalize_tag(std::string_view tag) {
+  std::string text(tag);
+  if (std::ranges::all_of(tag, absl::ascii_isascii)) return text;
+  utf8proc_uint8_t* bytes = nullptr;
+  const utf8proc_ssize_t size =
+      utf8proc_map(reinterpret_cast<const utf8proc_uint8_t*>(tag.data()),
+                   std::ssize(tag), &bytes, UTF8PROC_COMPOSE);
+  const std::unique_ptr<void, void (*)(void*)> owner(bytes, std::free);
+  if (size >= 0) text.assign(bytes, bytes + size);
+  return absl::StrReplaceAll(text, {{"\u00A0", " "}});
+}
+
+}  // namespace
 
 absl::StatusOr<TagMap> TagMap::parse_csv(std::string_view text) {
   std::size_t tag_column = 0;
@@ -28,7 +50,7 @@ absl::StatusOr<TagMap> TagMap::parse_csv(std::string_view text) {
   TagMap map;
   absl::Status status;
   status.Update(read_csv_rows(text, header, [&](const CsvRow& row) {
-    const Rule rule{std::string(row.get_cell(tag_column)),
+    const Rule rule{normalize_tag(row.get_cell(tag_column)),
                     std::string(row.get_cell(sensor_column))};
     const Rule& first_rule = map.rules_.emplace(rule.tag, rule).first->second;
     const bool is_prefix = rule.tag.ends_with('*');
@@ -53,21 +75,23 @@ absl::StatusOr<TagMap> TagMap::parse_csv(std::string_view text) {
 }
 
 const TagMap::Rule* TagMap::find_rule(const std::string& tag) const {
-  const auto entry = rules_.find(tag);
+  const auto entry = rules_.find(normalize_tag(tag));
   return entry == rules_.end() ? nullptr : &entry->second;
 }
 
 const TagMap::Rule* TagMap::find_rule_ignoring_case(
     const std::string& tag) const {
   if (const Rule* const rule = find_rule(tag)) return rule;
-  const auto entry = tags_by_lower_case_.find(absl::AsciiStrToLower(tag));
+  const auto entry =
+      tags_by_lower_case_.find(absl::AsciiStrToLower(normalize_tag(tag)));
   return entry == tags_by_lower_case_.end() ? nullptr
                                             : find_rule(entry->second);
 }
 
 const TagMap::Rule* TagMap::find_prefix_rule(std::string_view tag,
                                              bool ignores_case) const {
-  const absl::string_view text(tag.data(), tag.size());
+  if (prefix_rules_.empty()) return nullptr;
+  const std::string text = normalize_tag(tag);
   for (const Rule& rule : prefix_rules_) {
     const absl::string_view prefix(rule.tag.data(), rule.tag.size() - 1);
     if (ignores_case ? absl::StartsWithIgnoreCase(text, prefix)

@@ -1,0 +1,34 @@
+# Which series of line protocol a sensor belongs to
+
+## Problem
+
+Each node remembered in memory the first series that reached a sensor by a short name. Two agents
+that wrote `Temperature` for different ovens to different nodes were both accepted, and after a
+restart the other oven could be first.
+
+## Options
+
+Only the last was built.
+
+| Option | Flaw |
+|---|---|
+| Refuse every short name on a line with tags | Refuses the ordinary Telegraf line. |
+| Let the sensor's primary remember the series | Lost at a failover, unless it enters the log and every checkpoint. |
+| Keep the bindings in the control register | Up to one entry for each sensor, in a record that every recovery carries. |
+| **A write-once key for each sensor on the control nodes** | One round and a second parse for a request with a series that is new to its node. |
+
+## Decision
+
+A node sends its claims to all control nodes. Each keeps the first claim for a sensor and replies
+with it once it is durable. A claim holds only if no reply of the first majority contradicts it.
+Majorities intersect, so two series cannot both hold. They can both lose, if they arrive
+together; that is a real ambiguity, and the refusal asks for a tag map.
+
+The first idea was to let the earliest claim win, so that one always does. But a delayed earlier
+claim would then win after a later one had been confirmed and cached, and both would be stored.
+
+A claim goes to all five nodes and is not repaired. It is forgotten only if a whole majority lacks
+it, which takes three nodes that missed it or lost their disks.
+
+A restart used to be the way to give a sensor to a new device. Now a claim carries a hash of the
+tag map and `ignore_fields`, and a claim with another hash replaces it.
