@@ -5,6 +5,7 @@
 #include "model/plant_version.h"
 #include "model/version1/migration.h"
 #include "model/version1/reader.h"
+#include "model/version2/migration.h"
 #include "model/version2/reader.h"
 #include "plant/model/plant_model.h"
 
@@ -24,9 +25,8 @@ struct RetiredVersion {
 constexpr std::array kRetiredVersions = {
     RetiredVersion{"0.1.0", version1::create_reader,
                    version1::migrate_snapshot},
-    // Every state of version 2 is valid in version 3.
     RetiredVersion{"af517d9", version2::create_reader,
-                   [](const SharedDefinition&, Snapshot&) {}},
+                   version2::migrate_snapshot},
 };
 static_assert(kRetiredVersions.size() + 1 == plant::kModelVersion);
 

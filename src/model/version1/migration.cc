@@ -5,11 +5,11 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "model/resumption_event.h"
 #include "model/version1/records.h"
 #include "plant/model/held_parts.h"
 #include "plant/model/step.h"
 #include "plant/tracking/records.h"
-#include "plant/tracking/resumption.h"
 
 namespace twinwarp::version1 {
 namespace {
@@ -145,14 +145,7 @@ void migrate_snapshot(
     Step step(model, context);
     const auto message = migrate_object(step, arriving_parts[object.object]);
     object.bytes = state.get_bytes();
-    if (!message) continue;
-    snapshot.pending_events.push_back({.time = snapshot.time + 1,
-                                       .send_time = snapshot.time,
-                                       .sender = object.object,
-                                       // No handler reaches this index.
-                                       .index = kMaxSendsPerInstant,
-                                       .receiver = object.object,
-                                       .payload = Payload::encode(*message)});
+    if (message) add_resumption_event(snapshot, object.object, 1, *message);
   }
 }
 

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <map>
 #include <numeric>
 
 #include "absl/container/flat_hash_set.h"
@@ -56,13 +55,12 @@ void add_branch_starts(ObjectDefinitions& objects, ObjectIndex gate) {
 }
 
 // Adds the objects of the line that ends in `gate`, and their robots.
-void add_line(ObjectDefinitions& objects, ObjectIndex gate,
-              const std::multimap<ObjectIndex, ObjectIndex>& robots) {
+void add_line(ObjectDefinitions& objects, ObjectIndex gate) {
   std::vector<GateDependent>& dependents = objects[gate].gate_dependents;
   ObjectIndex index = gate;
   for (std::size_t length = 0; length < kMaxLineLength; ++length) {
-    for (auto [robot, end] = robots.equal_range(index); robot != end; ++robot) {
-      dependents.push_back({robot->second});
+    for (const ObjectIndex robot : objects[index].devices) {
+      dependents.push_back({robot});
     }
     const Link* const input = find_only_input(objects[index]);
     if (input == nullptr) return;
@@ -72,6 +70,23 @@ void add_line(ObjectDefinitions& objects, ObjectIndex gate,
       return;
     if (can_fail(object.type)) dependents.push_back({index});
   }
+}
+
+// Returns whether a station between `gate` and the next completion sensor can
+// set the pace of `gate`.
+bool has_slow_neighbor(const ObjectDefinitions& objects, ObjectIndex gate,
+                       bool is_upstream) {
+  ObjectIndex index = gate;
+  for (std::size_t length = 0; length < kMaxLineLength; ++length) {
+    index = find_main_neighbor(objects, objects[index], is_upstream);
+    if (index == kNoObject || objects[index].has_completion_sensor) break;
+    if (is_station(objects[index].type) &&
+        can_set_pace(objects[index].parameters.process_time.mean,
+                     objects[gate].parameters.process_time.mean)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Returns whether no link leaves the objects between `reader` and the readers
@@ -101,14 +116,19 @@ bool is_unavoidable(const ObjectDefinitions& objects, ObjectIndex reader) {
 void find_gate_dependents(PlantDefinition& plant) {
   ObjectDefinitions& objects = plant.objects;
   mark_side_branches(objects);
-  std::multimap<ObjectIndex, ObjectIndex> robots;
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
-    if (objects[index].is_device())
-      robots.emplace(objects[index].station, index);
+    if (!objects[index].is_device()) continue;
+    ObjectDefinition& station = objects[objects[index].station];
+    station.has_devices = true;
+    station.devices.push_back(index);
   }
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
-    const ObjectDefinition& object = objects[index];
-    if (object.has_completion_sensor) add_line(objects, index, robots);
+    ObjectDefinition& object = objects[index];
+    if (object.has_completion_sensor) {
+      add_line(objects, index);
+      object.follows_slow_station = has_slow_neighbor(objects, index, true);
+      object.precedes_slow_station = has_slow_neighbor(objects, index, false);
+    }
     objects[index].is_unavoidable_reader =
         object.has_body_id_sensor && is_unavoidable(objects, index);
     if (object.is_in_side_branch &&

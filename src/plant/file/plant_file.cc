@@ -59,6 +59,9 @@ PlantDraft build_draft(std::string_view text) {
   draft.lp_count = file.read_integer("lp_count", 1, 1000000);
   draft.spare_count = file.read_integer("spare_objects", 0, kMaxSpareCount)
                           .value_or(kDefaultSpareCount);
+  if (const auto tolerance = file.read_duration("clock_tolerance")) {
+    draft.plant.clock_tolerance = *tolerance;
+  }
   read_calendars(file, draft);
   read_objects(file, draft);
   read_sensors(file, draft);

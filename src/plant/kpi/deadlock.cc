@@ -59,10 +59,14 @@ void add_object_waits(ObjectIndex index, const ObjectDefinition& object,
   const Core& core = state.get_core();
   // The next sighting moves parts, whatever they wait for.
   if (find_closed_gate(state, kReaderGate) != nullptr) return;
-  if (core.activity == Activity::kBlocked) {
+  if (!object.can_hold_parts()) return;
+  // A silent gate shows as blocked or starved, but waits for its reading.
+  const Stage stage =
+      core.part_count > 0 ? state.get_slot(0).stage : Stage::kWaiting;
+  if (core.activity == Activity::kBlocked && stage == Stage::kFinished) {
     return add_blocked_waits(index, object, state, waits);
   }
-  if (core.activity != Activity::kStarved || !object.can_hold_parts()) return;
+  if (core.activity != Activity::kStarved || stage != Stage::kWaiting) return;
   if (core.has_condition(kIsRemoved) && object.is_avoidable) return;
   if (core.part_count == 0) {
     const bool is_admitting = !awaits_exit_slot(object, state);

@@ -1,10 +1,10 @@
 #include "plant/kpi/kpi.h"
 
 #include <algorithm>
-#include <cstring>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "base/record_codec.h"
 #include "plant/model/current_object.h"
 #include "plant/model/held_parts.h"
 #include "plant/model/ideal_time.h"
@@ -138,19 +138,6 @@ struct EncodedArea {
   KpiCounters counters;
 };
 
-template <typename Field>
-void append_field(std::string& bytes, const Field& field) {
-  bytes.append(reinterpret_cast<const char*>(&field), sizeof(Field));
-}
-
-template <typename Field>
-Field consume_field(std::string_view& bytes) {
-  Field field;
-  std::memcpy(static_cast<void*>(&field), bytes.data(), sizeof(Field));
-  bytes.remove_prefix(sizeof(Field));
-  return field;
-}
-
 }  // namespace
 
 KpiCounters& KpiCounters::operator+=(const KpiCounters& other) {
@@ -221,15 +208,15 @@ KpiCounters count_object_kpis(const PlantDefinition& definition,
 
 std::string encode_kpi_totals(const KpiTotals& totals) {
   std::string bytes;
-  append_field(
+  append_record(
       bytes, EncodedHeader{totals.time, totals.plant,
                            static_cast<std::uint32_t>(totals.areas.size()),
                            static_cast<std::uint32_t>(totals.stations.size())});
   for (const auto& [area, counters] : totals.areas) {
-    append_field(bytes, EncodedArea{area, counters});
+    append_record(bytes, EncodedArea{area, counters});
   }
   for (const ActiveTime& station : totals.stations)
-    append_field(bytes, station);
+    append_record(bytes, station);
   return bytes;
 }
 
@@ -238,7 +225,7 @@ absl::StatusOr<KpiTotals> decode_kpi_totals(std::string_view bytes) {
     return absl::DataLossError(
         "encoded KPI totals are shorter than their header");
   }
-  const auto header = consume_field<EncodedHeader>(bytes);
+  const auto header = consume_record<EncodedHeader>(bytes);
   if (bytes.size() != header.area_count * sizeof(EncodedArea) +
                           header.station_count * sizeof(ActiveTime)) {
     return absl::DataLossError(
@@ -246,11 +233,11 @@ absl::StatusOr<KpiTotals> decode_kpi_totals(std::string_view bytes) {
   }
   KpiTotals totals = {.time = header.time, .plant = header.plant};
   for (std::uint32_t count = 0; count < header.area_count; ++count) {
-    const auto entry = consume_field<EncodedArea>(bytes);
+    const auto entry = consume_record<EncodedArea>(bytes);
     totals.areas[entry.area] = entry.counters;
   }
   while (!bytes.empty())
-    totals.stations.push_back(consume_field<ActiveTime>(bytes));
+    totals.stations.push_back(consume_record<ActiveTime>(bytes));
   return totals;
 }
 

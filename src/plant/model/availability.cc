@@ -3,18 +3,13 @@
 #include <algorithm>
 
 #include "plant/tracking/gates.h"
+#include "plant/tracking/statuses.h"
 
 namespace twinwarp::plant {
 namespace {
 
 // A slowed object needs this many times as long for its work.
 constexpr Duration kSlowdownFactor = 2;
-
-struct Outlook {
-  Activity activity = Activity::kStarved;
-  // The time until the activity changes by itself.
-  Duration delay = kMaxTime;
-};
 
 Outlook get_stoppage_outlook(const Step& step) {
   const auto stoppage = step.get_view().copy_record<StoppageRecord>();
@@ -52,10 +47,23 @@ Outlook get_outlook(const Step& step) {
   if (core.has_condition(kOffShift)) return {Activity::kOffShift};
   if (core.part_count > 0) return get_job_outlook(step);
   const ObjectDefinition& object = step.get_object();
+  if (object.is_device() && !core.has_condition(kIsRemoved)) {
+    const Activity activity =
+        state.copy_record<StationActivityRecord>().activity;
+    return {activity == Activity::kDown ? Activity::kStarved : activity};
+  }
   const bool is_working =
-      (object.is_device() && !core.has_condition(kIsRemoved)) ||
-      (is_pool(object.type) && state.copy_record<LoanRecord>().count > 0);
+      is_pool(object.type) && state.copy_record<LoanRecord>().count > 0;
   return {is_working ? Activity::kWorking : Activity::kStarved};
+}
+
+// Whether Core::work_until_failure elapses. A device's does so also while its
+// station waits.
+bool is_exposed_to_failure(Step& step) {
+  const Core& core = step.get_core();
+  return core.activity == Activity::kWorking ||
+         (step.get_object().is_device() && core.is_running() &&
+          !core.has_condition(kIsRemoved));
 }
 
 Condition get_sensor_condition(const SensorDefinition& sensor) {
@@ -84,7 +92,7 @@ void advance_clocks(Step& step) {
   if (elapsed == 0) return;
   core.accumulate_until(step.get_time());
   const bool is_working = core.activity == Activity::kWorking;
-  if (is_working && core.work_until_failure != kMaxTime) {
+  if (core.work_until_failure != kMaxTime && is_exposed_to_failure(step)) {
     core.work_until_failure -= elapsed;
   }
   const Duration progress = compute_work_progress(core, elapsed);
@@ -96,9 +104,14 @@ void advance_clocks(Step& step) {
 
 void update_activity_and_timer(Step& step) {
   Outlook outlook = get_outlook(step);
+  if (step.get_core().has_tracking_flag(kIsTracked)) [[unlikely]] {
+    outlook = revise_outlook(step, outlook);
+  }
   Core& core = step.get_core();
-  core.activity = outlook.activity;
-  if (outlook.activity == Activity::kWorking) {
+  const Activity previous = std::exchange(core.activity, outlook.activity);
+  if (step.get_object().has_devices && previous != core.activity)
+    notify_devices(step);
+  if (is_exposed_to_failure(step)) {
     outlook.delay = std::min(outlook.delay, core.work_until_failure);
   }
   // A timer that is too early only causes another look, so a job that is
@@ -110,6 +123,15 @@ void update_activity_and_timer(Step& step) {
   core.timer_time = step.get_time() + outlook.delay;
   step.send_message(step.get_index(), outlook.delay,
                     {.kind = MessageKind::kTimer});
+}
+
+void notify_devices(Step& step) {
+  for (const ObjectIndex device : step.get_object().devices) {
+    step.send_message(
+        device, 0,
+        {.kind = MessageKind::kStationActivity,
+         .number = static_cast<std::uint32_t>(step.get_core().activity)});
+  }
 }
 
 void update_conditions(Step& step) {
@@ -201,6 +223,11 @@ void set_sensor_active(Step& step, SensorIndex sensor, bool is_active) {
 
 void schedule_sensors_clear(Step& step) {
   if (!step.get_core().has_condition(kHasActiveSensor)) return;
+  // An object that pauses or waits needs no repair.
+  if (step.get_core().activity != Activity::kDown &&
+      is_only_not_running(step)) {
+    return clear_sensors(step);
+  }
   step.send_message(step.get_index(), draw_repair_time(step),
                     {.kind = MessageKind::kSensorsClear});
 }

@@ -6,6 +6,12 @@
 
 namespace twinwarp::plant {
 
+struct Outlook {
+  Activity activity = Activity::kStarved;
+  // The time until the activity changes by itself.
+  Duration delay = kMaxTime;
+};
+
 // Returns how far Core::work_clock advances in `elapsed`.
 Duration compute_work_progress(const Core& core, Duration elapsed);
 
@@ -14,6 +20,9 @@ void advance_clocks(Step& step);
 
 // Sets the activity, and sends a timer event if none is due early enough.
 void update_activity_and_timer(Step& step);
+
+// Tells the robots of this station its activity.
+void notify_devices(Step& step);
 
 // Derives Core::conditions from the records and the time.
 void update_conditions(Step& step);

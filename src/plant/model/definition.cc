@@ -22,6 +22,18 @@ std::uint32_t ObjectDefinition::count_initial_credits(std::size_t input) const {
   return std::min(parameters.capacity - initial_part_count, kMaxGrantSize);
 }
 
+ObjectIndex find_main_neighbor(const ObjectDefinitions& objects,
+                               const ObjectDefinition& object,
+                               bool is_upstream) {
+  for (const Link& link : is_upstream ? object.inputs : object.outputs) {
+    if (is_upstream && link.credit_mode == CreditMode::kComponent) continue;
+    if (object.is_in_side_branch || !objects[link.peer].is_in_side_branch) {
+      return link.peer;
+    }
+  }
+  return kNoObject;
+}
+
 const Link* find_only_input(const ObjectDefinition& object) {
   const Link* found = nullptr;
   for (const Link& link : object.inputs) {

@@ -207,6 +207,7 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   bool reserves_exit = false;
   bool unloads_carrier = false;
   bool has_changeover = false;
+  bool has_devices = false;
   // In Mode::kLive, readings then replace sampled failures, predicted
   // completions and, at a source, the creation of parts.
   bool has_fault_sensor = false;
@@ -229,6 +230,12 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   // successor, or it is a source, a sink or a device.
   bool is_avoidable = false;
   std::vector<SensorIndex> sensors;
+  // The robots that serve this station.
+  std::vector<ObjectIndex> devices;
+  // With a completion sensor: whether a station without one, before or after
+  // this one, is slow enough to be the cause of a late completion.
+  bool follows_slow_station = false;
+  bool precedes_slow_station = false;
   // Whether parts get here only as rework, or by a small share of a split.
   bool is_in_side_branch = false;
   // Whether it has a reader that every body from the previous readers passes.
@@ -260,6 +267,18 @@ struct alignas(kCacheLineSize) ObjectDefinition {
 
 // Returns the one link that supplies `object` with bodies, or null.
 const Link* find_only_input(const ObjectDefinition& object);
+
+// Returns the neighbor from which (`is_upstream`) or to which the main flow
+// leads, or kNoObject. Of several, it returns the first.
+ObjectIndex find_main_neighbor(const HugePageVector<ObjectDefinition>& objects,
+                               const ObjectDefinition& object,
+                               bool is_upstream);
+
+// Whether a station with `cycle_time` can set the pace of a gate with
+// `gate_time`. A much faster one waits for the gate instead.
+constexpr bool can_set_pace(Duration cycle_time, Duration gate_time) {
+  return cycle_time >= gate_time - gate_time / 5;
+}
 
 // A gate's line is the objects before it for which this holds, up to another
 // gate, a merge or kMaxLineLength. They have too few slots to decouple the gate
@@ -329,6 +348,8 @@ struct PlantDefinition {
   // Every LP below lp_count has an object.
   std::uint32_t lp_count = 0;
   bool has_body_id_sensors = false;
+  // By how much the clocks of two sensors may differ.
+  Duration clock_tolerance = 2 * kSecond;
 
   NameTable object_names;
   NameTable sensor_names;

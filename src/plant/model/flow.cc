@@ -7,10 +7,12 @@
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
 #include "plant/model/routing.h"
+#include "plant/tracking/corrections.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/gates.h"
 #include "plant/tracking/reconciliation.h"
 #include "plant/tracking/search.h"
+#include "plant/tracking/statuses.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -58,7 +60,7 @@ void release_credits(Step& step, std::size_t output, bool is_reply) {
 
 bool is_admitting(Step& step) {
   const Core& core = step.get_core();
-  return !core.has_condition(kStopped) &&
+  return (!core.has_condition(kStopped) || is_idle_gate(step)) &&
          !(core.has_condition(kIsRemoved) && step.get_object().is_avoidable) &&
          find_closed_gate(step.get_view(), kReaderGate) == nullptr;
 }
@@ -229,6 +231,10 @@ void receive_credits(Step& step, std::size_t output, std::uint32_t count) {
 }
 
 bool release_part(Step& step) {
+  if (step.get_core().has_tracking_flag(kIsTracked) &&
+      is_awaiting_verdict(step)) [[unlikely]] {
+    return false;
+  }
   if (retire_first_part(step)) return true;
   const std::uint32_t position = select_leaving_part(step);
   const std::optional<std::size_t> output =

@@ -9,6 +9,7 @@
 #include "plant/tracking/directory.h"
 #include "plant/tracking/discrepancies.h"
 #include "plant/tracking/gates.h"
+#include "plant/tracking/statuses.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -190,6 +191,7 @@ void end_job(Step& step, Verdict verdict) {
     const Verdict reported = take_reported_verdict(step);
     set_verdict(step,
                 reported != Verdict::kNone ? reported : draw_verdict(step));
+    await_verdict(step);
   }
   if (step.get_object().has_completion_sensor) {
     count_completion(step, verdict != Verdict::kNone);
@@ -303,6 +305,7 @@ void force_job_end(Step& step, Verdict verdict) {
     if (stage == Stage::kWaiting && object.type == ObjectType::kAssembly) {
       use_components(step);
     }
+    if (step.get_core().has_condition(kOffShift)) count_overtime_job(step);
     end_job(step, verdict);
   }
   if (verdict != Verdict::kNone && object.type == ObjectType::kInspection) {

@@ -87,6 +87,13 @@ enum class MessageKind : std::uint8_t {
 
   // To the object itself; see ResumptionMessage.
   kResumption = 64,
+  // From a station to its robots. `number` is its Activity.
+  kStationActivity,
+  // See SilenceProbe.
+  kSilenceProbe,
+  // Withdraws `part`. With `flag` it is for the holder, and otherwise for the
+  // home object. `link` counts the attempts.
+  kWithdrawal,
 };
 
 struct Message {

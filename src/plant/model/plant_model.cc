@@ -51,6 +51,10 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       step.upsert_record<StoppageRecord>().stopped_device_count +=
           message.flag ? 1 : -1;
       return update_conditions(step);
+    case MessageKind::kStationActivity:
+      step.upsert_record<StationActivityRecord>().activity =
+          static_cast<Activity>(message.number);
+      return;
     case MessageKind::kCharged:
     case MessageKind::kBorrow:
     case MessageKind::kLend:
@@ -63,6 +67,8 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kClaimReply:
     case MessageKind::kAnnouncement:
     case MessageKind::kTrackingTimer:
+    case MessageKind::kSilenceProbe:
+    case MessageKind::kWithdrawal:
     case MessageKind::kGateStatus:
     case MessageKind::kDownstreamSearch:
     case MessageKind::kSearchReply:

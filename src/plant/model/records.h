@@ -222,6 +222,14 @@ struct SelectionRecord {
   std::uint64_t parameter = 0;
 };
 
+// On a device: the Activity that its station gives it.
+struct StationActivityRecord {
+  static constexpr std::uint16_t kKind = 54;
+
+  Activity activity = Activity::kStarved;
+  std::array<std::uint8_t, 7> reserved{};
+};
+
 // Returns the parameters of `object`, which comes from CurrentObject, with the
 // changes recorded in `state`.
 inline const Parameters& get_current_parameters(const ObjectDefinition& object,

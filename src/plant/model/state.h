@@ -85,7 +85,7 @@ enum class Stage : std::uint8_t {
   // it becomes kLongOverdue.
   kAwaitingReading = 2,
   kFinished = 4,
-  // The station is presumed to be down.
+  // The station is presumed to be down, unless its silence has another cause.
   kLongOverdue = 5,
 };
 

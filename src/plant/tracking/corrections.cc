@@ -37,6 +37,20 @@ bool update_verdict_record(Step& step, const SensorDefinition& sensor,
          (sensor.mode == SignalMode::kAutomatic && !record.is_level);
 }
 
+// Ends the wait for a verdict, and measures its delay if the job that has ended
+// is nearer than the next.
+void update_verdict_timing(Step& step) {
+  const auto* const found = step.get_view().find_record<VerdictTimingRecord>();
+  if (found == nullptr) return;
+  const Duration delay = step.get_time() - found->job_end_time;
+  const bool is_late = delay < step.get_parameters().process_time.mean / 2 &&
+                       (delay <= step.get_plant().clock_tolerance ||
+                        step.get_core().part_count == 0 ||
+                        step.get_slot(0).stage == Stage::kFinished);
+  step.modify_record(found) = {.job_end_time = found->job_end_time,
+                               .delay = is_late ? delay : 0};
+}
+
 // `verdict` is kNone for bad quality.
 void apply_verdict(Step& step, const SensorDefinition& sensor,
                    Verdict verdict) {
@@ -48,6 +62,7 @@ void apply_verdict(Step& step, const SensorDefinition& sensor,
       verdict == Verdict::kNone) {
     return;
   }
+  update_verdict_timing(step);
   if (step.get_core().part_count > 0 &&
       step.get_slot(0).stage == Stage::kFinished &&
       (was_sampling || step.get_slot(0).verdict == Verdict::kPass)) {
@@ -114,7 +129,9 @@ bool has_effect(const PlantModel& model, const Reading& reading,
   const SensorDefinition& sensor = *found;
   if (is_gate(sensor.kind)) {
     return model.get_mode() == Mode::kLive &&
-           changes_gate(state, sensor, reading);
+           changes_gate(state, sensor, reading,
+                        get_current_parameters(object.get_definition(), state)
+                            .process_time.mean);
   }
   if (reading.value.get_type() == Value::Type::kBadQuality) {
     return sensor.kind == SensorKind::kVerdict;
@@ -161,6 +178,31 @@ bool apply_reading(Step& step, const Reading& reading) {
 void handle_debounce_timer(Step& step, SensorIndex sensor) {
   step.upsert_record<OccupancyRecord>(sensor).has_timer = 0;
   debounce_occupancy(step, sensor);
+}
+
+void await_verdict(Step& step) {
+  const StateView state = step.get_view();
+  // Without a gate, the wait would lower the output.
+  if (find_closed_gate(state, kCompletionGate) == nullptr &&
+      find_closed_gate(state, kReaderGate) == nullptr) {
+    return;
+  }
+  const auto record = state.copy_record<VerdictRecord>();
+  const Time now = step.get_time();
+  auto& timing = step.upsert_record<VerdictTimingRecord>();
+  const Time previous_time = std::exchange(timing.job_end_time, now);
+  timing.deadline = kMinTime;
+  if (record.last_verdict == Verdict::kNone ||
+      record.reading_time > previous_time + timing.delay)
+    return;
+  timing.deadline = now + timing.delay + step.get_plant().clock_tolerance;
+  step.send_message(step.get_index(), timing.deadline - now,
+                    {.kind = MessageKind::kTrackingTimer});
+}
+
+bool is_awaiting_verdict(const Step& step) {
+  return step.get_view().copy_record<VerdictTimingRecord>().deadline >
+         step.get_time();
 }
 
 Verdict take_reported_verdict(Step& step) {

@@ -17,6 +17,12 @@ bool apply_reading(Step& step, const Reading& reading);
 
 void handle_debounce_timer(Step& step, SensorIndex sensor);
 
+// Called when an inspection ends. If its verdict sensor has not reported for
+// this job, the part waits for the sensor's last delay plus the clock
+// tolerance.
+void await_verdict(Step& step);
+bool is_awaiting_verdict(const Step& step);
+
 // Returns the outcome of the inspection that is ending, or Verdict::kNone if no
 // sensor reports verdicts.
 Verdict take_reported_verdict(Step& step);

@@ -13,9 +13,14 @@
 namespace twinwarp::plant {
 namespace {
 
-// Older passages are written off.
+// Beyond this many, the oldest passage without a real ID is written off.
 constexpr std::size_t kMaxPassageCount = 32;
+// The line may stand still while the model moves its bodies past a released
+// reader.
+constexpr std::size_t kMaxRealPassageCount = 1024;
 constexpr std::int64_t kMaxBaselineError = 6;
+// Bounds the events of one reading. Older parts have left the plant.
+constexpr std::int64_t kMaxWithdrawalCount = 4096;
 constexpr std::array kGateKinds = {kCompletionGate, kReaderGate};
 
 GateKind get_gate_kind(const SensorDefinition& sensor) {
@@ -90,8 +95,7 @@ void schedule_timeout(Step& step, GateKind kind) {
                     {.kind = MessageKind::kTrackingTimer});
 }
 
-// The station counts as working until its reading is later than two cycles and
-// two samples.
+// The job is long overdue once its reading is two cycles and two samples late.
 void await_completion(Step& step) {
   const Duration interval =
       modify_gate(step, kCompletionGate).sampling_interval;
@@ -124,11 +128,10 @@ CounterChange interpret_completions(Step& step, const SensorDefinition& sensor,
                                     double value) {
   const GateRecord gate = modify_gate(step, kCompletionGate);
   if (sensor.kind == SensorKind::kCounter) {
-    if (!gate.has_value) return {.is_discontinuous = true};
     const CounterChange change = interpret_counter(
-        sensor, gate.value, value, step.get_time() - gate.increase_time,
-        get_cycle_time(step));
-    if (change.is_discontinuous && value > gate.value) {
+        sensor, gate, step.get_view().find_record<FormerCountRecord>(), value,
+        step.get_time(), get_cycle_time(step));
+    if (gate.has_value && change.is_discontinuous && value > gate.value) {
       record_discrepancy(step, Discrepancy::kCounterJump);
     }
     return change;
@@ -169,17 +172,95 @@ std::int64_t detect_offset(const SensorDefinition& sensor, GateRecord& gate,
                               : gate.contradiction_count > 0;
   const bool is_late =
       was_forced && gate.get_debt() > (is_sparse ? increase : 0);
-  gate.unsettled_count = is_late ? gate.unsettled_count + 1 : 0;
-  return gate.unsettled_count >= kLastingDebtCount ? 1 : 0;
+  gate.late_increase_count = is_late ? gate.late_increase_count + 1 : 0;
+  return gate.late_increase_count >= kLastingDebtCount ? 1 : 0;
+}
+
+// Keeps the state before a discontinuity until the next change of the counter,
+// which may undo it.
+void update_former_count(Step& step, const CounterChange& change,
+                         double value) {
+  const GateRecord gate = modify_gate(step, kCompletionGate);
+  if (!gate.has_value || value == gate.value) return;
+  const auto* const former = step.get_view().find_record<FormerCountRecord>();
+  if (change.is_restored) {
+    modify_gate(step, kCompletionGate).written_off_count -= former->debt;
+  }
+  step.erase_all_records<FormerCountRecord>();
+  if (!change.is_discontinuous) return;
+  step.append_record(
+      FormerCountRecord{gate.value, gate.reading_time,
+                        std::max<std::int64_t>(gate.get_debt(), 0)});
+}
+
+// Withdraws up to `max_count` parts of the UnreadPartsRecords, newest first,
+// and returns their number. Without `sends_requests`, a gate upstream does so.
+std::int64_t withdraw_unread_parts(Step& step, std::int64_t max_count,
+                                   bool sends_requests) {
+  std::int64_t total = 0;
+  step.get_view().visit_records<UnreadPartsRecord>(
+      [&](ObjectIndex source, const UnreadPartsRecord& record) {
+        const std::int64_t count =
+            std::clamp<std::int64_t>(max_count - total, 0, record.count);
+        total += count;
+        if (!sends_requests) return;
+        for (std::int64_t index = 0;
+             index < std::min(count, kMaxWithdrawalCount); ++index) {
+          request_withdrawal(
+              step,
+              PartId::generate_id(source, record.last_serial_number - index));
+        }
+      });
+  step.erase_all_records<UnreadPartsRecord>();
+  return total;
+}
+
+void record_unread_part(Step& step, GateKind kind, PartId id) {
+  const GateStatus status =
+      step.get_view().copy_record<GateRecord>(kind).status;
+  // Other gates have confirmed the parts that pass a contradicted one.
+  if (status == GateStatus::kClosed || status == GateStatus::kContradicted ||
+      !id.is_generated() || id.get_serial_number() < kUnreadSerialOffset) {
+    return;
+  }
+  auto& record = step.upsert_record<UnreadPartsRecord>(id.get_origin());
+  record = {std::max(record.last_serial_number, id.get_serial_number()),
+            record.count + 1};
+}
+
+bool is_first_counter(const Step& step) {
+  const ObjectDefinition* object = &step.get_object();
+  for (int i = 0; i < 64; ++i) {
+    const Link* input = find_only_input(*object);
+    if (input == nullptr) break;
+    object = &step.get_plant().objects[input->peer];
+    if (object->has_completion_sensor || object->outputs.size() > 1)
+      return false;
+  }
+  return object->type == ObjectType::kSource;
+}
+
+// The debt that a counter leaves on its return is first of all the parts that
+// only a released source had supplied.
+void write_off_unread_parts(Step& step, std::int64_t increase) {
+  if (step.get_view().find_record<FormerCountRecord>() != nullptr) return;
+  const bool is_first_gate = is_first_counter(step);
+  const std::int64_t debt =
+      modify_gate(step, kCompletionGate).get_debt() - increase;
+  const std::int64_t count = withdraw_unread_parts(
+      step, is_first_gate || increase == 0 ? debt : 0, is_first_gate);
+  modify_gate(step, kCompletionGate).written_off_count += count;
 }
 
 // Returns whether the reading reports a part.
 bool apply_completions(Step& step, const SensorDefinition& sensor,
                        double value) {
-  const auto [increase, is_discontinuous] =
-      interpret_completions(step, sensor, value);
-  GateRecord& gate = modify_gate(step, kCompletionGate);
+  const CounterChange change = interpret_completions(step, sensor, value);
+  const auto [increase, is_discontinuous, is_restored] = change;
   const bool is_counter = sensor.kind == SensorKind::kCounter;
+  if (is_counter) update_former_count(step, change, value);
+  if (!is_discontinuous) write_off_unread_parts(step, increase);
+  GateRecord& gate = modify_gate(step, kCompletionGate);
   const bool is_edge = !is_counter && value != 0 && gate.value == 0;
   // A pull into a repair branch forces an inspection, until the body returns.
   const std::int64_t offset =
@@ -236,14 +317,26 @@ bool apply_sighting(Step& step, const SensorDefinition& sensor,
   return step.get_object().type != ObjectType::kSource;
 }
 
-void write_off_oldest_passage(Step& step) {
-  const auto* const found = step.get_view().find_record<PassageRecord>();
+void erase_passage(Step& step, const PassageRecord* found) {
   const PassageRecord passage = *found;
   step.erase_record(found);
   if (step.get_view().find_record<GateRecord>(kReaderGate) == nullptr) return;
   ++modify_gate(step, kReaderGate).written_off_count;
   if (passage.was_forced != 0) {
     record_discrepancy(step, Discrepancy::kUnconfirmedPassage, passage.id);
+  }
+}
+
+void limit_passages(Step& step, std::size_t max_real_count) {
+  const StateView state = step.get_view();
+  const std::size_t count = state.count_records<PassageRecord>();
+  if (count <= kMaxPassageCount) return;
+  if (const auto* const oldest = state.search_records<PassageRecord>(
+          [&](std::uint32_t, const PassageRecord& passage) {
+            return count > max_real_count ||
+                   !is_real_id(step.get_plant(), passage.id);
+          })) {
+    erase_passage(step, oldest);
   }
 }
 
@@ -280,7 +373,7 @@ bool is_gated_source(const Step& step) {
 }
 
 bool changes_gate(const StateView& state, const SensorDefinition& sensor,
-                  const Reading& reading) {
+                  const Reading& reading, Duration cycle_time) {
   const auto* const gate = state.find_record<GateRecord>(get_gate_kind(sensor));
   if (gate == nullptr) return true;
   const bool is_bad = reading.value.get_type() == Value::Type::kBadQuality;
@@ -293,7 +386,9 @@ bool changes_gate(const StateView& state, const SensorDefinition& sensor,
   }
   if (reading.value.get_number() != gate->value) return true;
   if (sensor.kind == SensorKind::kCounter) {
-    return std::max<std::int64_t>(gate->get_debt(), 0) != gate->surplus_count;
+    // The bound on the next increase needs the time of this sample, roughly.
+    return reading.time - gate->reading_time > 2 * cycle_time ||
+           std::max<std::int64_t>(gate->get_debt(), 0) != gate->surplus_count;
   }
   return gate->value != 0 &&
          (sensor.mode == SignalMode::kEvent ||
@@ -317,6 +412,12 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
   modify_gate(step, kind).sensor = reading.sensor;
   if (reading.value.get_type() == Value::Type::kBadQuality) {
     return set_gate_status(step, kind, GateStatus::kBadQuality);
+  }
+  if (step.get_object().type == ObjectType::kSource) {
+    // A register that returns with the same ID proves that no body has entered.
+    const GateRecord gate = modify_gate(step, kind);
+    const bool is_unchanged = parse_body_id(reading.value) == gate.last_id;
+    withdraw_unread_parts(step, is_unchanged ? gate.passed_count : 0, true);
   }
   const bool reports_part =
       kind == kReaderGate
@@ -352,6 +453,8 @@ bool accept_completion(Step& step) {
 }
 
 void count_completion(Step& step, bool is_pulled) {
+  if (!step.get_core().has_tracking_flag(kIsTracked)) return;
+  record_unread_part(step, kCompletionGate, step.get_slot(0).part.id);
   const auto* const found =
       step.get_view().find_record<GateRecord>(kCompletionGate);
   if (found == nullptr) return;
@@ -363,22 +466,23 @@ void count_completion(Step& step, bool is_pulled) {
 }
 
 void count_passage(Step& step, PartId id) {
+  if (step.get_object().type == ObjectType::kSource) {
+    record_unread_part(step, kReaderGate, id);
+  }
   const StateView state = step.get_view();
   const bool is_forced = find_closed_gate(state, kReaderGate) != nullptr &&
                          state.find_record<SightingRecord>() == nullptr;
-  if (const auto* const gate = state.find_record<GateRecord>(kReaderGate)) {
-    ++step.modify_record(gate).passed_count;
-  }
+  const auto* const gate = state.find_record<GateRecord>(kReaderGate);
+  if (gate != nullptr) ++step.modify_record(gate).passed_count;
   step.append_record(PassageRecord{id, is_forced});
-  if (step.get_view().count_records<PassageRecord>() > kMaxPassageCount) {
-    write_off_oldest_passage(step);
-  }
+  limit_passages(step,
+                 gate != nullptr ? kMaxRealPassageCount : kMaxPassageCount);
   if (is_forced) count_contradiction(step, kReaderGate);
 }
 
 void confirm_passage(Step& step, PartId id) {
   while (step.get_view().find_record<PassageRecord>()->id != id) {
-    write_off_oldest_passage(step);
+    erase_passage(step, step.get_view().find_record<PassageRecord>());
   }
   step.erase_record(step.get_view().find_record<PassageRecord>());
   step.erase_record(step.get_view().find_record<SightingRecord>());
@@ -463,7 +567,7 @@ void erase_removed_gates(Step& step) {
 void end_tracking(Step& step) {
   if (is_awaiting_reading(step)) {
     Slot& slot = step.modify_slot(0);
-    const bool is_down = slot.stage == Stage::kLongOverdue;
+    const bool is_down = step.get_core().activity == Activity::kDown;
     slot.stage = Stage::kInProgress;
     slot.ready_clock = step.get_core().work_clock;
     if (is_down && !step.get_core().has_condition(kStopped)) {
@@ -477,6 +581,7 @@ void end_tracking(Step& step) {
   step.erase_all_records<ClosedGateRecord>();
   step.erase_all_records<ComponentDebtRecord>();
   step.erase_all_records<VerdictRecord>();
+  step.erase_all_records<VerdictTimingRecord>();
   step.set_tracking_flag(kIsTracked, false);
   step.set_tracking_flag(kIsLocked, false);
 }

@@ -28,7 +28,7 @@ bool is_gated_source(const Step& step);
 // Whether `reading` would change the gate of `sensor`. A polled level that
 // stays the same usually does not.
 bool changes_gate(const StateView& state, const SensorDefinition& sensor,
-                  const Reading& reading);
+                  const Reading& reading, Duration cycle_time);
 void apply_gate_reading(Step& step, const SensorDefinition& sensor,
                         const Reading& reading);
 

@@ -1,12 +1,12 @@
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "plant/kpi/disagreement.h"
 #include "plant/tracking/test_line.h"
 
 namespace twinwarp::plant {
 namespace {
-
-constexpr Duration kShift = 8 * kHour;
 
 TestPlant create_weld_line(std::string_view kind, const Json& fields = {},
                            Duration cycle_time = kMinute) {
@@ -85,7 +85,108 @@ TEST(GateTest, CounterSurvivesWrapsResetsAndCorruptValues) {
       {{254, 0}, {255, 1}, {255, 1}, {0, 2}, {2, 4}, {0, 4}, {1, 5}});
   expect_job_counts({}, {{32766, 0}, {32767, 1}, {-32768, 2}, {-32766, 4}});
   expect_job_counts({}, {{65535, 0}, {1, 2}});
-  expect_job_counts({}, {{5000, 0}, {0, 0}, {5001, 0}, {5002, 1}, {5001, 1}});
+  expect_job_counts({}, {{5000, 0}, {0, 0}, {9001, 0}, {9002, 1}, {9001, 1}});
+}
+
+TEST(GateTest, ReturnToTheValueBeforeAFallOrAJumpIsNoProduction) {
+  expect_job_counts({}, {{80, 0}, {0, 0}, {0, 0}, {80, 0}, {81, 1}});
+  expect_job_counts({}, {{5000, 0}, {0, 0}, {5001, 1}, {5000, 1}, {5001, 1}});
+  expect_job_counts({}, {{2, 0}, {9999, 0}, {2, 0}, {0, 0}, {2, 0}});
+  // This counter is reset after each job.
+  expect_job_counts({}, {{1, 0}, {0, 0}, {1, 1}, {0, 1}, {1, 2}});
+}
+
+TEST(GateTest, PlcRestartAfterALongPauseAddsNoJob) {
+  TestPlant plant = create_weld_line("counter");
+  for (int count = 0; count <= 480; ++count) {
+    plant.add_reading(1 + count * kMinute, "weld.counter", 12000 + count);
+  }
+  plant.add_reading(40 * kHour, "weld.counter", 0);
+  plant.add_reading(40 * kHour + 2 * kSecond, "weld.counter", 12480);
+  EXPECT_EQ(plant.run_until(41 * kHour).get_totals().shipped, 480);
+}
+
+TEST(GateTest, RestoredCountSettlesTheJobsDuringBadQuality) {
+  TestPlant plant = create_weld_line("counter");
+  plant.add_reading(1, "weld.counter", 500);
+  plant.add_reading(kSecond, "weld.counter", Value::from_bad_quality());
+  plant.add_reading(630 * kSecond, "weld.counter", 0);
+  plant.add_reading(632 * kSecond, "weld.counter", 510);
+  EXPECT_EQ(plant.run_until(kHour).get_totals().shipped, 10);
+  EXPECT_EQ(get_gate(plant)["written_off_count"], 0);
+}
+
+TEST(GateTest, FallToZeroIsAWrapOnlyWithADeclaredMax) {
+  for (const auto& [fields, expected] : {std::pair{Json(), 0},
+                                         {Json{{"max", 65535}}, 0},
+                                         {Json{{"max", 255}}, 16}}) {
+    TestPlant plant = create_weld_line("counter", fields);
+    plant.add_reading(1, "weld.counter", 240);
+    plant.add_reading(20 * kMinute, "weld.counter", 0);
+    EXPECT_EQ(plant.run_until(kHour).get_totals().shipped, expected) << fields;
+  }
+}
+
+TEST(GateTest, IncreaseIsBoundedByTheTimeSinceThePreviousSample) {
+  TestPlant plant = create_weld_line("counter");
+  add_counter_samples(plant, "weld.counter", {kMinute, 10 * kSecond, kHour},
+                      kShift);
+  plant.add_reading(kShift + 10 * kSecond, "weld.counter", 1000);
+  EXPECT_EQ(plant.run_until(kShift + kHour).get_totals().shipped, 60);
+  EXPECT_EQ(plant.get_last_discrepancy("weld"), "counter_jump");
+}
+
+// The line has one job a minute, and stands still while all tags are bad.
+void check_plc_outage(const std::vector<Json>& sensors, Duration outage) {
+  constexpr Duration kStopTime = 2 * kHour;
+  const Json oven = {{"name", "oven"},
+                     {"type", "conveyor"},
+                     {"capacity", 40},
+                     {"travel_time", "30m"}};
+  TestPlant plant(format_series({create_station("load", 50 * kSecond), oven,
+                                 create_station("seal", 50 * kSecond)},
+                                sensors));
+  const std::map<std::string, int> offsets = {{"in.body_id", 7},
+                                              {"load.counter", 57},
+                                              {"seal.body_id", 1857},
+                                              {"seal.counter", 1907}};
+  for (const Json& sensor : sensors) {
+    const std::string name = sensor["name"];
+    const bool is_counter = sensor["kind"] == "counter";
+    if (is_counter) plant.add_reading(1, name, 0);
+    for (int index = 0; index < 300; ++index) {
+      const Duration time = offsets.at(name) * kSecond + index * kMinute;
+      const Value value = is_counter
+                              ? Value::from_number(index + 1)
+                              : Value::from_string(fmt::format("VIN{}", index));
+      plant.add_reading(time < kStopTime ? time : time + outage, name, value);
+      if (time >= kStopTime || time + kMinute < kStopTime) continue;
+      plant.add_reading(kStopTime, name, Value::from_bad_quality());
+      plant.add_reading(kStopTime + outage, name, value);
+    }
+  }
+  const PartTotals totals = plant.run_until(5 * kHour + outage).get_totals();
+  EXPECT_EQ(totals.scrapped, 0);
+  EXPECT_EQ(totals.present, 31);
+  EXPECT_GT(totals.withdrawn, 20);
+  EXPECT_EQ(plant.get_part_id("seal"), "VIN269");
+  // A longer outage ships parts that only the model has supplied.
+  if (outage < 30 * kMinute) {
+    EXPECT_EQ(totals.shipped, 269);
+  }
+}
+
+TEST(GateTest,
+     PartsSuppliedDuringAPlcOutageAreWithdrawnIfItsTagsReturnUnchanged) {
+  const Json reader = create_sensor("in", "body_id");
+  const Json counter = create_sensor("seal", "counter");
+  for (const Duration outage : {20 * kMinute, 3 * kHour}) {
+    SCOPED_TRACE(format_duration(outage));
+    check_plc_outage({reader, counter}, outage);
+    check_plc_outage({reader, counter, create_sensor("load", "counter"),
+                      create_sensor("seal", "body_id")},
+                     outage);
+  }
 }
 
 TEST(GateTest, PolledCompletionBitCountsItsRisingEdges) {

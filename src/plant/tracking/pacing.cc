@@ -42,8 +42,7 @@ void handle_pacing_message(Step& step, PacingMessage message) {
     if (message.waiting_time <= 0) return;
   } else if (is_station(step.get_object().type) &&
              has_stage(step, Stage::kInProgress) &&
-             // A much faster station really is blocked by the gate's.
-             cycle_time >= message.gate_time - message.gate_time / 5) {
+             can_set_pace(cycle_time, message.gate_time)) {
     step.modify_slot(0).ready_clock +=
         std::min(message.waiting_time, cycle_time) / kDampingDivisor;
   }

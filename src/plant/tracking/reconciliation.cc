@@ -10,6 +10,7 @@
 #include "plant/tracking/missed_reads.h"
 #include "plant/tracking/pacing.h"
 #include "plant/tracking/search.h"
+#include "plant/tracking/statuses.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -134,6 +135,23 @@ void handle_failed_search(Step& step, SearchKind kind) {
   reset_attempt(step);
 }
 
+// The reading that explains this evidence may come from a sensor with a later
+// clock. Returns whether the search is repeated at its current level for that.
+bool await_other_sensors(Step& step) {
+  const Time now = step.get_time();
+  const Duration tolerance = step.get_plant().clock_tolerance;
+  Time& start_time = step.upsert_record<ToleranceRecord>().start_time;
+  start_time = std::min(start_time, now);
+  const Duration elapsed = now - start_time;
+  if (elapsed >= tolerance) return false;
+  const Duration delay =
+      std::min(1 + std::max(3 * elapsed, tolerance / 16), tolerance - elapsed);
+  modify_attempt(step).retry_time = now + delay;
+  step.send_message(step.get_index(), delay,
+                    {.kind = MessageKind::kTrackingTimer});
+  return true;
+}
+
 void apply_search_result(Step& step, const SearchResult& result) {
   if (result.outcome == SearchOutcome::kFound) {
     // A buffer without slots has only got a credit, which it may lose again. If
@@ -164,6 +182,8 @@ void apply_search_result(Step& step, const SearchResult& result) {
   if (result.next_level == Level::kNone) {
     return handle_failed_search(step, result.kind);
   }
+  if (result.next_level >= Level::kSideBranch && await_other_sensors(step))
+    return;
   modify_attempt(step).level = result.next_level;
 }
 
@@ -377,6 +397,8 @@ bool serve_sighting(Step& step) {
 
 bool serve_evidence(Step& step) {
   const bool has_backlog = count_backlog(step) > 0;
+  if (!has_backlog && !has_sighting(step))
+    step.erase_all_records<ToleranceRecord>();
   const bool has_part = step.get_core().part_count > 0;
   const bool can_complete =
       has_backlog && has_part && step.get_slot(0).stage != Stage::kFinished;
@@ -438,6 +460,10 @@ void handle_tracking_message(Step& step, const Event& event,
       return check_gate_timeouts(step);
     case MessageKind::kPacing:
       return handle_pacing_message(step, event.payload.decode<PacingMessage>());
+    case MessageKind::kSilenceProbe:
+      return handle_silence_probe(step, event.payload.decode<SilenceProbe>());
+    case MessageKind::kWithdrawal:
+      return handle_withdrawal(step, message);
     case MessageKind::kGateStatus:
       return update_gate_dependent(step, event.sender, message);
     default:

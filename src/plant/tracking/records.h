@@ -119,7 +119,7 @@ struct GateRecord {
   // Parts that were forced through or unaccounted since increase_time.
   std::uint32_t contradiction_count = 0;
   // Consecutive increases that came too late for a part that was forced.
-  std::uint32_t unsettled_count = 0;
+  std::uint32_t late_increase_count = 0;
   // The debt that the last reading of a counter left, minus the parts that have
   // since been unaccounted here.
   std::uint32_t surplus_count = 0;
@@ -130,6 +130,50 @@ struct GateRecord {
   // Whether a part has been pulled through since increase_time.
   bool was_pulled = false;
   std::array<std::uint8_t, 4> reserved{};
+};
+
+// Exists from a reset or a jump of the counter until its next change.
+struct FormerCountRecord {
+  static constexpr std::uint16_t kKind = 48;
+
+  // The last sample before the discontinuity.
+  double value = 0;
+  Time time = 0;
+  // The debt that the discontinuity wrote off.
+  std::int64_t debt = 0;
+};
+
+// The parts that a source supplied without reading them, and that passed this
+// object's gate while it was released. The key is the source.
+struct UnreadPartsRecord {
+  static constexpr std::uint16_t kKind = 49;
+
+  std::uint64_t last_serial_number = 0;
+  std::int64_t count = 0;
+};
+
+// Exists from when evidence first waits for other sensors until none is left.
+struct ToleranceRecord {
+  static constexpr std::uint16_t kKind = 50;
+
+  Time start_time = kMaxTime;
+};
+
+// Exists while a gate's silence needs a cause; see plant/tracking/statuses.h.
+struct SilenceRecord {
+  static constexpr std::uint16_t kKind = 51;
+
+  Time next_probe_time = kMinTime;
+  Activity cause = Activity::kDown;
+  std::array<std::uint8_t, 7> reserved{};
+};
+
+// Evidence has ended jobs of this station outside its calendar.
+struct OvertimeRecord {
+  static constexpr std::uint16_t kKind = 52;
+
+  // The station counts as working until then, one cycle for each job.
+  Time work_end_time = kMinTime;
 };
 
 // A part that has passed this object's reader and has not been sighted.
@@ -356,6 +400,17 @@ struct VerdictRecord {
   // Whether the sensor has repeated a verdict too soon for another inspection.
   bool is_level = false;
   std::uint16_t reserved = 0;
+};
+
+// On an inspection with a closed gate.
+struct VerdictTimingRecord {
+  static constexpr std::uint16_t kKind = 53;
+
+  Time job_end_time = kMinTime;
+  // The finished part waits for its verdict until then.
+  Time deadline = kMinTime;
+  // By how much the last verdict followed the end of its job.
+  Duration delay = 0;
 };
 
 // The parts that left the plant here because they could not move. They are

@@ -30,6 +30,7 @@ void remove_surplus_parts(Step& step, std::uint32_t slot_count) {
 
 void resume_tracking(Step& step, const ResumptionMessage& message) {
   remove_surplus_parts(step, message.slot_count);
+  notify_devices(step);
   if (!step.is_live()) return;
   step.get_view().visit_records<InTransitRecord>(
       [&](auto, const InTransitRecord& record) {

@@ -5,6 +5,7 @@
 #include "plant/model/flow.h"
 #include "plant/model/jobs.h"
 #include "plant/model/routing.h"
+#include "plant/tracking/corrections.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/gates.h"
 
@@ -174,10 +175,10 @@ std::optional<std::size_t> find_open_output(Step& step, SearchRecord& search) {
 
 // Removes the part at position 0.
 std::optional<Outcome> evict_part(Step& step, SearchRecord& search) {
-  if (!is_origin(search) && search.tried_count == 0) {
+  if (search.tried_count == 0) {
     const auto* const gate = find_closed_gate(step.get_view(), kCompletionGate);
-    if (gate != nullptr && gate->surplus_count > 0 && gate->get_debt() > 0 &&
-        !has_finished_part(step)) {
+    if (!is_origin(search) && gate != nullptr && gate->surplus_count > 0 &&
+        gate->get_debt() > 0 && !has_finished_part(step)) {
       if (!check_level(search, Level::kPartCount)) return Outcome::kNotFound;
       --step.modify_record(gate).surplus_count;
       remove_unaccounted_part(step);
@@ -187,6 +188,8 @@ std::optional<Outcome> evict_part(Step& step, SearchRecord& search) {
     if (!check_level(search, get_exit_level(step))) return Outcome::kNotFound;
   }
   force_job_end(step);
+  if (is_awaiting_verdict(step) && !check_level(search, Level::kGate))
+    return Outcome::kNotFound;
   if (retire_first_part(step)) return Outcome::kFound;
   if (search.tried_count == 0) search.first_link = select_first_output(step);
   const std::optional<std::size_t> output = find_open_output(step, search);

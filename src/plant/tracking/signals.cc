@@ -9,14 +9,14 @@ namespace {
 // Bounds the work of one reading, also on a station that takes no time.
 constexpr double kMaxIncrease = 1e6;
 
-}  // namespace
+double count_cycles(Duration elapsed, Duration cycle_time) {
+  return static_cast<double>(elapsed) /
+         static_cast<double>(std::max<Duration>(cycle_time, 1));
+}
 
-CounterChange interpret_counter(const SensorDefinition& sensor, double previous,
-                                double value, Duration elapsed,
-                                Duration cycle_time) {
-  const double cycle_count =
-      static_cast<double>(elapsed) /
-      static_cast<double>(std::max<Duration>(cycle_time, 1));
+// The two samples are `cycle_count` modeled cycles apart.
+CounterChange compare_samples(const SensorDefinition& sensor, double previous,
+                              double value, double cycle_count) {
   const double possible_count = std::min(10 * cycle_count + 100, kMaxIncrease);
   const double likely_count = std::min(2 * cycle_count + 3, kMaxIncrease);
   const auto accept_increase = [&](double increase) {
@@ -31,11 +31,11 @@ CounterChange interpret_counter(const SensorDefinition& sensor, double previous,
     const double range = *sensor.max + 1;
     return accept_increase(std::fmod(range - std::fmod(fall, range), range));
   }
-  // The integer types of a PLC, signed or not.
+  // The integer types of a PLC, signed or not. A fall to 0 is more often the
+  // reset of a shift counter.
   for (const double range : {0x1p8, 0x1p16, 0x1p32}) {
-    if (!sensor.max && fall > range / 2 && fall < range &&
-        range - fall <= likely_count &&
-        (value < 0 || range - previous <= likely_count)) {
+    if (!sensor.max && value != 0 && fall > range / 2 && fall < range &&
+        range - fall <= likely_count) {
       return accept_increase(range - fall);
     }
   }
@@ -43,6 +43,34 @@ CounterChange interpret_counter(const SensorDefinition& sensor, double previous,
   return {value >= 0 && value <= likely_count ? static_cast<std::int64_t>(value)
                                               : 0,
           true};
+}
+
+}  // namespace
+
+CounterChange interpret_counter(const SensorDefinition& sensor,
+                                const GateRecord& gate,
+                                const FormerCountRecord* former, double value,
+                                Time time, Duration cycle_time) {
+  if (!gate.has_value) return {.is_discontinuous = true};
+  const double cycle_count = count_cycles(time - gate.reading_time, cycle_time);
+  const CounterChange change =
+      compare_samples(sensor, gate.value, value, cycle_count);
+  if (former == nullptr || value == gate.value || value < former->value)
+    return change;
+  // A counter that was reset from a small value also reaches it by production.
+  const double increase = value - gate.value;
+  if (!change.is_discontinuous && increase <= cycle_count + 1 &&
+      (value > former->value || value == 1)) {
+    return change;
+  }
+  const CounterChange restored =
+      compare_samples(sensor, former->value, value,
+                      count_cycles(time - former->time, cycle_time));
+  if (restored.is_discontinuous ||
+      (!change.is_discontinuous && change.increase < restored.increase)) {
+    return change;
+  }
+  return {.increase = restored.increase, .is_restored = true};
 }
 
 bool is_new_completion(const SensorDefinition& sensor, const GateRecord& gate,

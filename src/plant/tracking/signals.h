@@ -13,13 +13,17 @@ struct CounterChange {
   // Whether the counter was reset or jumped, so that parts may be missing from
   // `increase`.
   bool is_discontinuous = false;
+  // Whether it continues from its FormerCountRecord.
+  bool is_restored = false;
 };
 
-// `elapsed` is the time since the counter last increased. It and `cycle_time`
-// only tell a wrap from a reset, and production from a corrupt value.
-CounterChange interpret_counter(const SensorDefinition& sensor, double previous,
-                                double value, Duration elapsed,
-                                Duration cycle_time);
+// `gate` and `former`, which may be null, are the state before the sample
+// `value` at `time`. `cycle_time` only tells a wrap from a reset, and
+// production from a corrupt or a restored value.
+CounterChange interpret_counter(const SensorDefinition& sensor,
+                                const GateRecord& gate,
+                                const FormerCountRecord* former, double value,
+                                Time time, Duration cycle_time);
 
 // Returns whether two equal readings that are `elapsed` apart are too close to
 // belong to different jobs.

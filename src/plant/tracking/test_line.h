@@ -8,6 +8,8 @@ namespace twinwarp::plant {
 
 using Json = nlohmann::json;
 
+inline constexpr Duration kShift = 8 * kHour;
+
 inline Json create_station(std::string_view name, Duration cycle_time,
                            std::string_view area = "body") {
   return {{"name", name},

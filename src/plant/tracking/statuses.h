@@ -1,0 +1,37 @@
+#pragma once
+
+// The activity of a station that evidence drives. Silence at its counter says
+// that nothing passed, not why.
+
+#include "plant/model/availability.h"
+
+namespace twinwarp::plant {
+
+// Follows the main flow from a silent gate to an object that is stopped, or to
+// a gate that fell silent earlier, and then returns to `origin`.
+struct SilenceProbe {
+  MessageKind kind = MessageKind::kSilenceProbe;
+  // kStarved on the way upstream, and kBlocked on the way downstream.
+  Activity cause = Activity::kStarved;
+  // The objects that it may still pass.
+  std::uint16_t remaining_count = 512;
+  ObjectIndex origin = 0;
+  // GateRecord::increase_time of `origin`.
+  Time increase_time = 0;
+};
+
+void handle_silence_probe(Step& step, SilenceProbe probe);
+
+// Corrects the model's `outlook` for a tracked object.
+Outlook revise_outlook(Step& step, Outlook outlook);
+
+// Whether the object is stopped, and only by `running` sensors.
+bool is_only_not_running(const Step& step);
+// Whether it also has a closed completion gate. It then admits a part, because
+// it is down only if it has one.
+bool is_idle_gate(const Step& step);
+
+// Called before evidence ends a job outside the calendar.
+void count_overtime_job(Step& step);
+
+}  // namespace twinwarp::plant
