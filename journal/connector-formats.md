@@ -66,7 +66,8 @@ Error codes were stored as values because the general walk knew no format. OPC U
 are now read by type (Part 6, 5.4.2.17 and H.8). That text omits only a null value, but
 node-opcua's compact encoding also omits `false`, so an omitted value is the type's default.
 
-The aim was a smaller `formats/`, and it was missed: the inference was shorter than OPC UA,
+The aim was a smaller `formats/`, but it grew from 5,644 to 6,013 lines without tests.
+The inference was shorter than OPC UA,
 Neuron, context segments and the reordering of Sparkplug together.
 
 ## Speed
@@ -86,3 +87,7 @@ CPU time for each value, at 1,000,000 values on a busy machine:
 The profile is flat. The worst gap was a JSON object with a quality key for each of its keys:
 30,000 pairs took 97 s, because each key searched its siblings. With a set it is linear, at
 3 microseconds for each pair.
+
+Classifying the tags again for each field took a request of 100,000 fields with 32 tags from 0.6 s
+to 1.3 s. With the keys built once for each line it takes 0.46 to 0.63 s, against 0.44 to 0.76 s
+before tags were classified.

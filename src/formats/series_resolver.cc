@@ -105,10 +105,7 @@ std::vector<SeriesBinding> SeriesBindings::list_own_bindings() const {
 SeriesResolver::SeriesResolver(const plant::PlantDefinition& plant,
                                const TagMap& tag_map, SeriesBindings& bindings,
                                Options options)
-    : plant_(plant),
-      tag_map_(tag_map),
-      bindings_(bindings),
-      options_(std::move(options)) {
+    : plant_(plant), tag_map_(tag_map), bindings_(bindings), options_(options) {
   if (!options_.ignores_case) return;
   for (SensorIndex sensor = 0; sensor < plant.sensors.size(); ++sensor) {
     const auto [entry, is_new] = sensors_by_lower_case_.emplace(
