@@ -21,7 +21,7 @@ The old answer stays visible meanwhile, and is marked stale after 3 s or with th
 |---|---|
 | Record all departures in the forecast | State that grows with the horizon, in every checkpoint, for a rare question. Not built. |
 | Run a what-if that watches the body | The whole horizon again, and the role `plan`. It is the test's oracle. |
-| Bisect forecast reads (chosen) | About 22 reads for 7 h at a precision of 100 ms: 0.26 s on the car plant (one request, one node on a busy machine). Not measured on the reference plant. |
+| Bisect forecast reads (chosen) | About 22 reads for 7 h at a precision of 100 ms: 0.26 s on the car plant (one request, one node on a busy machine). 13.5 to 16.2 s on the reference plant with one node (three requests): each read simulates all 60,000 objects from a checkpoint. One run of the last checkpoint interval with a watch would replace about 14 of the reads; not built. |
 
 "Present" is not monotonic for a body that enters during the forecast, so the bisected predicate is "present,
 or not yet released by its source". All reads must come from one forecast, or the request gets 503. So does a

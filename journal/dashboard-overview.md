@@ -39,3 +39,10 @@ inserted objects to its geometry, so lists, marks, search and the what-if form n
 
 The page used to filter the newest 1,000 alarms by area, and so said "None" for an area with only older
 ones. The nodes now filter before the limit.
+
+## Late and silent sources
+
+Status has the state `expired` for both, and the page said "No data from" for a gateway that was only
+slow. A new state would break programs that compare with `expired`, so the page watches whether the
+watermark advances. That relied on undocumented behavior: a rewrite of the source table froze the
+watermark of a lost source, and only the browser test noticed.

@@ -7,7 +7,7 @@ from datetime import datetime, timezone
 
 import pytest
 
-from api_contract import MILLISECOND, SECOND, ApiClient
+from api_contract import LINE_PLANT, MILLISECOND, SECOND, ApiClient
 from browser import PAGE_SIZE
 from dashboard_support import (
     PANEL,
@@ -84,9 +84,18 @@ def list_marked_areas(browser):
 
 
 def test_stop_blocks_the_area_before_it_and_starves_the_next(api, browser):
-    open_forecast(browser, api, 2 * HOUR)
+    at = open_forecast(browser, api, 2 * HOUR)
     text = browser.wait_for_text(STALLED_AREAS, "underbody blocked")
     assert "respot starved" in text
+
+    layout = api.get_json("/v1/layout")
+    letters = api.get_json("/v1/map", at=at, consistency="speculative")["statuses"]
+    assert not [
+        entry["name"]
+        for entry, letter in zip(layout["objects"], letters)
+        if layout["areas"][entry["area"]] in ("underbody", "respot")
+        and (entry["type"], letter) == ("robot", "w")
+    ]
 
 
 def test_mark_is_in_the_outline_that_has_the_name_of_its_area(running_api, browser):
@@ -134,6 +143,17 @@ def test_body_in_the_forecast_shows_its_predicted_exit(api, browser):
     [departure] = run_scenario(api, horizon="8h", **request)["result"]["departures"]
     error = parse_time(departure["time"]["mean"]) - parse_time(body["last_seen"])
     assert 0 < error <= 100 * MILLISECOND
+
+
+def test_exit_is_predicted_for_a_body_that_enters_in_the_forecast(start_cluster):
+    api = ApiClient(start_cluster(plant=LINE_PLANT, node_count=1))
+    start_time = parse_time(api.get_json("/v1/status")["start_time"])
+    query = {"at": start_time + 2 * HOUR, "consistency": "speculative"}
+    body = api.get_json("/v1/parts/P0-12000", **query)
+    assert body["exit_predicted"] and body["locations"][0]["object"] == "seal"
+    exit_time = start_time + HOUR + 400 * MILLISECOND
+    assert abs(exit_time - parse_time(body["last_seen"])) <= 100 * MILLISECOND
+    assert api.send_request("GET", "/v1/parts/P0-36000", **query).status == 404
 
 
 def test_search_finds_a_body_in_any_case(api, browser):

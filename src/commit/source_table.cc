@@ -179,10 +179,17 @@ std::vector<pb::SourceStatus> SourceTable::get_statuses(Time now) const {
   for (const auto& [name, source] : non_holders_) {
     const Time time =
         source.report.watermark.value_or(source.report.clock_time.value_or(0));
+    const auto lost =
+        std::ranges::find(statuses, name, &pb::SourceStatus::name);
+    if (lost != statuses.end()) {
+      // A lost source that sends its backlog keeps the state of its loss. Its
+      // watermark tells it from a silent one.
+      lost->set_watermark(std::max(lost->watermark(), time));
+      continue;
+    }
     statuses.push_back(
         create_source_status(name, time, false, get_state(time, false)));
   }
-  // A lost source that sends its backlog keeps the state of its loss.
   std::ranges::stable_sort(statuses, {}, &pb::SourceStatus::name);
   statuses.erase(
       std::ranges::unique(statuses, {}, &pb::SourceStatus::name).begin(),

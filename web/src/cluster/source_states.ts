@@ -14,8 +14,8 @@ interface Observation {
 }
 
 /**
- * Returns `status` with the state "expired" refined to "late" or "silent", once
- * successive statuses show whether the source's watermark still advances.
+ * Returns `status` with each source that lags without a hold marked "late" or
+ * "silent", once successive statuses show whether its watermark still advances.
  */
 export function useSourceStates(
   status?: ClusterStatus,
@@ -26,7 +26,7 @@ export function useSourceStates(
   const previous = observations.current;
   observations.current = new Map();
   const sources = status.sources.map((source) => {
-    if (source.state !== "expired") return source;
+    if (source.holding || source.state === "wrong_clock") return source;
     const { name, watermark } = source;
     let observation: Observation = previous.get(name) ?? {
       watermark,
