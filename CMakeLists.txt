@@ -16,7 +16,7 @@ add_subdirectory(web)
 
 # Lowest layer first. A layer may depend only on layers listed before it.
 foreach(layer
-    base kernel phold plant storage transport rpc history model cluster
+    base kernel phold plant storage transport rpc history model flow cluster
     consensus
     membership commit replication ingest twin scenario
     client formats plant_import connectors loadgen

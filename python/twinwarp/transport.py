@@ -3,7 +3,7 @@
 import json
 import random
 import time
-from typing import Any, Optional, Sequence
+from typing import Any, Mapping, Optional, Sequence
 
 import urllib3
 
@@ -12,6 +12,9 @@ from twinwarp.errors import ApiError, TwinwarpError, UnavailableError
 _EJECTION_SECONDS = 2.0
 _CONNECT_TIMEOUT_SECONDS = 1.0
 _MAX_RETRY_DELAY_SECONDS = 0.1
+_MAX_RETRY_AFTER_SECONDS = 5
+# A node that works answers within 3 s, even if it is overloaded.
+_OVERLOAD_ATTEMPT_TIMEOUT_SECONDS = 3.5
 
 
 def create_api_error(status: int, body: bytes) -> ApiError:
@@ -55,23 +58,26 @@ class Transport:
         preferred_url: Optional[str] = None,
         is_streamed: bool = False,
         retries_overload: bool = False,
+        headers: Optional[Mapping[str, str]] = None,
     ) -> Any:
         """Returns a urllib3 response with a status of 2xx or 422.
 
         Tries other nodes after a connection failure, a 5xx status or
         `attempt_timeout`, which then grows, until `timeout` has passed. With
-        `retries_overload`, it also does so after 429.
+        `retries_overload`, it also does so after 429. After a response with
+        Retry-After it waits that long, and tries the same node.
         """
         deadline = time.monotonic() + timeout
         delay = 0.005
         while True:
             url = self._choose_url(preferred_url)
+            retry_after = ""
             try:
                 response = self._pool.request(
                     method,
                     url + target,
                     body=body,
-                    headers=self._headers,
+                    headers={**self._headers, **(headers or {})},
                     retries=False,
                     redirect=False,
                     preload_content=not is_streamed,
@@ -85,13 +91,21 @@ class Transport:
                 is_overload = retries_overload and response.status == 429
                 if response.status < 500 and not is_overload:
                     raise error
+                retry_after = response.headers.get("Retry-After", "")
             except urllib3.exceptions.HTTPError as failure:
                 if "CERTIFICATE_VERIFY_FAILED" in str(failure):
                     raise TwinwarpError(f"{url}: {failure}; check ca_file") from failure
                 if isinstance(failure, urllib3.exceptions.ReadTimeoutError):
                     attempt_timeout *= 1.5
                 error = failure
-            self._ejected_until[url] = time.monotonic() + _EJECTION_SECONDS
+            if retry_after.isdecimal() and int(retry_after) > 0:
+                delay = min(int(retry_after), _MAX_RETRY_AFTER_SECONDS)
+                delay *= random.uniform(1, 1.25)
+                attempt_timeout = max(
+                    attempt_timeout, _OVERLOAD_ATTEMPT_TIMEOUT_SECONDS
+                )
+            else:
+                self._ejected_until[url] = time.monotonic() + _EJECTION_SECONDS
             if time.monotonic() > deadline:
                 raise UnavailableError(
                     f"{method} {target} is undecided after timeout={timeout}s: {error}"

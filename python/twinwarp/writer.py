@@ -8,6 +8,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from time import monotonic, time_ns
 from typing import Callable, NamedTuple, Optional
+from urllib.parse import quote
 
 from twinwarp.client import Client
 from twinwarp.errors import RefusedError, TwinwarpError, UnavailableError
@@ -26,6 +27,7 @@ _MAX_REQUEST_SIZE = 4000
 _MIN_DIRECT_REQUEST_SIZE = 250
 _PARALLEL_REQUEST_COUNT = 4
 _ATTEMPT_TIMEOUT_SECONDS = 0.5
+_MAX_ATTEMPT_TIMEOUT_SECONDS = 3.5
 _ROUTING_INTERVAL_SECONDS = 10.0
 _encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
 
@@ -87,6 +89,9 @@ class Writer:
         self._routing_time = monotonic()
         self._main_url: Optional[str] = None
         self._watermark = 0
+        self._decided_watermark = 0
+        # Of the last request, in seconds.
+        self._latency = 0.0
 
         # Guards the fields below.
         self._condition = threading.Condition()
@@ -220,7 +225,7 @@ class Writer:
         # After a stall the caller may still have a backlog, older than the clock.
         newest = max((entry.reading.time for entry in entries), default=now)
         watermark = self._advance_watermark(min(newest, now))
-        refusals = self._send_entries(executor, entries, watermark)
+        refusals = self._send_oldest_first(executor, entries, watermark)
         for refusal in refusals:
             self._on_refusal(refusal)
         with self._condition:
@@ -228,6 +233,42 @@ class Writer:
             self._condition.notify_all()
         self._refresh_routing()
         return True
+
+    def _send_oldest_first(
+        self,
+        executor: ThreadPoolExecutor,
+        entries: list[_Entry],
+        watermark: Optional[int],
+    ) -> list[Refusal]:
+        """Advances the watermark over each decided part of a backlog."""
+        part_size = _MAX_REQUEST_SIZE * _PARALLEL_REQUEST_COUNT
+        if len(entries) > _MAX_REQUEST_SIZE:
+            entries = sorted(entries, key=lambda entry: entry.reading.time)
+        refusals = []
+        for start in range(0, max(len(entries), 1), part_size):
+            end = start + part_size
+            limit = watermark
+            if watermark is not None and end < len(entries):
+                limit = min(watermark, entries[end].reading.time - 1)
+                limit = max(limit, self._decided_watermark)
+            refusals += self._send_entries(executor, entries[start:end], limit)
+        return refusals
+
+    def _create_flow_headers(
+        self, entries: list[_Entry], watermark: Optional[int]
+    ) -> dict[str, str]:
+        if self._max_disorder is None:
+            return {}
+        times = [entry.reading.time for entry in entries]
+        if watermark is not None:
+            # The commit point may wait for it, however new the readings are.
+            times.append(self._decided_watermark)
+        # A time outside 64 bits is refused with its reading, not with the request.
+        oldest_time = min(max(min(times), 0), self._watermark)
+        return {
+            "Twinwarp-Source": quote(self._source),
+            "Twinwarp-Oldest-Time": str(oldest_time),
+        }
 
     def _send_entries(
         self,
@@ -299,11 +340,18 @@ class Writer:
             "/v1/readings",
             b'%s,"readings":[%s]}' % (header[:-1].encode(), readings),
             timeout=timeout,
-            attempt_timeout=_ATTEMPT_TIMEOUT_SECONDS,
+            attempt_timeout=min(
+                max(_ATTEMPT_TIMEOUT_SECONDS, 3 * self._latency),
+                _MAX_ATTEMPT_TIMEOUT_SECONDS,
+            ),
             preferred_url=url,
             retries_overload=True,
+            headers=self._create_flow_headers(entries, watermark),
         )
-        if monotonic() > start_time + _ATTEMPT_TIMEOUT_SECONDS:
+        if watermark is not None:
+            self._decided_watermark = watermark
+        self._latency = monotonic() - start_time
+        if self._latency > _ATTEMPT_TIMEOUT_SECONDS:
             # The placement has probably changed.
             self._routing_time = -math.inf
         result = json.loads(response.data)

@@ -4,13 +4,16 @@
 #include <simdjson.h>
 
 #include <algorithm>
+#include <boost/url/pct_string_view.hpp>
 #include <nlohmann/json.hpp>
 #include <utility>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/numbers.h"
 #include "api/limits.h"
 #include "api/request_parsing.h"
 #include "client/reading_json.h"
+#include "flow/overload_error.h"
 #include "ingest/disorder_watermark.h"
 #include "plant/tracking/sensors.h"
 
@@ -66,6 +69,26 @@ absl::Status validate_source_name(std::string_view source) {
   return absl::InvalidArgumentError(fmt::format(
       "source={} must be 1 to {} bytes of UTF-8 without control characters",
       quote_text(source), kMaxSourceNameBytes));
+}
+
+absl::StatusOr<std::optional<FlowHeaders>> parse_flow_headers(
+    const HttpRequest& request) {
+  const auto encoded = request.find_header("twinwarp-source");
+  if (!encoded) return std::nullopt;
+  const auto source = boost::urls::make_pct_string_view(*encoded);
+  if (!source) {
+    return absl::InvalidArgumentError(fmt::format(
+        "Twinwarp-Source={} must be percent-encoded", quote_text(*encoded)));
+  }
+  FlowHeaders headers{source->decode()};
+  TWINWARP_RETURN_IF_ERROR(validate_source_name(headers.source));
+  if (const auto time = request.find_header("twinwarp-oldest-time");
+      time && !absl::SimpleAtoi(std::string(*time), &headers.oldest_time)) {
+    TWINWARP_ASSIGN_OR_RETURN(
+        headers.oldest_time,
+        add_field_name(parse_time(*time), "Twinwarp-Oldest-Time"));
+  }
+  return headers;
 }
 
 struct ReadingAdmission::Submission {
@@ -156,7 +179,8 @@ void ReadingAdmission::submit_request(IngestRequest request,
   submission->reservation =
       pending_readings_.reserve_amount(count > kSliceReadingCount ? count : 0);
   if (!submission->reservation) {
-    return done(absl::UnavailableError(fmt::format(
+    if (!request.source.empty()) service_.report_refusal(request.source);
+    return done(create_overload_error(fmt::format(
         "the large requests in progress on this node exceed {} readings",
         kMaxPendingReadingCount)));
   }
@@ -194,7 +218,9 @@ void ReadingAdmission::submit_slice(
   IngestBatch batch{.source = request.source,
                     .readings = {request.readings.begin() + offset,
                                  request.readings.begin() + end},
-                    .resend_options = request.resend_options};
+                    .resend_options = request.resend_options,
+                    .is_holding = request.is_holding || request.watermark ||
+                                  request.max_disorder};
   if (count <= kSliceReadingCount) {
     batch.watermark = request.watermark;
     batch.derived_watermark = submission->derived_watermark;

@@ -34,6 +34,8 @@ struct IngestRequest {
   // The timestamp of a heartbeat, which then replaces the newest reading's.
   std::optional<Time> heartbeat_time;
   ResendOptions resend_options;
+  // The source sends watermarks in other requests.
+  bool is_holding = false;
 
   std::vector<Reading> readings;
   // The index of each entry of `readings`.
@@ -64,6 +66,15 @@ void add_named_reading(const plant::PlantDefinition& plant,
                        std::uint32_t sequence);
 
 absl::Status validate_source_name(std::string_view source);
+
+// What a source that holds the commit point declares in a request's headers.
+struct FlowHeaders {
+  std::string source;
+  Time oldest_time = kMinTime;
+};
+// Empty without the header Twinwarp-Source.
+absl::StatusOr<std::optional<FlowHeaders>> parse_flow_headers(
+    const HttpRequest& request);
 
 class ReadingAdmission {
  public:

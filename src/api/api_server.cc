@@ -135,6 +135,16 @@ class ApiServer::Implementation : public RequestDispatcher {
     return *std::move(refusal);
   }
 
+  void record_overload_refusal(const HttpRequest& request) override {
+    const auto headers = parse_flow_headers(request).value_or(std::nullopt);
+    const std::string source =
+        headers ? headers->source
+                : std::string(request.find_query("source").value_or(""));
+    if (attachment && validate_source_name(source).ok()) {
+      attachment->context.service.report_refusal(source);
+    }
+  }
+
   void dispatch_request(HttpRequest& request,
                         std::function<void(HttpResponse)> deliver) override {
     const Route* const route = find_route(request);
@@ -255,6 +265,10 @@ absl::Status ApiServer::start() {
 
 std::uint16_t ApiServer::get_port() const {
   return implementation_->server.get_port();
+}
+
+std::size_t ApiServer::get_body_bytes() const {
+  return implementation_->server.get_body_bytes();
 }
 
 Router& ApiServer::get_router() { return implementation_->router; }

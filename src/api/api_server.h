@@ -46,6 +46,8 @@ class ApiServer {
   // Starts to listen.
   absl::Status start();
   std::uint16_t get_port() const;
+  // See HttpServer.
+  std::size_t get_body_bytes() const;
 
   // For routes that last as long as the process and need no TwinService.
   Router& get_router();

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "flow/overload_error.h"
+
 namespace twinwarp {
 namespace {
 
@@ -62,7 +64,13 @@ HttpResponse create_error_response(int status, std::string_view code,
 
 HttpResponse create_error_response(const absl::Status& error) {
   const auto [status, code] = get_http_error(error.code());
-  return create_error_response(status, code, std::string(error.message()));
+  HttpResponse response =
+      create_error_response(status, code, std::string(error.message()));
+  if (is_overload_error(error)) {
+    response.headers.emplace_back(
+        "Retry-After", std::to_string(kOverloadRetryDelay / kSecond));
+  }
+  return response;
 }
 
 struct Responder::State {

@@ -15,6 +15,7 @@
 #include "absl/strings/ascii.h"
 #include "api/limits.h"
 #include "api/request_parsing.h"
+#include "flow/overload_error.h"
 
 namespace twinwarp {
 namespace {
@@ -42,7 +43,7 @@ HttpResponse create_too_large_response(std::string_view part, std::size_t limit,
 
 HttpResponse create_overload_response(std::string_view part,
                                       std::size_t limit) {
-  return create_error_response(absl::UnavailableError(
+  return create_error_response(create_overload_error(
       fmt::format("{} bodies in progress exceed {} bytes", part, limit)));
 }
 
@@ -175,6 +176,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::string& body = parser_->get().body();
     if (body.size() > max_body_bytes_) return refuse_large_body();
     if (!reserve_body(group_->request_bytes, body)) {
+      group_->dispatcher->record_overload_refusal(request_);
       return send_response(
           create_overload_response("request", kMaxBufferedBodyBytes));
     }

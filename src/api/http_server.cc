@@ -122,6 +122,12 @@ std::uint16_t HttpServer::get_port() const {
   return listener_->acceptor.local_endpoint().port();
 }
 
+std::size_t HttpServer::get_body_bytes() const {
+  const ConnectionGroup& group = *listener_->group;
+  return group.request_bytes.get_used_amount() +
+         group.response_bytes.get_used_amount();
+}
+
 std::size_t HttpServer::get_connection_count() const {
   return listener_->group->sockets.size();
 }

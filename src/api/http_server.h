@@ -22,6 +22,9 @@ class RequestDispatcher {
   virtual std::variant<std::size_t, HttpResponse> validate_headers(
       HttpRequest& request) = 0;
 
+  // The server has no memory for the body of the validated `request`.
+  virtual void record_overload_refusal(const HttpRequest& /*request*/) {}
+
   // `deliver` must be called once.
   virtual void dispatch_request(HttpRequest& request,
                                 std::function<void(HttpResponse)> deliver) = 0;
@@ -44,6 +47,8 @@ class HttpServer {
 
   std::uint16_t get_port() const;
   std::size_t get_connection_count() const;
+  // Of the bodies of the requests and responses in progress.
+  std::size_t get_body_bytes() const;
 
  private:
   class Listener;

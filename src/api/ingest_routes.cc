@@ -25,6 +25,16 @@ absl::Status post_readings(ApiContext& context, HttpRequest& request,
     return absl::InvalidArgumentError(fmt::format(
         "Content-Encoding={} is not supported here", quote_text(*encoding)));
   }
+  TWINWARP_ASSIGN_OR_RETURN(const std::optional<FlowHeaders> flow,
+                            parse_flow_headers(request));
+  if (flow) {
+    if (absl::Status status =
+            context.service.check_flow(flow->source, flow->oldest_time);
+        !status.ok()) {
+      context.service.report_refusal(flow->source);
+      return status;
+    }
+  }
   const bool is_cpu_intensive = request.body.size() > kMaxInlineBodyBytes;
   context.workers.run_task_if_cpu_intensive(
       is_cpu_intensive,
@@ -32,7 +42,9 @@ absl::Status post_readings(ApiContext& context, HttpRequest& request,
         return parse_readings_request(body, plant);
       },
       responder.on_result<IngestRequest>(
-          [&context, responder](IngestRequest parsed) {
+          [&context, responder,
+           is_holding = flow.has_value()](IngestRequest parsed) {
+            parsed.is_holding = is_holding;
             context.admission.handle_request(std::move(parsed), responder);
           }));
   return absl::OkStatus();
@@ -116,6 +128,13 @@ void add_ingest_routes(ApiContext& context) {
                             .handler = bind_context(context, post_changes)});
   context.metric_sources.emplace_back([&context](MetricWriter& writer) {
     context.admission.write_metrics(writer);
+    const auto& usages = context.service.get_memory_account().get_usages();
+    for (std::size_t index = 0; index < usages.size(); ++index) {
+      writer.add_gauge(
+          "memory_used_bytes", "What counts against memory_budget.",
+          static_cast<double>(usages[index]),
+          {{"consumer", std::string(kMemoryConsumerNames[index])}});
+    }
   });
 }
 

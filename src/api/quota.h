@@ -23,6 +23,8 @@ class Quota {
             [used = used_, amount](const void*) { *used -= amount; }};
   }
 
+  std::size_t get_used_amount() const { return *used_; }
+
  private:
   const std::size_t limit_;
   const std::shared_ptr<std::size_t> used_ = std::make_shared<std::size_t>(0);

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "absl/strings/ascii.h"
 #include "api/cluster_monitor.h"
 #include "api/node_calls.h"
 #include "api/routes.h"
@@ -55,6 +56,13 @@ json describe_sources(const pb::ClusterStatus& status) {
   return sources;
 }
 
+json describe_flow(const pb::FlowLimit& limit) {
+  if (limit.reason() == pb::FlowLimit::NONE) return nullptr;
+  return {{"reason",
+           absl::AsciiStrToLower(pb::FlowLimit::Reason_Name(limit.reason()))},
+          {"node", limit.node()}};
+}
+
 json describe_cluster(const pb::ClusterStatus& status) {
   const pb::Configuration& configuration = status.configuration();
   json lps = json::array();
@@ -70,6 +78,7 @@ json describe_cluster(const pb::ClusterStatus& status) {
           {"commit_lag_seconds",
            get_lag_seconds(status.now(), status.commit_point())},
           {"holding_commit", status.holding_commit()},
+          {"flow_limit", describe_flow(status.flow_limit())},
           {"voters", status.voters()},
           {"awaited_nodes", status.awaited_nodes()},
           {"lost_nodes", status.lost_nodes()},

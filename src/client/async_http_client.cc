@@ -10,6 +10,7 @@
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
 #include <boost/url/parse.hpp>
+#include <charconv>
 #include <chrono>
 #include <limits>
 #include <optional>
@@ -168,6 +169,7 @@ class AsyncHttpClient::Connection
     if (!request.body.empty()) {
       request_.set(http::field::content_type, request.content_type);
     }
+    for (const auto& [name, value] : request.headers) request_.set(name, value);
     request_.body() = std::move(request.body);
     request_.prepare_payload();
     parser_.emplace();
@@ -222,9 +224,13 @@ class AsyncHttpClient::Connection
     }
     if (!parser_->is_done()) return read_response();
     if (!response.keep_alive()) stream_.close();
+    const std::string_view retry_after = response[http::field::retry_after];
+    std::uint16_t retry_seconds = 0;
+    std::from_chars(retry_after.begin(), retry_after.end(), retry_seconds);
     std::exchange(done_, nullptr)(
         ClientResponse{.status = static_cast<int>(response.result_int()),
-                       .body = std::move(response.body())});
+                       .body = std::move(response.body()),
+                       .retry_after = retry_seconds * kSecond});
   }
 
   void handle_error(const error_code& error) {

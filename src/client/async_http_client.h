@@ -5,6 +5,8 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "client/http_client.h"
 
@@ -16,6 +18,7 @@ struct ClientRequest {
   std::string target;
   std::string body;
   std::string content_type = "application/json";
+  std::vector<std::pair<std::string, std::string>> headers;
   // If set, receives a 2xx body piece by piece instead of ClientResponse::body.
   std::function<absl::Status(std::string_view piece)> consume_body;
 };

@@ -27,6 +27,11 @@ constexpr RetryPolicy kRequestRetryPolicy{.initial_delay = 5 * kMillisecond,
 constexpr Duration kMaxHedgeDelay = 2 * kSecond;
 // Allows for a link of 1 MB/s, so that hedging does not congest it further.
 constexpr Duration kHedgeDelayPerByte = kMicrosecond;
+// For this long after a Retry-After, a request is hedged only once a node that
+// works would have answered it.
+constexpr Duration kOverloadDuration = 5 * kSecond;
+constexpr Duration kOverloadHedgeDelay = 3 * kSecond;
+constexpr Duration kMaxRetryAfter = 5 * kSecond;
 constexpr std::size_t kMaxAttemptCount = 3;
 constexpr std::size_t kMaxIdleConnectionCount = 16;
 
@@ -44,9 +49,11 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
         request_(std::move(request)),
         done_(std::move(done)),
         timer_(client.io_context_),
-        hedge_delay_(
-            std::max(client.options_.hedge_delay,
-                     std::min(4 * client.smoothed_latency_, kMaxHedgeDelay))) {}
+        hedge_delay_(std::max(
+            client.options_.hedge_delay,
+            SteadyClock::now() < client.overload_end_time_
+                ? kOverloadHedgeDelay
+                : std::min(4 * client.smoothed_latency_, kMaxHedgeDelay))) {}
 
   void start_attempt(Endpoint endpoint) {
     // The oldest attempt is kept: on a slow cluster it finishes first.
@@ -72,11 +79,22 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     SteadyClock::time_point start_time;
   };
 
-  void schedule_attempt(Duration delay) {
+  // The cluster is overloaded, so another node would only add a hop.
+  void back_off(Endpoint endpoint, Duration retry_after) {
+    client_.overload_end_time_ =
+        SteadyClock::now() + nanoseconds(kOverloadDuration);
+    hedge_delay_ = std::max(hedge_delay_, kOverloadHedgeDelay);
+    retry_after = std::min(retry_after, kMaxRetryAfter);
+    schedule_attempt(std::uniform_int_distribution<Duration>(
+                         retry_after, retry_after * 5 / 4)(client_.random_),
+                     endpoint);
+  }
+
+  void schedule_attempt(Duration delay, std::optional<Endpoint> endpoint = {}) {
     timer_.expires_after(nanoseconds(delay));
     // A handler that is already queued survives cancellation of the timer.
     timer_token_ = std::make_shared<bool>();
-    timer_.async_wait([this, token = std::weak_ptr(timer_token_)](
+    timer_.async_wait([this, endpoint, token = std::weak_ptr(timer_token_)](
                           boost::system::error_code /*error*/) {
       if (token.expired()) return;
       ++client_.retry_count_;
@@ -86,7 +104,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
         hedge_delay_ +=
             std::min(hedge_delay_, kMaxHedgeDelay - hedge_delay_) / 8;
       }
-      start_attempt(client_.choose_endpoint());
+      start_attempt(endpoint ? *endpoint : client_.choose_endpoint());
     });
   }
 
@@ -105,6 +123,9 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     if (!is_decided) {
       client_.last_error_ =
           response.ok() ? convert_to_status(*response) : response.status();
+      if (response.ok() && response->retry_after > 0) {
+        return back_off(attempt.endpoint, response->retry_after);
+      }
       client_.eject_endpoint(attempt.endpoint, response.ok()
                                                    ? kErrorEjectionDuration
                                                    : kTimeoutEjectionDuration);

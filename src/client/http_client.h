@@ -25,6 +25,8 @@ struct ClientOptions {
 struct ClientResponse {
   int status = 0;
   std::string body;
+  // 0 without a Retry-After header in seconds.
+  Duration retry_after = 0;
 };
 
 // Returns OK for a 2xx response, and otherwise the server's error message with

@@ -11,6 +11,8 @@
 namespace twinwarp {
 namespace {
 
+constexpr Duration kTargetRoundLatency = kSecond;
+
 bool is_earlier(const OutgoingReading& left, const OutgoingReading& right) {
   return left.reading.time < right.reading.time;
 }
@@ -113,7 +115,7 @@ Time ReadingWriter::find_watermark_limit() const {
 }
 
 std::vector<OutgoingReading> ReadingWriter::take_oldest_readings() {
-  if (buffer_.size() > kMaxRequestSize) {
+  if (buffer_.size() > std::min(round_size_, kMaxRequestSize)) {
     const auto unsorted =
         buffer_.begin() + static_cast<std::ptrdiff_t>(sorted_count_);
     std::stable_sort(unsorted, buffer_.end(), is_earlier);
@@ -124,8 +126,8 @@ std::vector<OutgoingReading> ReadingWriter::take_oldest_readings() {
           unsorted, buffer_.end(), is_earlier);
     }
   }
-  const auto end = buffer_.begin() + static_cast<std::ptrdiff_t>(std::min(
-                                         buffer_.size(), kMaxRoundSize));
+  const auto end = buffer_.begin() + static_cast<std::ptrdiff_t>(
+                                         std::min(buffer_.size(), round_size_));
   std::vector<OutgoingReading> readings(
       std::make_move_iterator(buffer_.begin()), std::make_move_iterator(end));
   buffer_.erase(buffer_.begin(), end);
@@ -170,15 +172,28 @@ void ReadingWriter::partition_by_primary(
 
 void ReadingWriter::send_request(Request& request,
                                  std::optional<Time> watermark) {
+  ClientRequest message{
+      .method = "POST",
+      .target = "/v1/readings",
+      .body = encode_batch(source_, watermark, resends_late_states_,
+                           request.readings)};
+  if (watermark_) {
+    // The commit point may wait for the watermark, however new the readings
+    // are.
+    Time oldest_time =
+        watermark ? decided_watermark_.value_or(*watermark) : kMaxTime;
+    for (const OutgoingReading& entry : request.readings) {
+      oldest_time = std::min(oldest_time, entry.reading.time);
+    }
+    message.headers = {{"Twinwarp-Source", encode_url_component(source_)},
+                       {"Twinwarp-Oldest-Time", std::to_string(oldest_time)}};
+  }
   request.pending = client_.send_until_decided(
-      request.endpoint,
-      {.method = "POST",
-       .target = "/v1/readings",
-       .body = encode_batch(source_, watermark, resends_late_states_,
-                            request.readings)},
+      request.endpoint, std::move(message),
       [this, &request, start_time = std::chrono::steady_clock::now()](
           const absl::StatusOr<ClientResponse>& response) {
         const auto latency = std::chrono::steady_clock::now() - start_time;
+        round_latency_ = latency.count();
         status_.Update(
             response.ok() ? handle_response(request, *response, latency.count())
                           : response.status());
@@ -186,7 +201,18 @@ void ReadingWriter::send_request(Request& request,
       });
 }
 
+// An overloaded cluster is then not sent what it would only queue and refuse.
+void ReadingWriter::adapt_round_size() {
+  if (round_latency_ > kTargetRoundLatency) {
+    round_size_ = std::max(round_size_ / 2, kMinRoundSize);
+  } else if (round_latency_ < kTargetRoundLatency / 2 && sorted_count_ > 0) {
+    round_size_ = std::min(round_size_ * 2, kMaxRoundSize);
+  }
+}
+
 void ReadingWriter::finish_round() {
+  decided_watermark_ = sent_watermark_;
+  adapt_round_size();
   if (is_flush_due_ && status_.ok()) return start_round();
   for (const StatusCallback& done : std::exchange(idle_callbacks_, {})) {
     done(status_);

@@ -52,6 +52,7 @@ class ReadingWriter {
 
   static constexpr std::size_t kMaxRequestSize = 4000;
   static constexpr std::size_t kMaxRoundSize = 4 * kMaxRequestSize;
+  static constexpr std::size_t kMinRoundSize = 500;
   // A primary with fewer readings in a round gets them through another node,
   // which is cheaper than a request of their own plus one for the watermark.
   static constexpr std::size_t kMinDirectRequestSize = 250;
@@ -97,6 +98,7 @@ class ReadingWriter {
                                const ClientResponse& response,
                                Duration latency);
   void finish_round();
+  void adapt_round_size();
 
   ClusterClient& client_;
   std::string source_;
@@ -108,6 +110,11 @@ class ReadingWriter {
   bool resends_late_states_ = false;
   std::optional<Time> watermark_;
   std::optional<Time> sent_watermark_;
+  // The watermark of the last finished round.
+  std::optional<Time> decided_watermark_;
+  // Starts small, since all writers may begin with a backlog at once.
+  std::size_t round_size_ = kMaxRequestSize;
+  Duration round_latency_ = 0;
   bool is_flush_due_ = false;
   std::vector<Request> requests_;
   std::size_t undecided_request_count_ = 0;

@@ -1,1 +1,1 @@
-twinwarp_add_layer(cluster DEPENDS twinwarp_model twinwarp_rpc)
+twinwarp_add_layer(cluster DEPENDS twinwarp_flow twinwarp_model twinwarp_rpc)

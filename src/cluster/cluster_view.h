@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 
 #include "base/time.h"
 #include "cluster/control.pb.h"
@@ -33,6 +35,9 @@ struct ClusterView {
   NodeIndex parent = 0;
   pb::CommitPoint commit_point;
   std::uint64_t source_version = 0;
+  // Of the last wave.
+  std::optional<pb::FlowDirective> flow;
+  std::string limiting_source;
   // The monotonic time of the last directive of an activated epoch.
   Time round_time = kInfinitePast;
   // This node takes part in an activated epoch, and its peers respond.

@@ -121,6 +121,9 @@ std::string CommitDriver::describe_limit() const {
         format_duration((target - commit_time_) / kMillisecond * kMillisecond),
         report_->minimum_node());
   }
+  if (const auto& flow = flow_.get_directive()) {
+    return "overload: " + describe_flow_limit(flow->limit());
+  }
   const auto limit = sources_.get_limit();
   if (limit && limit->watermark < get_clock_limit()) {
     return fmt::format("source \"{}\", whose watermark is {} old",
@@ -139,7 +142,8 @@ Time CommitDriver::get_clock_limit() const {
 Time CommitDriver::get_target_time() const {
   if (context_.get_running_time() < reopen_end_time_) return commit_time_;
   const auto limit = sources_.get_limit();
-  return std::min(get_clock_limit(), limit ? limit->watermark : kMaxTime);
+  return std::min({get_clock_limit(), limit ? limit->watermark : kMaxTime,
+                   flow_.get_close_limit()});
 }
 
 void CommitDriver::start_wave() {
@@ -153,6 +157,9 @@ void CommitDriver::start_wave() {
   if (const auto limit = sources_.get_limit();
       limit && limit->watermark <= persisted_time_) {
     directive.mutable_wave()->set_limiting_source(limit->source);
+  }
+  if (const auto& flow = flow_.get_directive()) {
+    *directive.mutable_wave()->mutable_flow() = *flow;
   }
   announced_losses_ = sources_.get_unlogged_losses();
   directive.mutable_wave()->mutable_lost_sources()->Add(
@@ -169,6 +176,7 @@ void CommitDriver::finish_wave(const pb::Report& report) {
     reopen_end_time_ =
         now + kBlockedDuration + context_.get_settings().lateness();
   }
+  control_flow(report.flow());
   const std::optional<Time> gvt =
       GvtReport{report.minimum_time(), report.in_flight_count()}.get_gvt();
   in_flight_since_ =
@@ -194,6 +202,14 @@ void CommitDriver::finish_wave(const pb::Report& report) {
   if (close_time_ == persisted_time_) return finish_round();
   step_ = Step::kIdle;
   advance_round();
+}
+
+void CommitDriver::control_flow(const pb::FlowReport& report) {
+  FlowController::Progress progress{commit_time_, get_target_time()};
+  if (const auto limit = sources_.get_limit())
+    progress.lowest_watermark = limit->watermark;
+  flow_.record_report(report, progress, context_.get_running_time());
+  sources_.set_overloaded(flow_.get_directive().has_value());
 }
 
 void CommitDriver::finish_round() {

@@ -13,6 +13,7 @@
 #include "commit/cluster_clock.h"
 #include "commit/source_table.h"
 #include "consensus/proposer.h"
+#include "flow/flow_controller.h"
 
 namespace twinwarp {
 
@@ -41,6 +42,9 @@ class CommitDriver {
   // Returns a node that has kept the commit point from catching up, once.
   std::optional<NodeIndex> take_slow_node();
 
+  pb::FlowLimit get_flow_limit() const {
+    return flow_.get_directive().value_or(pb::FlowDirective()).limit();
+  }
   bool is_stalled() const;
   // Says in one line what limits the commit point.
   std::string describe_limit() const;
@@ -53,6 +57,7 @@ class CommitDriver {
   Time get_target_time() const;
   void start_wave();
   void finish_wave(const pb::Report& report);
+  void control_flow(const pb::FlowReport& report);
   void finish_round();
   void send_directive(Step step, pb::Directive directive);
   void record_delay(NodeIndex node);
@@ -78,6 +83,7 @@ class CommitDriver {
   Time persisted_time_;
   Time close_time_;
   std::optional<pb::Report> report_;
+  FlowController flow_;
   // The lost sources of the last wave.
   std::set<std::string> announced_losses_;
   std::vector<std::function<void()>> next_broadcast_waiters_;

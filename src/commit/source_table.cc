@@ -232,7 +232,8 @@ bool SourceTable::evaluate_hold(Holder& holder, Time now,
       std::clamp(holder.wait_end_time, start_time, running_time) - start_time;
   holder.own_time += running_time - start_time - wait_duration;
   const Duration lag = now - std::min(holder.watermark, now);
-  holder.excused_lag = std::min(holder.excused_lag + wait_duration, lag);
+  holder.excused_lag =
+      is_overloaded_ ? lag : std::min(holder.excused_lag + wait_duration, lag);
 
   const bool has_advanced = std::exchange(holder.has_advanced, false);
   if ((!has_advanced && lag > kCurrentSourceLag) ||

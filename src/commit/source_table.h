@@ -48,6 +48,9 @@ class SourceTable {
                      Time commit_time, Time running_time);
   // Starts max_hold afresh after a stall that was not the sources' fault.
   void extend_holds(Time running_time);
+  // While the cluster is overloaded, only silence counts against a hold: a
+  // source may be behind because another one on its machine waits.
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
   // Returns false if `source` already holds.
   bool add_holder(const std::string& source, Time commit_time,
@@ -138,6 +141,7 @@ class SourceTable {
   bool erase_lost_source(const std::string& source);
 
   const pb::Settings& settings_;
+  bool is_overloaded_ = false;
   Holders holders_;
   // The watermark and name of each entry of holders_.
   std::set<std::pair<Time, std::string_view>> watermarks_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "flow/flow_controller.h"
+
 namespace twinwarp {
 namespace {
 
@@ -22,7 +24,8 @@ void merge_report(pb::Report& merged, pb::Report report) {
   merged.set_rolled_back_count(merged.rolled_back_count() +
                                report.rolled_back_count());
   if (report.is_ingest_blocked()) merged.set_is_ingest_blocked(true);
-  if (report.is_ingest_throttled()) merged.set_is_ingest_throttled(true);
+  if (report.has_flow())
+    merge_flow_report(report.flow(), *merged.mutable_flow());
   merged.set_failed_object_count(merged.failed_object_count() +
                                  report.failed_object_count());
   for (const pb::FailedObject& failure : report.failed_objects()) {

@@ -38,6 +38,8 @@ struct IngestBatch {
   // Counts only without `watermark`.
   DerivedWatermark derived_watermark;
   ResendOptions resend_options;
+  // The source sends watermarks, although this batch may have none.
+  bool is_holding = false;
 };
 
 enum class Admission : std::uint8_t {

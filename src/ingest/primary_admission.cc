@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "flow/flow_controller.h"
 #include "history/codec.h"
 #include "membership/placement.h"
 #include "replication/disk_health.h"
@@ -12,9 +13,8 @@
 namespace twinwarp {
 namespace {
 
-// A Reading and its share of a B-tree node.
+// A Reading and its share of the unused capacity of a ReadingSet.
 constexpr std::size_t kBytesPerReading = 64;
-constexpr Duration kUrgentWindow = 5 * kSecond;
 
 }  // namespace
 
@@ -22,7 +22,7 @@ PrimaryAdmission::PrimaryAdmission(
     const NodeContext& context, const ClusterView& view,
     const ClusterClock& clock, const ReplicaStore& replicas,
     SegmentLoader& loader, LogWriter& writer, GateSources& gate_sources,
-    std::function<void(const Reading&)> on_admitted)
+    MemoryAccount& memory, std::function<void(const Reading&)> on_admitted)
     : context_(context),
       view_(view),
       clock_(clock),
@@ -31,7 +31,9 @@ PrimaryAdmission::PrimaryAdmission(
       writer_(writer),
       gate_sources_(gate_sources),
       on_admitted_(std::move(on_admitted)),
-      resend_planner_(*context.model.model) {
+      resend_planner_(*context.model.model),
+      memory_(memory),
+      queue_(memory, kClientRetryDuration) {
   // This epoch admits readings before the uncommitted resends of the last one.
   for (const LpIndex lp :
        list_primary_lps(view.configuration, context.get_index())) {
@@ -49,15 +51,59 @@ PrimaryAdmission::PrimaryAdmission(
 
 void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                                       Callback<pb::AdmitReply> reply) {
-  std::vector<Reading> readings = unpack_readings(message.readings());
-  if (absl::Status status = check_request(message.source(), readings);
-      !status.ok()) {
-    return reply(std::move(status));
+  Request request{.reply = std::move(reply),
+                  .start_time = context_.get_running_time(),
+                  .readings = unpack_readings(message.readings()),
+                  .resend_options = {message.resends_late_states(),
+                                     message.resends_quality_changes()}};
+  AdmissionQueue::Request queued{
+      .reading_count = request.readings.size(),
+      .holder = message.is_holding() ? message.source() : ""};
+  const Time latest_time =
+      clock_.get_time() + context_.get_settings().max_ahead();
+  for (const Reading& reading : request.readings) {
+    if (reading.time <= closed_time_ || reading.time > latest_time) continue;
+    queued.oldest_time = std::min(queued.oldest_time, reading.time);
+    queued.newest_time = std::max(queued.newest_time, reading.time);
+  }
+  queued.decide =
+      [this, source = message.source(),
+       request = std::move(request)](pb::FlowLimit::Reason reason) mutable {
+        if (reason == pb::FlowLimit::NONE)
+          return decide_request(source, std::move(request));
+        pb::FlowLimit limit;
+        limit.set_reason(reason);
+        limit.set_node(context_.get_index());
+        request.reply(has_ended_
+                          ? absl::FailedPreconditionError("the epoch has ended")
+                          : absl::ResourceExhaustedError(describe_flow_limit(
+                                view_.flow ? view_.flow->limit() : limit)));
+      };
+  update_memory_usage();
+  queue_.add_request(std::move(queued), context_.get_running_time());
+  schedule_admission();
+}
+
+void PrimaryAdmission::schedule_admission() {
+  if (queue_.is_empty() || std::exchange(is_admission_scheduled_, true)) return;
+  context_.tasks.post_task(
+      WorkClass::kReadings, lifetime_.guard_callback([this] {
+        is_admission_scheduled_ = false;
+        if (queue_.admit_next_request(context_.get_running_time()))
+          schedule_admission();
+      }));
+}
+
+void PrimaryAdmission::decide_request(const std::string& source,
+                                      Request pending) {
+  if (absl::Status status = check_request(pending.readings); !status.ok()) {
+    queue_.release_readings(pending.readings.size());
+    return pending.reply(std::move(status));
   }
   const RequestId id = ++last_request_id_;
-  Request& request = requests_[id];
-  request = {std::move(reply), context_.get_running_time(),
-             std::vector(readings.size(), Admission::kExpired)};
+  Request& request = requests_[id] = std::move(pending);
+  const std::vector<Reading>& readings = request.readings;
+  request.admissions.assign(readings.size(), Admission::kExpired);
 
   const Time floor = view_.get_retention_floor(context_.get_settings());
   ReadingSet admitted;
@@ -87,26 +133,30 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
   store_readings(admitted);
   for (const Reading& reading : admitted) {
     if (context_.model.model->is_silence_significant(reading.sensor)) {
-      gate_sources_.record_reading(message.source(), reading);
+      gate_sources_.record_reading(source, reading);
     }
   }
 
   request.awaited_count = lookups.size();
-  request.resend_options = {message.resends_late_states(),
-                            message.resends_quality_changes()};
-  request.readings = std::move(readings);
   if (is_decided(request)) store_resends(request);
   for (auto& [segment, entries] : lookups) {
     search_segment(id, segment, std::move(entries));
   }
+  writer_.await_durable(lifetime_.guard_callback(
+      [this, count = request.admissions.size()](const absl::Status&) {
+        queue_.release_readings(count);
+        schedule_admission();
+      }));
   // A duplicate or a conflict also waits: its original may not be durable yet.
   await_durable(id);
 }
 
 void PrimaryAdmission::handle_wave(const pb::Directive::Wave& wave) {
+  queue_.close_time(wave.close_time(), view_.flow, view_.limiting_source,
+                    context_.get_running_time());
   log_outages(wave);
   close_time(wave.close_time());
-  limiting_source_ = wave.limiting_source();
+  schedule_admission();
 }
 
 void PrimaryAdmission::log_outages(const pb::Directive::Wave& wave) {
@@ -177,7 +227,20 @@ void PrimaryAdmission::record_commit(Time time) {
   }
 }
 
-void PrimaryAdmission::abort_requests(Time start_time) {
+void PrimaryAdmission::abort_requests() {
+  has_ended_ = true;
+  queue_.refuse_requests(kMaxTime, context_.get_running_time());
+  fail_requests(kMaxTime);
+}
+
+void PrimaryAdmission::tick() {
+  const Time now = context_.get_running_time();
+  update_memory_usage();
+  queue_.refuse_requests(now - kMaxQueueDuration, now);
+  fail_requests(now - kRequestTimeout);
+}
+
+void PrimaryAdmission::fail_requests(Time start_time) {
   while (!requests_.empty() &&
          requests_.begin()->second.start_time < start_time) {
     finish_step(requests_.begin()->first,
@@ -187,13 +250,18 @@ void PrimaryAdmission::abort_requests(Time start_time) {
   }
 }
 
-bool PrimaryAdmission::is_over_budget() const {
-  // The engine has an eighth, and what-ifs have half.
-  return get_memory_bytes() > context_.memory_budget_bytes / 8 * 3;
+pb::FlowReport PrimaryAdmission::create_flow_report(bool is_disk_full) const {
+  pb::FlowReport report = queue_.create_report(context_.get_running_time());
+  if (is_disk_full)
+    report.mutable_limit()->set_reason(pb::FlowLimit::DISK_SPACE);
+  if (report.has_limit())
+    report.mutable_limit()->set_node(context_.get_index());
+  return report;
 }
 
-std::size_t PrimaryAdmission::get_memory_bytes() const {
-  return replicas_.get_reading_count() * kBytesPerReading;
+void PrimaryAdmission::update_memory_usage() {
+  memory_.set_usage(MemoryConsumer::kTails,
+                    replicas_.get_reading_count() * kBytesPerReading);
 }
 
 bool PrimaryAdmission::is_too_far_ahead(const Reading& reading) const {
@@ -201,18 +269,16 @@ bool PrimaryAdmission::is_too_far_ahead(const Reading& reading) const {
 }
 
 absl::Status PrimaryAdmission::check_request(
-    const std::string& source, const std::vector<Reading>& readings) const {
+    const std::vector<Reading>& readings) const {
   const auto refuse = [this](std::string_view reason) {
     return absl::FailedPreconditionError(
         fmt::format("node {} {}", context_.get_index(), reason));
   };
-  Time earliest_time = kMaxTime;
   for (const Reading& reading : readings) {
     const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
     if (get_primary(view_.configuration, lp) != context_.get_index()) {
       return refuse(fmt::format("is not the primary of LP {}", lp));
     }
-    earliest_time = std::min(earliest_time, reading.time);
     if (!clock_.is_synchronized() && is_too_far_ahead(reading)) {
       return refuse("does not know the cluster's time yet");
     }
@@ -222,14 +288,6 @@ absl::Status PrimaryAdmission::check_request(
   }
   if (is_disk_full(context_.storage.get_space())) {
     return refuse("has a full disk");
-  }
-  // Memory is freed only as the commit point advances, so the readings for
-  // which it waits are admitted at any cost.
-  if (!source.empty() && source == limiting_source_) return absl::OkStatus();
-  const bool is_urgent = earliest_time <= closed_time_ + kUrgentWindow;
-  if (is_urgent ? get_memory_bytes() > context_.memory_budget_bytes
-                : is_over_budget()) {
-    return refuse("has reached its memory_budget with unsealed readings");
   }
   return absl::OkStatus();
 }

@@ -9,6 +9,7 @@
 #include "base/lifetime.h"
 #include "cluster/control.pb.h"
 #include "commit/cluster_clock.h"
+#include "flow/admission_queue.h"
 #include "ingest/batch.h"
 #include "ingest/gate_sources.h"
 #include "ingest/ingest.pb.h"
@@ -26,7 +27,7 @@ class PrimaryAdmission {
   PrimaryAdmission(const NodeContext& context, const ClusterView& view,
                    const ClusterClock& clock, const ReplicaStore& replicas,
                    SegmentLoader& loader, LogWriter& writer,
-                   GateSources& gate_sources,
+                   GateSources& gate_sources, MemoryAccount& memory,
                    std::function<void(const Reading&)> on_admitted);
 
   void admit_readings(const pb::AdmitRequest& message,
@@ -40,11 +41,12 @@ class PrimaryAdmission {
   // `time` is committed in this epoch.
   void record_commit(Time time);
 
-  // Fails the requests that started before the running time `start_time`.
-  void abort_requests(Time start_time);
+  // Fails all requests, at the end of the epoch.
+  void abort_requests();
 
-  // Whether only readings close to the commit point are still admitted.
-  bool is_over_budget() const;
+  void tick();
+
+  pb::FlowReport create_flow_report(bool is_disk_full) const;
 
  private:
   using RequestId = std::uint64_t;
@@ -76,10 +78,13 @@ class PrimaryAdmission {
   void await_durable(RequestId id);
   // Replies and erases the request, unless it has to wait.
   void finish_if_decided(RequestId id);
-  std::size_t get_memory_bytes() const;
+  // Fails the requests that started before the running time `start_time`.
+  void fail_requests(Time start_time);
+  void update_memory_usage();
+  void schedule_admission();
+  void decide_request(const std::string& source, Request pending);
   bool is_too_far_ahead(const Reading& reading) const;
-  absl::Status check_request(const std::string& source,
-                             const std::vector<Reading>& readings) const;
+  absl::Status check_request(const std::vector<Reading>& readings) const;
   Admission decide_reading(const Reading& reading, const ReadingSet& stored,
                            ReadingSet& admitted, Request& request) const;
   void search_segment(RequestId id, SegmentId segment,
@@ -97,7 +102,10 @@ class PrimaryAdmission {
   GateSources& gate_sources_;
   const std::function<void(const Reading&)> on_admitted_;
   ResendPlanner resend_planner_;
-  std::string limiting_source_;
+  MemoryAccount& memory_;
+  AdmissionQueue queue_;
+  bool is_admission_scheduled_ = false;
+  bool has_ended_ = false;
   Time closed_time_ = kMinTime;
   Time commit_time_ = kMinTime;
   RequestId last_request_id_ = 0;

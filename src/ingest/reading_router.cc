@@ -6,6 +6,8 @@
 #include <numeric>
 #include <utility>
 
+#include "flow/flow_controller.h"
+#include "flow/overload_error.h"
 #include "history/codec.h"
 #include "membership/placement.h"
 
@@ -41,6 +43,20 @@ void ReadingRouter::submit_readings(IngestBatch batch,
         context_.get_running_time() + kWaitReportInterval, submission);
   }
   start_submission(submission);
+}
+
+absl::Status ReadingRouter::check_flow(const std::string& source,
+                                       Time oldest_time) const {
+  if (!view_.flow || !view_.is_connected ||
+      oldest_time <= view_.flow->queue_horizon() ||
+      source == view_.limiting_source) {
+    return absl::OkStatus();
+  }
+  return create_overload_error(describe_flow_limit(view_.flow->limit()));
+}
+
+void ReadingRouter::report_refusal(const std::string& source) {
+  relay_.publish_report(source, {.wait_duration = kClientRetryDuration});
 }
 
 void ReadingRouter::start_submission(
@@ -112,6 +128,8 @@ void ReadingRouter::route_part(Part part) {
 void ReadingRouter::send_part(Part part) {
   pb::AdmitRequest request;
   request.set_source(part.submission->batch.source);
+  request.set_is_holding(part.submission->batch.is_holding ||
+                         has_watermark(part.submission->batch));
   const ResendOptions& options = part.submission->batch.resend_options;
   request.set_resends_late_states(options.resends_late_states);
   request.set_resends_quality_changes(options.resends_quality_changes);
@@ -132,6 +150,11 @@ void ReadingRouter::send_part(Part part) {
 void ReadingRouter::handle_reply(Part part,
                                  const absl::StatusOr<pb::AdmitReply>& reply) {
   Submission& submission = *part.submission;
+  if (absl::IsResourceExhausted(reply.status())) {
+    return fail_submission(
+        submission,
+        create_overload_error(std::string(reply.status().message())));
+  }
   if (!reply.ok()) {
     part.may_be_stored |= !absl::IsFailedPrecondition(reply.status());
     return schedule_retry(part.submission,

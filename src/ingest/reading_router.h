@@ -26,6 +26,10 @@ class ReadingRouter {
 
   void submit_readings(IngestBatch batch, Callback<IngestResult> done);
 
+  // See TwinService.
+  absl::Status check_flow(const std::string& source, Time oldest_time) const;
+  void report_refusal(const std::string& source);
+
   // Resends what waits for a primary that the new epoch no longer has.
   void start_epoch();
   void tick();

@@ -103,6 +103,13 @@ void NodeIncarnation::schedule_tick() {
   tick_timer_.expires_after(std::chrono::nanoseconds(TwinNode::kTickInterval));
   tick_timer_.async_wait(lifetime_.guard_callback([this](auto) {
     schedule_tick();
+    if (TwinService* service = twin_->get_service()) {
+      MemoryAccount& memory = service->get_memory_account();
+      memory.set_usage(MemoryConsumer::kSendQueues,
+                       network_->get_total_queued_bytes());
+      memory.set_usage(MemoryConsumer::kHttpBodies,
+                       api_server_.get_body_bytes());
+    }
     twin_->tick();
     if (scenarios_) scenarios_->tick();
   }));

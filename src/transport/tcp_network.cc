@@ -104,6 +104,10 @@ class AsioNetwork : public TcpNetwork {
     return link ? link->get_queued_bytes() : 0;
   }
 
+  std::size_t get_total_queued_bytes() const override {
+    return context_.queued_byte_total;
+  }
+
   std::size_t get_connection_count() const override {
     return std::count_if(links_.begin(), links_.end(), [](const auto& link) {
       return link->has_connection();

@@ -53,6 +53,7 @@ class TcpNetwork : public Network {
   virtual void set_handler(NetworkHandler& handler) = 0;
 
   virtual std::size_t get_connection_count() const = 0;
+  virtual std::size_t get_total_queued_bytes() const = 0;
 };
 
 }  // namespace twinwarp

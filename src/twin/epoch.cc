@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "flow/flow_controller.h"
 #include "replication/disk_health.h"
 
 namespace twinwarp {
@@ -13,7 +14,7 @@ Epoch::Active::Active(Epoch& epoch)
              epoch.monitor_),
       admission(epoch.context_, epoch.state_.view, epoch.state_.clock,
                 epoch.state_.replicas, epoch.state_.loader, writer,
-                epoch.state_.gate_sources,
+                epoch.state_.gate_sources, epoch.state_.memory,
                 [&epoch](const Reading& reading) {
                   ++epoch.statistics_.admitted_reading_count;
                   epoch.timeline_->add_reading(reading);
@@ -61,6 +62,10 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   active_->admission.record_commit(directive.commit_time());
 
   if (directive.has_wave()) {
+    view.flow = directive.wave().has_flow()
+                    ? std::optional(directive.wave().flow())
+                    : std::nullopt;
+    view.limiting_source = directive.wave().limiting_source();
     active_->admission.handle_wave(directive.wave());
     timeline_->close_time(directive.wave().close_time());
     unanswered_wave_ = directive.wave().number();
@@ -110,8 +115,7 @@ void Epoch::tick() {
                 state_.replicas.get_write_delay() >
                     context_.get_failure_timeout());
   if (!active_) return;
-  active_->admission.abort_requests(context_.get_running_time() -
-                                    kRequestTimeout);
+  active_->admission.tick();
   active_->maintainer.tick(is_history_complete_);
   update_statistics();
 }
@@ -126,7 +130,7 @@ bool Epoch::run_slice() {
 }
 
 void Epoch::abort_requests() {
-  if (active_) active_->admission.abort_requests(kMaxTime);
+  if (active_) active_->admission.abort_requests();
 }
 
 void Epoch::watch_partners() {
@@ -213,7 +217,8 @@ void Epoch::report_wave(std::uint64_t wave) {
       state_.view.commit_point.time(), report);
   report.set_is_ingest_blocked(!recoveries_.empty() &&
                                is_disk_full(context_.storage.get_space()));
-  report.set_is_ingest_throttled(active_->admission.is_over_budget());
+  *report.mutable_flow() =
+      active_->admission.create_flow_report(report.is_ingest_blocked());
   add_warnings(report);
   tree_.add_own_report(std::move(report));
 }
@@ -225,10 +230,8 @@ void Epoch::add_warnings(pb::Report& report) const {
         "the disk of node {} is {}: {} MiB are free", context_.get_index(),
         is_disk_full(space) ? "full" : "nearly full", space.free_bytes >> 20));
   }
-  if (report.is_ingest_throttled()) {
-    report.add_problems(fmt::format(
-        "node {} holds more unsealed readings than memory_budget provides for",
-        context_.get_index()));
+  if (report.flow().limit().reason() == pb::FlowLimit::MEMORY) {
+    report.add_problems(describe_flow_limit(report.flow().limit()));
   }
   for (const std::string& warning : active_->maintainer.get_warnings()) {
     report.add_problems(warning);
@@ -247,6 +250,7 @@ void Epoch::update_statistics() {
   statistics_.remote_anti_message_count =
       initial.remote_anti_message_count + engine.remote_anti_message_count;
   statistics_.engine_memory_bytes = engine.memory_bytes;
+  state_.memory.set_usage(MemoryConsumer::kEngine, engine.memory_bytes);
   statistics_.missing_segment_count = active_->maintainer.get_missing_count();
   statistics_.unverified_segment_count =
       active_->maintainer.get_unverified_count();

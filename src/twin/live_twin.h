@@ -41,6 +41,14 @@ class LiveTwin : public TwinService {
     return context_.tasks.get_max_input_age();
   }
   void submit_readings(IngestBatch batch, Callback<IngestResult> done) override;
+  absl::Status check_flow(const std::string& source,
+                          Time oldest_time) const override {
+    return router_.check_flow(source, oldest_time);
+  }
+  void report_refusal(const std::string& source) override {
+    router_.report_refusal(source);
+  }
+  MemoryAccount& get_memory_account() override { return state_.memory; }
   void close_source(std::string source, StatusCallback done) override;
   void get_commit_point(Callback<Time> done) override;
   void get_status(Callback<pb::ClusterStatus> done) override;

@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_view.h"
 #include "commit/cluster_clock.h"
+#include "flow/memory_account.h"
 #include "history/scrubber.h"
 #include "history/segment_store.h"
 #include "ingest/gate_sources.h"
@@ -14,6 +15,7 @@ namespace twinwarp {
 struct NodeState {
   explicit NodeState(const NodeContext& context)
       : clock(context.clock),
+        memory(context.memory_budget_bytes),
         segments(context.storage),
         scrubber(context.storage, segments, context.tasks,
                  {.min_pass_interval =
@@ -23,6 +25,7 @@ struct NodeState {
 
   ClusterView view;
   ClusterClock clock;
+  MemoryAccount memory;
   SegmentStore segments;
   Scrubber scrubber;
   ReplicaStore replicas;

@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "cluster/cluster.pb.h"
+#include "flow/memory_account.h"
 #include "history/segment.h"
 #include "ingest/batch.h"
 #include "ingest/series.pb.h"
@@ -85,6 +86,7 @@ class TwinService {
   // The newest activated configuration known here; its epoch is 0 if none is.
   virtual const pb::Configuration& get_configuration() const = 0;
   virtual NodeStatistics get_statistics() const = 0;
+  virtual MemoryAccount& get_memory_account() = 0;
 
   // Wall-clock as the cluster agrees on it. Fails with kUnavailable until this
   // node has learned it. A node's own clock may be wrong.
@@ -96,6 +98,13 @@ class TwinService {
   // Succeeds once every reading is durable or refused.
   virtual void submit_readings(IngestBatch batch,
                                Callback<IngestResult> done) = 0;
+  // Returns an overload error if a request of the holder `source`, with no
+  // reading before `oldest_time`, would only wait and be refused.
+  virtual absl::Status check_flow(const std::string& source,
+                                  Time oldest_time) const = 0;
+  // Keeps the hold of `source` while it repeats a request that this node could
+  // not take.
+  virtual void report_refusal(const std::string& source) = 0;
   virtual void close_source(std::string source, StatusCallback done) = 0;
 
   // Linearizable.

@@ -1,0 +1,1 @@
+twinwarp_add_layer(flow DEPENDS twinwarp_base)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <numeric>
+#include <string_view>
+
+namespace twinwarp {
+
+enum class MemoryConsumer : std::uint8_t {
+  kTails,
+  kAdmissionQueue,
+  kEngine,
+  kSendQueues,
+  kHttpBodies,
+  kWhatIfs,
+};
+inline constexpr auto kMemoryConsumerNames =
+    std::to_array<std::string_view>({"tails", "admission_queue", "engine",
+                                     "send_queues", "http_bodies", "what_ifs"});
+
+// A node's memory_budget. Each consumer reports what it uses, and may use what
+// the others leave. Not thread-safe.
+class MemoryAccount {
+ public:
+  explicit MemoryAccount(std::size_t budget_bytes)
+      : budget_bytes_(budget_bytes) {}
+
+  void set_usage(MemoryConsumer consumer, std::size_t bytes) {
+    usages_[static_cast<std::size_t>(consumer)] = bytes;
+  }
+  // Indexed like kMemoryConsumerNames.
+  const auto& get_usages() const { return usages_; }
+  std::size_t get_budget_bytes() const { return budget_bytes_; }
+
+  // Whether work that can wait may take `bytes` more. The last quarter of the
+  // budget is for the work that advances the commit point and so frees memory.
+  bool has_room(std::size_t bytes = 0) const {
+    return get_used_bytes() + bytes <= budget_bytes_ / 4 * 3;
+  }
+  bool is_exhausted() const { return get_used_bytes() > budget_bytes_; }
+
+ private:
+  std::size_t get_used_bytes() const {
+    return std::reduce(usages_.begin(), usages_.end());
+  }
+
+  const std::size_t budget_bytes_;
+  std::array<std::size_t, kMemoryConsumerNames.size()> usages_{};
+};
+
+}  // namespace twinwarp
