@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "commit/epoch_ends.h"
 #include "commit/version_switch.h"
 #include "membership/placement.h"
 
@@ -246,6 +247,8 @@ void Coordinator::start_recovery() {
   }
   place_lps(previous, get_drained_nodes(), context_.model.lp_count,
             context_.get_replica_count(), configuration_);
+  set_epoch_ends(previous, proposer_.get_commit_time(), state_.complete_epoch,
+                 configuration_);
   enter_phase(Phase::kRecovering);
 
   pb::Directive directive;
@@ -348,6 +351,7 @@ void Coordinator::supervise_commit() {
   // Until history is complete, a lost node may have the last copy of a segment.
   if (const auto& report = driver_->get_report();
       report && report->missing_segment_count() == 0) {
+    state_.complete_epoch = configuration_.epoch();
     request_set_aside();
   }
 }

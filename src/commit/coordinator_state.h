@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,8 @@ struct CoordinatorState {
   BlockingCause blocking_cause;
   // The recoveries that timed out since the last activation.
   int recovery_timeout_count = 0;
+  // The last epoch in which every replica was seen to have all its history.
+  std::uint64_t complete_epoch = 0;
   // Until this running time, writers that had to wait can still write.
   Time reopen_end_time = kInfinitePast;
 };

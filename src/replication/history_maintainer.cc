@@ -39,7 +39,8 @@ HistoryMaintainer::HistoryMaintainer(const NodeContext& context,
     const Replica* replica = replicas.find_replica(lp);
     if (replica != nullptr &&
         replica->synced_epoch < view.configuration.epoch()) {
-      replicas.drop_replica(lp);
+      retire_replica(
+          lp, replicas.find_epoch_end(lp, view.configuration.epoch_ends()));
     }
   }
   scrubber.tick(view.commit_point.time());
@@ -61,6 +62,20 @@ void HistoryMaintainer::tick(bool is_history_complete) {
   update_warnings();
   if (!is_history_complete) return;
   release_segments();
+}
+
+// The complete segments may be the last copies, and are durable before the
+// drop. The rest was durable on all replicas of the next epoch before its
+// activation.
+void HistoryMaintainer::retire_replica(LpIndex lp, const pb::CommitPoint& end) {
+  if (!replicas_.has_complete_segment(lp, end)) {
+    return replicas_.drop_replica(lp);
+  }
+  context_.tasks.post_task(WorkClass::kReadings,
+                           lifetime_.guard_callback([this, lp, end] {
+                             replicas_.advance_sealing(lp, end);
+                             retire_replica(lp, end);
+                           }));
 }
 
 void HistoryMaintainer::seal_next_lp(int unsynced_count) {

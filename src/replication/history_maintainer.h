@@ -19,7 +19,8 @@ namespace twinwarp {
 // ones, and deletes those that are expired or belong elsewhere.
 class HistoryMaintainer {
  public:
-  // view.configuration is the epoch's. Drops the replicas of earlier epochs.
+  // view.configuration is the epoch's. Seals and drops the replicas of earlier
+  // epochs.
   HistoryMaintainer(const NodeContext& context, const ClusterView& view,
                     ReplicaStore& replicas, SegmentStore& segments,
                     SegmentLoader& loader, Scrubber& scrubber);
@@ -35,6 +36,7 @@ class HistoryMaintainer {
   const std::vector<std::string>& get_warnings() const { return warnings_; }
 
  private:
+  void retire_replica(LpIndex lp, const pb::CommitPoint& end);
   void seal_next_lp(int unsynced_count);
   void post_sealing_step(const pb::CommitPoint& commit, int unsynced_count);
   SegmentIndexSet find_missing(LpIndex lp, SegmentIndex begin) const;

@@ -33,16 +33,9 @@ void LpRecovery::fence_participants() {
   }
   for (const NodeIndex node : nodes) {
     if (!is_participant(plan_.next(), node)) continue;
-    // After the activation, a former replica drops its tail even if a restart
-    // has lost the segments sealed from it. A next replica syncs them with its
-    // installation, and a relieved node counts as a fault: its disk may hang.
-    pb::FenceRequest request;
-    request.set_awaits_segments(!is_replica(plan_.next(), lp_, node) &&
-                                find_member(plan_.next(), node)->state() !=
-                                    pb::Member::RELIEVED);
     ++pending_count_;
     client_.call_replica<pb::FenceReply>(
-        lp_, client_.get_address(node), Lane::kLive, request,
+        lp_, client_.get_address(node), Lane::kLive, pb::FenceRequest(),
         [this, node](const absl::StatusOr<pb::FenceReply>& reply) {
           fences_.emplace(node, RoutedReply<pb::FenceReply>{node, *reply});
           if (--pending_count_ == 0) fence_evicted_replicas();

@@ -85,7 +85,6 @@ class RecoveryClient {
                              Callback<RoutedReply<pb::FenceReply>> done) {
     pb::FenceRequest request;
     set_target(lp, 0, *request.mutable_target());
-    request.set_awaits_segments(true);
     send_hedged_call<pb::FenceReply>(
         context_.messenger,
         context_.list_routes(node,

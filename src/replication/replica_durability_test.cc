@@ -6,8 +6,6 @@
 #include <random>
 
 #include "history/codec.h"
-#include "replication/lp_recovery.h"
-#include "replication/replica_server.h"
 #include "replication/replica_store.h"
 #include "storage/memory_storage.h"
 #include "storage/storage_key.h"
@@ -52,10 +50,7 @@ struct ReplicaNode : Clock, Network {
 
   Time get_wall_time() const override { return 0; }
   Time get_monotonic_time() const override { return 0; }
-  void send_message(NodeIndex receiver, Lane lane,
-                    std::string message) override {
-    outbox.emplace_back(receiver, lane, std::move(message));
-  }
+  void send_message(NodeIndex, Lane, std::string) override {}
   void set_address(NodeIndex, const std::string&) override {}
   void reset_link(NodeIndex) override {}
   std::size_t get_queued_bytes(NodeIndex, Lane) const override { return 0; }
@@ -104,7 +99,6 @@ struct ReplicaNode : Clock, Network {
   NodeContext context;
   std::optional<SegmentStore> segments;
   std::optional<ReplicaStore> replicas;
-  std::deque<std::tuple<NodeIndex, Lane, std::string>> outbox;
 };
 
 class ReplicaDurabilityTest : public testing::Test {
@@ -227,58 +221,6 @@ TEST_F(ReplicaDurabilityTest, KeepsATailUntilTheGenesisHasItsVersion) {
 
   ASSERT_EQ(restarted.describe_replica(0), node.describe_replica(0));
   EXPECT_EQ(restarted.replicas->find_replica(0)->id, (SegmentId{0, 1}));
-}
-
-// The next replica gets only the tail, and the former one drops its own.
-TEST_F(ReplicaDurabilityTest,
-       RecoveryWaitsUntilAFormerReplicaHasSyncedItsSegments) {
-  for (int step = 0; step < 15; ++step) node.append_step(0);
-  node.sync_log();
-  pb::Directive directive;
-  directive.set_epoch(2);
-  directive.set_commit_time(15 * kStep);
-  pb::Directive::Recover& plan = *directive.mutable_recover();
-  for (const NodeIndex index : {0, 1}) {
-    *plan.mutable_next()->add_members() = ReplicaNode::create_member(index);
-  }
-  *plan.mutable_previous() = plan.next();
-  plan.mutable_previous()->set_epoch(1);
-  plan.mutable_previous()->add_lps()->add_replicas(1);
-  plan.mutable_next()->set_epoch(2);
-  plan.mutable_next()->add_lps()->add_replicas(0);
-  ReplicaNode next(0);
-  const ReplicaServer former_server(node.context, *node.replicas, [] {});
-  const ReplicaServer next_server(next.context, *next.replicas, [] {});
-  PeerMonitor monitor(next.context, plan.next());
-  RecoveryClient client(next.context, directive, monitor);
-  std::optional<absl::Status> outcome;
-  const LpRecovery recovery(client, 0, [&](const RecoveryOutcome& result) {
-    outcome = result.status;
-  });
-  const auto run_without_former_sync = [&] {
-    for (int round = 0; round < 50; ++round) {
-      for (ReplicaNode* sender : {&next, &node}) {
-        while (sender->tasks.has_tasks()) sender->tasks.run_next_task();
-        sender->messenger.flush_messages();
-        for (const auto& [receiver, lane, message] :
-             std::exchange(sender->outbox, {})) {
-          (receiver == 0 ? next : node)
-              .messenger.handle_message(sender->context.get_index(), lane,
-                                        message);
-        }
-      }
-      next.sync_log();
-    }
-  };
-
-  run_without_former_sync();
-  EXPECT_EQ(outcome, std::nullopt);
-
-  node.storage.sync_writes();
-  run_without_former_sync();
-  EXPECT_EQ(outcome, absl::OkStatus());
-  EXPECT_TRUE(
-      node.storage.entries.contains(encode_key(kSegmentPrefix, {0, 0})));
 }
 
 }  // namespace

@@ -48,6 +48,9 @@ void ReplicaInstaller::fetch_page(const pb::ReadingKey& first_key,
 void ReplicaInstaller::install_page(pb::TailReply page) {
   pb::InstallRequest request;
   request.mutable_tail()->swap(*page.mutable_history());
+  if (!request.tail().empty()) {
+    *request.mutable_epoch_ends() = client_.get_plan().next().epoch_ends();
+  }
   request.mutable_readings()->Swap(page.mutable_readings());
   request.set_page_index(page_count_++);
   request.set_is_last_page(!page.has_next_key() &&

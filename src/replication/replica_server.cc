@@ -79,8 +79,7 @@ void ReplicaServer::serve_fence(pb::FenceRequest& request,
   pb::FenceReply result;
   result.set_incarnation(context_.self.incarnation());
   if (const Replica* replica = find_valid_replica(target)) {
-    // The next epoch's replicas copy only the tail, and this one may be
-    // dropped.
+    // The next epoch's replicas copy only the tail.
     replicas_.seal_segments(target.lp(), target.previous());
     result.set_is_valid(true);
     result.set_is_trusted(replica->is_trusted);
@@ -88,8 +87,7 @@ void ReplicaServer::serve_fence(pb::FenceRequest& request,
     result.set_reading_digest(hash_readings(
         get_readings_after(replica->tail.readings, target.previous().time())));
   }
-  if (!request.awaits_segments()) return reply(result);
-  replicas_.await_sealed([reply = std::move(reply), result] { reply(result); });
+  reply(result);
 }
 
 void ReplicaServer::serve_tail(pb::TailRequest& request,
@@ -142,6 +140,13 @@ void ReplicaServer::serve_install(pb::InstallRequest& request,
 
 void ReplicaServer::apply_page(pb::InstallRequest& request) {
   const pb::RecoveryTarget& target = request.target();
+  // The tail that is replaced may have the last copy of a segment. The segment
+  // is written first, so it is durable before the new tail.
+  if (!request.tail().empty()) {
+    replicas_.seal_segments(
+        target.lp(),
+        replicas_.find_epoch_end(target.lp(), request.epoch_ends()));
+  }
   pb::Reset reset;
   reset.set_lp(target.lp());
   reset.set_covered_time(target.previous().time());

@@ -109,6 +109,18 @@ void ReplicaStore::drop_replica(LpIndex lp) {
   record_.add_entries()->set_dropped_lp(lp);
 }
 
+pb::CommitPoint ReplicaStore::find_epoch_end(LpIndex lp,
+                                             const EpochEnds& ends) const {
+  pb::CommitPoint result;
+  result.set_time(kMinTime);
+  if (const Replica* replica = find_replica(lp)) {
+    for (const pb::CommitPoint& end : ends) {
+      if (end.epoch() <= replica->synced_epoch) result = end;
+    }
+  }
+  return result;
+}
+
 void ReplicaStore::log_all_tails() {
   for (LpIndex lp = 0; lp < replicas_.size(); ++lp) {
     if (replicas_[lp]) log_tail(lp);

@@ -45,6 +45,9 @@ struct Replica {
   std::optional<SegmentSealer> sealer;
 };
 
+// See Configuration.epoch_ends.
+using EpochEnds = google::protobuf::RepeatedPtrField<pb::CommitPoint>;
+
 // Adds the whole log of a restored node to `batch`.
 void write_initial_log(const pb::LogRecord& record, WriteBatch& batch);
 
@@ -90,11 +93,9 @@ class ReplicaStore {
   void seal_segments(LpIndex lp, const pb::CommitPoint& commit);
   // Does one short step of seal_segments. Returns whether another must follow.
   bool advance_sealing(LpIndex lp, const pb::CommitPoint& commit);
-
-  // Calls `done`, possibly at once, when all sealed segments are durable.
-  void await_sealed(std::function<void()> done) {
-    segments_.await_durable(std::move(done));
-  }
+  // Returns the commit point through which an outdated replica of `lp` may be
+  // sealed. Its later commit batches were voided by a recovery.
+  pb::CommitPoint find_epoch_end(LpIndex lp, const EpochEnds& ends) const;
 
   // Calls `done` once all changes so far are durable; never within this call.
   void await_durable(std::function<void()> done);

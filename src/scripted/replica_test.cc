@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "cluster/control.pb.h"
 #include "history/codec.h"
 #include "replication/replication.pb.h"
 #include "scripted/scripted_cluster.h"
@@ -45,7 +46,6 @@ class ReplicaTest : public ::testing::Test {
                                                std::uint64_t previous_epoch) {
     pb::FenceRequest request;
     *request.mutable_target() = create_target(epoch, previous_epoch);
-    request.set_awaits_segments(true);
     return call_replica<pb::FenceReply>(request);
   }
 
@@ -142,15 +142,6 @@ TEST_F(ReplicaTest, ARepeatedFirstPageDoesNotEraseLaterOnes) {
   EXPECT_EQ(
       unpack_readings(call_replica<pb::TailReply>(request)->readings()).size(),
       3);
-}
-
-TEST_F(ReplicaTest, AFormerReplicaAnswersTheFenceOnceItsSegmentsAreDurable) {
-  commit_time_ += kMinute;
-  EXPECT_TRUE(append_batch(5, commit_time_).ok());
-  cluster_.get_disk(kReplica).is_stalled = true;
-  EXPECT_TRUE(absl::IsDeadlineExceeded(fence_replica(6, 5).status()));
-  cluster_.get_disk(kReplica).is_stalled = false;
-  EXPECT_TRUE(fence_replica(6, 5)->is_valid());
 }
 
 }  // namespace

@@ -1,8 +1,11 @@
 #include "scripted/scripted_disk.h"
 
+#include "storage/storage_key.h"
+
 namespace twinwarp::scripted {
 
 std::optional<std::string> ScriptedDisk::read(std::string_view key) {
+  if (hides_segments && key.starts_with(kSegmentPrefix)) return std::nullopt;
   const auto entry = image.find(key);
   if (entry == image.end()) return std::nullopt;
   return entry->second;

@@ -37,6 +37,8 @@ class ScriptedDisk : public Storage {
   bool is_stalled = false;
   // Reports no free space, but still writes.
   bool is_full = false;
+  // Sealed segments read as absent.
+  bool hides_segments = false;
 
  private:
   static constexpr std::uint64_t kSizeBytes = std::uint64_t{1} << 40;

@@ -36,9 +36,27 @@ MUTATIONS = [
     ),
     Mutation(
         "skip_fsync_of_sealed_segments",
+        "history/segment_store.cc",
+        "unsynced_[id] = std::move(encoded);",
+        "ORIGINAL if (MUTANT && !on_durable) return;",
+    ),
+    Mutation(
+        "replace_tail_without_sealing",
         "replication/replica_server.cc",
-        "!request.awaits_segments()",
+        "!request.tail().empty()",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "drop_tail_without_sealing",
+        "replication/history_maintainer.cc",
+        "!replicas_.has_complete_segment(lp, end)",
         "ORIGINAL || MUTANT",
+    ),
+    Mutation(
+        "seal_void_batches",
+        "replication/replica_store.cc",
+        "if (end.epoch() <= replica->synced_epoch) result = end;",
+        "ORIGINAL if (MUTANT) result.set_time(end.time());",
     ),
     Mutation(
         "keep_void_batches",

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "cluster/cluster.pb.h"
+
+namespace twinwarp {
+
+// The number of epoch ends that are kept although history has since been
+// complete, for the case that more than two disks are lost afterwards.
+inline constexpr int kSpareEpochEndCount = 64;
+
+// Sets next.epoch_ends, given that `previous` ended at `commit_time`. An end is
+// omitted only if it precedes `complete_epoch`, in which every replica had all
+// its history, so that no older tail is needed.
+void set_epoch_ends(const pb::Configuration& previous, Time commit_time,
+                    std::uint64_t complete_epoch, pb::Configuration& next);
+
+}  // namespace twinwarp

@@ -1,0 +1,116 @@
+#include "scripted/cluster_fixture.h"
+#include "storage/storage_key.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+// In each test, the only copy of segment 0 of LP 0 is in an unsealed tail.
+class CopyReleaseTest : public ClusterFixture {
+ protected:
+  // Returns when the end of the segment is committed, which the replicas 1 and
+  // 2 do not know yet.
+  ScriptedCluster& persist_first_segment() {
+    ScriptedCluster& cluster = start_cluster({.node_count = 6});
+    EXPECT_TRUE(write_reading(0, 0));
+    // The root of the tree learns of a commit one step before the others.
+    EXPECT_TRUE(cluster.run_until(kMinute, [&] {
+      return cluster.get_service(0).get_statistics().commit_point >=
+             kStartTime + get_default_settings().segment_duration();
+    }));
+    // No new replica can copy the segment from node 0 or 1.
+    for (const NodeIndex node : {0, 1})
+      cluster.get_disk(node).hides_segments = true;
+    return cluster;
+  }
+
+  void wait_until_replaced(NodeIndex node) {
+    ASSERT_TRUE(get_cluster().run_until(10 * kSecond, [&] {
+      return !is_replica(get_cluster().get_service(3).get_configuration(), 0,
+                         node);
+    }));
+    get_cluster().run_for(kSecond);
+  }
+
+  void erase_disks(const std::vector<NodeIndex>& nodes) {
+    for (const NodeIndex node : nodes) get_cluster().get_disk(node) = {};
+    ASSERT_EQ(count_sealed_copies(), 0);
+  }
+
+  int count_sealed_copies() {
+    int count = 0;
+    for (const NodeIndex node : get_cluster().list_nodes()) {
+      count += static_cast<int>(get_cluster().get_disk(node).image.count(
+          encode_key(kSegmentPrefix, {0, 0})));
+    }
+    return count;
+  }
+
+  void expect_repaired_segment() {
+    get_cluster().run_for(30 * kSecond);
+    ASSERT_EQ(count_sealed_copies(), 3);
+    EXPECT_EQ(count_readings(3, 0), 1);
+  }
+};
+
+TEST_F(CopyReleaseTest, AnEvictedReplicaSealsItsTailBeforeItIsReplaced) {
+  ScriptedCluster& cluster = persist_first_segment();
+  cluster.get_network().cut_links(2, cluster.list_nodes());
+  wait_until_replaced(2);
+  cluster.stop_nodes({0, 1});
+  erase_disks({0, 1});
+  cluster.get_network().heal_links();
+  cluster.start_nodes({0, 1});
+  expect_repaired_segment();
+}
+
+TEST_F(CopyReleaseTest, AFormerReplicaSealsItsTailBeforeItIsDropped) {
+  ScriptedCluster& cluster = persist_first_segment();
+  cluster.stop_nodes({2});
+  wait_until_replaced(2);
+  ASSERT_TRUE(set_drained(2, true).ok());
+  cluster.stop_nodes({0, 1});
+  erase_disks({0, 1});
+  cluster.start_nodes({0, 1, 2});
+  expect_repaired_segment();
+}
+
+TEST_F(CopyReleaseTest, AStaggeredPowerCutAndAnEmptyDiskLoseNoSegment) {
+  ScriptedCluster& cluster = persist_first_segment();
+  cluster.stop_nodes({1, 2});
+  wait_until_replaced(2);
+  cluster.stop_nodes({0, 3, 4, 5});
+  erase_disks({0});
+  cluster.get_disk(1).hides_segments = false;
+  cluster.start_nodes(cluster.list_nodes());
+  expect_repaired_segment();
+}
+
+TEST_F(CopyReleaseTest, AVoidedCommitBatchIsNotSealed) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time end_time = kStartTime + get_default_settings().segment_duration();
+  const auto set_watermark = [&](Time time) {
+    return submit_batch(0, {.source = "gateway", .watermark = time});
+  };
+  cluster.run_for(end_time - cluster.get_time());
+  ASSERT_TRUE(cluster.wait_for_result(set_watermark(end_time - 2)).ok());
+  cluster.run_for(1500 * kMillisecond);
+  // Node 2 has a commit batch past `end_time` that is never committed.
+  cluster.get_disk(1).is_stalled = true;
+  set_watermark(end_time + kMillisecond);
+  cluster.run_for(100 * kMillisecond);
+  cluster.stop_nodes({0, 2});
+  cluster.get_disk(1).is_stalled = false;
+  cluster.run_for(3 * kSecond);
+  const auto result = write_batch(3, {.readings = {{end_time - 1, 0}}});
+  ASSERT_EQ(result.value().admissions.at(0), Admission::kAccepted);
+  ASSERT_TRUE(wait_for_commit(3));
+
+  cluster.start_nodes({0, 2});
+  cluster.run_for(30 * kSecond);
+  const std::string key = encode_key(kSegmentPrefix, {0, 0});
+  EXPECT_EQ(cluster.get_disk(2).image.at(key),
+            cluster.get_disk(1).image.at(key));
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
