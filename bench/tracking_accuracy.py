@@ -16,10 +16,11 @@ import sys
 import tempfile
 from collections import Counter
 from dataclasses import dataclass
+from datetime import timedelta
 from pathlib import Path
 from typing import Any, Iterable, Iterator, Optional
 
-from ground_truth.readings import Sampling, write_readings
+from ground_truth.readings import Sampling, Series, list_readings, write_readings
 from ground_truth.simulation import START, GroundTruth, Sample
 from local_cluster import REPOSITORY, run_twinwarp
 
@@ -119,7 +120,13 @@ def group_sensors(plant: Any) -> dict[str, list[Any]]:
     def create_counter(name: str) -> Any:
         return dict(name=f"{name}.counter", object=name, kind="counter", max=65535)
 
+    def create_sensors(kind: str, names: Iterable[str]) -> list[Any]:
+        return [dict(name=f"{name}.{kind}", object=name, kind=kind) for name in names]
+
     objects = plant["objects"]
+    stores = [entry["name"] for entry in objects if entry["type"] in ("buffer", "oven")]
+    inspections = [entry["name"] for entry in objects if entry["type"] == "inspection"]
+    line_ends = [sensor["object"] for sensor in select_kind("counter")]
     stations = [entry["name"] for entry in objects if "cycle_time" in entry]
     successors = {entry["name"]: entry.get("next", []) for entry in objects}
     # The first station of the last of the parallel lines.
@@ -131,6 +138,9 @@ def group_sensors(plant: Any) -> dict[str, list[Any]]:
     return {
         "none": [],
         "faults": select_kind("fault"),
+        "running": create_sensors("running", line_ends),
+        "levels": create_sensors("count", stores),
+        "verdicts": create_sensors("verdict", inspections),
         "readers": readers,
         "first-readers": readers[: len(readers) // 2 + 1],
         "branch-reader": [readers[0], branch_reader],
@@ -143,22 +153,39 @@ def group_sensors(plant: Any) -> dict[str, list[Any]]:
 def run_twin(
     plant: Any, truth: GroundTruth, case: Case, directory: Path
 ) -> Iterator[Any]:
-    """Yields the twin's samples. Its seed is unrelated to the ground truth's."""
     sensors = list(case.select_sensors(plant).values())
-    (directory / "plant.json").write_text(json.dumps(plant | {"sensors": sensors}))
-    write_readings(directory / "readings.jsonl", truth, sensors, case.sampling)
+    series = {x["name"]: list_readings(truth, x, case.sampling) for x in sensors}
+    return simulate_readings(plant | {"sensors": sensors}, truth, series, directory)
+
+
+def simulate_readings(
+    plant: Any,
+    truth: GroundTruth,
+    series: dict[str, Series],
+    directory: Path,
+    start_time: int = 0,
+    sample_interval: int = SAMPLE_INTERVAL,
+) -> Iterator[Any]:
+    """Yields the twin's samples. Its seed is unrelated to the ground truth's."""
+    (directory / "plant.json").write_text(json.dumps(plant))
+    write_readings(directory / "readings.jsonl", series)
     run_twinwarp(
         "simulate",
         directory / "plant.json",
         f"--readings={directory / 'readings.jsonl'}",
-        f"--start={START.isoformat()}",
-        f"--duration={truth.duration}s",
+        f"--start={(START + timedelta(seconds=start_time)).isoformat()}",
+        f"--duration={truth.duration - start_time}s",
         f"--seed={truth.seed}",
         f"--samples={directory / 'samples.jsonl'}",
-        f"--sample-interval={SAMPLE_INTERVAL}s",
+        f"--sample-interval={sample_interval}s",
     )
     with (directory / "samples.jsonl").open() as file:
         yield from map(json.loads, file)
+
+
+def write_true_samples(directory: Path, samples: list[Sample]) -> None:
+    lines = (json.dumps(vars(sample)) + "\n" for sample in samples)
+    (directory / "true-samples.jsonl").write_text("".join(lines))
 
 
 def map_model_ids(plant: Any, truth: GroundTruth) -> dict[str, str]:
@@ -231,8 +258,7 @@ def score_seed(
             twin_samples = run_twin(plant, truth, case, directory)
             scores.append(score_twin(plant, truth, samples, twin_samples))
             if output:
-                lines = (json.dumps(vars(sample)) + "\n" for sample in samples)
-                (directory / "true-samples.jsonl").write_text("".join(lines))
+                write_true_samples(directory, samples)
                 target = output / f"{case.sensor_set}-{case.sampling.value}-{seed}"
                 shutil.copytree(directory, target, dirs_exist_ok=True)
     return scores
@@ -302,23 +328,28 @@ def format_cell(metric: Metric, case: Case, seed_scores: list[Scores]) -> str:
 
 
 def print_table(results: Results) -> None:
-    rows = [["Sensors: mean (worst seed); target", *(x.heading for x in METRICS)]]
+    metrics = list(next(iter(results.values()))[0])
+    rows = [["Sensors: mean (worst seed); target", *(x.heading for x in metrics)]]
     for case, seed_scores in results.items():
-        rows.append([str(case), *(format_cell(x, case, seed_scores) for x in METRICS)])
+        rows.append([str(case), *(format_cell(x, case, seed_scores) for x in metrics)])
     widths = [max(map(len, column)) for column in zip(*rows)]
     for row in rows:
         print("  ".join(map(str.ljust, row, widths)).rstrip())
 
 
+def add_run_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--plant", type=Path, default=EXAMPLE_PLANT)
+    parser.add_argument("--hours", type=int, default=48)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3, 4, 5])
+    parser.add_argument("--jobs", type=int, default=4, help="parallel processes")
+    parser.add_argument("--output", type=Path, help="keeps the files of each run")
+
+
 def parse_options() -> argparse.Namespace:
     cases = {str(case): case for case in ALL_CASES}
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--plant", type=Path, default=EXAMPLE_PLANT)
-    parser.add_argument("--hours", type=float, default=48)
-    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3, 4, 5])
+    add_run_options(parser)
     parser.add_argument("--cases", nargs="+", choices=cases, default=list(cases))
-    parser.add_argument("--jobs", type=int, default=4, help="parallel processes")
-    parser.add_argument("--output", type=Path, help="keeps the files of each run")
     options = parser.parse_args()
     options.cases = [cases[name] for name in options.cases]
     return options

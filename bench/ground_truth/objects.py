@@ -90,6 +90,8 @@ class PlantObject:
         self.area: str = entry.get("area", "plant")
         self.capacity: float = entry.get("capacity", 1)
         self.parts: deque[Part] = deque()
+        # len(parts) from each time on.
+        self.part_counts = {0.0: 0}
         self.predecessors: list[PlantObject] = []
         self.successors: list[PlantObject] = []
         self.priority_predecessors: list[PlantObject] = []
@@ -130,6 +132,7 @@ class PlantObject:
         factor = remaining_share * environment.deviations.time_factor
         part.ready_time = environment.time + factor * self._travel_time.draw_value()
         self.parts.append(part)
+        self.part_counts[environment.time] = len(self.parts)
         if part.ready_time > environment.time:
             environment.schedule_event(part.ready_time, self.notify_successors)
         else:
@@ -143,6 +146,7 @@ class PlantObject:
         self.area_exit_count += receiver.area != self.area
         self.environment.receivers.append(self)
         part = self.parts.popleft()
+        self.part_counts[self.environment.time] = len(self.parts)
         if self.parts and len(self.successors) > 1:
             self.notify_successors()
         return part
@@ -310,6 +314,7 @@ class Station(PlantObject):
     def admit_part(self, part: Part, remaining_share: float) -> None:
         part.ready_time = math.inf
         self.parts.append(part)
+        self.part_counts[self.environment.time] = len(self.parts)
         if remaining_share == 1:
             self.tag_reads.append((self.environment.time, part.tag))
         self._remaining_share = remaining_share
@@ -379,6 +384,8 @@ class Inspection(Station):
         self.inspected_count = 0
         self.passed_count = 0
         self.scrap_count = 0
+        # One for each of `completion_times`.
+        self.verdicts: list[str] = []
 
     def link_objects(self, objects: dict[str, PlantObject]) -> None:
         super().link_objects(objects)
@@ -396,6 +403,8 @@ class Inspection(Station):
         part = self.parts[0]
         draw = self.environment.generator.random() - self.entry.get("scrap_rate", 0)
         part.needs_rework = draw < self.entry.get("rework_rate", 0)
+        verdict = "rework" if part.needs_rework else "pass"
+        self.verdicts.append("scrap" if draw < 0 else verdict)
         if self.name not in part.inspections:
             part.inspections.add(self.name)
             self.inspected_count += 1

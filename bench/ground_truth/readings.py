@@ -4,9 +4,9 @@ import enum
 import json
 import random
 from pathlib import Path
-from typing import Any, Iterable, Iterator
+from typing import Any, Iterator
 
-from ground_truth.objects import Source, Station
+from ground_truth.objects import Inspection, Source, Station
 from ground_truth.simulation import START, GroundTruth
 
 POLL_PERIOD = 5.0
@@ -34,10 +34,18 @@ def list_edges(truth: GroundTruth, sensor: Any, generator: random.Random) -> Ser
     if sensor["kind"] == "body_id":
         assert isinstance(member, (Source, Station))
         return [(time, json.dumps(tag)) for time, tag in member.tag_reads]
+    if sensor["kind"] == "count":
+        return [(time, str(count)) for time, count in member.part_counts.items()]
+    if sensor["kind"] == "verdict":
+        assert isinstance(member, Inspection)
+        return list(zip(member.completion_times, map(json.dumps, member.verdicts)))
+    if sensor["kind"] == "running":
+        values = {max(x, 0): index % 2 for index, x in enumerate(truth.breaks.edges)}
+        return [(time, str(value)) for time, value in ({0.0: 1} | values).items()]
     station = truth.objects[member.entry.get("station", member.name)]
     assert isinstance(station, Station)
     if sensor["kind"] == "counter":
-        modulus = sensor["max"] + 1
+        modulus = sensor.get("max", 2**31) + 1
         counts = enumerate([0, *station.completion_times], generator.randrange(modulus))
         return [(time, str(count % modulus)) for count, time in counts]
     if sensor["kind"] == "fault":
@@ -77,16 +85,14 @@ def list_readings(truth: GroundTruth, sensor: Any, sampling: Sampling) -> Series
 def format_lines(name: str, series: Series) -> Iterator[str]:
     start_nanoseconds = int(START.timestamp()) * 10**9
     prefix = f'{{"sensor":{json.dumps(name)},"time":'
-    for time, value in series:
-        nanoseconds = start_nanoseconds + int(max(time, FIRST_READING_TIME) * 1e9)
-        yield f'{prefix}{nanoseconds},"value":{value}}}\n'
+    # Of several values within one nanosecond, the last counts.
+    values = {int(max(time, FIRST_READING_TIME) * 1e9): value for time, value in series}
+    for nanoseconds, value in values.items():
+        yield f'{prefix}{start_nanoseconds + nanoseconds},"value":{value}}}\n'
 
 
-def write_readings(
-    path: Path, truth: GroundTruth, sensors: Iterable[Any], sampling: Sampling
-) -> None:
+def write_readings(path: Path, series: dict[str, Series]) -> None:
     """Writes JSON Lines, sorted by sensor and then by time."""
     with path.open("w") as file:
-        for sensor in sensors:
-            series = list_readings(truth, sensor, sampling)
-            file.writelines(format_lines(sensor["name"], series))
+        for name, readings in series.items():
+            file.writelines(format_lines(name, readings))

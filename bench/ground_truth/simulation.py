@@ -33,6 +33,7 @@ class Sample:
     job_count: int
     area_job_counts: dict[str, int]
     area_oees: dict[str, float]
+    scrap_count: int
 
 
 def list_reachable(
@@ -54,11 +55,14 @@ class GroundTruth:
         seed: int,
         duration: float,
         deviations: Deviations = Deviations(),
+        stop_edges: Iterable[float] = (),
     ) -> None:
+        """`stop_edges` begin and end stops of all stations, outside the breaks."""
         self.seed = seed
         self.duration = duration
-        self._breaks = Breaks(plant, START, duration)
-        self._environment = Environment(plant, seed, self._breaks, deviations)
+        self.breaks = Breaks(plant, START, duration)
+        self.breaks.edges = sorted([*self.breaks.edges, *stop_edges])
+        self._environment = Environment(plant, seed, self.breaks, deviations)
         self.objects = {
             entry["name"]: OBJECT_TYPES[entry["type"]](entry, self._environment)
             for entry in plant["objects"]
@@ -71,8 +75,8 @@ class GroundTruth:
                 station.predecessors.remove(component)
         self._sinks = [x for x in self.objects.values() if isinstance(x, Sink)]
         # The objects that bodies pass, as opposed to components.
-        self._body_objects = list_reachable(self._sinks, lambda x: x.predecessors)
-        self.body_sources = [x for x in self._body_objects if isinstance(x, Source)]
+        self.body_objects = list_reachable(self._sinks, lambda x: x.predecessors)
+        self.body_sources = [x for x in self.body_objects if isinstance(x, Source)]
         self._add_initial_parts()
         self._schedule_breaks()
 
@@ -99,10 +103,10 @@ class GroundTruth:
             self._environment.is_on_shift = is_on_shift
             self._environment.receivers.extend(reversed(self.objects.values()))
 
-        changes = [(0.0, sum(edge <= 0 for edge in self._breaks.edges) % 2 == 0)]
+        changes = [(0.0, sum(edge <= 0 for edge in self.breaks.edges) % 2 == 0)]
         changes += [
             (edge, index % 2 == 1)
-            for index, edge in enumerate(self._breaks.edges)
+            for index, edge in enumerate(self.breaks.edges)
             if edge > 0
         ]
         for time, is_on_shift in changes:
@@ -115,27 +119,29 @@ class GroundTruth:
         while self._environment.time < self.duration:
             time = min(self._environment.time + interval, self.duration)
             self._environment.run_until(time)
-            samples.append(self._take_sample(time))
+            samples.append(self.take_sample())
         return samples
 
-    def _take_sample(self, time: float) -> Sample:
+    def take_sample(self) -> Sample:
+        time = self._environment.time
         job_counts: dict[str, int] = defaultdict(int)
-        for member in self._body_objects:
+        for member in self.body_objects:
             job_counts[member.area] += member.area_exit_count
         areas = dict.fromkeys(station.area for station in self.stations)
         return Sample(
             time,
-            {part.tag: x.name for x in self._body_objects for part in x.parts},
+            {part.tag: x.name for x in self.body_objects for part in x.parts},
             sum(sink.area_exit_count for sink in self._sinks),
             dict(job_counts),
-            {area: self._compute_oee(area, time) for area in areas},
+            {area: self._compute_oee(area, time) for area in areas if time > 0},
+            sum(x.scrap_count for x in self.stations if isinstance(x, Inspection)),
         )
 
     def _compute_oee(self, area: str, time: float) -> float:
         """Output at the ideal cycle time over the time on shift, times the yield."""
         stations = [station for station in self.stations if station.area == area]
         ideal_time = sum(len(x.completion_times) * x.cycle_time.mean for x in stations)
-        oee = ideal_time / (len(stations) * self._breaks.measure_shift_time(time))
+        oee = ideal_time / (len(stations) * self.breaks.measure_shift_time(time))
         inspections = [x for x in stations if isinstance(x, Inspection)]
         inspected_count = sum(x.inspected_count for x in inspections)
         if inspected_count:

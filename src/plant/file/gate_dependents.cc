@@ -10,6 +10,8 @@ namespace {
 constexpr double kMaxSideBranchShare = 0.25;
 // Bounds the time to load a large plant.
 constexpr std::size_t kMaxSectionSize = 500;
+// Prevents an overflow.
+constexpr Duration kMaxTravelTime = 365 * kDay;
 
 bool is_side_output(const ObjectDefinition& object, std::size_t output) {
   if (output >= object.count_regular_outputs()) return true;
@@ -91,24 +93,89 @@ bool has_slow_neighbor(const ObjectDefinitions& objects, ObjectIndex gate,
 
 // Returns whether no link leaves the objects between `reader` and the readers
 // or sources before it.
-bool is_unavoidable(const ObjectDefinitions& objects, ObjectIndex reader) {
+bool is_unavoidable(const ObjectDefinitions& objects, ObjectIndex reader,
+                    bool ignores_rework) {
   std::vector<ObjectIndex> queue = {reader};
   absl::flat_hash_set<ObjectIndex> section = {reader};
+  const auto is_repair_link = [&](ObjectIndex peer) {
+    return ignores_rework && objects[peer].is_in_side_branch &&
+           !objects[reader].is_in_side_branch;
+  };
   for (std::size_t next = 0; next < queue.size(); ++next) {
     if (queue.size() > kMaxSectionSize) return false;
     if (next > 0 && objects[queue[next]].has_body_id_sensor) continue;
     for (const Link& link : objects[queue[next]].inputs) {
       if (link.credit_mode != CreditMode::kComponent &&
-          section.insert(link.peer).second) {
+          !is_repair_link(link.peer) && section.insert(link.peer).second) {
         queue.push_back(link.peer);
       }
     }
   }
   return std::all_of(queue.begin() + 1, queue.end(), [&](ObjectIndex index) {
     return std::ranges::all_of(objects[index].outputs, [&](const Link& link) {
-      return section.contains(link.peer);
+      return section.contains(link.peer) ||
+             (objects[index].has_rework_output && is_repair_link(link.peer));
     });
   });
+}
+
+bool has_gate(const ObjectDefinition& object) {
+  return object.has_completion_sensor || object.has_body_id_sensor;
+}
+
+// Returns whether every path from `start` to a sink passes a gate.
+bool precedes_gates(const ObjectDefinitions& objects, ObjectIndex start) {
+  std::vector<ObjectIndex> queue = {start};
+  absl::flat_hash_set<ObjectIndex> visited = {start};
+  for (std::size_t next = 0; next < queue.size(); ++next) {
+    const Links& outputs = objects[queue[next]].outputs;
+    if (outputs.empty() || queue.size() > kMaxSectionSize) return false;
+    for (const Link& link : outputs) {
+      if (!has_gate(objects[link.peer]) && visited.insert(link.peer).second) {
+        queue.push_back(link.peer);
+      }
+    }
+  }
+  return true;
+}
+
+Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
+  const ObjectDefinitions& objects = plant.objects;
+  Section section = {.is_between_gates = precedes_gates(objects, end)};
+  bool has_split = false;
+  // Each object with the travel time from its entry to `end`.
+  std::vector<std::pair<ObjectIndex, Duration>> queue = {{end, 0}};
+  absl::flat_hash_set<ObjectIndex> visited = {end};
+  for (std::size_t next = 0; next < std::min(queue.size(), kMaxSectionSize);
+       ++next) {
+    const auto [index, time] = queue[next];
+    for (const Link& link : objects[index].inputs) {
+      const ObjectDefinition& object = objects[link.peer];
+      if (link.credit_mode == CreditMode::kComponent ||
+          object.is_in_side_branch || !visited.insert(link.peer).second) {
+        continue;
+      }
+      const Duration travel_time =
+          std::min(time + link.delay + object.parameters.process_time.mean,
+                   kMaxTravelTime);
+      section.travel_time = std::max(section.travel_time, travel_time);
+      has_split |= object.outputs.size() > 1;
+      section.follows_counter |= object.has_completion_sensor;
+      if (object.type == ObjectType::kSource) {
+        section.follows_source_reader |= has_gate(object);
+        section.is_between_gates &= has_gate(object);
+      } else if (!has_gate(object)) {
+        section.capacity += object.parameters.capacity;
+        section.has_level_sensor |=
+            std::ranges::any_of(object.sensors, [&](SensorIndex sensor) {
+              return plant.sensors[sensor].kind == SensorKind::kCount;
+            });
+        queue.emplace_back(link.peer, travel_time);
+      }
+    }
+  }
+  section.follows_source_reader &= !has_split;
+  return section;
 }
 
 }  // namespace
@@ -116,6 +183,11 @@ bool is_unavoidable(const ObjectDefinitions& objects, ObjectIndex reader) {
 void find_gate_dependents(PlantDefinition& plant) {
   ObjectDefinitions& objects = plant.objects;
   mark_side_branches(objects);
+  for (const SensorDefinition& sensor : plant.sensors) {
+    if (is_gate(sensor.kind) || sensor.kind == SensorKind::kCount) {
+      objects[sensor.object].section = measure_section(plant, sensor.object);
+    }
+  }
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
     if (!objects[index].is_device()) continue;
     ObjectDefinition& station = objects[objects[index].station];
@@ -130,7 +202,9 @@ void find_gate_dependents(PlantDefinition& plant) {
       object.precedes_slow_station = has_slow_neighbor(objects, index, false);
     }
     objects[index].is_unavoidable_reader =
-        object.has_body_id_sensor && is_unavoidable(objects, index);
+        object.has_body_id_sensor && is_unavoidable(objects, index, false);
+    objects[index].is_main_flow_reader =
+        object.has_body_id_sensor && is_unavoidable(objects, index, true);
     if (object.is_in_side_branch &&
         (object.has_completion_sensor || object.has_body_id_sensor)) {
       add_branch_starts(objects, index);

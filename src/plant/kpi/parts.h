@@ -41,7 +41,7 @@ PartTotals count_parts(const PlantDefinition& definition,
                        const Snapshot& snapshot);
 
 // The parts that left the plant because they could not move. They count as
-// scrapped.
+// withdrawn, or before model version 3 as scrapped.
 std::uint64_t count_unaccounted_parts(const Snapshot& snapshot);
 
 // Returns {"entered", "present", "shipped", "scrapped", "withdrawn"}.

@@ -174,6 +174,22 @@ struct GateDependent {
   std::uint16_t output = kNoIndex;
 };
 
+// The objects between one with a gate or a count sensor and the gates or
+// sources before it, as the plant file has them.
+struct Section {
+  // The sum of the mean process times on the longest path.
+  Duration travel_time = 0;
+  std::int64_t capacity = 0;
+  // Whether a counter or a completion bit is among those gates.
+  bool follows_counter = false;
+  // Whether it leads without a split from a source with a reader.
+  bool follows_source_reader = false;
+  // Whether gates count all parts both before and after the object.
+  bool is_between_gates = false;
+  // Whether a count sensor can withdraw a surplus from it.
+  bool has_level_sensor = false;
+};
+
 // Most objects have one input and one output.
 using Links = absl::InlinedVector<Link, 1>;
 
@@ -240,7 +256,10 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   bool is_in_side_branch = false;
   // Whether it has a reader that every body from the previous readers passes.
   bool is_unavoidable_reader = false;
+  // Likewise, except for bodies that go to rework.
+  bool is_main_flow_reader = false;
   std::vector<GateDependent> gate_dependents;
+  Section section;
 
   // The weight of each output, for Routing::kPercentage.
   std::vector<double> output_weights;

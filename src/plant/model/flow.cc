@@ -7,6 +7,7 @@
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
 #include "plant/model/routing.h"
+#include "plant/tracking/contents.h"
 #include "plant/tracking/corrections.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/gates.h"
@@ -62,7 +63,9 @@ bool is_admitting(Step& step) {
   const Core& core = step.get_core();
   return (!core.has_condition(kStopped) || is_idle_gate(step)) &&
          !(core.has_condition(kIsRemoved) && step.get_object().is_avoidable) &&
-         find_closed_gate(step.get_view(), kReaderGate) == nullptr;
+         find_closed_gate(step.get_view(), kReaderGate) == nullptr &&
+         !(core.has_tracking_flag(kIsTracked) &&
+           step.get_view().find_record<MissingPartsRecord>() != nullptr);
 }
 
 // Returns how many parts may be here or have a credit to come here.
@@ -308,7 +311,10 @@ void advance_object(Step& step) {
     if (is_pool(step.get_object().type)) {
       serve_borrowers(step);
     } else {
-      while (finish_first_job(step) && release_part(step)) {
+      while (finish_first_job(step) &&
+             !(step.get_core().has_tracking_flag(kIsTracked) &&
+               is_below_reported_level(step)) &&
+             release_part(step)) {
       }
     }
   }

@@ -33,17 +33,6 @@ std::uint8_t draw_attribute(Step& step, Purpose purpose,
       weights, step.draw_bits(purpose, step.get_core().admitted_count));
 }
 
-Part create_next_part(Step& step) {
-  const ObjectDefinition& object = step.get_object();
-  const bool reads_ids =
-      object.type == ObjectType::kSource &&
-      step.get_plant().objects[step.get_index()].has_body_id_sensor;
-  return create_part(
-      step, PartId::generate_id(step.get_index(),
-                                step.get_core().admitted_count +
-                                    (reads_ids ? kUnreadSerialOffset : 0)));
-}
-
 // Forgets a part that no longer exists on its own.
 void discard_part(Step& step, Part part, Fate fate) {
   return_carrier(step, part);
@@ -56,6 +45,11 @@ void discard_part(Step& step, Part part, Fate fate) {
 
 void retire_part(Step& step, const Part& part, Fate fate) {
   const bool is_shipped = fate == Fate::kShipped;
+  if (is_shipped && step.get_view().copy_record<RecallRecord>().count > 0) {
+    --step.upsert_record<RecallRecord>().count;
+    step.upsert_record<WithdrawalRecord>().unit_count += part.unit_count;
+    return discard_part(step, part, fate);
+  }
   auto& totals = step.upsert_record<TotalsRecord>();
   (is_shipped ? totals.shipped_units : totals.scrapped_units) +=
       part.unit_count;
@@ -200,6 +194,15 @@ void end_job(Step& step, Verdict verdict) {
 
 }  // namespace
 
+PartId create_next_id(Step& step) {
+  const bool reads_ids =
+      step.get_object().type == ObjectType::kSource &&
+      step.get_plant().objects[step.get_index()].has_body_id_sensor;
+  return PartId::generate_id(
+      step.get_index(),
+      step.get_core().admitted_count + (reads_ids ? kUnreadSerialOffset : 0));
+}
+
 Part create_part(Step& step, const PartId& id) {
   const PlantDefinition& plant = step.get_plant();
   const ObjectDefinition& object = step.get_object();
@@ -223,7 +226,7 @@ void create_initial_parts(Step& step) {
       convert_to_uniform(step.draw_bits(Purpose::kInitialProgress, 0));
   for (std::uint32_t position = 0; position < object.initial_part_count;
        ++position) {
-    Part part = create_next_part(step);
+    Part part = create_part(step, create_next_id(step));
     part.carrier_pool = object.initial_carrier_pool;
     ++step.get_core().admitted_count;
     Slot& slot =
@@ -243,7 +246,7 @@ bool prepare_source_part(Step& step) {
       step.get_core().has_condition(kIsRemoved)) {
     return false;
   }
-  Part part = create_next_part(step);
+  Part part = create_part(step, create_next_id(step));
   part.unit_count = 0;
   ++step.get_core().admitted_count;
   begin_stay(step, step.append_slot() = {.part = part});
@@ -374,11 +377,9 @@ bool retire_first_part(Step& step) {
 }
 
 void remove_unaccounted_part(Step& step) {
-  Slot slot = step.remove_slot(0);
-  if (slot.vehicle != kNoIndex) return_vehicle(step, slot);
   ++step.upsert_record<UnaccountedRecord>().count;
-  record_discrepancy(step, Discrepancy::kUnaccounted, slot.part.id);
-  retire_part(step, slot.part, Fate::kUnaccounted);
+  record_discrepancy(step, Discrepancy::kUnaccounted, step.get_slot(0).part.id);
+  withdraw_part(step, 0);
 }
 
 void withdraw_part(Step& step, std::uint32_t position) {

@@ -10,6 +10,8 @@ namespace twinwarp::plant {
 // The failure code of an assembly whose part exceeds kMaxUnitCount.
 inline constexpr std::uint32_t kUnitCountFailure = 1;
 
+// Returns the ID of the next part that this object creates without a reading.
+PartId create_next_id(Step& step);
 // Returns a part with the ID `id`, and a variant and a color from this object's
 // mix.
 Part create_part(Step& step, const PartId& id);

@@ -47,7 +47,7 @@ enum class MessageKind : std::uint8_t {
   // To the home object of the ID of `part`; see plant/tracking/directory.h.
   // It is at `number`. If that is kNoObject, `link` is its Fate.
   kLocationUpdate,
-  // The sender has sighted it.
+  // The sender has sighted it. With `flag`, a body that has shipped returns.
   kLookup,
 
   // See StructureMessage.
@@ -84,6 +84,9 @@ enum class MessageKind : std::uint8_t {
   kSearchReply,
   // See PacingMessage.
   kPacing,
+  // To a sink; see RecallRecord. With `flag`, `part` counts as shipped in place
+  // of the recalled body.
+  kRecall,
 
   // To the object itself; see ResumptionMessage.
   kResumption = 64,

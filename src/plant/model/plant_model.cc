@@ -9,6 +9,7 @@
 #include "plant/model/loans.h"
 #include "plant/model/overrides.h"
 #include "plant/model/structure.h"
+#include "plant/tracking/contents.h"
 #include "plant/tracking/corrections.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/reconciliation.h"
@@ -73,6 +74,7 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kDownstreamSearch:
     case MessageKind::kSearchReply:
     case MessageKind::kPacing:
+    case MessageKind::kRecall:
       return handle_tracking_message(step, event, message);
     case MessageKind::kResumption:
       return resume_tracking(step, event.payload.decode<ResumptionMessage>());

@@ -5,7 +5,7 @@
 #include "plant/model/availability.h"
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
-#include "plant/tracking/discrepancies.h"
+#include "plant/tracking/contents.h"
 #include "plant/tracking/gates.h"
 #include "plant/tracking/sensor_values.h"
 #include "plant/tracking/signals.h"
@@ -75,46 +75,6 @@ void apply_verdict(Step& step, const SensorDefinition& sensor,
   if (count < kMaxPendingVerdictCount) ++count;
 }
 
-// Neither creates nor deletes a part.
-void reconcile_occupancy(Step& step, SensorKind kind, std::uint32_t count) {
-  const std::uint32_t part_count = step.get_core().part_count;
-  if (kind == SensorKind::kPresence && count > 0) {
-    count = std::max(count, part_count);
-  }
-  for (std::uint32_t position = 0; position < part_count; ++position) {
-    const bool is_overdue = position + count < part_count;
-    if (step.get_slot(position).part.is_overdue != is_overdue) {
-      step.modify_slot(position).part.is_overdue = is_overdue;
-    }
-  }
-  if (count == part_count) return;
-  record_discrepancy(step, Discrepancy::kOccupancy);
-  const Links& inputs = step.get_object().inputs;
-  if (count > part_count && part_count < step.get_parameters().capacity &&
-      inputs.size() == 1) {
-    step.send_over_link(inputs[0], {.kind = MessageKind::kExpedite});
-  }
-}
-
-// Reconciles if the value has been stable long enough, or else sets a timer.
-void debounce_occupancy(Step& step, SensorIndex index) {
-  const SensorDefinition& sensor = step.get_plant().sensors[index];
-  auto& record = step.upsert_record<OccupancyRecord>(index);
-  const Duration delay = record.since + sensor.debounce_time - step.get_time();
-  if (delay <= 0) return reconcile_occupancy(step, sensor.kind, record.count);
-  if (std::exchange(record.has_timer, 1) != 0) return;
-  step.send_message(step.get_index(), delay,
-                    {.kind = MessageKind::kDebounceTimer, .number = index});
-}
-
-void apply_occupancy(Step& step, SensorIndex sensor, double value) {
-  const auto count = static_cast<std::uint32_t>(std::min(value, 1e9));
-  auto& record = step.upsert_record<OccupancyRecord>(sensor);
-  if (std::exchange(record.count, count) != count)
-    record.since = step.get_time();
-  debounce_occupancy(step, sensor);
-}
-
 }  // namespace
 
 bool has_effect(const PlantModel& model, const Reading& reading,
@@ -134,7 +94,8 @@ bool has_effect(const PlantModel& model, const Reading& reading,
                             .process_time.mean);
   }
   if (reading.value.get_type() == Value::Type::kBadQuality) {
-    return sensor.kind == SensorKind::kVerdict;
+    return sensor.kind == SensorKind::kVerdict ||
+           sensor.kind == SensorKind::kCount;
   }
   if (!is_status_sensor(sensor.kind)) return true;
   const bool was_active =
@@ -164,7 +125,7 @@ bool apply_reading(Step& step, const Reading& reading) {
       return false;
     case SensorKind::kPresence:
     case SensorKind::kCount:
-      apply_occupancy(step, reading.sensor, value.get_number());
+      apply_occupancy(step, reading.sensor, value);
       break;
     case SensorKind::kVerdict:
       apply_verdict(step, sensor, parse_verdict(value));
@@ -173,11 +134,6 @@ bool apply_reading(Step& step, const Reading& reading) {
       forward_position(step, sensor.vehicle, value.get_number());
   }
   return true;
-}
-
-void handle_debounce_timer(Step& step, SensorIndex sensor) {
-  step.upsert_record<OccupancyRecord>(sensor).has_timer = 0;
-  debounce_occupancy(step, sensor);
 }
 
 void await_verdict(Step& step) {

@@ -15,8 +15,6 @@ bool has_effect(const PlantModel& model, const Reading& reading,
 // now; if not, it has sent itself an event.
 bool apply_reading(Step& step, const Reading& reading);
 
-void handle_debounce_timer(Step& step, SensorIndex sensor);
-
 // Called when an inspection ends. If its verdict sensor has not reported for
 // this job, the part waits for the sensor's last delay plus the clock
 // tolerance.

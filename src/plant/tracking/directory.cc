@@ -61,31 +61,43 @@ void update_location(Step& step, const Event& event, const Message& message) {
   }
 }
 
-// Reserves `id` if the reader may give it to a part.
-SightingStage classify_absent_id(Step& step, const PartId& id) {
-  if (!is_real_id(step.get_plant(), id)) return SightingStage::kUnusable;
-  SightingStage stage = SightingStage::kUnknown;
-  if (const auto* const departure =
-          step.get_view().find_record_by_id<DepartureRecord>(id)) {
-    if (departure->fate == Fate::kShipped || departure->fate == Fate::kJoined) {
+SightingStage classify_departure(const DepartureRecord& departure,
+                                 ObjectIndex reader, bool can_recall) {
+  switch (departure.fate) {
+    case Fate::kShipped:
+      return can_recall ? SightingStage::kRecalled : SightingStage::kShipped;
+    case Fate::kJoined:
       return SightingStage::kShipped;
-    }
-    if (departure->fate != Fate::kRenamed) stage = SightingStage::kScrapped;
-    step.erase_record(departure);
+    case Fate::kScrapped:
+      return SightingStage::kScrapped;
+    case Fate::kRenamed:
+      // What `reader` took for an error in this ID was another body.
+      return departure.object == reader ? SightingStage::kUnread
+                                        : SightingStage::kUnknown;
+    default:
+      return SightingStage::kAdoptable;
   }
-  step.append_record(DirectoryRecord{id});
-  return stage;
 }
 
-void answer_lookup(Step& step, ObjectIndex reader, const PartId& id) {
-  const auto* const entry =
-      step.get_view().find_record_by_id<DirectoryRecord>(id);
-  const ObjectIndex holder = entry != nullptr ? entry->location : kNoObject;
-  SightingStage stage = SightingStage::kLocated;
-  if (holder == kNoObject) {
-    stage = entry != nullptr ? SightingStage::kUnusable
-                             : classify_absent_id(step, id);
+// Reserves the ID if the reader may give it to a part.
+void answer_lookup(Step& step, ObjectIndex reader, const Message& request) {
+  const PartId& id = request.part.id;
+  const StateView state = step.get_view();
+  ObjectIndex holder = kNoObject;
+  SightingStage stage = SightingStage::kUnknown;
+  if (const auto* const entry = state.find_record_by_id<DirectoryRecord>(id)) {
+    holder = entry->location;
+    stage = holder != kNoObject ? SightingStage::kLocated
+                                : SightingStage::kUnusable;
+  } else if (!is_real_id(step.get_plant(), id)) {
+    stage = SightingStage::kUnusable;
+  } else if (const auto* const departure =
+                 state.find_record_by_id<DepartureRecord>(id)) {
+    holder = departure->object;
+    stage = classify_departure(*departure, reader, request.flag);
+    if (has_reserved_id(stage)) step.erase_record(departure);
   }
+  if (has_reserved_id(stage)) step.append_record(DirectoryRecord{id});
   step.send_message(reader, 0,
                     {.kind = MessageKind::kLookupReply,
                      .link = static_cast<std::uint16_t>(stage),
@@ -155,14 +167,15 @@ std::optional<Slot> take_part(Step& step, const PartId& id) {
   return slot;
 }
 
-void replace_id(Step& step, const Slot& slot, PartId id, Fate fate) {
+void replace_id(Step& step, const Slot& slot, PartId id,
+                std::optional<Fate> fate) {
   const PartId former_id = slot.part.id;
   replace_identity(step, former_id,
                    {.id = id,
                     .arrival_time = step.get_time(),
                     .variant = slot.part.variant,
                     .color = slot.part.color});
-  report_departure(step, former_id, fate);
+  if (fate) report_departure(step, former_id, *fate);
 }
 
 }  // namespace
@@ -204,16 +217,18 @@ void report_departure(Step& step, PartId id, Fate fate) {
 }
 
 void cancel_reservation(Step& step, const SightingRecord& sighting) {
-  if (sighting.stage >= SightingStage::kUnknown &&
-      sighting.stage <= SightingStage::kScrapped) {
-    report_departure(step, sighting.id, Fate::kRenamed);
+  if (has_reserved_id(sighting.stage)) {
+    report_departure(step, sighting.id,
+                     sighting.stage == SightingStage::kRecalled
+                         ? Fate::kShipped
+                         : Fate::kRenamed);
   }
 }
 
 void handle_directory_message(Step& step, const Event& event,
                               const Message& message) {
   if (message.kind == MessageKind::kLookup) {
-    answer_lookup(step, event.sender, message.part.id);
+    answer_lookup(step, event.sender, message);
   } else {
     update_location(step, event, message);
   }
@@ -263,7 +278,8 @@ void apply_announcement(Step& step, Slot& arrival) {
   step.erase_record(record);
 }
 
-void rename_part(Step& step, std::uint32_t position, PartId id, Fate fate) {
+void rename_part(Step& step, std::uint32_t position, PartId id,
+                 std::optional<Fate> fate) {
   replace_id(step, Slot(step.get_slot(position)), id, fate);
 }
 
@@ -287,7 +303,7 @@ bool name_anonymous_part(Step& step, PartId id) {
 }
 
 void send_claim(Step& step, ObjectIndex holder, PartId id,
-                std::optional<std::uint32_t> position) {
+                std::optional<std::uint32_t> position, bool is_surplus) {
   if (position) {
     const PartId offered_id = step.get_slot(*position).part.id;
     step.upsert_record<OfferedIdRecord>().id = offered_id;
@@ -295,9 +311,11 @@ void send_claim(Step& step, ObjectIndex holder, PartId id,
                       create_part_message(step, MessageKind::kOffer,
                                           step.get_slot(*position)));
   }
-  step.send_message(
-      holder, 0,
-      {.kind = MessageKind::kClaim, .flag = !position, .part = {.id = id}});
+  step.send_message(holder, 0,
+                    {.kind = MessageKind::kClaim,
+                     .flag = !position,
+                     .link = is_surplus,
+                     .part = {.id = id}});
 }
 
 void handle_claim_message(Step& step, const Event& event,
@@ -320,6 +338,10 @@ void handle_claim_message(Step& step, const Event& event,
       slot = take_part(step, message.part.id);
     } else if (offer) {
       slot = replace_identity(step, message.part.id, *offer);
+      const auto position = find_position(step.get_view(), offer->id);
+      if (slot && slot->part.unit_count > 0 && position && message.link != 0) {
+        withdraw_part(step, *position);
+      }
     }
   }
   Message reply = create_part_message(step, MessageKind::kClaimReply,

@@ -56,16 +56,18 @@ void announce_part(Step& step, const Event& event, const Message& message);
 void apply_announcement(Step& step, Slot& arrival);
 
 // Gives `id`, which is reserved, to the part at `position`. The former ID has
-// `fate`.
-void rename_part(Step& step, std::uint32_t position, PartId id, Fate fate);
+// `fate`; without one, the caller has its departure reported.
+void rename_part(Step& step, std::uint32_t position, PartId id,
+                 std::optional<Fate> fate);
 // Gives `id`, which is reserved, to the next part here that has no real ID.
 // Returns whether there is one.
 bool name_anonymous_part(Step& step, PartId id);
 
 // Asks `holder` to exchange the identity `id` for that of the part at
-// `position`, or without a position to send the whole part.
+// `position`, or without a position to send the whole part. With
+// `is_surplus`, the holder withdraws its part after the exchange.
 void send_claim(Step& step, ObjectIndex holder, PartId id,
-                std::optional<std::uint32_t> position);
+                std::optional<std::uint32_t> position, bool is_surplus);
 // Handles kOffer and kClaim.
 void handle_claim_message(Step& step, const Event& event,
                           const Message& message);

@@ -295,7 +295,9 @@ bool apply_completions(Step& step, const SensorDefinition& sensor,
 
 bool is_new_sighting(const SensorDefinition& sensor, const GateRecord& gate,
                      const std::optional<PartId>& id) {
-  return id && (sensor.mode == SignalMode::kEvent || *id != gate.last_id);
+  // An empty register separates two failed reads.
+  if (!id) return gate.last_id == kFailedReadId;
+  return sensor.mode == SignalMode::kEvent || *id != gate.last_id;
 }
 
 // Returns whether the reading reports a part.
@@ -304,7 +306,10 @@ bool apply_sighting(Step& step, const SensorDefinition& sensor,
   const std::optional<PartId> id = parse_body_id(value);
   GateRecord& gate = modify_gate(step, kReaderGate);
   if (!is_new_sighting(sensor, gate, id)) return false;
-  const bool is_first = std::exchange(gate.last_id, *id) == PartId{};
+  const bool is_first = gate.sensor_count == 0;
+  gate.last_id = id.value_or(PartId{});
+  const bool has_failed = id == kFailedReadId;
+  if (!id || (has_failed && is_first)) return false;
   const StateView state = step.get_view();
   if (state.find_record_by_id<SightingRecord>(*id) != nullptr ||
       (holds_part(state, *id) &&
@@ -312,7 +317,10 @@ bool apply_sighting(Step& step, const SensorDefinition& sensor,
     return false;
   }
   ++gate.sensor_count;
-  step.append_record(SightingRecord{.id = *id, .is_first = is_first});
+  step.append_record(SightingRecord{
+      .id = *id,
+      .stage = has_failed ? SightingStage::kUnusable : SightingStage::kNew,
+      .is_first = is_first});
   // A source's sightings count once they turn out to be new bodies.
   return step.get_object().type != ObjectType::kSource;
 }
@@ -579,6 +587,8 @@ void end_tracking(Step& step) {
   step.erase_all_records<PassageRecord>();
   step.erase_all_records<OvertakenRecord>();
   step.erase_all_records<ClosedGateRecord>();
+  step.erase_all_records<LevelRecord>();
+  step.erase_all_records<MissingPartsRecord>();
   step.erase_all_records<ComponentDebtRecord>();
   step.erase_all_records<VerdictRecord>();
   step.erase_all_records<VerdictTimingRecord>();

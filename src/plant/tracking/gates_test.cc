@@ -292,8 +292,9 @@ TEST(GateTest, UnsensedScrapLeavesAsUnaccounted) {
                       kShift);
   const PartTotals totals = plant.run_until(kShift + kSecond).get_totals();
   EXPECT_NEAR(totals.shipped, 360, 2);
-  EXPECT_NEAR(totals.scrapped, 120 - 5, 2);
-  EXPECT_EQ(plant.get_state("seal")["unaccounted_count"], totals.scrapped);
+  EXPECT_NEAR(totals.withdrawn, 120 - 5, 2);
+  EXPECT_EQ(totals.scrapped, 0);
+  EXPECT_EQ(plant.get_state("seal")["unaccounted_count"], totals.withdrawn);
   EXPECT_TRUE(find_disagreement(plant.get_bytes("seal")));
 }
 

@@ -20,7 +20,8 @@ std::int64_t count_sightings(const Step& step) {
   return step.get_view().copy_record<GateRecord>(kReaderGate).sensor_count;
 }
 
-// Whether all bodies come here from the previous reader, and in its order.
+}  // namespace
+
 bool is_order_fixed(const Step& step) {
   const ObjectDefinitions& objects = step.get_plant().objects;
   const ObjectDefinition* object = &objects[step.get_index()];
@@ -37,13 +38,14 @@ bool is_order_fixed(const Step& step) {
   return false;
 }
 
-}  // namespace
-
 void record_overtaking(Step& step, PartId id) {
-  // Where bodies can bypass the reader, an overtaken one may have done so.
-  if (!step.get_object().is_unavoidable_reader ||
-      !is_real_id(step.get_plant(), id))
-    return;
+  if (is_surplus_part(step, id)) {
+    std::uint32_t& count = step.upsert_record<SequenceRecord>().duplicate_count;
+    if (count > 0) --count;
+
+    return forget_overtaking(step, id);
+  }
+
   const std::int64_t sighting_count = count_sightings(step);
   if (step.get_view().find_record_by_id<OvertakenRecord>(id) == nullptr) {
     step.append_record(OvertakenRecord{id, sighting_count});
@@ -62,11 +64,41 @@ void forget_overtaking(Step& step, PartId id) {
   }
 }
 
+void count_possible_duplicate(Step& step) {
+  if (is_order_fixed(step)) return;
+  std::uint32_t& count = step.upsert_record<SequenceRecord>().duplicate_count;
+  if (count < kMaxRecordCount) ++count;
+}
+
+bool is_surplus_part(const Step& step, const PartId& id) {
+  const StateView state = step.get_view();
+  if (!step.get_object().is_main_flow_reader ||
+      !is_real_id(step.get_plant(), state.copy_record<SightingRecord>().id)) {
+    return false;
+  }
+  const bool is_anonymous = !is_real_id(step.get_plant(), id);
+  if (is_anonymous &&
+      (is_order_fixed(step) ||
+       state.count_records<OvertakenRecord>() >= kMaxRecordCount / 2)) {
+    return true;
+  }
+  const auto* const record = state.find_record_by_id<OvertakenRecord>(id);
+  const GateRecord* const counter = find_closed_gate(state, kCompletionGate);
+  const bool has_not_passed =
+      (counter != nullptr && counter->sampling_interval == 0) ||
+      state.copy_record<SequenceRecord>().duplicate_count > 0;
+  return record != nullptr && (is_anonymous || has_not_passed) &&
+         count_sightings(step) - record->sighting_count >=
+             (is_order_fixed(step) ? kMinAgeInOrder : kMinAgeOutOfOrder);
+}
+
 bool is_presumed_missed(const Step& step, const PartId& id) {
   const StateView state = step.get_view();
   const auto* const record = state.find_record_by_id<OvertakenRecord>(id);
-  // A counter here pulls the unread bodies through by itself.
-  if (record == nullptr ||
+  // A counter here pulls the unread bodies through by itself. Where bodies can
+  // bypass the reader, an overtaken one may have done so.
+  if (record == nullptr || !step.get_object().is_unavoidable_reader ||
+      !is_real_id(step.get_plant(), id) || is_surplus_part(step, id) ||
       find_closed_gate(state, kCompletionGate) != nullptr) {
     return false;
   }
@@ -80,7 +112,12 @@ bool is_presumed_missed(const Step& step, const PartId& id) {
         if (sighting_count - other.sighting_count >= kMinAgeOutOfOrder)
           ++old_count;
       });
-  return old_count > kMaxUnreportedScrapCount || is_order_fixed(step);
+  // A reader that is known to lose reads makes scrap the less likely cause.
+  const bool loses_reads = std::cmp_greater(
+      state.copy_record<GateRecord>(kReaderGate).written_off_count,
+      kMaxUnreportedScrapCount);
+  return old_count > kMaxUnreportedScrapCount / (loses_reads ? 4 : 1) ||
+         is_order_fixed(step);
 }
 
 }  // namespace twinwarp::plant

@@ -8,9 +8,20 @@
 
 namespace twinwarp::plant {
 
+// Whether all bodies come here from the previous reader, and in its order.
+bool is_order_fixed(const Step& step);
+
 // This reader has given `id` to another part in exchange for a sighted one.
 void record_overtaking(Step& step, PartId id);
 void forget_overtaking(Step& step, PartId id);
+
+// This reader adopts a body that it had renamed. If bodies can change their
+// order, the unknown ID may still have been an error, in another part's ID.
+void count_possible_duplicate(Step& step);
+
+// Whether the part `id`, which a sighted body is overtaking, does not exist: no
+// reader has seen it, or a counter here shows that it has not passed unread.
+bool is_surplus_part(const Step& step, const PartId& id);
 
 // Whether `id` has been overtaken for so long that it must have passed unread.
 bool is_presumed_missed(const Step& step, const PartId& id);

@@ -96,6 +96,11 @@ class ShipmentRecorder final : public PlantModel {
         static_cast<Fate>(message.link) == Fate::kShipped) {
       ++shipment_counts[message.part.id.format_text()];
     }
+    // Only a reader that has sighted the ID revokes its shipment.
+    if (!event.is_reading() && message.kind == MessageKind::kLookupReply &&
+        static_cast<SightingStage>(message.link) == SightingStage::kRecalled) {
+      EXPECT_EQ(shipment_counts.erase(message.part.id.format_text()), 1);
+    }
     PlantModel::handle_event(event, context);
   }
 
@@ -111,6 +116,15 @@ std::int64_t count_jobs(const PlantDefinition& plant, const Snapshot& snapshot,
          (state.get_core().part_count > 0 &&
           state.get_slot(0).stage == Stage::kFinished);
 }
+
+struct EvidenceTotals {
+  // The parts that sensors have reported, and those that have not passed.
+  std::int64_t sensor_count = 0;
+  std::int64_t missing_count = 0;
+  // Of the counters alone.
+  std::int64_t counter_count = 0;
+  std::int64_t written_off_count = 0;
+};
 
 class PropertyRun {
  public:
@@ -139,13 +153,24 @@ class PropertyRun {
     }
     for (const auto& [id, count] : model_.shipment_counts)
       ASSERT_EQ(count, 1) << id;
+    std::uint64_t job_count = 0;
     for (const ObjectState& state : snapshot.objects) {
       const StateView view(state.bytes);
+      job_count += view.copy_record<TotalsRecord>().shipped_count -
+                   view.copy_record<RecallRecord>().count;
+      view.visit_records<SightingRecord>(
+          [&](auto, const SightingRecord& sighting) {
+            job_count -= sighting.stage == SightingStage::kRecalled;
+          });
       ASSERT_FALSE(view.get_core().has_tracking_flag(kIsLocked));
       view.visit_records<GateRecord>(
           [&](std::uint32_t, const GateRecord& gate) {
             check_gate(snapshot, state.object, gate);
           });
+    }
+    // Each body counts as one job, however often it has returned.
+    if (plant_.has_body_id_sensors) {
+      ASSERT_EQ(job_count, model_.shipment_counts.size());
     }
   }
 
@@ -160,15 +185,16 @@ class PropertyRun {
               compute_digest(engine_.take_snapshot()));
   }
 
-  // Adds the parts that sensors have reported, and those of them that have not
-  // passed.
-  void add_evidence(std::int64_t& sensor_count,
-                    std::int64_t& missing_count) const {
+  void add_evidence(EvidenceTotals& totals) const {
     for (const ObjectState& state : engine_.take_snapshot().objects) {
       StateView(state.bytes)
           .visit_records<GateRecord>([&](auto, const GateRecord& gate) {
-            sensor_count += gate.sensor_count;
-            missing_count += std::max<std::int64_t>(
+            totals.sensor_count += gate.sensor_count;
+            if (plant_.sensors[gate.sensor].kind == SensorKind::kCounter) {
+              totals.counter_count += gate.sensor_count;
+              totals.written_off_count += std::abs(gate.written_off_count);
+            }
+            totals.missing_count += std::max<std::int64_t>(
                 gate.sensor_count - gate.passed_count, 0);
           });
     }
@@ -192,8 +218,12 @@ class PropertyRun {
         value = reading.value.get_number();
       }
     }
-    const std::int64_t expected = static_cast<std::int64_t>(value) +
-                                  gate.get_debt() + gate.written_off_count;
+    // Readers that lose or repeat reads can force a part through twice.
+    const std::int64_t max_written_off_count =
+        6 + (has_readers_ ? gate.sensor_count / 3 : 0);
+    ASSERT_LE(std::abs(gate.written_off_count), max_written_off_count);
+    ASSERT_EQ(gate.sensor_count, value);
+    const std::int64_t expected = gate.passed_count;
     const std::int64_t job_count = count_jobs(plant_, snapshot, object) -
                                    count_jobs(plant_, baseline_, object);
     // An unaccounted part may not have been finished, and a reader may have
@@ -216,8 +246,7 @@ class PropertyRun {
 };
 
 TEST(TrackingPropertyTest, GatesCapacitiesAndIdsStayConsistent) {
-  std::int64_t sensor_count = 0;
-  std::int64_t missing_count = 0;
+  EvidenceTotals totals;
   for (std::uint64_t seed = 0; seed < 400; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     PropertyRun run(seed);
@@ -226,10 +255,11 @@ TEST(TrackingPropertyTest, GatesCapacitiesAndIdsStayConsistent) {
       ASSERT_NO_FATAL_FAILURE(run.check_invariants(time)) << format_time(time);
     }
     if (seed % 10 == 0) run.check_time_warp();
-    run.add_evidence(sensor_count, missing_count);
+    run.add_evidence(totals);
   }
-  EXPECT_GT(sensor_count, 10000);
-  EXPECT_LT(missing_count, sensor_count / 200);
+  EXPECT_GT(totals.sensor_count, 10000);
+  EXPECT_LT(totals.missing_count, totals.sensor_count / 200);
+  EXPECT_LT(totals.written_off_count, totals.counter_count / 100);
 }
 
 }  // namespace

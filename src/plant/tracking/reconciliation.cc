@@ -1,15 +1,18 @@
 #include "plant/tracking/reconciliation.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "plant/model/flow.h"
 #include "plant/model/jobs.h"
+#include "plant/tracking/contents.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/discrepancies.h"
 #include "plant/tracking/gates.h"
 #include "plant/tracking/missed_reads.h"
 #include "plant/tracking/pacing.h"
 #include "plant/tracking/search.h"
+#include "plant/tracking/sensor_values.h"
 #include "plant/tracking/statuses.h"
 
 namespace twinwarp::plant {
@@ -31,6 +34,8 @@ constexpr Duration kMaxBurstTime = kSecond;
 // another branch, and the next one takes its turn.
 constexpr std::int64_t kMaxBacklogCount = 2;
 constexpr Duration kMaxBacklogTime = 5 * kMinute;
+// More unknown IDs in a row than this are bodies that the model lacks.
+constexpr std::uint64_t kMaxMisreadCount = 2;
 
 AttemptRecord& modify_attempt(Step& step) {
   return step.upsert_record<AttemptRecord>();
@@ -79,6 +84,21 @@ bool has_sighting(Step& step) {
   return step.get_view().find_record<SightingRecord>() != nullptr;
 }
 
+// Whether this reader has been sighting the IDs that the model has.
+bool is_in_sequence(Step& step) {
+  const auto* const record = step.get_view().find_record<SequenceRecord>();
+  return record != nullptr && record->absent_id_count <= kMaxMisreadCount;
+}
+
+// Whether a part enters here if no modeled one can plausibly have arrived.
+bool can_enter_part(Step& step, bool is_for_sighting) {
+  if (!is_for_sighting) return is_content_undetermined(step, kCompletionGate);
+  const auto sighting = step.get_view().copy_record<SightingRecord>();
+  return has_reserved_id(sighting.stage) ||
+         (sighting.id == kFailedReadId &&
+          is_content_undetermined(step, kReaderGate));
+}
+
 // Returns the position of the last part to arrive, if it has not been sighted.
 std::optional<std::uint32_t> find_unsighted_part(Step& step) {
   const std::uint32_t count = step.get_core().part_count;
@@ -101,17 +121,28 @@ void discard_sighting(Step& step) {
   reset_attempt(step);
 }
 
-void handle_failed_pull(Step& step) {
-  if (!modify_attempt(step).is_for_sighting) {
-    discard_evidence(step, kCompletionGate);
-    return record_discrepancy(step, Discrepancy::kEarlyCompletion);
-  }
-  if (!has_sighting(step)) return;
+// No modeled part can be the body of the oldest sighting.
+void mark_adoptable(Step& step) {
   SightingRecord& sighting = modify_sighting(step);
-  if (sighting.stage == SightingStage::kKnown) {
-    sighting.needs_relocation = true;
-  } else if (sighting.stage == SightingStage::kScrapped) {
-    sighting.stage = SightingStage::kAdoptable;
+  if (sighting.stage == SightingStage::kRecalled) {
+    step.send_message(sighting.holder, 0, {.kind = MessageKind::kRecall});
+  }
+  sighting.stage = sighting.stage == SightingStage::kMisread
+                       ? SightingStage::kUnread
+                       : SightingStage::kAdoptable;
+}
+
+void handle_failed_pull(Step& step) {
+  const bool is_for_sighting = modify_attempt(step).is_for_sighting;
+  if (is_for_sighting ? !has_sighting(step) : count_backlog(step) == 0) return;
+  if (can_enter_part(step, is_for_sighting)) {
+    if (is_for_sighting) return mark_adoptable(step);
+    step.upsert_record<MissingPartsRecord>().count = 1;
+  } else if (!is_for_sighting) {
+    discard_evidence(step, kCompletionGate);
+    record_discrepancy(step, Discrepancy::kEarlyCompletion);
+  } else if (modify_sighting(step).stage == SightingStage::kKnown) {
+    modify_sighting(step).needs_relocation = true;
   } else {
     discard_sighting(step);
   }
@@ -120,12 +151,15 @@ void handle_failed_pull(Step& step) {
 // No level lets the search succeed.
 void handle_failed_search(Step& step, SearchKind kind) {
   if (kind == SearchKind::kPull) {
-    if (modify_attempt(step).is_for_sighting || count_backlog(step) > 0) {
-      handle_failed_pull(step);
-    }
+    handle_failed_pull(step);
   } else if (kind == SearchKind::kName) {
     if (has_sighting(step)) {
-      modify_sighting(step).stage = SightingStage::kAdoptable;
+      if (modify_sighting(step).stage == SightingStage::kUnread)
+        count_possible_duplicate(step);
+      SightingStage& stage = modify_sighting(step).stage;
+      stage = stage == SightingStage::kUnknown && is_in_sequence(step)
+                  ? SightingStage::kMisread
+                  : SightingStage::kAdoptable;
     }
   } else if (step.get_core().part_count > 0) {
     remove_unaccounted_part(step);
@@ -169,6 +203,11 @@ void apply_search_result(Step& step, const SearchResult& result) {
                           result.next_level > Level::kGate)) {
     return schedule_retry(step);
   }
+  if (result.kind == SearchKind::kPull && result.next_level >= Level::kGate &&
+      can_enter_part(step, attempt.is_for_sighting)) {
+    if (!attempt.is_for_sighting && await_other_sensors(step)) return;
+    return handle_failed_search(step, result.kind);
+  }
   if (result.kind == SearchKind::kPull &&
       result.next_level == Level::kPartCount) {
     if (attempt.is_for_sighting) return handle_failed_search(step, result.kind);
@@ -203,12 +242,20 @@ void handle_search_result(Step& step, const SearchResult& result) {
 // The functions that return bool return whether they have done something.
 
 bool run_search(Step& step, SearchKind kind, bool is_for_sighting,
-                PartId id = {}) {
+                SearchArgument argument = {}) {
   if (is_retry_pending(step)) return false;
+  if (kind == SearchKind::kPull && can_enter_part(step, is_for_sighting) &&
+      !(is_for_sighting &&
+        modify_sighting(step).stage == SightingStage::kMisread)) {
+    argument = std::bit_cast<SearchArgument>(
+        PullLimit{get_max_skipped_time(step), 1,
+                  is_for_sighting &&
+                      modify_sighting(step).stage == SightingStage::kUnknown});
+  }
   AttemptRecord& attempt = modify_attempt(step);
   attempt.is_for_sighting = is_for_sighting;
   if (const std::optional<SearchResult> result = start_search(
-          step, kind, attempt.level, ++attempt.serial_number, id)) {
+          step, kind, attempt.level, ++attempt.serial_number, argument)) {
     handle_search_result(step, *result);
   }
   return true;
@@ -217,9 +264,14 @@ bool run_search(Step& step, SearchKind kind, bool is_for_sighting,
 bool request_lookup(Step& step, PartId id) {
   if (is_retry_pending(step)) return false;
   step.set_tracking_flag(kIsLocked, true);
-  step.send_message(get_home_object(step.get_plant(), id),
-                    get_search_delay(step),
-                    {.kind = MessageKind::kLookup, .part = {.id = id}});
+  // The first sighting of a main flow may be an old value of the register.
+  const bool can_recall = step.get_object().type != ObjectType::kSource &&
+                          (step.get_object().is_in_side_branch ||
+                           !modify_sighting(step).is_first) &&
+                          !is_order_fixed(step);
+  step.send_message(
+      get_home_object(step.get_plant(), id), get_search_delay(step),
+      {.kind = MessageKind::kLookup, .flag = can_recall, .part = {.id = id}});
   return true;
 }
 
@@ -232,10 +284,19 @@ void handle_lookup_reply(Step& step, const Message& reply) {
   if (!has_sighting(step) || modify_sighting(step).id != update.id) {
     return cancel_reservation(step, update);
   }
+  if (update.stage == SightingStage::kLocated &&
+      modify_sighting(step).stage == SightingStage::kNew) {
+    step.upsert_record<SequenceRecord>().absent_id_count = 0;
+  }
   SightingRecord& sighting = modify_sighting(step);
   sighting.holder = update.holder;
   sighting.stage = update.stage;
-  if (update.stage < SightingStage::kShipped) return;
+  if (update.stage == SightingStage::kLocated) return;
+  if (const auto* const record =
+          step.get_view().find_record<SequenceRecord>()) {
+    ++step.modify_record(record).absent_id_count;
+  }
+  if (has_reserved_id(update.stage)) return;
   const bool is_shipped = update.stage == SightingStage::kShipped;
   if (is_shipped && sighting.is_first) discard_sighting(step);
   record_discrepancy(
@@ -250,7 +311,9 @@ bool request_claim(Step& step, std::optional<std::uint32_t> position) {
   }
   modify_sighting(step).stage = SightingStage::kKnown;
   step.set_tracking_flag(kIsLocked, true);
-  send_claim(step, sighting.holder, sighting.id, position);
+  send_claim(
+      step, sighting.holder, sighting.id, position,
+      position && is_surplus_part(step, step.get_slot(*position).part.id));
   return true;
 }
 
@@ -279,22 +342,6 @@ void handle_claim_reply(Step& step, const Message& reply) {
   }
 }
 
-void adopt_part(Step& step, PartId id) {
-  Part part = create_part(step, id);
-  const bool is_source = step.get_object().type == ObjectType::kSource;
-  auto& totals = step.upsert_record<TotalsRecord>();
-  ++totals.entered_units;
-  if (!is_source) {
-    ++totals.adopted_units;
-    part.is_adopted = true;
-    record_discrepancy(step, Discrepancy::kAdopted, id);
-  }
-  admit_part(step, {.part = part, .arrival_time = step.get_time()});
-  if (is_source) {
-    step.modify_slot(step.get_core().part_count - 1).stage = Stage::kFinished;
-  }
-}
-
 // Gives the sighted ID to the part at `position`, if it can have it.
 bool identify_part(Step& step, const SightingRecord& sighting,
                    std::uint32_t position) {
@@ -304,6 +351,8 @@ bool identify_part(Step& step, const SightingRecord& sighting,
     case SightingStage::kLocated:
       return request_claim(step, position);
     case SightingStage::kUnknown:
+    case SightingStage::kMisread:
+    case SightingStage::kUnread:
       rename_part(step, position, sighting.id, Fate::kRenamed);
       break;
     case SightingStage::kScrapped:
@@ -311,9 +360,19 @@ bool identify_part(Step& step, const SightingRecord& sighting,
       rename_part(step, position, sighting.id, Fate::kScrapped);
       record_discrepancy(step, Discrepancy::kExchanged, sighting.id);
       break;
+    case SightingStage::kRecalled:
+      // The model shipped the wrong body.
+      rename_part(step, position, sighting.id, std::nullopt);
+      step.send_message(sighting.holder, 0,
+                        {.kind = MessageKind::kRecall,
+                         .flag = true,
+                         .part = {.id = passed_id}});
+      record_discrepancy(step, Discrepancy::kExchanged, sighting.id);
+      break;
     default:
       break;
   }
+  forget_overtaking(step, passed_id);
   confirm_sighting(step, passed_id);
   return true;
 }
@@ -324,7 +383,9 @@ bool fetch_part(Step& step, const SightingRecord& sighting) {
   const bool is_adoptable = sighting.stage == SightingStage::kAdoptable;
   if (has_free_slot(step)) {
     if (is_adoptable) {
-      adopt_part(step, sighting.id);
+      if (sighting.id == kFailedReadId)
+        modify_sighting(step).id = create_next_id(step);
+      enter_part(step, modify_sighting(step).id);
       return true;
     }
     if (sighting.needs_relocation &&
@@ -347,8 +408,7 @@ bool fetch_part(Step& step, const SightingRecord& sighting) {
 
 // A source supplies a body only for an ID that no part has or had.
 bool serve_source_sighting(Step& step, SightingRecord sighting) {
-  if (sighting.stage < SightingStage::kUnknown ||
-      sighting.stage > SightingStage::kScrapped) {
+  if (!has_reserved_id(sighting.stage) && sighting.id != kFailedReadId) {
     discard_sighting(step);
     count_contradiction(step, kReaderGate);
     return true;
@@ -356,6 +416,20 @@ bool serve_source_sighting(Step& step, SightingRecord sighting) {
   discard_source_part(step);
   sighting.stage = SightingStage::kAdoptable;
   return fetch_part(step, sighting);
+}
+
+// Whether a body that the model has scrapped or shipped is one more part here.
+// If not, the next part is the one that has left.
+bool is_additional_part(Step& step, SightingStage stage) {
+  const StateView state = step.get_view();
+  if (stage == SightingStage::kScrapped) {
+    return find_closed_gate(state, kCompletionGate) != nullptr &&
+           step.get_object().is_unavoidable_reader;
+  }
+  return stage == SightingStage::kRecalled &&
+         (step.get_object().is_in_side_branch ||
+          (is_in_sequence(step) &&
+           state.find_record<OvertakenRecord>() == nullptr));
 }
 
 bool serve_sighting(Step& step) {
@@ -378,10 +452,23 @@ bool serve_sighting(Step& step) {
     return serve_source_sighting(step, sighting);
   }
   const std::optional<std::uint32_t> position = find_unsighted_part(step);
-  if (sighting.stage == SightingStage::kUnknown &&
+  if (is_additional_part(step, sighting.stage)) {
+    mark_adoptable(step);
+    return true;
+  }
+  const bool is_unread = sighting.stage == SightingStage::kUnread;
+  // After a start, a part far upstream must not get the ID.
+  if ((is_unread || sighting.stage == SightingStage::kUnknown) &&
       (!position ||
        is_real_id(step.get_plant(), step.get_slot(*position).part.id))) {
-    return run_search(step, SearchKind::kName, true, sighting.id);
+    // The counters on its way have counted the body, so the source supplies it.
+    if (is_unread && step.get_object().section.follows_counter) {
+      modify_attempt(step).level = Level::kPartCount;
+    }
+    if (position || is_in_sequence(step) || is_unread ||
+        !is_content_undetermined(step, kReaderGate)) {
+      return run_search(step, SearchKind::kName, true, sighting.id);
+    }
   }
   if (position && sighting.stage != SightingStage::kAdoptable) {
     const PartId id = step.get_slot(*position).part.id;
@@ -396,6 +483,9 @@ bool serve_sighting(Step& step) {
 }
 
 bool serve_evidence(Step& step) {
+  if (step.get_view().find_record<MissingPartsRecord>() != nullptr) {
+    return enter_missing_parts(step);
+  }
   const bool has_backlog = count_backlog(step) > 0;
   if (!has_backlog && !has_sighting(step))
     step.erase_all_records<ToleranceRecord>();
@@ -464,6 +554,12 @@ void handle_tracking_message(Step& step, const Event& event,
       return handle_silence_probe(step, event.payload.decode<SilenceProbe>());
     case MessageKind::kWithdrawal:
       return handle_withdrawal(step, message);
+    case MessageKind::kRecall:
+      if (message.flag)
+        return report_departure(step, message.part.id, Fate::kShipped);
+      ++step.upsert_record<RecallRecord>().count;
+      return;
+
     case MessageKind::kGateStatus:
       return update_gate_dependent(step, event.sender, message);
     default:

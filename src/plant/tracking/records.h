@@ -62,9 +62,49 @@ struct DiscrepancyRecord {
 struct OccupancyRecord {
   static constexpr std::uint16_t kKind = 16;
 
+  static constexpr std::uint32_t kNoCount = 0xffffffff;
+
   Time since = 0;
-  std::uint32_t count = 0xffffffff;
+  std::uint32_t count = kNoCount;
   std::uint32_t has_timer = 0;
+};
+
+// The last stable value of a count sensor.
+struct LevelRecord {
+  static constexpr std::uint16_t kKind = 60;
+
+  // Core::admitted_count when `difference` last changed its sign.
+  std::uint64_t admitted_count = 0;
+  // `count` minus the modeled parts: the value nearest to 0 since then.
+  std::int32_t difference = 0;
+  std::uint32_t count = 0;
+  SensorIndex sensor = 0;
+  std::uint32_t reserved = 0;
+};
+
+// The object revokes its credits, and then adopts parts until it has `count`.
+struct MissingPartsRecord {
+  static constexpr std::uint16_t kKind = 63;
+
+  std::uint64_t count = 0;
+};
+
+// Exists once this object's reader has sighted an ID that a part had.
+struct SequenceRecord {
+  static constexpr std::uint16_t kKind = 61;
+
+  // The sightings of other IDs since the last such one.
+  std::uint32_t absent_id_count = 0;
+  // Bodies adopted after an unknown ID that may have been another part's.
+  std::uint32_t duplicate_count = 0;
+};
+
+// On a sink: bodies that it shipped and that a reader has seen since. As many
+// parts leave as withdrawn, so that each body counts as one job.
+struct RecallRecord {
+  static constexpr std::uint16_t kKind = 62;
+
+  std::uint64_t count = 0;
 };
 
 // The key of a GateRecord.
@@ -210,7 +250,19 @@ enum class SightingStage : std::uint16_t {
   // No part can get it. The sighting only counts a part.
   kShipped,
   kUnusable,
+  // These three have reserved it too. It is unknown, and may be the next part's
+  // ID with an error.
+  kMisread,
+  // The body has passed the previous reader unread.
+  kUnread,
+  // The model had shipped it, and SightingRecord::holder is the sink.
+  kRecalled,
 };
+
+constexpr bool has_reserved_id(SightingStage stage) {
+  return stage >= SightingStage::kUnknown && stage != SightingStage::kShipped &&
+         stage != SightingStage::kUnusable;
+}
 
 // A reading that has not been matched with a part yet. The oldest is first.
 struct SightingRecord {
@@ -258,12 +310,23 @@ enum class SearchOutcome : std::uint8_t {
   kInconclusive,
 };
 
+// For SearchKind::kName, the ID. A pull has a PullLimit in its place.
+using SearchArgument = PartId;
+
+struct PullLimit {
+  // The modeled time that a part may skip at the receiver and before it. More
+  // takes SearchLevel::kGate.
+  Duration max_skipped_time = 0;
+  std::uint32_t is_limited = 0;
+  // Whether a part with a real ID takes that level too.
+  std::uint32_t needs_anonymous_part = 0;
+};
+
 // This object's step in the search that reached it last.
 struct SearchRecord {
   static constexpr std::uint16_t kKind = 34;
 
-  // For SearchKind::kName.
-  PartId id;
+  SearchArgument argument;
   Time time = kMinTime;
   // Core::admitted_count when the search arrived.
   std::uint64_t admitted_count = 0;
@@ -414,7 +477,7 @@ struct VerdictTimingRecord {
 };
 
 // The parts that left the plant here because they could not move. They are
-// included in the scrap of TotalsRecord.
+// included in the WithdrawalRecord, or before model version 3 in the scrap.
 struct UnaccountedRecord {
   static constexpr std::uint16_t kKind = 42;
 

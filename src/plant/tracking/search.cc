@@ -1,10 +1,12 @@
 #include "plant/tracking/search.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "plant/model/flow.h"
 #include "plant/model/jobs.h"
 #include "plant/model/routing.h"
+#include "plant/tracking/contents.h"
 #include "plant/tracking/corrections.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/gates.h"
@@ -75,6 +77,34 @@ Level get_output_level(Step& step, std::size_t output) {
   const bool needs_rework =
       has_finished_part(step) && step.get_slot(0).verdict == Verdict::kRework;
   return is_rework && !needs_rework ? Level::kSideBranch : Level::kPrediction;
+}
+
+// Returns the limit of `search` after the next part has left this object.
+PullLimit compute_remaining_limit(Step& step, const SearchRecord& search) {
+  auto limit = std::bit_cast<PullLimit>(search.argument);
+  const Core& core = step.get_core();
+  if (core.part_count == 0) {
+    limit.max_skipped_time -= step.get_parameters().process_time.mean;
+  } else if (step.get_slot(0).stage == Stage::kInProgress &&
+             core.is_running()) {
+    limit.max_skipped_time -= step.get_slot(0).ready_clock - core.work_clock;
+  } else if (!step.get_slot(0).is_awaiting_reading()) {
+    // That the part has been waiting here is only a guess.
+    return {};
+  }
+  limit.max_skipped_time = std::max<Duration>(limit.max_skipped_time, -1);
+  return limit;
+}
+
+// Whether the next part, which is here, cannot be the one that `search` is for.
+bool exceeds_limit(Step& step, const SearchRecord& search) {
+  if (std::bit_cast<PullLimit>(search.argument).needs_anonymous_part != 0 &&
+      step.get_core().part_count > 0 &&
+      is_real_id(step.get_plant(), step.get_slot(0).part.id)) {
+    return true;
+  }
+  const PullLimit limit = compute_remaining_limit(step, search);
+  return limit.is_limited != 0 && limit.max_skipped_time < 0;
 }
 
 std::uint32_t count_credits(Step& step, std::size_t output) {
@@ -153,6 +183,10 @@ std::optional<Outcome> serve_pull(Step& step, SearchRecord& search) {
       std::max({get_exit_level(step), get_output_level(step, output),
                 is_empty ? get_entry_level(step) : Level::kPrediction});
   if (!check_level(search, level)) return Outcome::kNotFound;
+  if ((!is_empty || step.get_object().type == ObjectType::kSource) &&
+      exceeds_limit(step, search) && !check_level(search, Level::kGate)) {
+    return Outcome::kNotFound;
+  }
   if (is_empty && !prepare_source_part(step)) return std::nullopt;
   force_hand_off(step, output, 0);
   return Outcome::kFound;
@@ -242,10 +276,15 @@ std::optional<Outcome> serve_push(Step& step, SearchRecord& search) {
 
 std::optional<Outcome> serve_naming(Step& step, const SearchRecord& search) {
   if (is_origin(search)) return std::nullopt;
-  if (step.get_core().part_count == 0 && !is_gated_source(step)) {
-    prepare_source_part(step);
+  if (step.get_core().part_count == 0) {
+    if (!is_gated_source(step)) {
+      prepare_source_part(step);
+    } else if (search.level == Level::kPartCount) {
+      enter_part(step, search.argument);
+      return Outcome::kFound;
+    }
   }
-  if (name_anonymous_part(step, search.id)) return Outcome::kFound;
+  if (name_anonymous_part(step, search.argument)) return Outcome::kFound;
   // That reader would have seen the body.
   if (find_closed_gate(step.get_view(), kReaderGate) != nullptr) {
     return Outcome::kNotFound;
@@ -283,15 +322,19 @@ bool ask_next_neighbor(Step& step, SearchRecord& search) {
     const std::size_t index = get_link(step, search, search.tried_count++);
     const ObjectDefinition& object = step.get_object();
     const Link& link = is_push ? object.outputs[index] : object.inputs[index];
-    SearchMessage request = {.kind = is_push ? MessageKind::kDownstreamSearch
-                                             : MessageKind::kUpstreamSearch,
-                             .link = link.peer_link,
-                             .origin = search.origin,
-                             .requester = step.get_index(),
-                             .serial_number = search.serial_number,
-                             .search_kind = search.kind,
-                             .level = search.level,
-                             .id = search.id};
+    SearchMessage request = {
+        .kind = is_push ? MessageKind::kDownstreamSearch
+                        : MessageKind::kUpstreamSearch,
+        .link = link.peer_link,
+        .origin = search.origin,
+        .requester = step.get_index(),
+        .serial_number = search.serial_number,
+        .search_kind = search.kind,
+        .level = search.level,
+        .argument = search.kind == SearchKind::kPull && !is_origin(search)
+                        ? std::bit_cast<SearchArgument>(
+                              compute_remaining_limit(step, search))
+                        : search.argument};
     if (is_push ? check_level(search, get_output_level(step, index))
                 : prepare_input(step, search, index, request)) {
       const ObjectDefinitions& objects = step.get_plant().objects;
@@ -371,7 +414,7 @@ void handle_request(Step& step, const SearchMessage& request) {
   if (request.link >= (is_push ? core.input_count : core.output_count)) return;
   if (request.has_credit) receive_credits(step, request.link, 1);
   if (!step.is_live()) return;
-  const SearchRecord search = {.id = request.id,
+  const SearchRecord search = {.argument = request.argument,
                                .origin = request.origin,
                                .requester = request.requester,
                                .serial_number = request.serial_number,
@@ -414,8 +457,8 @@ std::optional<SearchResult> handle_reply(Step& step, const SearchReply& reply) {
 std::optional<SearchResult> start_search(Step& step, SearchKind kind,
                                          SearchLevel level,
                                          std::uint16_t serial_number,
-                                         PartId id) {
-  return begin_step(step, {.id = id,
+                                         SearchArgument argument) {
+  return begin_step(step, {.argument = argument,
                            .origin = step.get_index(),
                            .serial_number = serial_number,
                            .kind = kind,

@@ -24,7 +24,7 @@ struct SearchMessage {
   std::uint16_t serial_number = 0;
   SearchKind search_kind = SearchKind::kPull;
   SearchLevel level = SearchLevel::kPrediction;
-  PartId id;
+  SearchArgument argument;
 };
 
 struct SearchReply {
@@ -54,7 +54,7 @@ struct SearchResult {
 std::optional<SearchResult> start_search(Step& step, SearchKind kind,
                                          SearchLevel level,
                                          std::uint16_t serial_number,
-                                         PartId id = {});
+                                         SearchArgument argument);
 
 // Handles kUpstreamSearch, kDownstreamSearch and kSearchReply. Returns the
 // result if a search that started here has ended.

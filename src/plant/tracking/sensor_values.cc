@@ -9,10 +9,11 @@
 namespace twinwarp::plant {
 namespace {
 
-// What tag readers report in place of an ID, in lower case and without "-_".
-constexpr std::array<std::string_view, 8> kUnreadableTags = {
-    "noread",      "notag", "error", "unknown",
-    "unavailable", "none",  "null",  "n/a"};
+// What tag readers report in place of an ID, in lower case and without "-_ ".
+constexpr std::array<std::string_view, 6> kEmptyTags = {
+    "notag", "unknown", "unavailable", "none", "null", "n/a"};
+constexpr std::array<std::string_view, 4> kFailedReadTags = {
+    "noread", "error", "readerror", "badread"};
 
 bool is_numeric(const Value& value) {
   return value.get_type() == Value::Type::kNumber ||
@@ -84,13 +85,15 @@ std::optional<PartId> parse_body_id(const Value& value) {
                 absl::StripAsciiWhitespace(convert_to_absl(value.get_string())))
           : std::to_string(static_cast<std::uint64_t>(value.get_number()));
   std::string normalized = convert_to_lower_case(text);
-  std::erase_if(normalized,
-                [](char letter) { return letter == '-' || letter == '_'; });
+  std::erase_if(normalized, [](char letter) {
+    return letter == '-' || letter == '_' || letter == ' ';
+  });
   if (normalized.find_first_not_of('0') == std::string::npos ||
-      find_name<std::size_t>(kUnreadableTags, normalized)) {
+      find_name<std::size_t>(kEmptyTags, normalized)) {
     return std::nullopt;
   }
-  return PartId::parse_text(text);
+  if (find_name<std::size_t>(kFailedReadTags, normalized)) return kFailedReadId;
+  return PartId::parse_text(text).value_or(kFailedReadId);
 }
 
 Verdict parse_verdict(const Value& value) {

@@ -21,7 +21,10 @@ bool is_valid_value(SensorKind kind, const Value& value);
 // Describes the values for which is_valid_value holds.
 std::string_view describe_valid_values(SensorKind kind);
 
-// Returns nothing for an unreadable tag.
+// Stands for a body whose tag could not be read. No text has this ID.
+inline constexpr PartId kFailedReadId = {.high = 0, .low = 1};
+
+// Returns nothing for the value of an empty register.
 std::optional<PartId> parse_body_id(const Value& value);
 
 // Returns Verdict::kNone if `value` is not a verdict.

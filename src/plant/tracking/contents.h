@@ -1,0 +1,31 @@
+#pragma once
+
+// Counters give flows, not contents: the number of parts between two gates is
+// an estimate, which evidence corrects in both directions.
+
+#include "plant/model/step.h"
+#include "plant/tracking/records.h"
+
+namespace twinwarp::plant {
+
+// Whether the section before this gate may hold parts that the model lacks.
+bool is_content_undetermined(const Step& step, GateKind kind);
+
+// Returns the modeled time that a part can plausibly have saved on its way to
+// this gate.
+Duration get_max_skipped_time(const Step& step);
+
+// Appends a new part, which is adopted unless this object is a source.
+void enter_part(Step& step, PartId id);
+
+// Handles the reading of a presence or count sensor.
+void apply_occupancy(Step& step, SensorIndex sensor, const Value& value);
+void handle_debounce_timer(Step& step, SensorIndex sensor);
+
+// Serves the MissingPartsRecord. Returns false while a sender has a credit.
+bool enter_missing_parts(Step& step);
+// Whether a count sensor reports more parts than this object has. Only a search
+// then takes one out.
+bool is_below_reported_level(const Step& step);
+
+}  // namespace twinwarp::plant
