@@ -20,7 +20,7 @@ foreach(layer
     consensus
     membership commit replication ingest twin scenario
     client formats plant_import connectors loadgen
-    api node scripted simulator cli)
+    http api node scripted simulator cli)
   add_subdirectory(src/${layer})
 endforeach()
 

@@ -1,10 +1,9 @@
 find_package(prometheus-cpp REQUIRED)
 set_property(SOURCE static_routes.cc PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)
-# Beast takes as long to compile as the routes, and needs no protocol header.
-set_property(SOURCE http_connection.cc http_server.cc PROPERTY UNITY_GROUP http)
 twinwarp_add_layer(api DEPENDS
   prometheus-cpp::core
   twinwarp_formats
+  twinwarp_http
   twinwarp_plant
   twinwarp_scenario
   twinwarp_twin

@@ -10,10 +10,10 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
-#include "api/limits.h"
-#include "api/request_parsing.h"
 #include "client/reading_json.h"
 #include "flow/overload_error.h"
+#include "http/limits.h"
+#include "http/request_parsing.h"
 #include "ingest/disorder_watermark.h"
 #include "plant/tracking/sensors.h"
 

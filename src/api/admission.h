@@ -7,14 +7,14 @@
 #include <string_view>
 #include <vector>
 
-#include "api/http.h"
-#include "api/limits.h"
 #include "api/metrics.h"
-#include "api/quota.h"
 #include "api/refusal_log.h"
 #include "api/worker_pool.h"
 #include "base/clock.h"
 #include "base/status.h"
+#include "flow/quota.h"
+#include "http/http.h"
+#include "http/limits.h"
 #include "kernel/reading.h"
 #include "plant/model/definition.h"
 #include "twin/twin_service.h"

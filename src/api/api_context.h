@@ -8,10 +8,10 @@
 #include "api/admission.h"
 #include "api/metrics.h"
 #include "api/plant_query.h"
-#include "api/quota.h"
-#include "api/router.h"
 #include "api/worker_pool.h"
 #include "base/clock.h"
+#include "flow/quota.h"
+#include "http/router.h"
 #include "twin/twin_service.h"
 
 namespace twinwarp {

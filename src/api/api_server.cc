@@ -6,11 +6,11 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "api/access_control.h"
-#include "api/http_server.h"
 #include "api/request_metrics.h"
-#include "api/request_parsing.h"
 #include "api/routes.h"
+#include "http/access_control.h"
+#include "http/http_server.h"
+#include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {

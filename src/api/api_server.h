@@ -9,9 +9,9 @@
 #include <string_view>
 
 #include "api/metrics.h"
-#include "api/router.h"
 #include "base/clock.h"
 #include "formats/tag_map.h"
+#include "http/router.h"
 
 namespace twinwarp {
 

@@ -1,7 +1,7 @@
 #include <nlohmann/json.hpp>
 
-#include "api/request_parsing.h"
 #include "api/test_plant.h"
+#include "http/request_parsing.h"
 #include "plant/model/changes.h"
 #include "plant/tracking/sensors.h"
 

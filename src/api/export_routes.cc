@@ -4,11 +4,11 @@
 #include <limits>
 #include <numeric>
 
-#include "api/request_parsing.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
 #include "client/reading_json.h"
 #include "history/codec.h"
+#include "http/request_parsing.h"
 #include "plant/tracking/sensors.h"
 
 namespace twinwarp {

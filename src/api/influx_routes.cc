@@ -6,11 +6,11 @@
 #include <nlohmann/json.hpp>
 
 #include "absl/strings/str_split.h"
-#include "api/request_parsing.h"
 #include "api/routes.h"
 #include "api/series_claims.h"
 #include "formats/inflate.h"
 #include "formats/line_protocol_decoder.h"
+#include "http/request_parsing.h"
 
 // The write endpoint of InfluxDB v2. Telegraf resends a batch in halves after
 // 413, repeats it after 401, 403, 429 or 5xx, and drops it after any other 4xx.

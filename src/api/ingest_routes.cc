@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "api/readings_parser.h"
-#include "api/request_parsing.h"
 #include "api/routes.h"
+#include "http/request_parsing.h"
 #include "plant/model/changes.h"
 
 namespace twinwarp {

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "api/request_parsing.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
 #include "cluster/version_history.h"
+#include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {

@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 
 #include "api/object_json.h"
-#include "api/request_parsing.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
 #include "cluster/version_history.h"
+#include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {

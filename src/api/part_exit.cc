@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "api/request_parsing.h"
+#include "http/request_parsing.h"
 #include "plant/tracking/directory.h"
 
 namespace twinwarp {

@@ -7,10 +7,10 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "api/part_exit.h"
-#include "api/request_parsing.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
 #include "cluster/version_history.h"
+#include "http/request_parsing.h"
 #include "plant/tracking/directory.h"
 
 namespace twinwarp {

@@ -7,9 +7,9 @@
 #include <utility>
 
 #include "api/api_context.h"
-#include "api/request_parsing.h"
 #include "base/record_codec.h"
 #include "cluster/version_history.h"
+#include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {

@@ -7,8 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "api/http.h"
 #include "history/segment.h"
+#include "http/http.h"
 #include "model/plant_version.h"
 
 // Reads of the plant at one instant, committed or forecast. A function runs on

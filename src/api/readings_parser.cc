@@ -5,9 +5,9 @@
 
 #include <algorithm>
 
-#include "api/limits.h"
-#include "api/request_parsing.h"
 #include "client/reading_json.h"
+#include "http/limits.h"
+#include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {

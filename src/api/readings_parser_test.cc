@@ -7,9 +7,9 @@
 #include <cmath>
 #include <random>
 
-#include "api/limits.h"
 #include "api/test_plant.h"
 #include "client/reading_json.h"
+#include "http/limits.h"
 
 namespace twinwarp {
 namespace {

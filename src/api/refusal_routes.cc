@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "api/node_calls.h"
-#include "api/request_parsing.h"
 #include "api/routes.h"
+#include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {

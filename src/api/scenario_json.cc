@@ -3,8 +3,8 @@
 #include <array>
 #include <limits>
 
-#include "api/request_parsing.h"
 #include "api/scenario_text.h"
+#include "http/request_parsing.h"
 #include "plant/model/names.h"
 #include "scenario/request.h"
 

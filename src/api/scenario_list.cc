@@ -6,9 +6,9 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
-#include "api/request_parsing.h"
 #include "api/scenario_json.h"
 #include "api/scenario_text.h"
+#include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "api/http.h"
 #include "api/worker_pool.h"
+#include "http/http.h"
 #include "scenario/scenario_service.h"
 
 namespace twinwarp {

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "api/request_parsing.h"
 #include "api/scenario_csv.h"
 #include "api/scenario_json.h"
 #include "api/scenario_list.h"
 #include "api/scenario_result_json.h"
 #include "api/scenario_text.h"
+#include "http/request_parsing.h"
 #include "scenario/request.h"
 
 namespace twinwarp {

@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
-#include "api/http.h"
 #include "base/time.h"
+#include "http/http.h"
 
 namespace twinwarp {
 namespace {

@@ -1,8 +1,8 @@
 #include <numeric>
 
-#include "api/request_parsing.h"
 #include "api/routes.h"
 #include "history/codec.h"
+#include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {

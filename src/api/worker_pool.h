@@ -7,8 +7,8 @@
 #include <type_traits>
 #include <utility>
 
-#include "api/http.h"
 #include "base/time.h"
+#include "http/http.h"
 
 namespace twinwarp {
 

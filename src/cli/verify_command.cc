@@ -3,9 +3,9 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "api/request_parsing.h"
 #include "cli/client_options.h"
 #include "connectors/replay.h"
+#include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {

@@ -4,8 +4,8 @@
 #include <map>
 #include <string>
 
-#include "api/router.h"
 #include "client/http_client.h"
+#include "http/router.h"
 #include "node/cluster_config.h"
 #include "transport/tcp_network.h"
 

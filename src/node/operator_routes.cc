@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "absl/strings/numbers.h"
-#include "api/request_parsing.h"
 #include "cluster/settings.h"
+#include "http/request_parsing.h"
 #include "plant/model/plant_model.h"
 
 namespace twinwarp {

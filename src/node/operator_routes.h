@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "api/router.h"
+#include "http/router.h"
 #include "twin/twin_node.h"
 
 namespace twinwarp {

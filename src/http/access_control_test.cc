@@ -1,4 +1,4 @@
-#include "api/access_control.h"
+#include "http/access_control.h"
 
 #include <gtest/gtest.h>
 

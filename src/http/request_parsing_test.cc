@@ -1,8 +1,8 @@
-#include "api/request_parsing.h"
+#include "http/request_parsing.h"
 
 #include <gmock/gmock.h>
 
-#include "api/limits.h"
+#include "http/limits.h"
 
 namespace twinwarp {
 namespace {

@@ -7,8 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "api/http.h"
-#include "api/limits.h"
+#include "http/http.h"
+#include "http/limits.h"
 
 namespace twinwarp {
 

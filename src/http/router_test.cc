@@ -1,4 +1,4 @@
-#include "api/router.h"
+#include "http/router.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "api/http_server.h"
+#include "http/http_server.h"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -8,8 +8,8 @@
 #include <chrono>
 #include <utility>
 
-#include "api/http_connection.h"
-#include "api/limits.h"
+#include "http/http_connection.h"
+#include "http/limits.h"
 
 namespace twinwarp {
 namespace {

@@ -9,8 +9,8 @@
 #include <string>
 #include <string_view>
 
-#include "api/http.h"
 #include "base/time.h"
+#include "http/http.h"
 
 // Each function fails with kInvalidArgument and names the field and value.
 namespace twinwarp {

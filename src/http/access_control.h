@@ -4,8 +4,8 @@
 #include <optional>
 #include <string_view>
 
-#include "api/http.h"
-#include "api/router.h"
+#include "http/http.h"
+#include "http/router.h"
 
 // Each function returns the response that refuses `request`, or nothing.
 namespace twinwarp {

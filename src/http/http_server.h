@@ -8,7 +8,7 @@
 #include <string>
 #include <variant>
 
-#include "api/http.h"
+#include "http/http.h"
 
 namespace twinwarp {
 

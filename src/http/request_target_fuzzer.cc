@@ -1,9 +1,9 @@
 #include <nlohmann/json.hpp>
 
-#include "api/access_control.h"
-#include "api/request_parsing.h"
-#include "api/router.h"
 #include "base/check.h"
+#include "http/access_control.h"
+#include "http/request_parsing.h"
+#include "http/router.h"
 
 namespace twinwarp {
 namespace {

@@ -1,4 +1,4 @@
-#include "api/router.h"
+#include "http/router.h"
 
 #include <array>
 #include <boost/url/pct_string_view.hpp>

@@ -1,4 +1,4 @@
-#include "api/access_control.h"
+#include "http/access_control.h"
 
 #include <fmt/format.h>
 
@@ -6,7 +6,7 @@
 #include <string>
 
 #include "absl/strings/ascii.h"
-#include "api/request_parsing.h"
+#include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {

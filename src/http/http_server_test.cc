@@ -1,4 +1,4 @@
-#include "api/http_server.h"
+#include "http/http_server.h"
 
 #include <gmock/gmock.h>
 
@@ -8,8 +8,8 @@
 #include <boost/asio/write.hpp>
 #include <thread>
 
-#include "api/limits.h"
 #include "client/http_client.h"
+#include "http/limits.h"
 
 namespace twinwarp {
 namespace {

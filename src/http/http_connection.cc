@@ -1,4 +1,4 @@
-#include "api/http_connection.h"
+#include "http/http_connection.h"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -13,9 +13,9 @@
 #include <utility>
 
 #include "absl/strings/ascii.h"
-#include "api/limits.h"
-#include "api/request_parsing.h"
 #include "flow/overload_error.h"
+#include "http/limits.h"
+#include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {

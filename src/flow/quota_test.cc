@@ -1,4 +1,4 @@
-#include "api/quota.h"
+#include "flow/quota.h"
 
 #include <gtest/gtest.h>
 

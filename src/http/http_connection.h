@@ -5,9 +5,9 @@
 #include <memory>
 
 #include "absl/container/flat_hash_set.h"
-#include "api/http_server.h"
-#include "api/limits.h"
-#include "api/quota.h"
+#include "flow/quota.h"
+#include "http/http_server.h"
+#include "http/limits.h"
 
 namespace boost::asio::ssl {
 class context;

@@ -1,4 +1,4 @@
-#include "api/request_parsing.h"
+#include "http/request_parsing.h"
 
 #include <fmt/format.h>
 
@@ -7,7 +7,7 @@
 #include <charconv>
 
 #include "absl/strings/str_split.h"
-#include "api/limits.h"
+#include "http/limits.h"
 
 namespace twinwarp {
 namespace {
