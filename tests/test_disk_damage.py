@@ -136,17 +136,13 @@ def test_backup_succeeds_with_different_damage_on_all_three_replicas(
     recorded.wait_for_redundancy()
 
 
-def test_three_running_nodes_survive_a_damaged_table_each(
+def test_three_running_nodes_survive_a_damaged_log_each(
     recorded: RecordedCluster,
 ) -> None:
     cluster = recorded.cluster
-    # A restart moves the write-ahead log, with the register, into a table.
-    cluster.stop()
-    cluster.start()
     for node in (0, 1, 2):
-        directory = recorded.get_database_directory(node) / "state"
-        table = max(directory.glob("*.sst"), key=lambda path: path.stat().st_size)
-        flip_bit(table, table.stat().st_size * (node + 1) // 4)
+        log = recorded.get_database_directory(node) / "log/1.log"
+        flip_bit(log, log.stat().st_size * (node + 1) // 4)
 
     for node in (0, 1, 2):
         wait_until(lambda: "salvaging" in cluster.read_node_log(node))
@@ -163,8 +159,8 @@ def test_node_keeps_its_history_whichever_file_is_damaged(
     generator = random.Random(1)
     cluster.stop()
     patterns = [
-        ("state/MANIFEST-*", "state/*.log", "genesis"),
-        ("state/CURRENT", "state/*.sst", "state/*.log"),
+        ("log/manifest", "log/*.log", "mirror"),
+        ("genesis", "log/values/*", "log/*.log"),
     ]
     for node, node_patterns in zip((1, 2), patterns):
         for pattern in node_patterns:

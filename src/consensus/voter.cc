@@ -307,7 +307,7 @@ void Voter::finish_rejoin() {
 }
 
 void Voter::store_state(bool includes_control_state) {
-  WriteBatch batch;
+  WriteBatch batch{.may_overtake_segments = true};
   write_voter_record(state_, includes_control_state ? &control_state_ : nullptr,
                      batch);
   pending_writes_.emplace_back();

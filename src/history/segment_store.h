@@ -33,6 +33,9 @@ class SegmentStore {
                   std::function<void()> on_durable);
   // The copies that are readable but not yet durable.
   std::size_t get_unsynced_copy_count() const { return unsynced_copy_count_; }
+  bool has_unsynced_segment(LpIndex lp) const {
+    return unsynced_.lower_bound({lp, 0}) != unsynced_.lower_bound({lp + 1, 0});
+  }
 
   // Calls `done`, possibly at once, when all stored segments are durable.
   void await_durable(std::function<void()> done);

@@ -35,8 +35,8 @@ class StoredVersionTest : public testing::Test {
                              directory)
             .value();
     const fs::path database = config.nodes[0].get_database_directory();
-    EXPECT_TRUE(
-        Database::create(database / "state").value()->write(batch).ok());
+    EXPECT_TRUE(Database::create_files(database / "log").ok());
+    EXPECT_TRUE(Database::open(database / "log").value()->write(batch).ok());
     std::string error(run_node(config, 0).message());
     EXPECT_TRUE(fs::exists(database));
     return error;

@@ -82,8 +82,8 @@ void HistoryMaintainer::seal_next_lp(int unsynced_count) {
   is_sealing_ = false;
   for (std::size_t count = 0; count < lps_.size() && !is_sealing_; ++count) {
     seal_position_ = (seal_position_ + 1) % lps_.size();
-    is_sealing_ = replicas_.has_complete_segment(lps_[seal_position_],
-                                                 view_.commit_point);
+    is_sealing_ =
+        replicas_.has_sealing_step(lps_[seal_position_], view_.commit_point);
   }
   if (is_sealing_) post_sealing_step(view_.commit_point, unsynced_count);
 }

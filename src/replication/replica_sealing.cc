@@ -1,5 +1,7 @@
 // The part of ReplicaStore that moves complete segments out of the tails.
 
+#include <algorithm>
+
 #include "replication/replica_store.h"
 
 namespace twinwarp {
@@ -16,6 +18,7 @@ bool ReplicaStore::has_complete_segment(LpIndex lp,
 void ReplicaStore::seal_segments(LpIndex lp, const pb::CommitPoint& commit) {
   while (advance_sealing(lp, commit)) {
   }
+  if (should_log_tail(lp)) log_tail(lp);
 }
 
 bool ReplicaStore::advance_sealing(LpIndex lp, const pb::CommitPoint& commit) {
@@ -30,13 +33,34 @@ bool ReplicaStore::advance_sealing(LpIndex lp, const pb::CommitPoint& commit) {
     if (!replica.sealer->seal_part(replica.tail)) store_first_segment(replica);
     return true;
   }
-  // Logging the tail again lets the log be truncated. While a long backlog is
-  // committed, doing so for every segment would take quadratic time.
-  if (replica.sealed_reading_count > 0 &&
-      replica.sealed_reading_count >= replica.tail.readings.size()) {
-    log_tail(lp);
-  }
+  if (has_sealing_step(lp, commit)) log_tail(lp);
   return false;
+}
+
+// Logging a tail before its segments are durable would make the log wait.
+bool ReplicaStore::has_sealing_step(LpIndex lp,
+                                    const pb::CommitPoint& commit) const {
+  return has_complete_segment(lp, commit) ||
+         (should_log_tail(lp) && !segments_.has_unsynced_segment(lp));
+}
+
+// Logging the tail again lets the log be truncated. While a long backlog is
+// committed, doing so for every segment would take quadratic time.
+bool ReplicaStore::should_log_tail(LpIndex lp) const {
+  const Replica* replica = find_replica(lp);
+  return replica != nullptr && replica->sealed_reading_count > 0 &&
+         replica->sealed_reading_count >= replica->tail.readings.size();
+}
+
+// A record that replaces or drops a tail leaves the segments that were sealed
+// from it as the only copy.
+bool ReplicaStore::depends_on_unsynced_segment(
+    const pb::LogRecord& record) const {
+  return std::ranges::any_of(record.entries(), [this](const auto& entry) {
+    return entry.has_reset()
+               ? segments_.has_unsynced_segment(entry.reset().lp())
+               : !entry.has_append();
+  });
 }
 
 void ReplicaStore::store_first_segment(Replica& replica) {

@@ -12,7 +12,6 @@
 namespace twinwarp {
 namespace {
 
-constexpr char kLogPrefix = 'l';
 constexpr int kTruncationsPerSegment = 2;
 
 }  // namespace
@@ -145,7 +144,8 @@ void ReplicaStore::await_durable(std::function<void()> done) {
 
 void ReplicaStore::flush_log() {
   if (record_.entries().empty() && waiters_.empty()) return;
-  WriteBatch batch;
+  WriteBatch batch{.may_overtake_segments =
+                       !depends_on_unsynced_segment(record_)};
   batch.put(encode_key(kLogPrefix, {sequence_}), record_.SerializeAsString());
   truncate_log(batch);
   ++sequence_;

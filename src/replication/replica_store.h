@@ -88,6 +88,8 @@ class ReplicaStore {
 
   // Whether seal_segments would seal any.
   bool has_complete_segment(LpIndex lp, const pb::CommitPoint& commit) const;
+  // Whether advance_sealing has anything to seal or to log.
+  bool has_sealing_step(LpIndex lp, const pb::CommitPoint& commit) const;
   // Moves the segments of `lp` that end by `commit` to the SegmentStore, and
   // migrates the checkpoint if a version switch follows them.
   void seal_segments(LpIndex lp, const pb::CommitPoint& commit);
@@ -112,6 +114,8 @@ class ReplicaStore {
   void assign_missing_id(LpIndex lp);
   void erase_replica(LpIndex lp);
   void insert_readings(const pb::Readings& readings);
+  bool should_log_tail(LpIndex lp) const;
+  bool depends_on_unsynced_segment(const pb::LogRecord& record) const;
   void store_first_segment(Replica& replica);
   // Does nothing unless the checkpoint has an earlier version than its segment.
   void migrate_checkpoint(Replica& replica);

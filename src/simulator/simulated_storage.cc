@@ -26,7 +26,6 @@ void apply_batch(WriteBatch batch, DiskContents& contents) {
         contents.erase(operation.key);
         break;
       case WriteBatch::Operation::Type::kEraseRange:
-        // RocksDB rejects the whole batch if a range is inverted.
         TWINWARP_CHECK(operation.key <= operation.argument);
         contents.erase(contents.lower_bound(operation.key),
                        contents.lower_bound(operation.argument));
@@ -108,28 +107,45 @@ void SimulatedStorage::write(WriteBatch batch,
     if (!disk_.records_writes) break;
     disk_.written_values.push_back(operation.argument);
   }
-  unsynced_writes_.push_back({std::move(batch), std::move(on_durable)});
+  const auto position = batch.may_overtake_segments ? find_overtakable_writes()
+                                                    : unsynced_writes_.end();
+  unsynced_writes_.insert(position, {std::move(batch), std::move(on_durable)});
   if (!is_syncing_) start_sync();
+}
+
+std::deque<SimulatedStorage::UnsyncedWrite>::iterator
+SimulatedStorage::find_overtakable_writes() {
+  auto first = unsynced_writes_.end();
+  while (first - unsynced_writes_.begin() > syncing_count_ &&
+         std::prev(first)->batch.can_be_overtaken()) {
+    --first;
+  }
+  return first;
 }
 
 void SimulatedStorage::start_sync() {
   is_syncing_ = true;
+  // A segment takes two syncs of the log on average.
+  syncing_count_ =
+      (environment_.get_random().draw_one_in(2) ? find_overtakable_writes()
+                                                : unsynced_writes_.end()) -
+      unsynced_writes_.begin();
   environment_.schedule_task(
       environment_.get_random().draw_uniform(disk_.max_sync_duration / 4,
                                              disk_.max_sync_duration),
-      [this, process = process_, write_count = unsynced_writes_.size()] {
-        if (process->is_alive()) finish_sync(write_count);
+      [this, process = process_] {
+        if (process->is_alive()) finish_sync();
       });
 }
 
-void SimulatedStorage::finish_sync(std::size_t write_count) {
+void SimulatedStorage::finish_sync() {
   if (disk_.write_fault_count > 0) {
     // is_syncing_ stays set, so no further callback runs.
     process_->post_task(kStorageStream,
                         [] { throw StorageError("no space left on device"); });
     return;
   }
-  for (std::size_t index = 0; index < write_count; ++index) {
+  for (; syncing_count_ > 0; --syncing_count_) {
     UnsyncedWrite& write = unsynced_writes_.front();
     apply_batch(std::move(write.batch), disk_.durable_contents);
     if (write.on_durable) {
@@ -160,7 +176,7 @@ void SimulatedStorage::salvage_damage() {
   }
 }
 
-// Stands for a compaction or the verification of a table.
+// Stands for the verification of a file in the background.
 void SimulatedStorage::detect_damage() {
   const bool has_damaged_table =
       std::ranges::any_of(disk_.damaged_values, [this](const auto& entry) {
@@ -173,7 +189,7 @@ void SimulatedStorage::detect_damage() {
   has_reported_damage_ = true;
   process_->post_task(kStorageStream, [this] {
     notify_damage_listeners();
-    write({}, [] { throw StorageError("a compaction has found damage"); });
+    write({}, [] { throw StorageError("a verification has found damage"); });
   });
 }
 

@@ -71,8 +71,10 @@ class SimulatedStorage : public Storage {
     std::function<void()> on_durable;
   };
 
+  // Returns the start of the waiting writes that can all be overtaken.
+  std::deque<UnsyncedWrite>::iterator find_overtakable_writes();
   void start_sync();
-  void finish_sync(std::size_t write_count);
+  void finish_sync();
   const DiskContents& get_readable_contents() const;
   void salvage_damage();
   void detect_damage();
@@ -84,6 +86,8 @@ class SimulatedStorage : public Storage {
   // Includes the unsynced writes. Set if reads observe them.
   std::optional<DiskContents> cached_contents_;
   bool is_syncing_ = false;
+  // The prefix of unsynced_writes_ that the current sync covers.
+  std::ptrdiff_t syncing_count_ = 0;
   bool has_reported_damage_ = false;
 };
 

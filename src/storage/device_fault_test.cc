@@ -1,5 +1,6 @@
 // Tests of DiskStorage that replace system calls, for the whole executable.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
@@ -21,8 +22,9 @@ struct Device {
   std::mutex mutex;
   std::map<fs::path, std::string> synced_contents;
   std::set<fs::path> synced_entries;
-  // Runs before a write-ahead log is synced.
+  // Runs before a record of the log is written.
   std::function<void()> on_log_sync;
+  std::atomic<bool> is_segment_sync_blocked = false;
   fs::path unreadable_file;
   std::uint64_t unreadable_offset = 0;
 };
@@ -36,17 +38,26 @@ fs::path get_path(int descriptor) {
 void record_sync(int descriptor) {
   Device* device = active_device;
   if (device == nullptr) return;
-  const std::lock_guard lock(device->mutex);
   const fs::path path = get_path(descriptor);
-  if (path.extension() == ".log") {
-    if (device->on_log_sync) device->on_log_sync();
-  } else if (fs::is_directory(path)) {
+  if (path.parent_path().filename() == "0")
+    device->is_segment_sync_blocked.wait(true);
+  const std::lock_guard lock(device->mutex);
+  if (fs::is_directory(path)) {
     for (const auto& entry : fs::directory_iterator(path)) {
       device->synced_entries.insert(entry);
     }
   } else {
     device->synced_contents[path] = read_file(path).value_or("");
   }
+}
+
+void record_write(int descriptor) {
+  Device* device = active_device;
+  if (device == nullptr || get_path(descriptor).extension() != ".log") return;
+  const std::lock_guard lock(device->mutex);
+  EXPECT_NE(fcntl(descriptor, F_GETFL) & O_DSYNC, 0);
+  EXPECT_TRUE(device->synced_entries.contains(get_path(descriptor)));
+  if (device->on_log_sync) device->on_log_sync();
 }
 
 bool is_unreadable(int descriptor, std::uint64_t offset, std::size_t size) {
@@ -62,8 +73,14 @@ class DeviceFaultTest : public DiskStorageFixture {
  protected:
   DeviceFaultTest() { active_device = &device; }
   ~DeviceFaultTest() override {
+    unblock_segment_sync();
     storage.reset();
     active_device = nullptr;
+  }
+
+  void unblock_segment_sync() {
+    device.is_segment_sync_blocked = false;
+    device.is_segment_sync_blocked.notify_all();
   }
 
   // Requires: device.mutex is held.
@@ -118,6 +135,36 @@ TEST_F(DeviceFaultTest, SegmentsAreDurableBeforeTheLaterWritesOfTheLog) {
   }
 }
 
+// record_write has the expectations.
+TEST_F(DeviceFaultTest, EachLogFileIsDurablyLinkedAndWrittenSynchronously) {
+  ASSERT_TRUE(reopen_storage().ok());
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_TRUE(put_value("key", std::string(LogFiles::kFileSize, 'x')));
+  }
+  EXPECT_TRUE(fs::exists(directory / "log/3.log"));
+}
+
+TEST_F(DeviceFaultTest, ABatchOvertakesSegmentsAndNothingElse) {
+  ASSERT_TRUE(reopen_storage().ok());
+  device.is_segment_sync_blocked = true;
+  std::string order;
+  const auto write_key = [&](const std::string& key, bool may_overtake) {
+    WriteBatch batch{.may_overtake_segments = may_overtake};
+    batch.put(key, "value");
+    storage->write(std::move(batch), [&order, key] { order += key[0]; });
+  };
+
+  write_key(encode_key(kSegmentPrefix, {0, 0}), false);
+  write_key("a", true);
+  write_key("b", false);
+  write_key("c", true);
+
+  ASSERT_TRUE(run_until([&] { return !order.empty(); }));
+  unblock_segment_sync();
+  ASSERT_TRUE(write_and_wait({}));
+  EXPECT_EQ(order, "asbc");
+}
+
 TEST_F(DeviceFaultTest, RewritingASegmentSyncsWhatAKilledProcessLeftUnsynced) {
   const std::string key = encode_key(kSegmentPrefix, {0, 0});
   ASSERT_TRUE(reopen_storage().ok());
@@ -148,11 +195,11 @@ TEST_F(DeviceFaultTest, AnUnreadableSectorCostsOneSegment) {
   EXPECT_THAT(list_unreadable_indexes(), testing::IsEmpty());
 }
 
-TEST_F(DeviceFaultTest, AnUnreadableSectorOfATableCostsOneBlock) {
+TEST_F(DeviceFaultTest, AnUnreadableSectorOfTheLogCostsOneRecord) {
   ASSERT_TRUE(reopen_storage().ok());
   for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(put_value(key, segment));
   ASSERT_TRUE(reopen_storage().ok());
-  make_unreadable(find_largest_file(".sst"), 75'000);
+  make_unreadable(directory / "log/1.log", 75'000);
 
   EXPECT_THROW(storage->read("b"), StorageError);
 
@@ -168,6 +215,12 @@ TEST_F(DeviceFaultTest, AnUnreadableSectorOfATableCostsOneBlock) {
 extern "C" int fdatasync(int descriptor) {
   twinwarp::record_sync(descriptor);
   return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
+
+extern "C" ssize_t pwrite(int descriptor, const void* buffer, size_t size,
+                          off_t offset) {
+  twinwarp::record_write(descriptor);
+  return syscall(SYS_pwrite64, descriptor, buffer, size, offset);
 }
 
 extern "C" ssize_t pread(int descriptor, void* buffer, size_t size,

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <rocksdb/db.h>
+#include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -8,8 +9,11 @@
 #include <random>
 #include <set>
 
+#include "base/compression.h"
+#include "storage/conversion/rocksdb_support.h"
+#include "storage/conversion/salvage.h"
 #include "storage/disk_storage_fixture.h"
-#include "storage/salvage.h"
+#include "storage/key_mirror.h"
 
 namespace twinwarp {
 namespace {
@@ -31,20 +35,33 @@ class DiskDamageTest : public DiskStorageFixture {
     batch.put(key, std::move(value));
   }
 
-  // Leaves three tables, a write-ahead log and four segment files.
+  // Leaves value files, three log files and four segment files.
   void fill_storage() {
+    ASSERT_TRUE(reopen_storage().ok());
+    fill_log_file();
+    WriteBatch lasting;
+    for (const char* key : {"gg", "wa", "wb"}) add_value(key, lasting);
+    ASSERT_TRUE(write_and_wait(std::move(lasting)));
     for (std::uint64_t step = 0; step < 4 * 50UL; ++step) {
-      if (step % 50 == 0) {
-        ASSERT_TRUE(reopen_storage().ok());
-      }
       WriteBatch batch;
-      if (step == 0) add_value("gg", batch);
+      if (step % 70 == 0) fill_log_file();
       add_value(encode_key('l', {step}), batch);
       add_value(fmt::format("w{}", random() % 30), batch);
       add_value(encode_key(kSegmentPrefix, {step % 2, step}), batch);
       ASSERT_TRUE(write_and_wait(std::move(batch)));
     }
     storage.reset();
+    ASSERT_TRUE(
+        Database::open(directory / "log").value()->maintain_files().ok());
+    ASSERT_FALSE(fs::exists(directory / "log/1.log"));
+  }
+
+  // The record fits only into a new file, and leaves a tenth of that.
+  void fill_log_file() {
+    WriteBatch batch;
+    batch.put("padding", std::string(LogFiles::kFileSize * 9 / 10, '\0'));
+    batch.erase("padding");
+    ASSERT_TRUE(write_and_wait(std::move(batch)));
   }
 
   // Returns the keys that lack their newest value, after the restart that a
@@ -72,14 +89,17 @@ class DiskDamageTest : public DiskStorageFixture {
     return lost_keys;
   }
 
+  // Damages each file in several ways, and checks that only values there are
+  // lost.
+  void check_random_damage();
+
   std::mt19937_64 random{1};
   Entries newest_values;
   std::map<std::string, std::set<std::string>> written_values;
 };
 
-TEST_F(DiskDamageTest, AnyDamageLosesOnlyTheValuesThatItTouches) {
+void DiskDamageTest::check_random_damage() {
   enum Damage { kFlip, kZeroBlock, kTruncate, kDelete, kDamageCount };
-  fill_storage();
   const fs::path original = root / "original";
   fs::rename(directory, original);
   std::map<fs::path, std::string> files;
@@ -97,7 +117,11 @@ TEST_F(DiskDamageTest, AnyDamageLosesOnlyTheValuesThatItTouches) {
     const auto& [name, contents] =
         *std::next(files.begin(), std::ptrdiff_t(seed % files.size()));
     const auto damage = seed / files.size() % kDamageCount;
-    std::uint64_t begin = random() % (contents.find_last_not_of('\0') + 1);
+    std::uint64_t begin = 0;
+    for (int count = 0; count == 0 || (count < 1000 && contents[begin] == 0);
+         ++count) {
+      begin = random() % contents.size();
+    }
     // The metadata at either end is small, but has the most effect.
     if (random() % 4 == 0) begin %= 2100;
     if (random() % 4 == 0) begin = contents.size() - 1 - begin % 2100;
@@ -123,11 +147,13 @@ TEST_F(DiskDamageTest, AnyDamageLosesOnlyTheValuesThatItTouches) {
     SCOPED_TRACE(fmt::format("seed={} file={} damage={} begin={} size={}", seed,
                              name.string(), damage, begin, contents.size()));
 
-    // How far from the damage a lost value may lie: a record's header, or the
-    // block of a table or log. A table needs the index and footer at its end.
+    // How far from the damage a lost value may lie: the rest of a record, or
+    // the block of RocksDB's table or log. A table needs the index and footer
+    // at its end.
     const bool is_table = name.extension() == ".sst";
     const bool is_segment_file = *name.begin() == "segments";
     std::uint64_t margin = is_segment_file ? 32 : (is_table ? 20'000 : 40'000);
+    if (*name.begin() == "log") margin = kValueSize + 100;
     if (is_table && end + 2500 > contents.size()) margin = contents.size();
     for (const std::string& key : list_lost_keys()) {
       ASSERT_NE(key, "gg");
@@ -145,110 +171,33 @@ TEST_F(DiskDamageTest, AnyDamageLosesOnlyTheValuesThatItTouches) {
   }
 }
 
-TEST_F(DiskDamageTest, AManifestThatIsTruncatedAnywhereLosesNothing) {
+TEST_F(DiskDamageTest, AnyDamageLosesOnlyTheValuesThatItTouches) {
   fill_storage();
-  // Leaves no write-ahead log that the MANIFEST could miss.
-  ASSERT_TRUE(reopen_storage().ok());
-  storage.reset();
-  const fs::path state = directory / "state";
-  fs::rename(state, root / "original");
-  std::string name = read_file(root / "original/CURRENT").value();
-  name.pop_back();
-  for (std::uint64_t size = 0; size < fs::file_size(root / "original" / name);
-       size += 50) {
-    storage.reset();
-    fs::remove_all(state);
-    fs::copy(root / "original", state);
-    fs::resize_file(state / name, size);
-
-    ASSERT_THAT(list_lost_keys(), testing::IsEmpty()) << "size=" << size;
-  }
+  check_random_damage();
 }
 
-TEST_F(DiskDamageTest, AFlushThatIsKilledBeforeTheManifestIsNoDamage) {
+TEST_F(DiskDamageTest, EachLossBeforeTheEndOfTheLogIsReportedOnce) {
   fill_storage();
-  const fs::path state = directory / "state";
-  fs::copy(state, root / "killed");
-  ASSERT_TRUE(reopen_storage().ok());
-  storage.reset();
-  fs::copy(list_numbered_files(state, ".sst")->back().second, root / "killed");
-  fs::remove_all(state);
-  fs::rename(root / "killed", state);
-
-  EXPECT_THAT(list_lost_keys(), testing::IsEmpty());
-  EXPECT_FALSE(storage->is_salvaged());
-}
-
-TEST_F(DiskDamageTest, SalvagesTheBlocksBetweenTwoDamagedOnes) {
-  ASSERT_TRUE(reopen_storage().ok());
-  WriteBatch batch;
-  for (std::uint64_t index = 0; index < 1000; ++index) {
-    add_value(encode_key('l', {index}), batch);
-  }
-  ASSERT_TRUE(write_and_wait(std::move(batch)));
-  ASSERT_TRUE(reopen_storage().ok());
-  storage.reset();
-  for (const std::uint64_t offset : {10, 500'000, 1'500'000}) {
-    flip_bit(find_largest_file(".sst"), offset);
-  }
-
-  // A block of 16 KiB has 8 values.
-  EXPECT_EQ(list_lost_keys().size(), 3 * 8);
-}
-
-TEST_F(DiskDamageTest, ADamagedLogFragmentLosesOnlyItsRecord) {
-  constexpr std::uint64_t kLogBlockSize = 32'768;
-  // A record has three or four fragments, and these blocks start with one.
-  for (std::uint64_t block = 0; block < 6 && !HasFailure(); ++block) {
+  fs::rename(directory, root / "original");
+  for (const char* name : {"2.log", "3.log", "manifest", "values/7761"}) {
     storage.reset();
     fs::remove_all(directory);
-    ASSERT_TRUE(reopen_storage().ok());
-    for (std::uint64_t record = 0; record < 4; ++record) {
-      WriteBatch batch;
-      for (std::uint64_t index = 0; index < 40; ++index) {
-        add_value(encode_key('l', {record, index}), batch);
-      }
-      ASSERT_TRUE(write_and_wait(std::move(batch)));
-    }
-    storage.reset();
-    flip_bit(find_largest_file(".log"), block * kLogBlockSize + 100);
+    fs::copy(root / "original", directory, fs::copy_options::recursive);
+    ASSERT_TRUE(fs::remove(directory / "log" / name));
 
-    EXPECT_EQ(list_lost_keys().size(), 40) << "block=" << block;
+    ASSERT_TRUE(reopen_storage().ok());
+    EXPECT_TRUE(storage->is_salvaged()) << name;
+    ASSERT_TRUE(reopen_storage().ok());
+    EXPECT_FALSE(storage->is_salvaged()) << name;
+    EXPECT_EQ(storage->read(kSalvagedKey), "");
   }
 }
 
-TEST_F(DiskDamageTest, SalvageOrdersTheVersionsOfAKeyBySequenceNumber) {
-  for (const char* value : {"first", "second", "third"}) {
-    ASSERT_TRUE(reopen_storage().ok());
-    ASSERT_TRUE(put_value("v", value));
-  }
-  ASSERT_TRUE(reopen_storage().ok());
-  storage.reset();
-  // A compaction likewise gives an old version the highest file number.
-  const auto tables = list_numbered_files(directory / "state", ".sst").value();
-  fs::rename(tables.front().second, directory / "state/999999.sst");
-
-  ASSERT_TRUE(reopen_storage().ok());
-
-  EXPECT_TRUE(storage->is_salvaged());
-  EXPECT_EQ(storage->read("v"), "third");
-}
-
-TEST_F(DiskDamageTest, ACompactionOfADamagedTableLetsOwnersRewriteTheirData) {
+TEST_F(DiskDamageTest, VerificationOfADamagedLogLetsOwnersRewriteTheirData) {
   const std::string value(100'000, 'x');
   ASSERT_TRUE(reopen_storage().ok());
-  // Opening reads the first block, which this value fills.
-  ASSERT_TRUE(put_value("k", std::string(20'000, 'x')));
   ASSERT_TRUE(put_value("m", value));
-  // Each reopening writes a table, and the sixteenth starts a compaction.
-  for (int count = 1; count < 16; ++count) {
-    ASSERT_TRUE(put_value("a", "x") && put_value("y", "x"));
-    ASSERT_TRUE(reopen_storage().ok());
-  }
-  flip_middle_bit(find_largest_file(".sst"));
-  ASSERT_TRUE(put_value("a", "x") && put_value("y", "x"));
-  ASSERT_TRUE(reopen_storage().ok());
-  ASSERT_FALSE(storage->is_salvaged());
+  flip_bit(directory / "log/1.log", value.size() / 2);
   storage->add_damage_listener([&] {
     WriteBatch batch;
     batch.put("m", value);
@@ -267,21 +216,167 @@ TEST_F(DiskDamageTest, ACompactionOfADamagedTableLetsOwnersRewriteTheirData) {
 }
 
 TEST_F(DiskDamageTest, AMirroredKeyNeverReturnsToAnEarlierValue) {
+  const fs::path log = directory / "log/1.log";
+  ASSERT_TRUE(reopen_storage().ok());
   for (const char* value : {"first", "second"}) {
-    ASSERT_TRUE(reopen_storage().ok());
     ASSERT_TRUE(put_value("gg", value));
   }
   storage.reset();
-  fs::resize_file(find_largest_file(".log"), 0);
+  fs::resize_file(log, read_file(log)->find("second"));
 
   ASSERT_TRUE(reopen_storage().ok());
 
   EXPECT_EQ(storage->read("gg"), "second");
 }
 
-TEST_F(DiskDamageTest, FinishesASalvageThatStoppedBetweenItsRenames) {
-  fill_storage();
-  fs::rename(directory / "state", directory / "state.new");
+// Format 2 had a RocksDB database in place of the log.
+class Format2Test : public DiskDamageTest {
+ protected:
+  // Moves the earlier batches to a table, and leaves these in a write-ahead
+  // log.
+  void write_rocksdb(const std::vector<WriteBatch>& batches) const {
+    fs::create_directories(state);
+    rocksdb::Options options = create_rocksdb_options();
+    options.create_if_missing = true;
+    options.compression = rocksdb::kNoCompression;
+    rocksdb::BlockBasedTableOptions table;
+    table.block_size = std::size_t{16} << 10;
+    options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+    rocksdb::DB* handle = nullptr;
+    ASSERT_TRUE(rocksdb::DB::Open(options, state, &handle).ok());
+    const std::unique_ptr<rocksdb::DB> database(handle);
+    for (const WriteBatch& batch : batches) {
+      rocksdb::WriteBatch converted;
+      for (const auto& [type, key, value] : batch.operations)
+        converted.Put(key, value);
+      ASSERT_TRUE(database->Write({}, &converted).ok());
+    }
+  }
+
+  // Leaves three tables and a write-ahead log.
+  void fill_rocksdb() {
+    std::vector<WriteBatch> batches;
+    for (std::uint64_t step = 1; step <= 4 * 50UL; ++step) {
+      add_value(encode_key('l', {step}), batches.emplace_back());
+      add_value(fmt::format("w{}", random() % 30), batches.back());
+      if (step == 1) add_value("gg", batches.back());
+      if (step % 50 == 0) write_rocksdb(std::exchange(batches, {}));
+    }
+    std::ofstream(directory / "genesis")
+        << compress_bytes(encode_mirror_entry("gg", newest_values["gg"]));
+  }
+
+  const fs::path state = directory / "state";
+};
+
+TEST_F(Format2Test, OpensWhole) {
+  fill_rocksdb();
+
+  EXPECT_THAT(list_lost_keys(), testing::IsEmpty());
+  EXPECT_EQ(storage->read(kSalvagedKey), std::nullopt);
+  EXPECT_FALSE(fs::exists(state));
+  EXPECT_THAT(list_lost_keys(), testing::IsEmpty());
+}
+
+TEST_F(Format2Test, IsUnchangedUntilTheFirstWrite) {
+  fill_rocksdb();
+  const auto files =
+      std::pair(list_directory(directory), list_directory(state));
+  ASSERT_TRUE(reopen_storage(DiskStorage::EarlierLayout::kKeepUntilWrite).ok());
+  EXPECT_TRUE(scan_entries() == newest_values);
+
+  EXPECT_FALSE(put_value("key", "value"));
+
+  EXPECT_TRUE(absl::IsAborted(storage->get_failure()));
+  EXPECT_EQ(std::pair(list_directory(directory), list_directory(state)), files);
+}
+
+TEST_F(Format2Test, RepeatsAConversionThatStoppedBeforeItsRename) {
+  fill_rocksdb();
+  fs::copy(state, root / "original");
+  ASSERT_TRUE(reopen_storage().ok());
+  storage.reset();
+  fs::rename(directory / "log", directory / "log.new");
+  fs::rename(root / "original", state);
+
+  EXPECT_THAT(list_lost_keys(), testing::IsEmpty());
+}
+
+TEST_F(Format2Test, AnyDamageLosesOnlyTheValuesThatItTouches) {
+  fill_rocksdb();
+  check_random_damage();
+}
+
+TEST_F(Format2Test, AManifestThatIsTruncatedAnywhereLosesNothing) {
+  fill_rocksdb();
+  // Leaves no write-ahead log that the MANIFEST could miss.
+  write_rocksdb({});
+  fs::rename(state, root / "original");
+  std::string name = read_file(root / "original/CURRENT").value();
+  name.pop_back();
+  for (std::uint64_t size = 0; size < fs::file_size(root / "original" / name);
+       size += 50) {
+    storage.reset();
+    fs::remove_all(directory / "log");
+    fs::copy(root / "original", state);
+    fs::resize_file(state / name, size);
+
+    ASSERT_THAT(list_lost_keys(), testing::IsEmpty()) << "size=" << size;
+  }
+}
+
+TEST_F(Format2Test, SalvagesTheBlocksBetweenTwoDamagedOnes) {
+  WriteBatch batch;
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    add_value(encode_key('l', {index}), batch);
+  }
+  write_rocksdb({batch});
+  write_rocksdb({});
+  for (const std::uint64_t offset : {10, 500'000, 1'500'000}) {
+    flip_bit(find_largest_file(".sst"), offset);
+  }
+
+  // A block of 16 KiB has 8 values.
+  EXPECT_EQ(list_lost_keys().size(), 3 * 8);
+}
+
+TEST_F(Format2Test, ADamagedLogFragmentLosesOnlyItsRecord) {
+  constexpr std::uint64_t kLogBlockSize = 32'768;
+  // A record has three or four fragments, and these blocks start with one.
+  for (std::uint64_t block = 0; block < 6 && !HasFailure(); ++block) {
+    storage.reset();
+    fs::remove_all(directory);
+    std::vector<WriteBatch> batches(4);
+    for (std::uint64_t index = 0; index < 4 * 40UL; ++index) {
+      add_value(encode_key('l', {index}), batches[index / 40]);
+    }
+    write_rocksdb(batches);
+    flip_bit(find_largest_file(".log"), block * kLogBlockSize + 100);
+
+    EXPECT_EQ(list_lost_keys().size(), 40) << "block=" << block;
+  }
+}
+
+TEST_F(Format2Test, SalvageOrdersTheVersionsOfAKeyBySequenceNumber) {
+  for (const char* value : {"first", "second", "third"}) {
+    WriteBatch batch;
+    batch.put("v", value);
+    write_rocksdb({batch});
+  }
+  write_rocksdb({});
+  // A compaction likewise gives an old version the highest file number.
+  fs::rename(list_numbered_files(state, ".sst")->front().second,
+             state / "999999.sst");
+
+  ASSERT_TRUE(reopen_storage().ok());
+
+  EXPECT_EQ(storage->read(kSalvagedKey), "");
+  EXPECT_EQ(storage->read("v"), "third");
+}
+
+TEST_F(Format2Test, FinishesASalvageThatStoppedBetweenItsRenames) {
+  fill_rocksdb();
+  fs::rename(state, directory / "state.new");
   fs::create_directory(directory / "state.old");
 
   EXPECT_THAT(list_lost_keys(), testing::IsEmpty());

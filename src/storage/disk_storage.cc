@@ -7,7 +7,7 @@
 #include <chrono>
 
 #include "base/check.h"
-#include "storage/database_builder.h"
+#include "storage/conversion/conversion.h"
 #include "storage/key_mirror.h"
 
 namespace twinwarp {
@@ -15,17 +15,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::string_view kDatabaseName = "state";
 constexpr std::string_view kSegmentsName = "segments";
-constexpr std::string_view kMirrorName = "genesis";
-// A file in the Database's directory that makes the next `open` salvage it.
-constexpr std::string_view kDamageMarkerName = "DAMAGED";
 
 // Leaves the background thread a tenth of a busy core.
 constexpr int kBackgroundNiceness = 10;
-// A table has at most 16 MiB, so 2 GiB of scenario results take 21 minutes.
-constexpr auto kTableVerifyInterval = 10s;
-constexpr auto kTrashPollInterval = 1s;
+// At 16 MiB a round, 2 GiB of scenario results take 21 minutes.
+constexpr auto kDatabaseVerifyInterval = 10s;
+constexpr auto kMirrorVerifyInterval = 10min;
+constexpr auto kMaintenanceInterval = 250ms;
+constexpr auto kSpaceCacheDuration = 100ms;
 // The pause between two deletions, which leaves the journal to the log's syncs.
 constexpr auto kTrashDeleteInterval = 5ms;
 
@@ -41,17 +39,19 @@ absl::StatusOr<std::unique_ptr<DiskStorage>> DiskStorage::open(
   std::unique_ptr<DiskStorage> storage(
       new DiskStorage(directory, std::move(post)));
   if (earlier_layout == EarlierLayout::kKeepUntilWrite) {
-    auto database = open_earlier_layout(directory / kDatabaseName);
+    auto database = open_earlier_layout(directory);
     if (absl::IsUnavailable(database.status())) return database.status();
     if (database.ok()) {
-      storage->database_ = *std::move(database);
+      storage->earlier_database_ = *std::move(database);
       return storage;
     }
   }
   TWINWARP_RETURN_IF_ERROR(storage->open_database());
-  storage->writer_ = std::thread(&DiskStorage::run_writer, storage.get());
-  storage->background_ =
-      std::thread(&DiskStorage::run_background, storage.get());
+  for (const auto run :
+       {&DiskStorage::run_log_writer, &DiskStorage::run_segment_writer,
+        &DiskStorage::run_background}) {
+    storage->threads_.emplace_back(run, storage.get());
+  }
   return storage;
 }
 
@@ -65,37 +65,23 @@ DiskStorage::~DiskStorage() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  has_writes_.notify_one();
+  segment_queue_.has_batches.notify_one();
+  log_queue_.has_batches.notify_one();
   has_verify_requests_.notify_one();
-  if (writer_.joinable()) writer_.join();
-  if (background_.joinable()) background_.join();
+  for (std::thread& thread : threads_) thread.join();
 }
 
 absl::Status DiskStorage::open_database() {
-  TWINWARP_RETURN_IF_ERROR(
-      prepare_database(directory_ / kDatabaseName, segments_));
-  absl::Status status = open_intact_database();
-  if (!absl::IsDataLoss(status)) return status;
-  spdlog::error("salvaging the database in {}: {}", directory_.string(),
-                std::string(status.message()));
-  database_.reset();
-  is_salvaged_ = true;
-  // A compaction may have found the same damage.
-  has_reported_damage_ = false;
-  TWINWARP_RETURN_IF_ERROR(rebuild_database(directory_ / kDatabaseName));
-  return open_intact_database();
+  TWINWARP_RETURN_IF_ERROR(prepare_database(directory_, segments_));
+  absl::Status status = open_mirrored_database();
+  if (!absl::IsDataLoss(status) || !database_) return status;
+  TWINWARP_RETURN_IF_ERROR(database_->mark_damaged());
+  return open_mirrored_database();
 }
 
-absl::Status DiskStorage::open_intact_database() {
-  const std::filesystem::path path = directory_ / kDatabaseName;
-  if (std::error_code ignored;
-      std::filesystem::exists(path / kDamageMarkerName, ignored)) {
-    return absl::DataLossError("damage was found before the restart");
-  }
-  TWINWARP_ASSIGN_OR_RETURN(
-      database_, Database::open(path, [this](const absl::Status& damage) {
-        report_damage(damage);
-      }));
+absl::Status DiskStorage::open_mirrored_database() {
+  TWINWARP_ASSIGN_OR_RETURN(database_,
+                            Database::open(directory_ / kDatabaseName));
   TWINWARP_RETURN_IF_ERROR(
       restore_mirrored_keys(directory_ / kMirrorName, *database_));
   return synchronize_mirror();
@@ -109,70 +95,104 @@ absl::Status DiskStorage::synchronize_mirror() {
 void DiskStorage::write(WriteBatch batch, std::function<void()> on_durable) {
   if (is_read_only()) record_failure(get_conversion_error());
   if (!failure_.ok()) return;
-  callbacks_.push_back(std::move(on_durable));
+  const std::uint64_t id = ++last_batch_id_;
+  if (on_durable) callbacks_.emplace(id, std::move(on_durable));
+  WriteQueue* queue = &log_queue_;
   {
     const std::lock_guard lock(mutex_);
-    queue_.push_back(std::move(batch));
-  }
-  has_writes_.notify_one();
-}
-
-void DiskStorage::run_writer() {
-  pthread_setname_np(pthread_self(), "storage-writer");
-  absl::Status status;
-  while (status.ok()) {
-    std::vector<WriteBatch> batches;
-    {
-      std::unique_lock lock(mutex_);
-      has_writes_.wait(lock, [&] { return is_stopping_ || !queue_.empty(); });
-      if (is_stopping_) return;
-      batches.swap(queue_);
+    if (batch.changes_segments() ||
+        (batch.may_overtake_segments ? barrier_count_ : segment_batch_count_) >
+            0) {
+      queue = &segment_queue_;
+      ++segment_batch_count_;
+      if (!batch.can_be_overtaken()) ++barrier_count_;
     }
-    status = write_batches(batches);
-    post_(
-        lifetime_.guard_callback([this, batch_count = batches.size(), status] {
-          finish_writes(batch_count, status);
-        }));
+    queue->batches.push_back({id, std::move(batch)});
+  }
+  queue->has_batches.notify_one();
+}
+
+std::vector<DiskStorage::QueuedBatch> DiskStorage::take_batches(
+    WriteQueue& queue) {
+  std::unique_lock lock(mutex_);
+  queue.has_batches.wait(
+      lock, [&] { return is_stopping_ || !queue.batches.empty(); });
+  if (is_stopping_) return {};
+  return std::exchange(queue.batches, {});
+}
+
+void DiskStorage::run_segment_writer() {
+  pthread_setname_np(pthread_self(), "segment-writer");
+  for (std::vector<QueuedBatch> batches;
+       !(batches = take_batches(segment_queue_)).empty();) {
+    if (const absl::Status status = write_segments(batches); !status.ok()) {
+      return post_(
+          lifetime_.guard_callback([this, status] { record_failure(status); }));
+    }
+    {
+      const std::lock_guard lock(mutex_);
+      for (QueuedBatch& queued : batches) {
+        --segment_batch_count_;
+        if (!queued.batch.can_be_overtaken()) --barrier_count_;
+        log_queue_.batches.push_back(std::move(queued));
+      }
+    }
+    log_queue_.has_batches.notify_one();
   }
 }
 
-absl::Status DiskStorage::write_batches(
-    const std::vector<WriteBatch>& batches) {
-  std::vector<const WriteBatch::Operation*> operations;
-  const auto write_operations = [&] {
-    // The operations may truncate the log that the segments came from.
-    TWINWARP_RETURN_IF_ERROR(segments_.sync_segments());
-    return database_->write(std::exchange(operations, {}));
-  };
-  for (const WriteBatch& batch : batches) {
-    bool changes_mirror = false;
-    for (const WriteBatch::Operation& operation : batch.operations) {
-      const auto& [type, key, argument] = operation;
-      if (!key.starts_with(kSegmentPrefix)) {
-        operations.push_back(&operation);
-        changes_mirror |= key.starts_with(kMirroredPrefix);
-        continue;
-      }
+absl::Status DiskStorage::write_segments(
+    const std::vector<QueuedBatch>& batches) {
+  for (const auto& [id, batch] : batches) {
+    for (const auto& [type, key, argument] : batch.operations) {
+      if (!key.starts_with(kSegmentPrefix)) continue;
       TWINWARP_CHECK(type != WriteBatch::Operation::Type::kErase);
       TWINWARP_RETURN_IF_ERROR(type == WriteBatch::Operation::Type::kPut
                                    ? segments_.write_segment(key, argument)
                                    : segments_.erase_segments(key, argument));
     }
+  }
+  return segments_.sync_segments();
+}
+
+void DiskStorage::run_log_writer() {
+  pthread_setname_np(pthread_self(), "log-writer");
+  for (absl::Status status; status.ok();) {
+    const std::vector<QueuedBatch> batches = take_batches(log_queue_);
+    if (batches.empty()) return;
+    status = write_records(batches);
+    std::vector<std::uint64_t> ids;
+    ids.reserve(batches.size());
+    for (const auto& [id, batch] : batches) ids.push_back(id);
+    post_(lifetime_.guard_callback(
+        [this, ids = std::move(ids), status] { finish_writes(ids, status); }));
+  }
+}
+
+absl::Status DiskStorage::write_records(
+    const std::vector<QueuedBatch>& batches) {
+  std::vector<OperationView> operations;
+  for (const auto& [id, batch] : batches) {
+    bool changes_mirror = false;
+    for (const auto& [type, key, argument] : batch.operations) {
+      if (key.starts_with(kSegmentPrefix)) continue;
+      operations.push_back({type, key, argument});
+      changes_mirror |= key.starts_with(kMirroredPrefix);
+    }
     if (changes_mirror) {
-      TWINWARP_RETURN_IF_ERROR(write_operations());
+      TWINWARP_RETURN_IF_ERROR(database_->write(std::exchange(operations, {})));
       TWINWARP_RETURN_IF_ERROR(synchronize_mirror());
     }
   }
-  return write_operations();
+  return database_->write(operations);
 }
 
-void DiskStorage::finish_writes(std::size_t batch_count,
+void DiskStorage::finish_writes(const std::vector<std::uint64_t>& ids,
                                 const absl::Status& status) {
   record_failure(status);
-  for (; batch_count > 0 && failure_.ok(); --batch_count) {
-    const std::function<void()> callback = std::move(callbacks_.front());
-    callbacks_.pop_front();
-    if (callback) callback();
+  for (const std::uint64_t id : ids) {
+    const auto callback = callbacks_.extract(id);
+    if (callback && failure_.ok()) callback.mapped()();
   }
 }
 
@@ -191,13 +211,14 @@ void DiskStorage::run_background() {
   // On Linux this affects only the calling thread.
   std::ignore = nice(kBackgroundNiceness);
   using SteadyClock = std::chrono::steady_clock;
-  auto trash_time = SteadyClock::now();
-  auto table_time = trash_time + kTableVerifyInterval;
+  auto maintenance_time = SteadyClock::now();
+  auto verify_time = maintenance_time + kDatabaseVerifyInterval;
+  auto mirror_time = maintenance_time + kMirrorVerifyInterval;
   while (true) {
     std::optional<VerifyRequest> request;
     {
       std::unique_lock lock(mutex_);
-      has_verify_requests_.wait_until(lock, trash_time, [&] {
+      has_verify_requests_.wait_until(lock, maintenance_time, [&] {
         return is_stopping_ || !verify_requests_.empty();
       });
       if (is_stopping_) return;
@@ -216,32 +237,29 @@ void DiskStorage::run_background() {
             done(*result);
           }));
     }
-    if (SteadyClock::now() >= trash_time) {
+    if (SteadyClock::now() >= maintenance_time) {
+      report_damage(database_->maintain_files());
       const bool has_deleted = segments_.delete_trash_file().value_or(false);
-      trash_time = SteadyClock::now() +
-                   (has_deleted ? kTrashDeleteInterval : kTrashPollInterval);
+      maintenance_time =
+          SteadyClock::now() +
+          (has_deleted ? kTrashDeleteInterval : kMaintenanceInterval);
     }
-    if (SteadyClock::now() >= table_time) {
-      verify_database_part();
-      table_time = SteadyClock::now() + kTableVerifyInterval;
+    if (SteadyClock::now() >= verify_time) {
+      report_damage(database_->verify_next_files());
+      verify_time = SteadyClock::now() + kDatabaseVerifyInterval;
+    }
+    if (SteadyClock::now() >= mirror_time) {
+      report_damage(synchronize_mirror());
+      mirror_time = SteadyClock::now() + kMirrorVerifyInterval;
     }
   }
 }
 
-// An error other than damage is left to the next round.
-void DiskStorage::verify_database_part() {
-  const absl::StatusOr<std::uint64_t> number =
-      database_->verify_next_table(verified_table_number_);
-  verified_table_number_ = number.value_or(verified_table_number_);
-  const absl::Status status =
-      number.value_or(1) == 0 ? synchronize_mirror() : number.status();
-  if (absl::IsDataLoss(status)) report_damage(status);
-}
-
-void DiskStorage::report_damage(const absl::Status& damage) {
-  if (has_reported_damage_.exchange(true)) return;
-  post_(lifetime_.guard_callback([this, damage] {
-    if (!failure_.ok() || !has_reported_damage_) return;
+void DiskStorage::report_damage(const absl::Status& status) {
+  if (!absl::IsDataLoss(status) || std::exchange(has_reported_damage_, true))
+    return;
+  post_(lifetime_.guard_callback([this, damage = status] {
+    if (!failure_.ok()) return;
     notify_damage_listeners();
     write({}, [this, damage] { record_failure(damage); });
   }));
@@ -253,8 +271,7 @@ void DiskStorage::record_failure(const absl::Status& status) {
   }
   if (failure_.ok() && absl::IsDataLoss(status)) {
     // Without the marker, the next incarnation finds the damage again.
-    std::ignore =
-        write_file_durably(directory_ / kDatabaseName / kDamageMarkerName, "");
+    std::ignore = database_->mark_damaged();
   }
   failure_.Update(status);
 }
@@ -269,8 +286,13 @@ std::optional<std::string> DiskStorage::read(std::string_view key) {
   if (is_read_only() && key.starts_with(kSegmentPrefix)) {
     throw_if_failed(get_conversion_error());
   }
-  auto value = key.starts_with(kSegmentPrefix) ? segments_.read_segment(key)
-                                               : database_->read(key);
+  absl::StatusOr<std::optional<std::string>> value;
+  if (key.starts_with(kSegmentPrefix)) {
+    value = segments_.read_segment(key);
+  } else {
+    value =
+        is_read_only() ? earlier_database_->read(key) : database_->read(key);
+  }
   throw_if_failed(value.status());
   return *std::move(value);
 }
@@ -278,14 +300,18 @@ std::optional<std::string> DiskStorage::read(std::string_view key) {
 void DiskStorage::scan(
     std::string_view begin, std::string_view end,
     absl::FunctionRef<bool(std::string_view, std::string_view)> visit) {
-  throw_if_failed(database_->scan(begin, end, visit));
+  throw_if_failed(is_read_only() ? earlier_database_->scan(begin, end, visit)
+                                 : database_->scan(begin, end, visit));
 }
 
 DiskSpace DiskStorage::get_space() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < space_expiry_time_) return space_;
+  space_expiry_time_ = now + kSpaceCacheDuration;
   std::error_code error;
   const auto space = std::filesystem::space(directory_, error);
-  if (error) return {};
-  return {.free_bytes = space.available, .total_bytes = space.capacity};
+  space_ = error ? DiskSpace() : DiskSpace{space.available, space.capacity};
+  return space_;
 }
 
 }  // namespace twinwarp

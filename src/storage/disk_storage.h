@@ -1,10 +1,11 @@
 #pragma once
 
-#include <atomic>
+#include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -17,16 +18,19 @@
 
 namespace twinwarp {
 
-// Storage in a SegmentDirectory and, for all other keys, a Database. A writer
-// thread makes all queued batches durable together (group commit). A background
-// thread verifies files and deletes erased ones. Destruction drops the batches
-// that are still queued.
+class RocksDbReader;
+
+// Storage in a SegmentDirectory and, for all other keys, a Database. Each has a
+// writer thread that makes all queued batches durable together (group commit),
+// and a batch that waits for segments passes through both. A background thread
+// verifies and frees files. Destruction drops the batches that are still
+// queued.
 class DiskStorage : public Storage {
  public:
   // Schedules a function on the protocol thread. Called from any thread.
   using PostFunction = std::function<void(std::function<void()>)>;
 
-  // The treatment of a directory that has its segments in RocksDB.
+  // The treatment of a directory of format 1 or 2.
   enum class EarlierLayout : std::uint8_t {
     kConvert,
     // Changes no file, so that the earlier release can still open it. The first
@@ -53,24 +57,37 @@ class DiskStorage : public Storage {
   // The first failed read or write, with the codes of Database. It changes only
   // within a read or a posted function; nothing is written after it.
   const absl::Status& get_failure() const { return failure_; }
-  // Whether `open` had to rebuild the Database.
-  bool is_salvaged() const { return is_salvaged_; }
+  // Whether `open` had to salvage the Database.
+  bool is_salvaged() const { return database_ && database_->is_salvaged(); }
 
  private:
+  struct QueuedBatch {
+    std::uint64_t id = 0;
+    WriteBatch batch;
+  };
+  struct WriteQueue {
+    std::vector<QueuedBatch> batches;
+    std::condition_variable has_batches;
+  };
+
   DiskStorage(std::filesystem::path directory, PostFunction post);
-  bool is_read_only() const { return !writer_.joinable(); }
+  bool is_read_only() const { return !database_; }
   absl::Status open_database();
-  absl::Status open_intact_database();
+  absl::Status open_mirrored_database();
   absl::Status synchronize_mirror();
 
-  void run_writer();
-  absl::Status write_batches(const std::vector<WriteBatch>& batches);
-  void finish_writes(std::size_t batch_count, const absl::Status& status);
+  // Blocks. Returns none when the storage is stopping.
+  std::vector<QueuedBatch> take_batches(WriteQueue& queue);
+  void run_segment_writer();
+  absl::Status write_segments(const std::vector<QueuedBatch>& batches);
+  void run_log_writer();
+  absl::Status write_records(const std::vector<QueuedBatch>& batches);
+  void finish_writes(const std::vector<std::uint64_t>& ids,
+                     const absl::Status& status);
 
   void run_background();
-  void verify_database_part();
-  // Thread-safe.
-  void report_damage(const absl::Status& damage);
+  // Ignores a `status` other than kDataLoss, which the next round may not have.
+  void report_damage(const absl::Status& status);
 
   void record_failure(const absl::Status& status);
   void throw_if_failed(const absl::Status& status);
@@ -79,29 +96,34 @@ class DiskStorage : public Storage {
   const PostFunction post_;
   const Lifetime lifetime_;
   SegmentDirectory segments_;
-  std::atomic<bool> has_reported_damage_ = false;
   std::mutex mirror_mutex_;
-  // Its threads call report_damage.
+  // One of the two is null.
   std::unique_ptr<Database> database_;
+  std::unique_ptr<RocksDbReader> earlier_database_;
 
   // Only the protocol thread uses these.
-  std::deque<std::function<void()>> callbacks_;
+  std::uint64_t last_batch_id_ = 0;
+  std::map<std::uint64_t, std::function<void()>> callbacks_;
   std::deque<std::function<void(VerifyResult)>> verify_callbacks_;
   absl::Status failure_;
-  bool is_salvaged_ = false;
+  DiskSpace space_;
+  std::chrono::steady_clock::time_point space_expiry_time_;
 
   // Only the background thread uses this.
-  std::uint64_t verified_table_number_ = 0;
+  bool has_reported_damage_ = false;
 
   std::mutex mutex_;
-  std::condition_variable has_writes_;
+  WriteQueue segment_queue_;
+  WriteQueue log_queue_;
+  // The batches that the segment writer has yet to pass on, and those of them
+  // that cannot be overtaken.
+  std::size_t segment_batch_count_ = 0;
+  std::size_t barrier_count_ = 0;
   std::condition_variable has_verify_requests_;
-  std::vector<WriteBatch> queue_;
   std::deque<VerifyRequest> verify_requests_;
   bool is_stopping_ = false;
 
-  std::thread writer_;
-  std::thread background_;
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace twinwarp

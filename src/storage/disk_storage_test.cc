@@ -99,22 +99,27 @@ TEST_F(DiskStorageTest, StopsAfterAFailedWriteAndKeepsEarlierWrites) {
   EXPECT_EQ(scan_entries("a", "m"), (Entries{{"early", "value"}}));
 }
 
-TEST_F(DiskStorageTest, DropsOnlyAWriteWhoseEndIsStillZeroFilled) {
-  ASSERT_TRUE(reopen_storage().ok());
-  ASSERT_TRUE(put_value("a", std::string(300000, 'x')));
-  const fs::path log = find_largest_file(".log");
-  const std::uintmax_t size = fs::file_size(log);
-  ASSERT_TRUE(put_value("b", std::string(100000, 'x')));
-  EXPECT_EQ(fs::file_size(log), size);
-  storage.reset();
-  fs::resize_file(log, 350000);
-  fs::resize_file(log, size);
-  ASSERT_TRUE(reopen_storage().ok());
-  EXPECT_FALSE(storage->is_salvaged());
-  ASSERT_TRUE(put_value("c", "x"));
-  ASSERT_TRUE(reopen_storage().ok());
-  EXPECT_THAT(scan_entries("a", "d"),
-              testing::ElementsAre(testing::Key("a"), testing::Key("c")));
+TEST_F(DiskStorageTest, ATornLastRecordIsDroppedAndIsNoDamage) {
+  // A device may write the blocks of the record in any order.
+  for (const std::uint64_t unwritten_offset : {300'100, 350'000, 400'000}) {
+    storage.reset();
+    fs::remove_all(directory);
+    ASSERT_TRUE(reopen_storage().ok());
+    ASSERT_TRUE(put_value("a", std::string(300'000, 'x')));
+    ASSERT_TRUE(put_value("b", std::string(100'000, 'x')));
+    storage.reset();
+    std::fstream(directory / "log/1.log")
+            .seekp(static_cast<std::streamoff>(unwritten_offset))
+        << std::string(512, '\0');
+
+    ASSERT_TRUE(reopen_storage().ok());
+    ASSERT_TRUE(put_value("c", "x"));
+    ASSERT_TRUE(reopen_storage().ok());
+
+    // A salvage would add kSalvagedKey.
+    EXPECT_THAT(scan_entries(),
+                testing::ElementsAre(testing::Key("a"), testing::Key("c")));
+  }
 }
 
 TEST_F(DiskStorageTest, ErasesExactlyTheSegmentsInARange) {

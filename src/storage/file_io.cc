@@ -30,21 +30,26 @@ absl::Status convert_error(std::string_view operation, const fs::path& path,
 
 }  // namespace
 
-absl::StatusOr<BlockReader> BlockReader::open(const fs::path& path,
-                                              Source source) {
-  constexpr int kFlags = O_RDONLY | O_CLOEXEC;
-  int descriptor =
-      ::open(path.c_str(), kFlags | (source == Source::kDevice ? O_DIRECT : 0));
+FileDescriptor open_uncached(const fs::path& path, int flags) {
+  int descriptor = ::open(path.c_str(), flags | O_CLOEXEC | O_DIRECT, 0644);
   if (descriptor < 0 && errno == EINVAL) {
-    // The file system has no direct I/O.
-    descriptor = ::open(path.c_str(), kFlags);
+    descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0644);
     if (descriptor >= 0) posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
   }
-  if (descriptor < 0 &&
-      (errno == EMFILE || errno == ENFILE || errno == ENOMEM)) {
+  return FileDescriptor(descriptor);
+}
+
+absl::StatusOr<BlockReader> BlockReader::open(const fs::path& path,
+                                              Source source) {
+  FileDescriptor file =
+      source == Source::kDevice
+          ? open_uncached(path, O_RDONLY)
+          : FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() < 0 && (errno == EMFILE || errno == ENFILE ||
+                         errno == ENOMEM || errno == EACCES)) {
     return get_file_error("open", path);
   }
-  return BlockReader(FileDescriptor(descriptor));
+  return BlockReader(std::move(file));
 }
 
 std::uint64_t BlockReader::get_size() const {
@@ -80,6 +85,13 @@ std::string BlockReader::read_range(std::uint64_t offset,
   bytes.resize(offset - begin + size);
   bytes.erase(0, offset - begin);
   return bytes;
+}
+
+absl::StatusOr<std::string> read_blocks(const fs::path& path,
+                                        BlockReader::Source source) {
+  TWINWARP_ASSIGN_OR_RETURN(const BlockReader file,
+                            BlockReader::open(path, source));
+  return file.read_range(0, file.get_size());
 }
 
 absl::Status write_range(const FileDescriptor& file, const fs::path& path,

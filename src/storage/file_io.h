@@ -17,12 +17,17 @@ inline std::uint64_t round_up_to_block(std::uint64_t size) {
   return (size + kBlockSize - 1) / kBlockSize * kBlockSize;
 }
 
+// Calls open(2) with O_DIRECT, or without it if the file system has no direct
+// I/O. On failure, returns -1 and sets errno.
+FileDescriptor open_uncached(const std::filesystem::path& path, int flags);
+
 class BlockReader {
  public:
   enum class Source : std::uint8_t { kPageCache, kDevice };
 
   // A file that is absent or cannot be opened reads as empty. Fails only for a
-  // lack of descriptors or memory, which says nothing about the file.
+  // lack of descriptors, memory or permission, which says nothing about the
+  // contents.
   static absl::StatusOr<BlockReader> open(const std::filesystem::path& path,
                                           Source source);
 
@@ -36,6 +41,10 @@ class BlockReader {
 
   FileDescriptor file_;
 };
+
+// Returns a whole file as a BlockReader reads it.
+absl::StatusOr<std::string> read_blocks(const std::filesystem::path& path,
+                                        BlockReader::Source source);
 
 absl::Status write_range(const FileDescriptor& file,
                          const std::filesystem::path& path,

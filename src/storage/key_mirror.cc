@@ -16,13 +16,18 @@ constexpr std::size_t kHeaderSize = 17;
 
 // Returns no entries for an absent or damaged file.
 absl::StatusOr<std::string> read_entries(const std::filesystem::path& path) {
-  TWINWARP_ASSIGN_OR_RETURN(
-      const BlockReader file,
-      BlockReader::open(path, BlockReader::Source::kDevice));
-  return decompress_bytes(file.read_range(0, file.get_size())).value_or("");
+  TWINWARP_ASSIGN_OR_RETURN(const std::string file,
+                            read_blocks(path, BlockReader::Source::kDevice));
+  return decompress_bytes(file).value_or("");
 }
 
 }  // namespace
+
+std::string encode_mirror_entry(std::string_view key, std::string_view value) {
+  return encode_key(kMirroredPrefix, {key.size(), value.size()})
+      .append(key)
+      .append(value);
+}
 
 absl::Status restore_mirrored_keys(const std::filesystem::path& path,
                                    Database& database) {
@@ -45,9 +50,7 @@ absl::Status update_mirror(const std::filesystem::path& path,
   TWINWARP_RETURN_IF_ERROR(database.scan(
       encode_key(kMirroredPrefix, {}), get_prefix_end(kMirroredPrefix),
       [&entries](std::string_view key, std::string_view value) {
-        entries.append(encode_key(kMirroredPrefix, {key.size(), value.size()}))
-            .append(key)
-            .append(value);
+        entries += encode_mirror_entry(key, value);
         return true;
       }));
   TWINWARP_ASSIGN_OR_RETURN(const std::string mirrored, read_entries(path));

@@ -3,10 +3,8 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <cstring>
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
+#include "storage/file_bytes.h"
 
 namespace twinwarp {
 namespace {
@@ -21,18 +19,6 @@ struct RecordHeader {
   boost::endian::little_uint64_t segment_size;
   boost::endian::little_uint64_t checksum;
 };
-
-template <typename Structure>
-std::string_view view_bytes(const Structure& structure) {
-  return {reinterpret_cast<const char*>(&structure), sizeof(structure)};
-}
-
-template <typename Structure>
-Structure load_structure(std::string_view bytes) {
-  Structure structure;
-  std::memcpy(&structure, bytes.data(), sizeof(structure));
-  return structure;
-}
 
 }  // namespace
 
@@ -57,7 +43,7 @@ SegmentFile::SegmentFile(std::filesystem::path path, std::uint64_t lp,
 // The seed exposes a block or a file that was written to the wrong address.
 std::uint64_t SegmentFile::compute_checksum(std::uint64_t index,
                                             std::string_view bytes) const {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), (lp_ << 40) + index);
+  return hash_bytes(bytes, (lp_ << 40) + index);
 }
 
 std::uint64_t SegmentFile::compute_table_checksum() const {

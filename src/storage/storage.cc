@@ -1,8 +1,16 @@
 #include "storage/storage.h"
 
+#include <algorithm>
+
 #include "storage/storage_key.h"
 
 namespace twinwarp {
+
+bool WriteBatch::changes_segments() const {
+  return std::ranges::any_of(operations, [](const Operation& operation) {
+    return operation.key.starts_with(kSegmentPrefix);
+  });
+}
 
 void Storage::verify_segments(VerifyRequest request,
                               std::function<void(VerifyResult)> done) {

@@ -35,7 +35,16 @@ struct WriteBatch {
         {Operation::Type::kEraseRange, std::move(begin), std::move(end)});
   }
 
+  bool changes_segments() const;
+  // Whether a later batch with `may_overtake_segments` need not wait for this.
+  bool can_be_overtaken() const {
+    return !may_overtake_segments && (operations.empty() || changes_segments());
+  }
+
   std::vector<Operation> operations;
+  // For a batch on the commit path that depends on no unsynced segment. It may
+  // become durable before earlier batches that change segments or are empty.
+  bool may_overtake_segments = false;
 };
 
 struct DiskSpace {
@@ -76,9 +85,10 @@ class Storage {
  public:
   virtual ~Storage() = default;
 
-  // Returns at once. Batches become durable in the order of the calls, and each
-  // `on_durable`, which may be empty, runs in that order, never within this
-  // call. Reads are guaranteed to observe a batch only once it is durable.
+  // Returns at once. Batches become durable in the order of the calls, except
+  // for `may_overtake_segments`. Each `on_durable`, which may be empty, runs in
+  // that order, never within this call. A key has 1 to 100 bytes. Reads are
+  // guaranteed to observe a batch only once it is durable.
   virtual void write(WriteBatch batch, std::function<void()> on_durable) = 0;
 
   virtual std::optional<std::string> read(std::string_view key) = 0;

@@ -36,6 +36,8 @@ inline std::uint64_t decode_key(std::string_view key,
 inline constexpr char kSegmentPrefix = 's';
 // The segments of an LP with equal index / kSegmentsPerFile share a file.
 inline constexpr std::uint64_t kSegmentsPerFile = 128;
+// The records of the replica log, which are erased in the order of writing.
+inline constexpr char kLogPrefix = 'l';
 // Keys with this prefix are stored twice. They must be few and rarely written.
 inline constexpr char kMirroredPrefix = 'g';
 // Present after a salvage, until ScenarioStore, the last owner to start, has

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
 #include <string_view>
 
 #include "absl/functional/function_ref.h"
@@ -28,11 +27,6 @@ absl::Status salvage_logs(const std::filesystem::path& directory,
 // has its newest readable value.
 absl::Status salvage_database(const std::filesystem::path& directory,
                               EntrySink sink);
-
-// Returns the sequence number of one entry of the table at `path`, or nothing
-// if it has no readable entry of the default column family.
-std::optional<std::uint64_t> sample_table_sequence(
-    const std::filesystem::path& path);
 
 // The second column family of the databases that held sealed segments.
 inline constexpr std::string_view kSegmentFamily = "segments";

@@ -1,20 +1,15 @@
-#include "storage/rocksdb_support.h"
+#include "storage/conversion/rocksdb_support.h"
 
-#include <rocksdb/cache.h>
 #include <rocksdb/env.h>
-#include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
 #include <cstdarg>
 
 #include "absl/strings/match.h"
-#include "storage/zero_filled_log.h"
 
 namespace twinwarp {
 namespace {
-
-constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 
 // Replaces RocksDB's LOG file, which would grow in the data directory.
 class WarningLogger : public rocksdb::Logger {
@@ -32,44 +27,15 @@ class WarningLogger : public rocksdb::Logger {
 
 }  // namespace
 
-// journal/storage-engine.md has the measurements behind the options.
 rocksdb::Options create_rocksdb_options() {
   rocksdb::Options options;
-  options.env = get_zero_filled_log_environment();
   options.info_log = std::make_shared<WarningLogger>();
-  options.stats_dump_period_sec = 0;
-  options.stats_persist_period_sec = 0;
   options.max_open_files = 256;
   options.max_file_opening_threads = 1;
-  options.allow_fallocate = false;
-  options.max_manifest_file_size = 16 * kMebibyte;
-  // Starts writeback early, so that a flush does not delay a log sync.
-  options.bytes_per_sync = kMebibyte;
   options.track_and_verify_wals_in_manifest = true;
   options.wal_recovery_mode =
       rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
-  options.avoid_unnecessary_blocking_io = true;
-  // The owner recovers from a write error by reopening.
-  options.max_bgerror_resume_count = 0;
-
-  rocksdb::BlockBasedTableOptions table;
-  table.block_cache = rocksdb::NewLRUCache(16 * kMebibyte, 0);
-  table.cache_index_and_filter_blocks = true;
-  table.block_size = std::size_t{16} << 10;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  options.compression = rocksdb::kNoCompression;
-  options.write_buffer_size = 8 * kMebibyte;
-  options.max_write_buffer_number = 3;
   options.level_compaction_dynamic_level_bytes = true;
-  options.target_file_size_base = 16 * kMebibyte;
-  // Most log records are erased before their first compaction.
-  options.level0_file_num_compaction_trigger = 16;
-  // A throttled write would delay a commit round; a compaction backlog only
-  // slows the rare reads.
-  options.level0_slowdown_writes_trigger = 200;
-  options.level0_stop_writes_trigger = 400;
-  options.soft_pending_compaction_bytes_limit = 0;
-  options.hard_pending_compaction_bytes_limit = 0;
   return options;
 }
 

@@ -8,7 +8,7 @@
 // What the users of RocksDB in this directory share.
 namespace twinwarp {
 
-// Returns the options of a node's database, with a new block cache.
+// Returns the options for reading the database of format 1 or 2.
 rocksdb::Options create_rocksdb_options();
 // The same for an SstFileReader.
 rocksdb::Options create_table_reader_options();

@@ -1,4 +1,4 @@
-#include "storage/salvage.h"
+#include "storage/conversion/salvage.h"
 
 #include <fcntl.h>
 #include <rocksdb/db.h>
@@ -11,9 +11,9 @@
 #include <optional>
 #include <string>
 
+#include "storage/conversion/log_reader.h"
+#include "storage/conversion/rocksdb_support.h"
 #include "storage/file_io.h"
-#include "storage/log_reader.h"
-#include "storage/rocksdb_support.h"
 
 namespace twinwarp {
 namespace {
@@ -184,17 +184,6 @@ absl::Status salvage_table(const fs::path& path, std::string_view family,
                            EntrySink sink) {
   TWINWARP_ASSIGN_OR_RETURN(const auto table, open_table(path, family));
   return table ? read_table(*table, sink) : absl::OkStatus();
-}
-
-std::optional<std::uint64_t> sample_table_sequence(const fs::path& path) {
-  rocksdb::SstFileReader table(create_table_reader_options());
-  if (!table.Open(path).ok() ||
-      table.GetTableProperties()->column_family_id != 0) {
-    return std::nullopt;
-  }
-  const auto entry = seek_key(table, "");
-  if (!entry->Valid()) return std::nullopt;
-  return find_sequence(table, entry->key().ToStringView());
 }
 
 absl::Status salvage_logs(const fs::path& directory, std::string_view family,

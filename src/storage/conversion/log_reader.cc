@@ -1,4 +1,4 @@
-#include "storage/log_reader.h"
+#include "storage/conversion/log_reader.h"
 
 #include <bit>
 #include <boost/crc.hpp>
@@ -29,11 +29,10 @@ std::uint32_t compute_masked_checksum(std::string_view bytes) {
 
 }  // namespace
 
-std::size_t visit_log_records(
-    std::string_view log, absl::FunctionRef<void(std::string record)> visit) {
+void visit_log_records(std::string_view log,
+                       absl::FunctionRef<void(std::string record)> visit) {
   // Has a value from a first fragment until the last or a damaged one.
   std::optional<std::string> record;
-  std::size_t end_offset = 0;
   for (std::size_t offset = 0; offset < log.size(); offset += kLogBlockSize) {
     std::string_view block = log.substr(offset, kLogBlockSize);
     while (block.size() >= kFragmentHeaderSize) {
@@ -54,11 +53,9 @@ std::size_t visit_log_records(
       record->append(fragment.substr(kFragmentHeaderSize));
       if (type == kFull || type == kLast) {
         visit(*std::exchange(record, std::nullopt));
-        end_offset = block.data() - log.data();
       }
     }
   }
-  return end_offset;
 }
 
 }  // namespace twinwarp
