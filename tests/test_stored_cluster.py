@@ -27,6 +27,7 @@ from stored_cluster import (
 
 STOPPED_CLUSTER = REPOSITORY / "tests/data/stored-cluster.tar.xz"
 ARCHIVES = {1: KILLED_CLUSTER, 2: KILLED_CLUSTER_2}
+RELEASES = {1: "0.1.0", 2: "af517d9"}
 only_version_1 = pytest.mark.parametrize("archive", [1], indirect=True)
 
 
@@ -166,13 +167,28 @@ def test_counter_continues_from_its_last_value(upgraded):
 
 
 @pytest.mark.parametrize("option", ["--at", "--from"])
-@only_version_1
 def test_verify_names_the_release_for_earlier_history(upgraded, option):
     cluster, record = upgraded
     instant = record["commit_point"] - (option == "--from")
     result = run_twinwarp("verify", "--url", cluster.url, option, instant, check=False)
     assert result.returncode != 0
-    assert "model_version=1" in result.stderr and "release 0.1.0" in result.stderr
+    version = record["model_version"]
+    assert f"model_version={version}" in result.stderr
+    assert f"release {RELEASES[version]}" in result.stderr
+
+
+def test_robot_has_the_status_of_its_station_after_the_switch(upgraded):
+    cluster, record = upgraded
+    statuses = set()
+    for offset in range(1, 10 * SECOND, SECOND // 4):
+        at = record["commit_point"] + offset
+        station, robot = (
+            cluster.get_json(f"/v1/objects/{name}?at={at}")["state"]["status"]
+            for name in ("framing", "framing-robot")
+        )
+        assert robot in (("down", "starved") if station == "down" else (station,))
+        statuses.add(robot)
+    assert len(statuses) > 1
 
 
 @pytest.mark.parametrize("scope", ["plant", "object"])

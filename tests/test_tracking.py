@@ -104,3 +104,15 @@ def test_frozen_counter_is_named_until_it_increases(api):
 
     write_readings(api, [("stuck.count", 0, 13)])
     wait_until(lambda: list_objects() == [])
+
+
+@pytest.mark.parametrize("robot_lp", [0, 1])
+def test_forecast_gives_a_robot_the_status_of_its_station(start_cluster, robot_lp):
+    objects = [entry | {"lp": 0} for entry in create_line("weld", "10m")]
+    objects[2].update(cycle_time="10h", lp=1)
+    objects.append({"name": "arm", "type": "robot", "station": "weld", "lp": robot_lp})
+    cluster = start_cluster(plant={"format": 1, "objects": objects})
+    assert cluster.get_json("/v1/objects/arm")["state"]["status"] == "working"
+
+    query = f"consistency=speculative&at={get_time() + 3600 * SECOND}"
+    assert cluster.get_json(f"/v1/objects/arm?{query}")["state"]["status"] == "blocked"

@@ -9,6 +9,7 @@
 #include "api/scenario_result_json.h"
 #include "api/scenario_text.h"
 #include "http/request_parsing.h"
+#include "plant/kpi/state_json.h"
 #include "scenario/request.h"
 
 namespace twinwarp {
@@ -228,11 +229,18 @@ void add_scenario_routes(ApiContext& context, ScenarioService& scenarios) {
   add_route("GET", "/v1/scenarios/{id}/csv", Role::kRead, {}, get_scenario_csv);
   add_route("GET", "/v1/forecast", Role::kRead, {"area"}, get_forecast);
 
-  for (const auto& [name, function] : context.snapshot_functions) {
+  const PlantVersion& plant = context.service.get_model().get_plant();
+  for (const auto& entry : context.snapshot_functions) {
+    const bool reads_statuses = entry.first == "map" || entry.first == "object";
     scenarios.register_forecast_function(
-        name,
-        std::bind_front(function,
-                        std::cref(context.service.get_model().get_plant())));
+        entry.first, [&plant, function = entry.second, reads_statuses](
+                         const Snapshot& snapshot, std::string_view argument) {
+          if (!reads_statuses) return function(plant, snapshot, argument);
+          return function(
+              plant,
+              plant::derive_device_activities(plant.get_definition(), snapshot),
+              argument);
+        });
   }
   context.query_forecast = std::bind_front(query_forecast, api);
   context.metric_sources.emplace_back(std::bind_front(write_metrics, api));

@@ -71,10 +71,20 @@ PlantDraft build_draft(std::string_view text) {
   return draft;
 }
 
+void mark_remote_devices(ObjectDefinitions& objects) {
+  for (const ObjectDefinition& object : objects) {
+    if (!object.is_device()) continue;
+    ObjectDefinition& station = objects[object.station];
+    station.has_remote_devices |=
+        object.lp != station.lp || object.area != station.area;
+  }
+}
+
 absl::StatusOr<PlantDraft> build_valid_draft(std::string_view text) {
   PlantDraft draft = build_draft(text);
   if (draft.errors.empty()) {
     assign_lps(draft);
+    mark_remote_devices(draft.plant.objects);
     assign_positions(draft);
     return draft;
   }

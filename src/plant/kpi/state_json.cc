@@ -13,6 +13,9 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr std::size_t kActivityOffset =
+    kStateHeaderSize + offsetof(Core, activity);
+
 bool has_core(std::string_view state) {
   return state.size() >= kStateHeaderSize + sizeof(Core);
 }
@@ -172,6 +175,28 @@ void add_structure(const PlantDefinition& plant, const CurrentObject& current,
 
 }  // namespace
 
+Snapshot derive_device_activities(const PlantDefinition& definition,
+                                  Snapshot snapshot) {
+  for (ObjectState& state : snapshot.objects) {
+    const ObjectDefinition& object = definition.objects[state.object];
+    if (!object.is_device() || !has_core(state.bytes) ||
+        StateView(state.bytes)
+            .get_core()
+            .has_condition(kStopped | kOffShift | kIsRemoved)) {
+      continue;
+    }
+    const auto station = std::ranges::lower_bound(
+        snapshot.objects, object.station, {}, &ObjectState::object);
+    if (station == snapshot.objects.end() ||
+        station->object != object.station || !has_core(station->bytes)) {
+      continue;
+    }
+    state.bytes[kActivityOffset] = static_cast<char>(
+        get_device_activity(StateView(station->bytes).get_core().activity));
+  }
+  return snapshot;
+}
+
 Json convert_state_to_json(const PlantDefinition& definition,
                            ObjectIndex object, std::string_view state) {
   const ObjectDefinition& fields = definition.objects[object];
@@ -206,7 +231,7 @@ Json list_alarms(const PlantDefinition& definition, std::string_view state) {
 
 std::string_view get_status_name(std::string_view state) {
   if (get_failure_code(state) != 0 || !has_core(state)) return "failed";
-  return kActivityNames.at(state[kStateHeaderSize + offsetof(Core, activity)]);
+  return kActivityNames.at(state[kActivityOffset]);
 }
 
 }  // namespace twinwarp::plant

@@ -3,9 +3,17 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string_view>
 
+#include "kernel/snapshot.h"
 #include "plant/model/definition.h"
 
 namespace twinwarp::plant {
+
+// Returns a forecast's `snapshot`, of whole LPs, with the statuses that robots
+// have from their stations. Events for these would double the cost of a
+// forecast with many robots; see journal/robot-status.md. The result is only
+// for reading.
+Snapshot derive_device_activities(const PlantDefinition& definition,
+                                  Snapshot snapshot);
 
 // In the functions below, `state` includes the kernel header.
 

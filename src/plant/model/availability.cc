@@ -48,9 +48,8 @@ Outlook get_outlook(const Step& step) {
   if (core.part_count > 0) return get_job_outlook(step);
   const ObjectDefinition& object = step.get_object();
   if (object.is_device() && !core.has_condition(kIsRemoved)) {
-    const Activity activity =
-        state.copy_record<StationActivityRecord>().activity;
-    return {activity == Activity::kDown ? Activity::kStarved : activity};
+    return {get_device_activity(
+        state.copy_record<StationActivityRecord>().activity)};
   }
   const bool is_working =
       is_pool(object.type) && state.copy_record<LoanRecord>().count > 0;
@@ -109,7 +108,8 @@ void update_activity_and_timer(Step& step) {
   }
   Core& core = step.get_core();
   const Activity previous = std::exchange(core.activity, outlook.activity);
-  if (step.get_object().has_devices && previous != core.activity)
+  if (step.get_object().has_devices && previous != core.activity &&
+      (step.is_live() || step.get_object().has_remote_devices))
     notify_devices(step);
   if (is_exposed_to_failure(step)) {
     outlook.delay = std::min(outlook.delay, core.work_until_failure);

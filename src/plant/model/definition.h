@@ -224,6 +224,9 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   bool unloads_carrier = false;
   bool has_changeover = false;
   bool has_devices = false;
+  // Whether one of them is in another LP or area. Only then does a forecast
+  // send them events; see derive_device_activities.
+  bool has_remote_devices = false;
   // In Mode::kLive, readings then replace sampled failures, predicted
   // completions and, at a source, the creation of parts.
   bool has_fault_sensor = false;

@@ -30,6 +30,12 @@ enum class Activity : std::uint8_t {
 };
 inline constexpr std::size_t kActivityCount = 6;
 
+// A device is down only for its own failure.
+constexpr Activity get_device_activity(Activity station_activity) {
+  return station_activity == Activity::kDown ? Activity::kStarved
+                                             : station_activity;
+}
+
 // The bits of Core::conditions. Each summarizes records.
 enum Condition : std::uint8_t {
   kStopped = 1,

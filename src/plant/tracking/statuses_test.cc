@@ -13,10 +13,18 @@ std::string add_day_shift(const std::string& text) {
   return plant.dump();
 }
 
-std::string list_statuses(const TestPlant& plant, std::string_view names) {
+std::string list_statuses(const TestPlant& plant, std::string_view names,
+                          Mode mode = Mode::kLive) {
   std::vector<std::string> statuses;
-  for (const char name : names)
-    statuses.push_back(plant.get_status({&name, 1}));
+  const PlantDefinition& definition = plant.get_definition();
+  const Snapshot snapshot =
+      mode == Mode::kLive
+          ? plant.take_snapshot()
+          : derive_device_activities(definition, plant.take_snapshot());
+  for (const char name : names) {
+    statuses.emplace_back(get_status_name(
+        snapshot.objects[definition.find_object({&name, 1}).value()].bytes));
+  }
   return fmt::format("{}", fmt::join(statuses, " "));
 }
 
@@ -164,15 +172,15 @@ TEST(StatusTest, RobotsWorkOnlyWhileTheirStationDoes) {
   }
   for (const Mode mode : {Mode::kLive, Mode::kForecast}) {
     TestPlant plant(file.dump(), mode);
-    EXPECT_EQ(list_statuses(plant.run_until(kHour), "ABC"),
+    EXPECT_EQ(list_statuses(plant.run_until(kHour), "ABC", mode),
               "working working working");
     plant.add_changes(R"({"object":"b","stop_for":"1h"})");
-    EXPECT_EQ(list_statuses(plant.run_until(2 * kHour), "ABC"),
+    EXPECT_EQ(list_statuses(plant.run_until(2 * kHour), "ABC", mode),
               "blocked starved starved");
-    EXPECT_EQ(list_statuses(plant.run_until(3 * kHour), "ABC"),
+    EXPECT_EQ(list_statuses(plant.run_until(3 * kHour), "ABC", mode),
               "working working working");
     plant.add_changes(R"({"object":"B","stop_for":"1h"})");
-    EXPECT_EQ(list_statuses(plant.run_until(4 * kHour), "ABC"),
+    EXPECT_EQ(list_statuses(plant.run_until(4 * kHour), "ABC", mode),
               "blocked down starved");
   }
 }
