@@ -42,6 +42,21 @@ TEST(ClockToleranceTest, EarlyReaderSendsNoPassedBodyToRepair) {
   EXPECT_LT(measure_yield(-50 * kMillisecond, {{"clock_tolerance", "0s"}}), 1);
 }
 
+TEST(ClockToleranceTest, LateSourceReaderIsNotContradicted) {
+  TestPlant plant(format_series(
+      {create_buffer("bank", 20), create_station("load", 50 * kSecond)},
+      {create_sensor("in", "body_id"), create_sensor("load", "body_id")}));
+  for (int index = 1; index <= 50; ++index) {
+    const std::string id = fmt::format("VIN{}", index);
+    plant.add_reading(index * kMinute, "load.body_id", id);
+    plant.add_reading(index * kMinute + kSecond, "in.body_id", id);
+  }
+  const PartTotals totals = plant.run_until(kHour).get_totals();
+  EXPECT_EQ(totals.entered, 50);
+  EXPECT_EQ(totals.shipped, 50);
+  EXPECT_LE(totals.adopted, 1);
+}
+
 // The verdict for VIN10 is "scrap". A body arrives every `period`.
 std::vector<int> list_scrapped_indexes(Duration period, Duration verdict_offset,
                                        bool reports_passes) {

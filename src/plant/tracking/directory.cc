@@ -178,6 +178,15 @@ void replace_id(Step& step, const Slot& slot, PartId id,
   if (fate) report_departure(step, former_id, *fate);
 }
 
+// Totals only rise, so the sink withdraws a later part in its stead.
+void recall_shipped_part(Step& step, const PartId& id) {
+  const auto* const departure =
+      step.get_view().find_record_by_id<DepartureRecord>(id);
+  if (departure == nullptr || departure->fate != Fate::kShipped) return;
+  step.modify_record(departure).fate = Fate::kWithdrawn;
+  step.send_message(departure->object, 0, {.kind = MessageKind::kRecall});
+}
+
 }  // namespace
 
 ObjectIndex get_home_object(const PlantDefinition& plant, const PartId& id) {
@@ -245,7 +254,8 @@ void handle_withdrawal(Step& step, Message message) {
   if (!is_holder) {
     const auto* const entry =
         step.get_view().find_record_by_id<DirectoryRecord>(id);
-    if (entry == nullptr || entry->location == kNoObject) return;
+    if (entry == nullptr) return recall_shipped_part(step, id);
+    if (entry->location == kNoObject) return;
     return step.send_message(entry->location, 0, message);
   }
   const auto position = find_position(step.get_view(), id);

@@ -42,7 +42,7 @@ void cancel_reservation(Step& step, const SightingRecord& sighting);
 void handle_directory_message(Step& step, const Event& event,
                               const Message& message);
 
-// Withdraws the part `id` wherever it is, if it is still in the plant.
+// Withdraws the part `id` wherever it is, also if it has shipped.
 void request_withdrawal(Step& step, PartId id);
 // Handles kWithdrawal.
 void handle_withdrawal(Step& step, Message message);

@@ -19,7 +19,7 @@ constexpr std::size_t kMaxPassageCount = 32;
 // reader.
 constexpr std::size_t kMaxRealPassageCount = 1024;
 constexpr std::int64_t kMaxBaselineError = 6;
-// Bounds the events of one reading. Older parts have left the plant.
+// Bounds the events of one reading.
 constexpr std::int64_t kMaxWithdrawalCount = 4096;
 constexpr std::array kGateKinds = {kCompletionGate, kReaderGate};
 
@@ -228,23 +228,11 @@ void record_unread_part(Step& step, GateKind kind, PartId id) {
             record.count + 1};
 }
 
-bool is_first_counter(const Step& step) {
-  const ObjectDefinition* object = &step.get_object();
-  for (int i = 0; i < 64; ++i) {
-    const Link* input = find_only_input(*object);
-    if (input == nullptr) break;
-    object = &step.get_plant().objects[input->peer];
-    if (object->has_completion_sensor || object->outputs.size() > 1)
-      return false;
-  }
-  return object->type == ObjectType::kSource;
-}
-
 // The debt that a counter leaves on its return is first of all the parts that
 // only a released source had supplied.
 void write_off_unread_parts(Step& step, std::int64_t increase) {
   if (step.get_view().find_record<FormerCountRecord>() != nullptr) return;
-  const bool is_first_gate = is_first_counter(step);
+  const bool is_first_gate = step.get_object().section.follows_source_reader;
   const std::int64_t debt =
       modify_gate(step, kCompletionGate).get_debt() - increase;
   const std::int64_t count = withdraw_unread_parts(

@@ -154,7 +154,7 @@ void check_plc_outage(const std::vector<Json>& sensors, Duration outage) {
     const std::string name = sensor["name"];
     const bool is_counter = sensor["kind"] == "counter";
     if (is_counter) plant.add_reading(1, name, 0);
-    for (int index = 0; index < 300; ++index) {
+    for (int index = 0; index < 600; ++index) {
       const Duration time = offsets.at(name) * kSecond + index * kMinute;
       const Value value = is_counter
                               ? Value::from_number(index + 1)
@@ -165,15 +165,12 @@ void check_plc_outage(const std::vector<Json>& sensors, Duration outage) {
       plant.add_reading(kStopTime + outage, name, value);
     }
   }
-  const PartTotals totals = plant.run_until(5 * kHour + outage).get_totals();
+  const PartTotals totals = plant.run_until(10 * kHour + outage).get_totals();
   EXPECT_EQ(totals.scrapped, 0);
   EXPECT_EQ(totals.present, 31);
   EXPECT_GT(totals.withdrawn, 20);
-  EXPECT_EQ(plant.get_part_id("seal"), "VIN269");
-  // A longer outage ships parts that only the model has supplied.
-  if (outage < 30 * kMinute) {
-    EXPECT_EQ(totals.shipped, 269);
-  }
+  EXPECT_EQ(plant.get_part_id("seal"), "VIN569");
+  EXPECT_EQ(totals.shipped, 569);
 }
 
 TEST(GateTest,

@@ -432,6 +432,15 @@ bool is_additional_part(Step& step, SightingStage stage) {
            state.find_record<OvertakenRecord>() == nullptr));
 }
 
+// Whether this reader has adopted a body, and is so close to a source that its
+// clock may be the cause.
+bool may_precede_source_reading(const Step& step) {
+  const Section& section = step.get_object().section;
+  return section.follows_source_reader &&
+         section.travel_time < step.get_plant().clock_tolerance &&
+         step.get_view().copy_record<TotalsRecord>().adopted_units > 0;
+}
+
 bool serve_sighting(Step& step) {
   const StateView state = step.get_view();
   const SightingRecord sighting = *state.find_record<SightingRecord>();
@@ -446,6 +455,9 @@ bool serve_sighting(Step& step) {
     return true;
   }
   if (sighting.stage == SightingStage::kNew) {
+    if (is_retry_pending(step) ||
+        (may_precede_source_reading(step) && await_other_sensors(step)))
+      return false;
     return request_lookup(step, sighting.id);
   }
   if (step.get_object().type == ObjectType::kSource) {
