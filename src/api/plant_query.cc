@@ -189,7 +189,8 @@ void add_reduction_route(
 Time get_history_start(const ApiContext& context) {
   const pb::Genesis& genesis = context.service.get_genesis();
   const Duration retention = genesis.settings().retention();
-  const Time start_time = genesis.start_time();
+  const Time start_time =
+      std::max(genesis.start_time(), genesis.settings().retention_floor());
   const Time commit_point = context.service.get_statistics().commit_point;
   if (retention == 0 || commit_point < start_time) return start_time;
   return std::max(start_time, commit_point - retention +

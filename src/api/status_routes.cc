@@ -8,6 +8,7 @@
 #include "api/cluster_monitor.h"
 #include "api/node_calls.h"
 #include "api/routes.h"
+#include "api/settings_json.h"
 #include "cluster/version_history.h"
 #include "plant/kpi/disagreement.h"
 
@@ -91,14 +92,6 @@ json describe_cluster(const pb::ClusterStatus& status) {
           {"lps", std::move(lps)}};
 }
 
-json describe_settings(const pb::Settings& settings) {
-  return {{"lateness", format_duration(settings.lateness())},
-          {"max_hold", format_duration(settings.max_hold())},
-          {"max_ahead", format_duration(settings.max_ahead())},
-          {"failure_timeout", format_duration(settings.failure_timeout())},
-          {"retention", format_duration(settings.retention())}};
-}
-
 json describe_versions(const pb::Genesis& genesis) {
   json versions = json::array(
       {{{"model_version", genesis.model_version()}, {"after", nullptr}}});
@@ -138,7 +131,8 @@ json describe_twin(const ApiContext& context, const pb::ClusterStatus& status) {
           {"versions", describe_versions(genesis)},
           {"object_count", context.plant.declared_object_count},
           {"tolerated_node_loss", genesis.node_count() == 1 ? 0 : 2},
-          {"settings", describe_settings(genesis.settings())},
+          {"settings", describe_settings(status.settings())},
+          {"source_max_holds", describe_source_max_holds(status.settings())},
           {"warnings", std::move(warnings)},
           {"disagreements", std::move(disagreements)},
           {"disagreement_count", status.disagreement_count()},

@@ -183,6 +183,47 @@ void add_local_commands(CLI::App& group, const SharedOptions& options) {
       });
 }
 
+void add_set_command(CLI::App& group, const SharedOptions& options) {
+  CLI::App& command = add_command(group, *options, "set",
+                                  "Change settings of a running cluster");
+  add_client_options(command, options->client);
+  json& changes = options->local.config_changes;
+  for (const SettingField& field : kSettingFields) {
+    if (!is_changeable(field)) continue;
+    add_config_option<std::string>(
+        command, changes, std::string("/") + field.name, field.description);
+  }
+  const auto sources = std::make_shared<std::vector<std::string>>();
+  command
+      .add_option("--source", *sources,
+                  "Apply --max-hold only to this source; `default` undoes that")
+      ->needs("--max-hold");
+  command.callback([options, sources, &changes] {
+    if (changes.empty())
+      throw CommandError(
+          "no setting is given; see `twinwarp cluster set --help`");
+    if (!sources->empty()) {
+      const json max_hold = changes["max_hold"];
+      changes.erase("max_hold");
+      for (const std::string& source : *sources) {
+        changes["source_max_holds"][source] =
+            max_hold == "default" ? json() : max_hold;
+      }
+    }
+    HttpClient client(options->client);
+    const json result = get_or_throw(
+        change_cluster_settings(client, changes, options->get_timeout()));
+    if (options->is_json) return fmt::print("{}\n", result.dump());
+    for (const auto& entry : result.at("settings").items()) {
+      fmt::print("{}: {}\n", entry.key(), entry.value().get<std::string>());
+    }
+    for (const auto& entry : result.at("source_max_holds").items()) {
+      fmt::print("max_hold of {}: {}\n", entry.key(),
+                 entry.value().get<std::string>());
+    }
+  });
+}
+
 void add_remote_commands(CLI::App& group, const SharedOptions& options) {
   CLI::App& init = add_command(group, *options, "init",
                                "Create a cluster on running, empty nodes");
@@ -241,6 +282,7 @@ void add_cluster_command(CLI::App& app) {
   add_up_command(group, options);
   add_local_commands(group, options);
   add_remote_commands(group, options);
+  add_set_command(group, options);
 }
 
 }  // namespace twinwarp

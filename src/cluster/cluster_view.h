@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "cluster/control.pb.h"
+#include "cluster/settings.h"
 #include "cluster/timeouts.h"
 #include "transport/network.h"
 
@@ -24,9 +25,7 @@ struct ClusterView {
 
   // History before this time may be deleted.
   Time get_retention_floor(const pb::Settings& settings) const {
-    return settings.retention() == 0 || commit_point.time() == kMinTime
-               ? kMinTime
-               : commit_point.time() - settings.retention();
+    return twinwarp::get_retention_floor(settings, commit_point.time());
   }
 
   // Its epoch is 0 until this node has seen an activation.

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "absl/status/status.h"
@@ -34,6 +36,23 @@ inline pb::Settings get_default_settings() {
   settings.set_segment_duration(30 * kSecond);
   settings.set_round_interval(10 * kMillisecond);
   return settings;
+}
+
+// History before this time may be deleted once `commit_time` is committed.
+inline Time get_retention_floor(const pb::Settings& settings,
+                                Time commit_time) {
+  const Time floor =
+      settings.has_retention_floor() ? settings.retention_floor() : kMinTime;
+  return settings.retention() == 0 || commit_time == kMinTime
+             ? floor
+             : std::max<Time>(floor, commit_time - settings.retention());
+}
+
+inline Duration get_max_hold(const pb::Settings& settings,
+                             const std::string& source) {
+  const auto entry = settings.source_max_holds().find(source);
+  return entry == settings.source_max_holds().end() ? settings.max_hold()
+                                                    : entry->second;
 }
 
 // Nodes 0 to get_voter_count() - 1 are the control nodes.

@@ -36,6 +36,12 @@ absl::Status VersionRecorder::record_switches(const VersionSwitches& switches) {
   return absl::OkStatus();
 }
 
+void VersionRecorder::record_settings(const pb::Settings& settings) {
+  if (settings.version() <= genesis_.settings().version()) return;
+  *genesis_.mutable_settings() = settings;
+  store_genesis();
+}
+
 void VersionRecorder::store_genesis() {
   WriteBatch batch;
   write_genesis(genesis_, node_, batch);

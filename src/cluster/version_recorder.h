@@ -23,6 +23,10 @@ class VersionRecorder {
   // the control register. Fails unless they extend those of the genesis.
   absl::Status record_switches(const VersionSwitches& switches);
 
+  // Stores `settings`, a chosen value of the control register, if they are
+  // newer.
+  void record_settings(const pb::Settings& settings);
+
  private:
   void store_genesis();
 

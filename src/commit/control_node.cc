@@ -21,6 +21,10 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
       [this](const auto& request, auto reply) {
         coordinator_->close_source(request.source(), std::move(reply));
       });
+  register_coordinator_service<pb::SettingsChange, pb::Settings>(
+      [this](const auto& request, auto reply) {
+        coordinator_->change_settings(request, std::move(reply));
+      });
   register_coordinator_service<pb::DrainRequest, pb::Empty>(
       [this](const auto& request, auto reply) {
         coordinator_->drain_node(request, std::move(reply));

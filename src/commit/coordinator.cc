@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "commit/epoch_ends.h"
+#include "commit/settings_change.h"
 #include "commit/version_switch.h"
 #include "membership/placement.h"
 
@@ -28,12 +29,16 @@ Coordinator::Coordinator(const NodeContext& context, CoordinatorState& state)
       clock_(state.clock),
       proposer_(context, std::bind_front(&ClusterClock::record_sample, &clock_),
                 membership_.get_highest_epoch(), [this] {
-                  switch_model_version(context_, proposer_, [this] {
-                    enter_phase(Phase::kCheckingHealth);
-                    membership_.start_health_check(
-                        proposer_.get_state().configuration());
-                  });
+                  activate_settings(context_, proposer_,
+                                    [this] { finish_election(); });
                 }) {}
+
+void Coordinator::finish_election() {
+  switch_model_version(context_, proposer_, [this] {
+    enter_phase(Phase::kCheckingHealth);
+    membership_.start_health_check(proposer_.get_state().configuration());
+  });
+}
 
 void Coordinator::tick() {
   proposer_.tick();
@@ -80,6 +85,16 @@ void Coordinator::close_source(const std::string& source,
   holds_.close_source(source, [this, reply = std::move(reply)] {
     driver_->notify_after_broadcast([reply] { reply(pb::Empty()); });
   });
+}
+
+void Coordinator::change_settings(const pb::SettingsChange& change,
+                                  Callback<pb::Settings> reply) {
+  request_settings(context_, proposer_, change,
+                   [this, reply = std::move(reply)](
+                       const absl::StatusOr<pb::Settings>& settings) {
+                     has_ended_ |= settings.ok();
+                     reply(settings);
+                   });
 }
 
 void Coordinator::drain_node(const pb::DrainRequest& request,
@@ -159,6 +174,8 @@ pb::ClusterStatus Coordinator::get_status() const {
                                   : proposer_.get_commit_time());
   status.set_now(clock_.get_time());
   status.set_confirmed(true);
+  *status.mutable_settings() =
+      get_newest_settings(context_, proposer_.get_state());
   status.set_eviction_count(membership_.get_eviction_count());
   const std::vector<NodeIndex> voters = proposer_.get_responsive_voters();
   status.mutable_voters()->Assign(voters.begin(), voters.end());
@@ -260,6 +277,7 @@ void Coordinator::start_recovery() {
   pb::Directive::Recover& recover = *directive.mutable_recover();
   *recover.mutable_previous() = previous;
   *recover.mutable_next() = configuration_;
+  *recover.mutable_settings() = context_.get_settings();
   *recover.mutable_switches() = proposer_.get_state().switches();
   for (const pb::LostNode& lost : proposer_.get_state().lost_nodes()) {
     recover.add_lost_nodes(lost.index());

@@ -33,6 +33,8 @@ class Coordinator {
   void hold_sources(const pb::HoldRequest& request,
                     Callback<pb::HoldReply> reply);
   void close_source(const std::string& source, Callback<pb::Empty> reply);
+  void change_settings(const pb::SettingsChange& change,
+                       Callback<pb::Settings> reply);
   void drain_node(const pb::DrainRequest& request, Callback<pb::Empty> reply);
 
   // These may be called at any time.
@@ -53,6 +55,7 @@ class Coordinator {
     kActive
   };
 
+  void finish_election();
   void enter_phase(Phase phase);
   void start_recovery();
   // `should_resign`: another control node may not have this problem.

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "base/check.h"
+#include "cluster/settings.h"
 
 namespace twinwarp {
 namespace {
@@ -108,7 +109,8 @@ bool SourceTable::expire_holders(Time now, Time running_time) {
   bool has_expired = false;
   for (auto entry = holders_.begin(); entry != holders_.end();) {
     auto& [name, holder] = *entry;
-    if (evaluate_hold(holder, now, running_time)) {
+    if (evaluate_hold(holder, get_max_hold(settings_, name), now,
+                      running_time)) {
       ++entry;
       continue;
     }
@@ -222,10 +224,9 @@ void SourceTable::detect_regression(Holder& holder, Time clock_time,
       running_time - series->start_time >= kRegressionDuration;
 }
 
-bool SourceTable::evaluate_hold(Holder& holder, Time now,
+bool SourceTable::evaluate_hold(Holder& holder, Duration max_hold, Time now,
                                 Time running_time) const {
   if (holder.has_clock_regressed) return false;
-  const Duration max_hold = settings_.max_hold();
   const Time start_time = std::exchange(holder.evaluation_time, running_time);
   TWINWARP_CHECK(start_time <= running_time);
   const Duration wait_duration =

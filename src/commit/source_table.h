@@ -135,7 +135,8 @@ class SourceTable {
   static void detect_regression(Holder& holder, Time clock_time,
                                 Time running_time);
   // Returns whether `holder` may go on holding.
-  bool evaluate_hold(Holder& holder, Time now, Time running_time) const;
+  bool evaluate_hold(Holder& holder, Duration max_hold, Time now,
+                     Time running_time) const;
   void set_watermark(Holders::value_type& holder, Time watermark);
   Holders::iterator erase_holder(Holders::iterator holder);
   bool erase_lost_source(const std::string& source);

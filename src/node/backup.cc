@@ -67,10 +67,12 @@ absl::StatusOr<BackupArchive> describe_cluster(RetryingClient& client,
   }
   TWINWARP_RETURN_IF_ERROR(
       check_format_version("the cluster", genesis.format_version()));
-  archive.interval = {genesis.start_time(), commit_point};
+  archive.interval = {
+      std::max(genesis.start_time(), genesis.settings().retention_floor()),
+      commit_point};
   if (const Duration retention = genesis.settings().retention()) {
     archive.interval.first_time = std::max(
-        genesis.start_time(),
+        archive.interval.first_time,
         commit_point - retention + std::min(retention / 2, kMaxExpiryMargin));
   }
   return archive;

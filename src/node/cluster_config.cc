@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "absl/strings/str_replace.h"
+#include "api/admission.h"
 #include "base/files.h"
 
 namespace twinwarp {
@@ -106,15 +107,28 @@ const google::protobuf::FieldDescriptor* get_descriptor(
 }
 
 void read_settings(FieldReader reader, pb::Settings& settings) {
-  // Keeps sums of times and settings far from overflow.
-  constexpr Duration kMaxSetting = 50 * 365 * 24 * kHour;
   for (const SettingField& field : kSettingFields) {
     pb::Settings::GetReflection()->SetInt64(
         &settings, get_descriptor(field),
         reader.read_duration(field.name, get_setting(settings, field),
-                             field.minimum, kMaxSetting));
+                             field.minimum, field.maximum));
   }
   reader.reject_unknown_fields();
+}
+
+void read_source_max_holds(const json& sources, pb::SettingsChange& change,
+                           absl::Status& status) {
+  FieldReader reader(sources, "source_max_holds", status);
+  if (!sources.is_object()) return;
+  for (const auto& entry : sources.items()) {
+    status.Update(validate_source_name(entry.key()));
+    if (entry.value().is_null()) {
+      change.add_default_hold_sources(entry.key());
+    } else {
+      (*change.mutable_source_max_holds())[entry.key()] =
+          reader.read_duration(entry.key(), 0, 0, SettingField().maximum);
+    }
+  }
 }
 
 void read_memory_budget(FieldReader& reader, std::size_t& budget_bytes) {
@@ -197,6 +211,30 @@ absl::Status check_distinct_addresses(const std::vector<NodeConfig>& nodes) {
 Duration get_setting(const pb::Settings& settings, const SettingField& field) {
   return pb::Settings::GetReflection()->GetInt64(settings,
                                                  get_descriptor(field));
+}
+
+bool is_changeable(const SettingField& field) {
+  return pb::SettingsChange::descriptor()->FindFieldByName(field.name) !=
+         nullptr;
+}
+
+absl::StatusOr<pb::SettingsChange> parse_settings_change(const json& body) {
+  absl::Status status;
+  FieldReader reader(body, "", status);
+  pb::SettingsChange change;
+  for (const SettingField& field : kSettingFields) {
+    if (!is_changeable(field) || reader.find_field(field.name) == nullptr)
+      continue;
+    pb::SettingsChange::GetReflection()->SetInt64(
+        &change, pb::SettingsChange::descriptor()->FindFieldByName(field.name),
+        reader.read_duration(field.name, 0, field.minimum, field.maximum));
+  }
+  if (const json* sources = reader.find_field("source_max_holds")) {
+    read_source_max_holds(*sources, change, status);
+  }
+  reader.reject_unknown_fields();
+  if (!status.ok()) return status;
+  return change;
 }
 
 absl::StatusOr<ClusterConfig> parse_cluster_config(

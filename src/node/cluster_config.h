@@ -23,6 +23,8 @@ struct SettingField {
   const char* name;
   const char* description;
   Duration minimum;
+  // The default keeps sums of times and settings far from overflow.
+  Duration maximum = kHour * 24 * 365 * 50;
 };
 
 inline constexpr std::array<SettingField, 8> kSettingFields = {{
@@ -30,7 +32,7 @@ inline constexpr std::array<SettingField, 8> kSettingFields = {{
     {"max_hold", "How long a lagging source holds the commit point", 0},
     {"max_ahead", "How far ahead of wall-clock a reading may be", kSecond},
     {"failure_timeout", "The silence after which a node is suspected",
-     50 * kMillisecond},
+     50 * kMillisecond, kHour},
     {"grace_period", "How long a cold start waits before it moves LPs", 0},
     {"segment_duration", "The length of a history segment", 100 * kMillisecond},
     {"retention", "The age at which history is deleted; 0s keeps it", 0},
@@ -38,6 +40,12 @@ inline constexpr std::array<SettingField, 8> kSettingFields = {{
 }};
 
 Duration get_setting(const pb::Settings& settings, const SettingField& field);
+
+// Whether `field` can change on a running cluster.
+bool is_changeable(const SettingField& field);
+// Parses the body of PATCH /v1/settings.
+absl::StatusOr<pb::SettingsChange> parse_settings_change(
+    const nlohmann::json& body);
 
 struct NodeConfig {
   std::filesystem::path get_database_directory() const {

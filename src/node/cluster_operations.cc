@@ -220,6 +220,18 @@ absl::Status wait_for_full_redundancy(HttpClient& client, Duration timeout) {
                            timeout);
 }
 
+absl::StatusOr<nlohmann::json> change_cluster_settings(
+    HttpClient& client, const nlohmann::json& change, Duration timeout) {
+  absl::StatusOr<nlohmann::json> response;
+  TWINWARP_RETURN_IF_ERROR(retry_until_available(
+      [&] {
+        response = client.request_json("PATCH", "/v1/settings", change.dump());
+        return response.status();
+      },
+      timeout));
+  return response;
+}
+
 absl::Status declare_nodes_lost(HttpClient& client,
                                 const std::vector<NodeIndex>& nodes,
                                 Duration timeout) {

@@ -45,4 +45,8 @@ absl::Status declare_nodes_lost(HttpClient& client,
                                 const std::vector<NodeIndex>& nodes,
                                 Duration timeout);
 
+// Sends `change` to PATCH /v1/settings, and returns the response.
+absl::StatusOr<nlohmann::json> change_cluster_settings(
+    HttpClient& client, const nlohmann::json& change, Duration timeout);
+
 }  // namespace twinwarp

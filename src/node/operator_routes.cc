@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "absl/strings/numbers.h"
-#include "cluster/settings.h"
 #include "http/request_parsing.h"
+#include "api/settings_json.h"
+#include "cluster/settings.h"
+#include "node/cluster_config.h"
 #include "plant/model/plant_model.h"
 
 namespace twinwarp {
@@ -54,6 +56,32 @@ absl::Status create_cluster(TwinNode& twin, const HttpRequest& request,
   return absl::OkStatus();
 }
 
+absl::StatusOr<TwinService*> get_joined_service(TwinNode& twin) {
+  if (TwinService* service = twin.get_service()) return service;
+  return absl::UnavailableError("this node has not joined a cluster");
+}
+
+absl::Status change_settings(TwinNode& twin, const HttpRequest& request,
+                             const Responder& responder) {
+  TWINWARP_ASSIGN_OR_RETURN(const nlohmann::json body,
+                            parse_json_object(request.body));
+  if (body.empty())
+    return absl::InvalidArgumentError("body={} changes no setting");
+  TWINWARP_ASSIGN_OR_RETURN(const pb::SettingsChange change,
+                            parse_settings_change(body));
+  TWINWARP_ASSIGN_OR_RETURN(TwinService* const service,
+                            get_joined_service(twin));
+  service->change_settings(
+      change,
+      responder.on_result<pb::Settings>(
+          [responder](const pb::Settings& settings) {
+            responder.send_json(
+                {{"settings", describe_settings(settings)},
+                 {"source_max_holds", describe_source_max_holds(settings)}});
+          }));
+  return absl::OkStatus();
+}
+
 // Serves the routes below /v1/nodes/{index}.
 absl::Status change_node(
     TwinNode& twin, const HttpRequest& request,
@@ -63,10 +91,8 @@ absl::Status change_node(
     return absl::InvalidArgumentError(fmt::format(
         "index={} must be a node index", quote_text(request.path_parameter)));
   }
-  TwinService* service = twin.get_service();
-  if (service == nullptr) {
-    return absl::UnavailableError("this node has not joined a cluster");
-  }
+  TWINWARP_ASSIGN_OR_RETURN(TwinService* const service,
+                            get_joined_service(twin));
   change(*service, node);
   return absl::OkStatus();
 }
@@ -119,6 +145,9 @@ void add_operator_routes(Router& router, NodeIndex index,
                     .pattern = "/v1/cluster",
                     .max_body_bytes = kMaxGenesisBytes,
                     .handler = bind_twin(create_cluster)});
+  router.add_route({.method = "PATCH",
+                    .pattern = "/v1/settings",
+                    .handler = bind_twin(change_settings)});
   for (const char* method : {"PUT", "DELETE"}) {
     router.add_route({.method = method,
                       .pattern = "/v1/nodes/{index}/drain",

@@ -44,7 +44,8 @@ absl::Status check_compatibility(const BackupArchive& archive, Time time,
   // The cluster would report the earlier history as lost.
   const Duration age = SystemClock().get_wall_time() - first_time;
   const Duration limit = std::max(age, archive.genesis.settings().retention());
-  if (first_time > archive.genesis.start_time() &&
+  if (first_time > std::max(archive.genesis.start_time(),
+                            archive.genesis.settings().retention_floor()) &&
       (settings.retention() == 0 || settings.retention() > limit)) {
     return absl::InvalidArgumentError(fmt::format(
         "retention={} must be positive and at most {}, because the backup "
@@ -71,6 +72,10 @@ pb::Genesis create_restored_genesis(const BackupArchive& archive, Time time,
       genesis.switches().end());
   genesis.set_node_count(config.nodes.size());
   *genesis.mutable_settings() = config.settings;
+  if (archive.interval.first_time > genesis.start_time()) {
+    genesis.mutable_settings()->set_retention_floor(
+        archive.interval.first_time);
+  }
   const std::string hash = compute_sha256(
       fmt::format("{} {} {}", time, label, genesis.SerializeAsString()));
   genesis.set_cluster_id(std::stoull(hash.substr(0, 16), nullptr, 16) | 1);

@@ -134,6 +134,12 @@ void LiveTwin::read_speculative_state(ObjectIndex object,
       });
 }
 
+void LiveTwin::change_settings(const pb::SettingsChange& change,
+                               Callback<pb::Settings> done) {
+  coordinator_.call_coordinator<pb::Settings>(change, kRequestTimeout,
+                                              std::move(done));
+}
+
 void LiveTwin::set_drained(NodeIndex node, bool is_drained,
                            StatusCallback done) {
   pb::DrainRequest request;
@@ -161,6 +167,7 @@ void LiveTwin::send_own_status(const absl::Status& error,
   *status.mutable_configuration() = state_.view.configuration;
   status.set_commit_point(std::max(state_.view.commit_point.time(),
                                    state_.replicas.get_commit_time()));
+  *status.mutable_settings() = context_.get_settings();
   status.set_now(state_.clock.get_time());
   status.set_holding_commit(std::string(error.message()));
   if (context_.get_replica_count() == 1) status.add_warnings(kOneNodeWarning);

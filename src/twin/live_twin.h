@@ -57,6 +57,8 @@ class LiveTwin : public TwinService {
   void query_history(HistoryQuery query, Callback<HistoryResult> done) override;
   void read_speculative_state(ObjectIndex object,
                               Callback<SpeculativeState> done) override;
+  void change_settings(const pb::SettingsChange& change,
+                       Callback<pb::Settings> done) override;
   void set_drained(NodeIndex node, bool is_drained,
                    StatusCallback done) override;
   void declare_lost(NodeIndex node, StatusCallback done) override;

@@ -125,6 +125,11 @@ class TwinService {
   virtual void read_speculative_state(ObjectIndex object,
                                       Callback<SpeculativeState> done) = 0;
 
+  // Returns all settings once the change is durable. A new epoch then applies
+  // it.
+  virtual void change_settings(const pb::SettingsChange& change,
+                               Callback<pb::Settings> done) = 0;
+
   // Moves all LPs off `node`, or allows them back.
   virtual void set_drained(NodeIndex node, bool is_drained,
                            StatusCallback done) = 0;

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/node_context.h"
+#include "consensus/proposer.h"
+
+// Settings change between two epochs, so all nodes of an epoch have the same.
+// See journal/changeable-settings.md.
+namespace twinwarp {
+
+inline constexpr std::size_t kMaxSourceSettingCount = 1000;
+
+// Writes the changed settings to the register as requested_settings, and
+// replies with them.
+void request_settings(const NodeContext& context, Proposer& proposer,
+                      const pb::SettingsChange& change,
+                      Callback<pb::Settings> reply);
+
+// Puts the register's settings into effect on this node. Requires: `proposer`
+// has won its ballot, and has not advanced the commit point.
+void activate_settings(const NodeContext& context, Proposer& proposer,
+                       std::function<void()> done);
+
+// Includes a change that is not in effect yet.
+const pb::Settings& get_newest_settings(const NodeContext& context,
+                                        const pb::ControlState& state);
+
+}  // namespace twinwarp
