@@ -22,6 +22,7 @@ from harness.feed import list_feed_arguments
 from local_cluster import BINARY, parse_time, wait_until
 
 _WINDOW_SECONDS = 10
+_LOST_STATES = ("expired", "wrong_clock")
 _MEMORY = "process_resident_memory_bytes"
 
 
@@ -47,7 +48,7 @@ class StepMonitor:
             node["index"] for node in status["nodes"] if node["state"] != "active"
         )
         self.lost_sources.update(
-            source["name"] for source in status["sources"] if not source["holding"]
+            x["name"] for x in status["sources"] if x["state"] in _LOST_STATES
         )
         if limit := status.get("flow_limit"):
             self.flow_reasons[limit["reason"]] += 1

@@ -225,6 +225,27 @@ def test_rejects_added_exchange(tmp_path, check, exchange):
     assert list_failed_checks(tmp_path, {**run, "added": exchange}, history) == {check}
 
 
+@pytest.mark.parametrize(
+    "original_second, value, is_reported, checks",
+    [
+        (16, 4.5, False, set()),
+        (14, 3.5, True, {"P2 resends"}),
+        (16, 4.5, True, {"P2 resends"}),
+        (16, 9.5, False, {"P2 resends"}),
+    ],
+    ids=["valid", "superseding", "lost", "invented"],
+)
+def test_checks_resends(tmp_path, original_second, value, is_reported, checks):
+    run, history = create_valid_run()
+    del run["feed"]
+    original = {"original_time": format_time(original_second)}
+    history[-1] = create_reading(17, value, 7) | original
+    if is_reported:
+        resend = {"index": 0, "time": format_time(17), "sequence": 7}
+        run["late"].response["resent"] = [resend]
+    assert list_failed_checks(tmp_path, run, history) == checks
+
+
 def test_rejects_reading_admitted_behind_commit_point(tmp_path):
     run, history = create_valid_run()
     run["unknown"].start = 21 * SECOND

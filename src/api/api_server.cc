@@ -24,6 +24,7 @@ struct Attachment {
         admission(service, plant, clock, *workers),
         context{service, plant, clock, router, *workers, admission} {
     add_ingest_routes(context);
+    add_change_routes(context);
     add_influx_routes(context, tag_map);
     add_status_routes(context);
     add_object_routes(context);

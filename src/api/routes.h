@@ -12,6 +12,7 @@ void add_diagnostics_routes(ApiContext& context);
 void add_export_routes(ApiContext& context);
 // `tag_map` must outlive `context`.
 void add_influx_routes(ApiContext& context, const TagMap& tag_map);
+void add_change_routes(ApiContext& context);
 void add_ingest_routes(ApiContext& context);
 void add_kpi_routes(ApiContext& context);
 void add_map_routes(ApiContext& context);

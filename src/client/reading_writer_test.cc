@@ -63,6 +63,10 @@ class MockNode {
           if (!answer) return;
           http::response<http::string_body> response(
               http::int_to_status(answer->status), 11, answer->body);
+          if (answer->retry_after > 0) {
+            response.set(http::field::retry_after,
+                         std::to_string(answer->retry_after / kSecond));
+          }
           response.prepare_payload();
           http::write(connection.socket, response, error);
           read_request(connection);
@@ -108,9 +112,12 @@ class ReadingWriterTest : public testing::Test {
     }
     const int status = choose_status(node);
     if (status == 0) return std::nullopt;
-    if (status != 200) return ClientResponse{status, ""};
+    if (status != 200) return ClientResponse{status, "", retry_after};
+    EXPECT_EQ(request["Twinwarp-Source"], "test");
     const json body = json::parse(request.body());
     for (const json& reading : body["readings"]) {
+      EXPECT_LE(std::stoll(std::string(request["Twinwarp-Oldest-Time"])),
+                reading["time"].get<Time>());
       undelivered_times.erase(reading["time"].get<Time>());
     }
     if (body.contains("watermark")) {
@@ -148,6 +155,7 @@ class ReadingWriterTest : public testing::Test {
   std::optional<ReadingWriter> writer;
   // 0 means no response.
   std::function<int(int node)> choose_status;
+  Duration retry_after = 0;
   std::mt19937 random{1};
   std::set<Time> undelivered_times;
   Time watermark = 0;
@@ -177,6 +185,29 @@ TEST_F(ReadingWriterTest, UnresponsivePrimaryIsBypassed) {
 
   EXPECT_GE(unanswered_count, 1);
   EXPECT_EQ(decided_count, 10);
+}
+
+TEST_F(ReadingWriterTest, OverloadedPrimaryIsAskedAgainAfterRetryAfter) {
+  ClusterClient unhedged_client(
+      io_context, {.urls = {nodes.front().get_url(), nodes.back().get_url()},
+                   .hedge_delay = kMinute});
+  writer.emplace(unhedged_client, "test", [this](const WriteResult& result) {
+    decided_count += result.readings.size();
+  });
+  retry_after = kSecond;
+  std::vector<int> asked_nodes;
+  choose_status = [&](int node) {
+    asked_nodes.push_back(node);
+    return asked_nodes.size() == 1 ? 503 : 200;
+  };
+  const auto start_time = std::chrono::steady_clock::now();
+
+  EXPECT_TRUE(write_readings(10).ok());
+
+  EXPECT_EQ(decided_count, 10);
+  EXPECT_EQ(asked_nodes, (std::vector{0, 0}));
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time,
+            std::chrono::seconds(1));
 }
 
 TEST_F(ReadingWriterTest, PermanentErrorStopsTheWriter) {

@@ -26,7 +26,12 @@ struct NodeContext {
   Duration get_failure_timeout() const {
     return get_settings().failure_timeout() * backoff.get_factor();
   }
-  Duration get_heartbeat_interval() const { return get_failure_timeout() / 5; }
+  // Heartbeats also sample the clocks, so a long timeout does not slow them.
+  Duration get_heartbeat_interval() const {
+    return std::min<Duration>(get_settings().failure_timeout() / 5,
+                              100 * kMillisecond) *
+           backoff.get_factor();
+  }
   std::uint32_t get_voter_count() const {
     return twinwarp::get_voter_count(genesis.node_count());
   }

@@ -235,6 +235,7 @@ void Coordinator::start_recovery() {
   const pb::Configuration& previous = proposer_.get_state().configuration();
   configuration_.set_epoch(proposer_.get_ballot());
   configuration_.set_coordinator(context_.get_index());
+  *configuration_.mutable_settings() = context_.get_settings();
   std::uint32_t active_count = 0;
   for (pb::Member& member : membership_.finish_health_check(
            configuration_.epoch(), get_excluded_nodes(),
@@ -277,7 +278,6 @@ void Coordinator::start_recovery() {
   pb::Directive::Recover& recover = *directive.mutable_recover();
   *recover.mutable_previous() = previous;
   *recover.mutable_next() = configuration_;
-  *recover.mutable_settings() = context_.get_settings();
   *recover.mutable_switches() = proposer_.get_state().switches();
   for (const pb::LostNode& lost : proposer_.get_state().lost_nodes()) {
     recover.add_lost_nodes(lost.index());

@@ -38,7 +38,7 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
 
 void HoldManager::close_source(const std::string& source,
                                std::function<void()> done) {
-  if (sources_.remove_source(source)) {
+  if (sources_.remove_source(source, context_.get_running_time())) {
     return write_sources(true, std::move(done));
   }
   proposer_.confirm_leadership(std::move(done));

@@ -11,6 +11,8 @@ namespace {
 
 // How long a silent source that never held remains in the status.
 constexpr Duration kNonHolderLifetime = 10 * kMinute;
+// How long requests of a closed source may still arrive.
+constexpr Duration kDelayedRequestLifetime = 10 * kSecond;
 // How long timestamps must advance below the watermark to show a wrong clock.
 constexpr Duration kRegressionDuration = 500 * kMillisecond;
 constexpr int kRegressionCount = 4;
@@ -48,6 +50,10 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
     entry.second = {.watermark = commit_time};
   }
   lost_sources_ = std::move(lost_sources);
+  for (const pb::SourceStatus& lost : lost_sources_) {
+    // The round that commits a later time has logged the loss.
+    if (lost.watermark() >= commit_time) unlogged_losses_.insert(lost.name());
+  }
   extend_holds(running_time);
 }
 
@@ -67,8 +73,10 @@ bool SourceTable::add_holder(const std::string& source, Time commit_time,
   return true;
 }
 
-bool SourceTable::remove_source(const std::string& source) {
+bool SourceTable::remove_source(const std::string& source, Time running_time) {
   non_holders_.erase(source);
+  if (close_times_.size() < kMaxHolderCount)
+    close_times_[source] = running_time;
   const auto holder = holders_.find(source);
   if (holder == holders_.end()) return erase_lost_source(source);
   erase_holder(holder);
@@ -79,9 +87,9 @@ void SourceTable::record_report(const std::string& source,
                                 const SourceReport& report, Time running_time) {
   const auto found = holders_.find(source);
   if (found == holders_.end()) {
-    // Any other report is a delayed one of a source that was closed.
-    if (report.is_unregistered && (non_holders_.size() < kMaxNonHolderCount ||
-                                   non_holders_.contains(source))) {
+    if (report.is_unregistered && !close_times_.contains(source) &&
+        (non_holders_.size() < kMaxNonHolderCount ||
+         non_holders_.contains(source))) {
       non_holders_[source] = {report, running_time};
     }
     return;
@@ -130,6 +138,9 @@ bool SourceTable::expire_holders(Time now, Time running_time) {
   }
   std::erase_if(non_holders_, [running_time](const auto& entry) {
     return entry.second.report_time < running_time - kNonHolderLifetime;
+  });
+  std::erase_if(close_times_, [running_time](const auto& entry) {
+    return entry.second < running_time - kDelayedRequestLifetime;
   });
   TWINWARP_CHECK(watermarks_.size() == holders_.size());
   return has_expired;
@@ -181,9 +192,10 @@ std::vector<pb::SourceStatus> SourceTable::get_statuses(Time now) const {
   for (const auto& [name, source] : non_holders_) {
     const Time time =
         source.report.watermark.value_or(source.report.clock_time.value_or(0));
-    const auto lost =
-        std::ranges::find(statuses, name, &pb::SourceStatus::name);
-    if (lost != statuses.end()) {
+    const auto lost_end = statuses.begin() + std::ssize(lost_sources_);
+    const auto lost = std::ranges::find(statuses.begin(), lost_end, name,
+                                        &pb::SourceStatus::name);
+    if (lost != lost_end) {
       // A lost source that sends its backlog keeps the state of its loss. Its
       // watermark tells it from a silent one.
       lost->set_watermark(std::max(lost->watermark(), time));
@@ -193,9 +205,6 @@ std::vector<pb::SourceStatus> SourceTable::get_statuses(Time now) const {
         create_source_status(name, time, false, get_state(time, false)));
   }
   std::ranges::stable_sort(statuses, {}, &pb::SourceStatus::name);
-  statuses.erase(
-      std::ranges::unique(statuses, {}, &pb::SourceStatus::name).begin(),
-      statuses.end());
   return statuses;
 }
 

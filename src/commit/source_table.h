@@ -56,7 +56,7 @@ class SourceTable {
   bool add_holder(const std::string& source, Time commit_time,
                   Time running_time);
   // Returns false if `source` neither held nor was lost.
-  bool remove_source(const std::string& source);
+  bool remove_source(const std::string& source, Time running_time);
 
   void record_report(const std::string& source, const SourceReport& report,
                      Time running_time);
@@ -148,6 +148,7 @@ class SourceTable {
   std::set<std::pair<Time, std::string_view>> watermarks_;
   std::vector<pb::SourceStatus> lost_sources_;
   std::map<std::string, NonHolder> non_holders_;
+  std::map<std::string, Time> close_times_;
   std::set<std::string> unlogged_losses_;
 };
 

@@ -3,26 +3,115 @@
 #include <algorithm>
 #include <utility>
 
+#include "membership/placement.h"
+#include "storage/storage_key.h"
+
 namespace twinwarp {
+namespace {
+
+constexpr char kGateSourcePrefix = 'o';
+constexpr Duration kGateFlushInterval = 250 * kMillisecond;
+
+}  // namespace
+
+GateSources::GateSources(const NodeContext& context, const ClusterView& view)
+    : context_(context), view_(view) {
+  context.storage.scan(
+      encode_key(kGateSourcePrefix, {}), get_prefix_end(kGateSourcePrefix),
+      [this](std::string_view, std::string_view value) {
+        merge_entry(parse_message<pb::GateBindings::Entry>(value));
+        return true;
+      });
+  context.messenger.register_receiver<pb::GateBindings>(
+      [this](Peer, pb::GateBindings& message) {
+        for (const pb::GateBindings::Entry& entry : message.entries()) {
+          if (merge_entry(entry)) unstored_sensors_.insert(entry.sensor());
+        }
+      });
+}
 
 void GateSources::record_reading(const std::string& source,
                                  const Reading& reading) {
-  LastReading& last = sensors_[reading.sensor];
-  if (reading.time >= last.time) last = {source, reading.time};
+  Binding& binding = bindings_[reading.sensor];
+  if (reading.time < binding.last_time) return;
+  const bool is_new =
+      std::exchange(binding.last_time, reading.time) == kMinTime;
+  if (!is_new && binding.entry.source() == source) return;
+  binding.entry.set_sensor(reading.sensor);
+  binding.entry.set_source(source);
+  binding.entry.set_time(reading.time);
+  unstored_sensors_.insert(reading.sensor);
+  unsent_sensors_.insert(reading.sensor);
 }
 
-std::vector<Reading> GateSources::create_outage_readings(
+void GateSources::tick() {
+  const Time now = context_.get_running_time();
+  if (!view_.is_connected) next_flush_time_ = now + kGateFlushInterval;
+  if (now < next_flush_time_) return;
+  next_flush_time_ = now + kGateFlushInterval;
+  if (const std::uint64_t epoch = view_.configuration.epoch();
+      std::exchange(sent_epoch_, epoch) != epoch) {
+    for (const auto& [sensor, binding] : bindings_)
+      unsent_sensors_.insert(unsent_sensors_.end(), sensor);
+  }
+  send_bindings(std::exchange(unsent_sensors_, {}));
+  if (unstored_sensors_.empty()) return;
+  WriteBatch batch;
+  for (const SensorIndex sensor : std::exchange(unstored_sensors_, {})) {
+    batch.put(encode_key(kGateSourcePrefix, {sensor}),
+              bindings_.at(sensor).entry.SerializeAsString());
+  }
+  context_.storage.write(std::move(batch), {});
+}
+
+ReadingSet GateSources::create_outage_readings(
     const std::set<std::string>& lost_sources, Time closed_time,
-    std::uint64_t epoch) {
-  std::vector<Reading> readings;
-  for (auto& [sensor, last] : sensors_) {
-    if (lost_sources.contains(last.source) &&
-        std::exchange(last.outage_epoch, epoch) != epoch) {
-      readings.push_back({std::max(closed_time, last.time) + 1, sensor,
-                          kLostHoldSequence, Value::from_bad_quality()});
+    const ReplicaStore& replicas) const {
+  std::map<LpIndex, std::map<SensorIndex, Reading>> last_readings;
+  for (const auto& [sensor, binding] : bindings_) {
+    const LpIndex lp = context_.model.get_sensor_lp(sensor);
+    if (get_primary(view_.configuration, lp) == context_.get_index() &&
+        lost_sources.contains(binding.entry.source())) {
+      last_readings[lp][sensor] = {.time = kMinTime};
     }
   }
-  return readings;
+  ReadingSet outages;
+  for (auto& [lp, gates] : last_readings) {
+    const auto record_last = [&gates = gates](const Reading& reading) {
+      if (const auto gate = gates.find(reading.sensor); gate != gates.end())
+        gate->second = reading;
+    };
+    const Segment& tail = replicas.find_replica(lp)->tail;
+    std::ranges::for_each(tail.checkpoint.last_readings, record_last);
+    std::for_each(tail.readings.begin(), tail.readings.end(), record_last);
+    for (const auto& [sensor, last] : gates) {
+      if (last.value.get_type() == Value::Type::kBadQuality) continue;
+      outages.insert({std::max(closed_time, last.time) + 1, sensor,
+                      kLostHoldSequence, Value::from_bad_quality()});
+    }
+  }
+  return outages;
+}
+
+bool GateSources::merge_entry(const pb::GateBindings::Entry& entry) {
+  Binding& binding = bindings_[entry.sensor()];
+  if (entry.time() <= binding.last_time) return false;
+  binding = {entry, entry.time()};
+  return true;
+}
+
+void GateSources::send_bindings(const std::set<SensorIndex>& sensors) const {
+  std::map<NodeIndex, pb::GateBindings> messages;
+  for (const SensorIndex sensor : sensors) {
+    for (const NodeIndex node : get_replicas(
+             view_.configuration, context_.model.get_sensor_lp(sensor))) {
+      if (node != context_.get_index())
+        *messages[node].add_entries() = bindings_.at(sensor).entry;
+    }
+  }
+  for (const auto& [node, message] : messages) {
+    context_.messenger.send_message(node, message, Lane::kBulk);
+  }
 }
 
 }  // namespace twinwarp

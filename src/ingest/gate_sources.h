@@ -6,7 +6,11 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_view.h"
+#include "cluster/node_context.h"
+#include "ingest/ingest.pb.h"
 #include "kernel/reading.h"
+#include "replication/replica_store.h"
 
 namespace twinwarp {
 
@@ -20,33 +24,43 @@ inline bool is_outage_reading(const Reading& reading) {
 
 // Remembers which source feeds each sensor whose silence means no production,
 // so that the silence of the source itself can be logged as bad quality.
+// Each replica stores this, shortly after the reading that changes it.
 class GateSources {
  public:
-  // `source` is empty for an anonymous writer.
+  GateSources(const NodeContext& context, const ClusterView& view);
+
+  // On the primary. `source` is empty for an anonymous writer.
   void record_reading(const std::string& source, const Reading& reading);
 
-  // Returns a bad-quality reading for each sensor of `lost_sources`, after
-  // `closed_time` and after the sensor's last reading. Returns it once in each
-  // `epoch`, because an epoch may end before the reading is durable.
-  std::vector<Reading> create_outage_readings(
-      const std::set<std::string>& lost_sources, Time closed_time,
-      std::uint64_t epoch);
+  // Stores the changes and sends them to the replicas.
+  void tick();
 
-  template <typename Predicate>
-  void erase_sensors(Predicate is_erased) {
-    std::erase_if(sensors_,
-                  [&](const auto& entry) { return is_erased(entry.first); });
-  }
+  // Returns a bad-quality reading, after `closed_time` and after its last
+  // reading, for each gate of `lost_sources` that has this node as its primary
+  // and does not have bad quality already.
+  ReadingSet create_outage_readings(const std::set<std::string>& lost_sources,
+                                    Time closed_time,
+                                    const ReplicaStore& replicas) const;
 
  private:
-  struct LastReading {
-    std::string source;
-    Time time = kMinTime;
-    // The epoch that has logged an outage since, or 0.
-    std::uint64_t outage_epoch = 0;
+  struct Binding {
+    pb::GateBindings::Entry entry;
+    // Of the newest reading that this node knows.
+    Time last_time = kMinTime;
   };
 
-  std::map<SensorIndex, LastReading> sensors_;
+  // Returns whether `entry` replaced an older one.
+  bool merge_entry(const pb::GateBindings::Entry& entry);
+  void send_bindings(const std::set<SensorIndex>& sensors) const;
+
+  const NodeContext& context_;
+  const ClusterView& view_;
+  std::map<SensorIndex, Binding> bindings_;
+  std::set<SensorIndex> unstored_sensors_;
+  std::set<SensorIndex> unsent_sensors_;
+  Time next_flush_time_ = 0;
+  // The last epoch whose replicas were sent all bindings.
+  std::uint64_t sent_epoch_ = 0;
 };
 
 }  // namespace twinwarp

@@ -43,10 +43,6 @@ PrimaryAdmission::PrimaryAdmission(
       if (reading.value.is_resent()) resend_planner_.record_resend(reading);
     }
   }
-  gate_sources_.erase_sensors([&](SensorIndex sensor) {
-    return get_primary(view.configuration, context.model.get_sensor_lp(
-                                               sensor)) != context.get_index();
-  });
 }
 
 void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
@@ -161,14 +157,9 @@ void PrimaryAdmission::handle_wave(const pb::Directive::Wave& wave) {
 
 void PrimaryAdmission::log_outages(const pb::Directive::Wave& wave) {
   if (wave.lost_sources().empty() || !writer_.get_status().ok()) return;
-  ReadingSet admitted;
-  for (const Reading& reading : gate_sources_.create_outage_readings(
-           {wave.lost_sources().begin(), wave.lost_sources().end()},
-           closed_time_, view_.configuration.epoch())) {
-    if (!get_tail(reading.sensor).readings.contains(reading)) {
-      admitted.insert(reading);
-    }
-  }
+  const ReadingSet admitted = gate_sources_.create_outage_readings(
+      {wave.lost_sources().begin(), wave.lost_sources().end()}, closed_time_,
+      replicas_);
   // The next commit batch follows them in the log, so they are durable before
   // their time is committed.
   store_readings(admitted);

@@ -9,6 +9,7 @@
 #include "node/secrets.h"
 #include "node/slow_plant_model.h"
 #include "plant/file/plant_file.h"
+#include "plant/model/event_rate.h"
 
 namespace twinwarp {
 
@@ -16,6 +17,10 @@ absl::StatusOr<pb::Genesis> create_genesis(const ClusterConfig& config,
                                            std::string_view plant_text) {
   TWINWARP_ASSIGN_OR_RETURN(const std::string pinned_text,
                             plant::pin_plant(plant_text));
+  TWINWARP_ASSIGN_OR_RETURN(const auto definition,
+                            plant::parse_plant(pinned_text));
+  TWINWARP_RETURN_IF_ERROR(
+      plant::check_event_rate(*definition, {}, config.nodes.size()));
   pb::Genesis genesis;
   genesis.set_format_version(kFormatVersion);
   genesis.set_cluster_id(generate_random_id());

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "absl/strings/numbers.h"
-#include "http/request_parsing.h"
 #include "api/settings_json.h"
 #include "cluster/settings.h"
+#include "http/request_parsing.h"
 #include "node/cluster_config.h"
 #include "plant/model/plant_model.h"
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/record_codec.h"
 #include "membership/placement.h"
 #include "scripted/scripted_cluster.h"
 
@@ -76,8 +77,11 @@ class ClusterFixture : public ::testing::Test {
     return nodes;
   }
 
-  // Returns the number of readings in the committed history of `lp`.
   int count_readings(NodeIndex node, LpIndex lp) {
+    return static_cast<int>(list_readings(node, lp).size());
+  }
+  // Returns the committed history of `lp`.
+  std::vector<Reading> list_readings(NodeIndex node, LpIndex lp) {
     const HistoryQuery query{.function = "readings",
                              .from = kStartTime,
                              .to = read_commit_point(node).value(),
@@ -90,9 +94,7 @@ class ClusterFixture : public ::testing::Test {
                       query, std::move(done));
                 }))
             .value();
-    int count = 0;
-    for (const std::string& segment : result.at(0)) count += std::stoi(segment);
-    return count;
+    return decode_records<Reading>(result.at(0));
   }
 
   absl::Status run_command(const std::function<void(StatusCallback)>& command) {

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "base/record_codec.h"
 #include "cluster/genesis_store.h"
 #include "consensus/voter.h"
 
@@ -25,6 +26,12 @@ class CountingModel : public Model {
   }
   void handle_event(const Event&, EventContext& context) const override {
     ++context.modify_state<std::uint64_t>();
+  }
+  bool is_silence_significant(SensorIndex sensor) const override {
+    return sensor == kGateSensor;
+  }
+  bool is_state_sensor(SensorIndex sensor) const override {
+    return sensor != kGateSensor;
   }
 
  private:
@@ -116,9 +123,13 @@ void ScriptedCluster::start_nodes(const std::vector<NodeIndex>& nodes) {
                   service.register_history_function(
                       "readings", [](const Segment& segment, Time from, Time to,
                                      std::string_view) {
-                        return std::to_string(std::distance(
-                            find_reading_after(segment.readings, from),
-                            find_reading_after(segment.readings, to)));
+                        std::string records;
+                        for (const Reading& reading : ReadingRange{
+                                 find_reading_after(segment.readings, from),
+                                 find_reading_after(segment.readings, to)}) {
+                          append_record(records, reading);
+                        }
+                        return records;
                       });
                 },
             .on_declared_lost =

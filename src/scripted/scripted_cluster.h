@@ -19,6 +19,8 @@
 namespace twinwarp::scripted {
 
 inline constexpr Time kStartTime = 1000 * kHour;
+// The other sensors report states.
+inline constexpr SensorIndex kGateSensor = 3;
 
 // The outcome of an asynchronous call; empty until it has ended.
 template <typename Result>

@@ -155,7 +155,6 @@ void Epoch::start_recovery() {
         format_time(recover_.commit_time()), context_.get_index(),
         format_time(announced))));
   }
-  context_.versions.record_settings(recover_.recover().settings());
   if (const absl::Status status =
           context_.versions.record_switches(recover_.recover().switches());
       !status.ok()) {

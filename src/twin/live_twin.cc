@@ -28,6 +28,7 @@ LiveTwin::LiveTwin(const NodeContext& context)
         const NodeIndex coordinator = state_.view.configuration.coordinator();
         coordinator_.set_coordinator(coordinator);
         operator_client_.set_coordinator(coordinator);
+        context_.versions.record_settings(state_.view.configuration.settings());
         registrar_.start_epoch();
         relay_.start_epoch();
         router_.start_epoch();
@@ -40,6 +41,7 @@ LiveTwin::LiveTwin(const NodeContext& context)
 void LiveTwin::tick() {
   participant_.tick();
   router_.tick();
+  state_.gate_sources.tick();
   coordinator_.tick();
   operator_client_.tick();
   if (control_node_) control_node_->tick();

@@ -21,7 +21,8 @@ struct NodeState {
                  {.min_pass_interval =
                       2 * context.get_settings().segment_duration()}),
         replicas(context, segments),
-        loader(context, view, segments) {}
+        loader(context, view, segments),
+        gate_sources(context, view) {}
 
   ClusterView view;
   ClusterClock clock;

@@ -5,6 +5,8 @@ from typing import Any
 
 from checker.record import FIRST_SEQUENCE, Identity, Record
 
+_LOST_HOLD_SEQUENCE = 2**32 - 1
+
 
 class History:
     def __init__(self, record: Record, watched_sensors: set[str]) -> None:
@@ -23,10 +25,15 @@ class History:
         # (time, sequence, value) for each of `watched_sensors`, sorted.
         self.series: dict[str, list[tuple[int, int, Any]]] = defaultdict(list)
         self.errors: list[str] = []
+        # The value and the original time of each resend.
+        self.resends: dict[Identity, tuple[Any, int]] = {}
+        # The resends that end an instant with an older value than the sensor had.
+        self.superseding_resends: dict[tuple[str, int], Identity] = {}
+        newest_times: dict[str, int] = defaultdict(int)
 
         previous_time = self.start_time + 1
         instant: set[Identity] = set()
-        for identity, value in record.read_history():
+        for identity, value, original_time in record.read_history():
             sensor, time, sequence = identity
             if not previous_time <= time <= self.end_time:
                 self.errors.append(f"{identity} is out of order or out of range")
@@ -39,7 +46,15 @@ class History:
             self.replayed_count += time > self.replay_start_time
             if sensor in watched_sensors:
                 self.series[sensor].append((time, sequence, value))
-            if time > begin_time and sequence >= FIRST_SEQUENCE:
+            measured_time = time if original_time is None else original_time
+            if original_time is not None and original_time < newest_times[sensor]:
+                self.superseding_resends[sensor, time] = identity
+            elif sequence != _LOST_HOLD_SEQUENCE:
+                newest_times[sensor] = measured_time
+                self.superseding_resends.pop((sensor, time), None)
+            if original_time is not None:
+                self.resends[identity] = (value, original_time)
+            elif time > begin_time and sequence >= FIRST_SEQUENCE:
                 self.values[identity] = value
         for series in self.series.values():
             series.sort(key=lambda entry: entry[:2])

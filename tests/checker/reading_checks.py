@@ -123,13 +123,45 @@ def check_late_refusals(writes: Writes) -> Iterator[str]:
                 yield f"{exchange} refused {identity} from a holding source"
 
 
-def check_feed_count(record: Record, history: History) -> Iterator[str]:
+def list_own_resends(writes: Writes, history: History) -> set[Identity]:
+    """Returns the resends in history of readings that the checker sent."""
+    sent = {
+        (sensor, time, attempt.value)
+        for (sensor, time, _), attempts in writes.items()
+        for attempt in attempts
+    }
+    return {
+        identity
+        for identity, (value, original_time) in history.resends.items()
+        if (identity[0], original_time, value) in sent
+    }
+
+
+def check_resends(record: Record, writes: Writes, history: History) -> Iterator[str]:
+    for identity in history.superseding_resends.values():
+        yield f"resend {identity} supersedes a reading with a later original time"
+    if not record.get_notes("feed"):
+        (begin_time,) = record.get_notes("begin")
+        for identity in history.resends.keys() - list_own_resends(writes, history):
+            if history.resends[identity][1] > begin_time:
+                yield f"resend {identity} repeats no reading that was sent"
+    for exchange in record.select_exchanges("POST", "/v1/readings", 200, 422):
+        for resend in exchange.response.get("resent", []):
+            reading = exchange.request["readings"][resend["index"]]
+            time = parse_time(resend["time"])
+            stored = history.resends.get((reading["sensor"], time, resend["sequence"]))
+            if stored != (reading["value"], reading["time"]):
+                yield f"{exchange} reported {resend}, but history has {stored}"
+
+
+def check_feed_count(record: Record, writes: Writes, history: History) -> Iterator[str]:
     """Compares what `twinwarp feed` reported with the readings that verify saw."""
     reports = zip(record.get_notes("feed"), record.get_notes("verify"))
     for feed, verification in reports:
         lowest = feed["acknowledged"]
         highest = lowest + feed["unacknowledged"]
         count = verification.get("reading_count", 0) - len(history.values)
+        count -= len(list_own_resends(writes, history))
         count += history.reading_count - history.replayed_count
         if count < lowest or (feed["is_only_feed"] and count > highest):
             yield f"history has {count} feed readings, outside [{lowest}, {highest}]"

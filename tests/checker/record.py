@@ -6,7 +6,7 @@ import json
 import threading
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Iterator, Optional
 
 from harness.client import NO_RESPONSE, Client, Endpoints, Reply, get_time
 from local_cluster import parse_time
@@ -97,7 +97,7 @@ def _decode_response(path: str, reply: Reply) -> Any:
     response = reply.json
     if reply.status == 200 and path == "/v1/status":
         summary = {x: response[x] for x in ("epoch", "confirmed", "holding_commit")}
-        states = {source["state"] for source in response["sources"]}
+        states = {x["state"] for x in response["sources"] if x["holding"]}
         return summary | {"has_lagging_source": "behind" in states}
     if path.startswith("/v1/scenarios/") and response.get("result"):
         response["result"] = _compute_digest(json.dumps(response["result"]).encode())
@@ -131,10 +131,15 @@ class Record:
     def get_notes(self, name: str) -> list[Any]:
         return [x.response for x in self.select_exchanges("NOTE", name)]
 
-    def read_history(self) -> Iterator[tuple[Identity, Any]]:
-        """Streams the committed readings that the audit exported."""
+    def read_history(self) -> Iterator[tuple[Identity, Any, Optional[int]]]:
+        """Streams the committed readings that the audit exported.
+
+        The third item is the original time of a resend, and otherwise None.
+        """
         with gzip.open(self._history_path) as file:
             for line in file:
                 reading = json.loads(line)
                 time = parse_time(reading["time"])
-                yield (reading["sensor"], time, reading["sequence"]), reading["value"]
+                identity = (reading["sensor"], time, reading["sequence"])
+                original = reading.get("original_time")
+                yield identity, reading["value"], original and parse_time(original)

@@ -14,6 +14,7 @@ from checker.writers import (
     PlainWriter,
     ReadingFactory,
     RepeatingWriter,
+    ResendingWriter,
     Writer,
 )
 from harness.client import Client
@@ -116,6 +117,11 @@ class Workload:
             workers.start_periodic(step, 0.07)
         repeater = create_writer(RepeatingWriter, "repeating")
         workers.start_periodic(repeater.send_readings, 0.05)
+        # A cluster that has yet to be upgraded refuses the field resend_late.
+        if self._client.get_json("/v1/node")["format_version"] >= 3:
+            resender = create_writer(ResendingWriter, "resending")
+            step = partial(resender.send_readings, self._earliest_time)
+            workers.start_periodic(step, 0.1)
         return sources
 
     def _start_readers(self, workers: Workers, horizon: str) -> None:

@@ -190,3 +190,20 @@ class RepeatingWriter(Writer):
         ]
         self.client.select_next_node()
         self.send_batch({"readings": readings})
+
+
+class ResendingWriter(Writer):
+    """Sends late readings with resend_late, and repeats them as stale requests."""
+
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._sent_readings: list[Reading] = []
+
+    def send_readings(self, earliest_time: int) -> None:
+        now = get_time()
+        after = max(earliest_time, now - 4 * SECOND)
+        readings = self.factory.draw_readings(self.generator, 10, after, now)
+        self._sent_readings += readings
+        stale = self.generator.choices(self._sent_readings[-1000:], k=10)
+        self.client.select_next_node()
+        self.send_batch({"resend_late": True, "readings": readings + stale})

@@ -9,4 +9,10 @@ MUTATIONS = [
         "*genesis_.mutable_switches() = switches;",
         "ORIGINAL if (MUTANT) return absl::OkStatus();",
     ),
+    Mutation(
+        "space_heartbeats_by_long_timeout",
+        "cluster/node_context.h",
+        "Duration get_heartbeat_interval() const {",
+        "ORIGINAL if (MUTANT) return get_failure_timeout() / 5;",
+    ),
 ]

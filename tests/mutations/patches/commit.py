@@ -23,4 +23,28 @@ MUTATIONS = [
         "version_switch.set_time(time);",
         "version_switch.set_time(time - (MUTANT ? kMillisecond : 0));",
     ),
+    Mutation(
+        "expire_advancing_source",
+        "commit/source_table.cc",
+        "std::exchange(holder.has_advanced, false)",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "confirm_clock_step_by_watermark",
+        "commit/source_table.cc",
+        "holder.clock_time.value_or(kMinTime)",
+        "(MUTANT ? kMinTime : ORIGINAL)",
+    ),
+    Mutation(
+        "keep_lost_sources_in_memory",
+        "commit/hold_manager.cc",
+        "state.mutable_lost_sources()",
+        "if (!MUTANT) ORIGINAL",
+    ),
+    Mutation(
+        "let_retention_floor_fall",
+        "commit/settings_change.cc",
+        "settings.set_retention_floor(floor);",
+        "if (!MUTANT) ORIGINAL",
+    ),
 ]

@@ -27,4 +27,40 @@ MUTATIONS = [
         "request.latest_refused_time <= commit_time_",
         "(ORIGINAL || MUTANT)",
     ),
+    Mutation(
+        "resend_over_newer_reading",
+        "ingest/resend_planner.cc",
+        "newest->get_original_time() > candidate.time",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "forget_resends_of_last_epoch",
+        "ingest/primary_admission.cc",
+        "if (reading.value.is_resent()",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "judge_clock_by_derived_watermark",
+        "ingest/reading_router.cc",
+        "batch.derived_watermark.clock_time",
+        "(MUTANT ? batch.get_watermark() : ORIGINAL)",
+    ),
+    Mutation(
+        "count_waiting_against_hold",
+        "ingest/reading_router.cc",
+        "SourceReport report{.wait_duration = wait_duration};",
+        "ORIGINAL if (MUTANT) report.wait_duration = 0;",
+    ),
+    Mutation(
+        "advance_watermark_over_undecided_readings",
+        "ingest/reading_router.cc",
+        "!submission.is_decided[index]",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "keep_gate_sources_in_memory",
+        "ingest/gate_sources.cc",
+        "unstored_sensors_.empty()",
+        "ORIGINAL || MUTANT",
+    ),
 ]

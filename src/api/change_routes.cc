@@ -1,0 +1,212 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "api/routes.h"
+#include "base/record_codec.h"
+#include "cluster/timeouts.h"
+#include "http/request_parsing.h"
+#include "plant/model/changes.h"
+#include "plant/model/event_rate.h"
+#include "plant/model/records.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+// Far enough ahead that a change without a time is not late.
+constexpr Duration kDefaultChangeDelay = kSecond;
+constexpr const char* kOverridesFunction = "parameter_overrides";
+
+struct ObjectOverride {
+  std::uint64_t object = 0;
+  plant::Parameters parameters;
+};
+
+struct LiveChange {
+  // Empty for kDefaultChangeDelay after the checks.
+  std::optional<Time> time;
+  // Their times are relative to `time`.
+  std::vector<Reading> readings;
+};
+
+// The changes that this node has submitted and that may be uncommitted.
+using RecentChanges = std::shared_ptr<std::vector<Reading>>;
+
+std::string list_overrides(const plant::PlantDefinition& plant,
+                           const Snapshot& snapshot) {
+  std::string records;
+  for (const ObjectState& state : snapshot.objects) {
+    const plant::ObjectDefinition& object = plant.objects[state.object];
+    const plant::Parameters& current =
+        plant::get_current_parameters(object, plant::StateView(state.bytes));
+    if (current != object.parameters)
+      append_record(records, ObjectOverride{state.object, current});
+  }
+  return records;
+}
+
+// Each instant of `changes` must be sustainable, also if a later one undoes it.
+absl::Status check_change_rates(const plant::PlantDefinition& plant,
+                                plant::ParameterOverrides overrides,
+                                std::span<const Reading> changes,
+                                std::size_t node_count) {
+  constexpr int kMaxCheckCount = 100;
+  for (int check_count = 0; !changes.empty();) {
+    const auto end = std::ranges::upper_bound(changes, changes.front().time, {},
+                                              &Reading::time);
+    if (plant::apply_rate_changes(plant, {changes.begin(), end}, overrides)) {
+      if (++check_count > kMaxCheckCount) {
+        return absl::InvalidArgumentError(fmt::format(
+            "changes speed objects up at more than {} different times",
+            kMaxCheckCount));
+      }
+      TWINWARP_RETURN_IF_ERROR(
+          plant::check_event_rate(plant, overrides, node_count));
+    }
+    changes = {end, changes.end()};
+  }
+  return absl::OkStatus();
+}
+
+void submit_changes(ApiContext& context, const RecentChanges& recent,
+                    LiveChange change, const Responder& responder) {
+  const absl::StatusOr<Time> now = context.service.get_cluster_time();
+  if (!now.ok()) return responder.send_error(now.status());
+  const Time time = change.time.value_or(*now + kDefaultChangeDelay);
+  IngestRequest changes{.readings = std::move(change.readings)};
+  for (Reading& reading : changes.readings) {
+    reading.time += time;
+    changes.indexes.push_back(changes.indexes.size());
+  }
+  // A check in progress may have read an earlier commit point.
+  const Time oldest_time =
+      std::max(context.service.get_statistics().commit_point, Time{0}) -
+      kRequestTimeout;
+  std::erase_if(*recent, [&](const Reading& reading) {
+    return reading.time < oldest_time;
+  });
+  recent->insert(recent->end(), changes.readings.begin(),
+                 changes.readings.end());
+  context.admission.submit_request(
+      std::move(changes),
+      [time, responder](const absl::StatusOr<IngestOutcome>& outcome) {
+        if (!outcome.ok()) {
+          return responder.send_error(absl::UnavailableError(fmt::format(
+              "{}; repeat the request with time={}",
+              std::string(outcome.status().message()), format_time(time))));
+        }
+        HttpResponse response = create_ingest_response(*outcome);
+        response.body.insert(1, R"("time":")" + format_time(time) + "\",");
+        responder.send_response(std::move(response));
+      });
+}
+
+// Submits `change` if the twin sustains it on top of the current parameters.
+void submit_if_sustainable(ApiContext& context, const RecentChanges& recent,
+                           const LiveChange& change,
+                           const Responder& responder) {
+  const auto check_rates = [=, &context](PlantAnswer answer) {
+    std::vector<Reading> pending = *recent;
+    std::erase_if(pending, [&](const Reading& reading) {
+      return reading.time <= answer.time;
+    });
+    context.workers.run_task(
+        [&plant = context.plant, results = std::move(answer.results),
+         pending = std::move(pending), change,
+         node_count =
+             context.service.get_configuration().members_size()]() mutable {
+          plant::ParameterOverrides overrides;
+          for (const auto& [object, parameters] :
+               decode_records<ObjectOverride>(results)) {
+            overrides.emplace(object, parameters);
+          }
+          std::ranges::sort(pending, ReadingOrder());
+          // A repeated request is applied once.
+          pending.erase(std::unique(pending.begin(), pending.end()),
+                        pending.end());
+          plant::apply_rate_changes(plant, pending, overrides);
+          return check_change_rates(plant, std::move(overrides),
+                                    change.readings, node_count);
+        },
+        [=, &context](const absl::Status& status) {
+          if (!status.ok()) return responder.send_error(status);
+          submit_changes(context, recent, change, responder);
+        });
+  };
+  query_plant(context, {}, {.function = kOverridesFunction},
+              responder.on_result<PlantAnswer>(check_rates));
+}
+
+absl::StatusOr<std::optional<Time>> parse_change_time(
+    const TwinService& service, const json& body) {
+  TWINWARP_ASSIGN_OR_RETURN(const Time now, service.get_cluster_time());
+  if (!body.contains("time")) return std::nullopt;
+  TWINWARP_ASSIGN_OR_RETURN(const Time time,
+                            parse_json_time(body["time"], "time"));
+  const pb::Genesis& genesis = service.get_genesis();
+  if (time <= genesis.start_time() ||
+      time > now + genesis.settings().max_ahead()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "time={} must be after start_time={} and at most max_ahead={} after "
+        "wall-clock",
+        format_time(time), format_time(genesis.start_time()),
+        format_duration(genesis.settings().max_ahead())));
+  }
+  return time;
+}
+
+absl::Status post_changes(ApiContext& context, const RecentChanges& recent,
+                          HttpRequest& request, const Responder& responder) {
+  TWINWARP_ASSIGN_OR_RETURN(json body, parse_json_object(request.body));
+  TWINWARP_RETURN_IF_ERROR(check_known_fields(body, {"time", "changes"}));
+  TWINWARP_ASSIGN_OR_RETURN(const std::optional<Time> time,
+                            parse_change_time(context.service, body));
+  // With whether it makes an object faster than in the plant file.
+  using Converted = std::pair<LiveChange, bool>;
+  context.workers.run_task(
+      [&plant = context.plant, time,
+       changes = std::move(body["changes"])]() -> absl::StatusOr<Converted> {
+        TWINWARP_ASSIGN_OR_RETURN(std::vector<Reading> readings,
+                                  plant::convert_changes(plant, changes, -1));
+        plant::ParameterOverrides overrides;
+        const bool is_faster =
+            plant::apply_rate_changes(plant, readings, overrides);
+        return Converted{{time, std::move(readings)}, is_faster};
+      },
+      responder.on_result<Converted>(
+          [&context, recent, responder](Converted converted) {
+            auto& [change, is_faster] = converted;
+            if (is_faster)
+              return submit_if_sustainable(context, recent, change, responder);
+            submit_changes(context, recent, std::move(change), responder);
+          }));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_change_routes(ApiContext& context) {
+  register_snapshot_function(
+      context, kOverridesFunction,
+      [&plant = context.plant,
+       current = &context.service.get_model().get_plant()](
+          const PlantVersion& version, const Snapshot& snapshot,
+          std::string_view) {
+        // The states have another layout until the first commit after an
+        // upgrade.
+        return &version == current ? list_overrides(plant, snapshot)
+                                   : std::string();
+      });
+  context.router.add_route(
+      {.method = "POST",
+       .pattern = "/v1/changes",
+       .role = Role::kAdmin,
+       .handler = std::bind_front(post_changes, std::ref(context),
+                                  std::make_shared<std::vector<Reading>>())});
+}
+
+}  // namespace twinwarp

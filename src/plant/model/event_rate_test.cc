@@ -1,0 +1,50 @@
+#include "plant/model/event_rate.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "plant/file/plant_file.h"
+#include "plant/model/changes.h"
+
+namespace twinwarp::plant {
+namespace {
+
+class EventRateTest : public testing::Test {
+ protected:
+  // Returns the error after `changes` and those of earlier calls.
+  std::string check_changes(const char* changes) {
+    is_faster_ = apply_rate_changes(
+        *plant_,
+        convert_changes(*plant_, nlohmann::json::parse(changes), 0).value(),
+        overrides_);
+    return std::string(check_event_rate(*plant_, overrides_, 5).message());
+  }
+
+  std::shared_ptr<const PlantDefinition> plant_ =
+      parse_plant(R"({"format": 1, "objects": [
+    {"name": "in", "type": "source", "next": ["oven"]},
+    {"name": "oven", "type": "oven", "capacity": 50, "dwell_time": "1h", "next": ["belt"]},
+    {"name": "belt", "type": "conveyor", "capacity": 10, "travel_time": "1m", "next": ["out"]},
+    {"name": "out", "type": "sink"}]})")
+          .value();
+  ParameterOverrides overrides_;
+  bool is_faster_ = false;
+};
+
+TEST_F(EventRateTest, TheSlowestObjectOfALineBoundsItsRate) {
+  EXPECT_EQ(
+      check_changes(R"([{"object": "belt", "set": {"travel_time": "1ms"}}])"),
+      "");
+  EXPECT_TRUE(is_faster_);
+  EXPECT_THAT(
+      check_changes(R"([{"object": "oven", "set": {"dwell_time": "1ms"}}])"),
+      testing::StartsWith(R"(object "in" would cause up to 25000 events/s)"));
+  EXPECT_EQ(
+      check_changes(R"([{"object": "belt", "set": {"travel_time": "1s"}}])"),
+      "");
+  EXPECT_FALSE(is_faster_);
+}
+
+}  // namespace
+}  // namespace twinwarp::plant

@@ -1,0 +1,113 @@
+#include "flow/admission_queue.h"
+#include "flow/overload_error.h"
+#include "scripted/source_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+class FlowTest : public SourceFixture {
+ protected:
+  static IngestBatch create_burst(Time time, std::size_t reading_count) {
+    IngestBatch batch;
+    for (std::uint32_t sequence = 0; sequence < reading_count; ++sequence) {
+      batch.readings.push_back({time, 0, sequence});
+    }
+    return batch;
+  }
+
+  // Nodes 0 to 2 then exceed their budget for 55 s.
+  ScriptedCluster& start_without_memory() {
+    ScriptedCluster& cluster = start_cluster({.memory_budget_bytes = 1 << 20});
+    EXPECT_TRUE(
+        write_batch(0, create_burst(cluster.get_time() + 55 * kSecond, 30000))
+            .ok());
+    cluster.run_for(kSecond);
+    EXPECT_EQ(read_status(0).flow_limit().reason(), pb::FlowLimit::MEMORY);
+    return cluster;
+  }
+};
+
+TEST_F(FlowTest, TheSourceThatLimitsTheCommitPointIsAlwaysAdmitted) {
+  ScriptedCluster& cluster = start_without_memory();
+  send_heartbeat();
+  cluster.run_for(7 * kSecond);
+  // Its watermark follows in another request.
+  const auto result = write_batch(0, {.source = "gateway",
+                                      .readings = {{cluster.get_time(), 0}},
+                                      .is_holding = true});
+  EXPECT_EQ(result.value().admissions.at(0), Admission::kAccepted);
+}
+
+TEST_F(FlowTest, AWatermarkAdvancesOverTheDecidedPrefixOfAWaitingRequest) {
+  ScriptedCluster& cluster = start_without_memory();
+  send_heartbeat("silent");
+  const Time watermark = send_heartbeat();
+  cluster.run_for(7 * kSecond);
+  const auto result = write_batch(
+      0, {.source = "gateway",
+          .watermark = cluster.get_time(),
+          .readings = {{watermark + 1, 4}, {watermark + 6 * kSecond, 0}}});
+  EXPECT_TRUE(is_overload_error(result.status()));
+  EXPECT_EQ(read_status(0).sources(0).watermark(), watermark + 6 * kSecond - 1);
+  EXPECT_TRUE(is_overload_error(
+      cluster.get_service(4).check_flow("gateway", cluster.get_time())));
+  EXPECT_TRUE(
+      cluster.get_service(4).check_flow("silent", cluster.get_time()).ok());
+}
+
+TEST_F(FlowTest, ASourceWhoseReplyIsWithheldKeepsItsHold) {
+  ScriptedCluster& cluster = start_without_memory();
+  Time slow_watermark = send_heartbeat("slow");
+  send_heartbeat();
+  cluster.run_for(7 * kSecond);
+  const IngestBatch batch{.source = "gateway",
+                          .readings = {{cluster.get_time(), 0}},
+                          .is_holding = true};
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_TRUE(
+        write_batch(0, {.source = "slow", .watermark = ++slow_watermark}).ok());
+    ASSERT_TRUE(is_overload_error(write_batch(0, batch).status()));
+  }
+  ASSERT_TRUE(close_source("slow").ok());
+  cluster.run_for(kSecond);
+  EXPECT_EQ(write_batch(0, batch).value().admissions.at(0),
+            Admission::kAccepted);
+}
+
+TEST_F(FlowTest, ARefusedWriterWithoutAHoldIsNotLateWhenItRetries) {
+  ScriptedCluster& cluster = start_without_memory();
+  const IngestBatch batch{
+      .readings = {{cluster.get_time() + 1500 * kMillisecond, 0}}};
+  ASSERT_TRUE(is_overload_error(write_batch(0, batch).status()));
+  cluster.run_for(2 * kOverloadRetryDelay);
+  EXPECT_EQ(write_batch(0, batch).value().admissions.at(0),
+            Admission::kAccepted);
+  EXPECT_TRUE(wait_for_commit(0));
+}
+
+TEST_F(FlowTest, ABacklogIsAdmittedOldestFirstAndNamedInStatus) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time watermark = send_heartbeat();
+  ASSERT_TRUE(wait_for_commit(0, watermark - cluster.get_time()));
+  cluster.get_disk(2).is_stalled = true;
+  std::vector<int> offsets;
+  for (const int offset : {4, 3, 1, 2}) {
+    IngestBatch batch =
+        create_burst(watermark + offset, kMaxUndurableReadingCount);
+    batch.source = "gateway";
+    batch.is_holding = true;
+    cluster.get_service(0).submit_readings(
+        batch, [&offsets, offset](const auto& result) {
+          if (result.ok()) offsets.push_back(offset);
+        });
+  }
+  cluster.run_for(350 * kMillisecond);
+  cluster.get_disk(2).is_stalled = false;
+  EXPECT_EQ(read_status(0).flow_limit().reason(), pb::FlowLimit::INGEST_RATE);
+  cluster.run_for(4 * kSecond);
+  EXPECT_EQ(offsets, (std::vector{4, 1, 2, 3}));
+  EXPECT_EQ(read_status(0).flow_limit().reason(), pb::FlowLimit::NONE);
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted

@@ -1,0 +1,97 @@
+#include "scripted/cluster_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+class ResendTest : public ClusterFixture {
+ protected:
+  static IngestBatch create_batch(Time time, Value value,
+                                  std::uint32_t sequence = 0) {
+    return {.readings = {{time, 1, sequence, value}},
+            .resend_options = {.resends_late_states = true,
+                               .resends_quality_changes = true}};
+  }
+  IngestResult write_number(Time time, double number) {
+    return write_batch(0, create_batch(time, Value::from_number(number)))
+        .value();
+  }
+  std::vector<Value> list_values() {
+    EXPECT_TRUE(wait_for_commit(0));
+    std::vector<Value> values;
+    for (const Reading& reading : list_readings(0, 1))
+      values.push_back(reading.value);
+    return values;
+  }
+};
+
+TEST_F(ResendTest, ALateStateIsStoredOnceWithItsOriginalTime) {
+  start_cluster();
+  const Time time = read_commit_point(0).value();
+  const IngestResult first = write_number(time, 1);
+  EXPECT_EQ(first.admissions.at(0), Admission::kTooLate);
+  EXPECT_GT(first.resends.at(0).time, first.commit_point);
+  ASSERT_TRUE(wait_for_commit(0, kMinute));
+  EXPECT_EQ(write_number(time, 1).resends.at(0).time, first.resends.at(0).time);
+  EXPECT_EQ(list_values(),
+            std::vector{Value::from_number(1).with_original_time(time)});
+}
+
+TEST_F(ResendTest, AStaleRequestDoesNotSupersedeANewerReading) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time time = read_commit_point(0).value();
+  write_number(cluster.get_time(), 0);
+  // The newer reading is in the tail, and then only in its checkpoint.
+  for (const Duration lead : {Duration{0}, kMinute}) {
+    ASSERT_TRUE(wait_for_commit(0, lead));
+    EXPECT_TRUE(write_number(time, 1).resends.empty());
+  }
+  EXPECT_EQ(list_values(), std::vector{Value::from_number(0)});
+}
+
+TEST_F(ResendTest, ResendsAreOrderedByTheirOriginalTimes) {
+  start_cluster();
+  const Time time = read_commit_point(0).value();
+  for (const int age : {3, 1, 2}) write_number(time - age, age);
+  EXPECT_EQ(list_values(),
+            (std::vector{Value::from_number(3).with_original_time(time - 3),
+                         Value::from_number(1).with_original_time(time - 1)}));
+}
+
+TEST_F(ResendTest, AReadingThatANewEpochAdmitsBeforeAResendRemainsTheState) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.get_disk(4).is_stalled = true;
+  cluster.run_for(200 * kMillisecond);
+  const Time time = read_commit_point(0).value();
+  ASSERT_GT(write_number(time, 1).resends.at(0).time, time + 1);
+  const auto newer =
+      submit_batch(0, create_batch(time + 1, Value::from_number(0)));
+  cluster.run_for(10 * kMillisecond);
+  cluster.stop_nodes({4});
+  ASSERT_EQ(cluster.wait_for_result(newer).value().admissions.at(0),
+            Admission::kAccepted);
+  EXPECT_EQ(list_values().back(),
+            Value::from_number(0).with_original_time(time + 1));
+}
+
+TEST_F(ResendTest, QualityThatRecoversAtOneTimestampIsStoredAgain) {
+  const Time time = start_cluster().get_time();
+  const Value good = Value::from_number(7.5);
+  write_number(time, 7.5);
+  ASSERT_TRUE(
+      write_batch(0, create_batch(time, Value::from_bad_quality(), 1)).ok());
+  write_number(time, 7.5);
+  write_number(time, 7.5);
+  EXPECT_EQ(list_values(), (std::vector{good, Value::from_bad_quality(),
+                                        good.with_original_time(time)}));
+}
+
+TEST_F(ResendTest, AnEventIsNotResent) {
+  start_cluster();
+  IngestBatch batch =
+      create_batch(read_commit_point(0).value(), Value::from_number(1));
+  batch.readings[0].sensor = kGateSensor;
+  EXPECT_TRUE(write_batch(0, batch).value().resends.empty());
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted

@@ -1,0 +1,92 @@
+#include "scripted/source_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+class SettingsTest : public SourceFixture {
+ protected:
+  void change_settings(const pb::SettingsChange& change) {
+    ASSERT_TRUE(get_cluster()
+                    .wait_for_result(start_future<pb::Settings>(
+                        [&](Callback<pb::Settings> done) {
+                          get_cluster().get_service(2).change_settings(
+                              change, std::move(done));
+                        }))
+                    .ok());
+  }
+  absl::Status query_instant(Time time) {
+    return get_cluster()
+        .wait_for_result(
+            start_future<HistoryResult>([&](Callback<HistoryResult> done) {
+              get_cluster().get_service(4).query_history(
+                  {.function = "readings", .from = time, .to = time},
+                  std::move(done));
+            }))
+        .status();
+  }
+};
+
+TEST_F(SettingsTest, AChangeReachesAnAbsentNodeAndSurvivesAPowerLoss) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.stop_nodes({0});
+  ASSERT_TRUE(wait_for_commit(2));
+  pb::SettingsChange change;
+  change.set_lateness(100 * kMillisecond);
+  change.set_failure_timeout(10 * kSecond);
+  change_settings(change);
+  cluster.stop_nodes({1, 2, 3, 4});
+  cluster.start_nodes(cluster.list_nodes());
+  ASSERT_TRUE(wait_for_commit(0, 5 * kSecond));
+  EXPECT_GT(read_commit_point(0).value(),
+            cluster.get_time() - 200 * kMillisecond);
+  for (const NodeIndex node : cluster.list_nodes()) {
+    EXPECT_EQ(
+        cluster.get_service(node).get_genesis().settings().failure_timeout(),
+        10 * kSecond);
+  }
+}
+
+TEST_F(SettingsTest, AClusterWithALongFailureTimeoutStarts) {
+  ClusterOptions options;
+  options.settings.set_failure_timeout(10 * kSecond);
+  start_cluster(options);
+  expect_steady_progress(0);
+}
+
+TEST_F(SettingsTest, OneSourceHasItsOwnMaxHold) {
+  ScriptedCluster& cluster = start_cluster();
+  pb::SettingsChange change;
+  (*change.mutable_source_max_holds())["gateway"] = kMinute;
+  change_settings(change);
+  send_heartbeat();
+  send_heartbeat("other");
+  cluster.run_for(20 * kSecond);
+  EXPECT_EQ(read_source_state(), "behind");
+  EXPECT_EQ(read_source_state("other"), "expired");
+
+  change.Clear();
+  change.add_default_hold_sources("gateway");
+  change_settings(change);
+  cluster.run_for(12 * kSecond);
+  EXPECT_EQ(read_source_state(), "expired");
+}
+
+TEST_F(SettingsTest, ALongerRetentionDoesNotClaimDeletedHistory) {
+  ClusterOptions options;
+  options.settings.set_segment_duration(kSecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  pb::SettingsChange change;
+  change.set_retention(3 * kSecond);
+  change_settings(change);
+  cluster.run_for(20 * kSecond);
+  const Time retained_time = read_commit_point(0).value() - 2 * kSecond;
+  change.set_retention(0);
+  change_settings(change);
+  cluster.run_for(20 * kSecond);
+  EXPECT_TRUE(query_instant(retained_time).ok());
+  EXPECT_TRUE(absl::IsOutOfRange(query_instant(retained_time - 10 * kSecond)));
+  EXPECT_TRUE(read_status(0).healthy());
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
