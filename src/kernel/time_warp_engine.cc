@@ -38,6 +38,7 @@ TimeWarpEngine::Implementation::Implementation(
       prefetcher_(model, snapshot.objects),
       arena_(snapshot.objects),
       context_(model.get_object_count(), &log_),
+      snapshot_index_(options.snapshot_times, snapshot.objects.size()),
       committed_time_(snapshot.time),
       reading_digest_(snapshot.reading_digest) {
   TWINWARP_CHECK(owners_->size() == model.get_object_count());
@@ -68,8 +69,9 @@ void TimeWarpEngine::Implementation::add_external_event(const Event& event) {
 [[gnu::always_inline]] inline void
 TimeWarpEngine::Implementation::execute_in_order(const Transmission& event,
                                                  std::uint32_t index) {
-  ExecutionRecord& record =
-      execute_handler(event, index, objects_[index].latest);
+  ObjectTimeline& object = objects_[index];
+  snapshot_index_.add_execution(index, event, object.latest.time, object.state);
+  ExecutionRecord& record = execute_handler(event, index, object.latest);
   Transmission* output = record.get_outputs().data();
   for (const Event& sent : context_.get_outputs()) {
     send_output(sent, index, *output++);
@@ -128,6 +130,7 @@ void TimeWarpEngine::Implementation::release_deferred_events() {
 std::size_t TimeWarpEngine::Implementation::get_memory_bytes() const {
   return log_.get_memory_bytes() + queue_.get_memory_bytes() +
          exchange_.get_unsent_bytes() + history_.get_memory_bytes() +
+         snapshot_index_.get_memory_bytes() +
          annotations_.size() * sizeof(decltype(annotations_)::value_type);
 }
 
@@ -168,6 +171,10 @@ std::size_t TimeWarpEngine::run_events(Time horizon, std::size_t event_limit) {
   return implementation_->run_events(horizon, event_limit);
 }
 
+ObjectIndex TimeWarpEngine::get_last_receiver() const {
+  return implementation_->context_.get_object();
+}
+
 void TimeWarpEngine::flush_batches(
     absl::FunctionRef<void(WorkerIndex, std::string)> send) {
   flush_batch_views([&](WorkerIndex worker, std::string_view batch) {
@@ -205,6 +212,7 @@ void TimeWarpEngine::commit_through(Time time, CommitSink* sink) {
                                     engine.objects_, sink);
   }
   engine.committed_time_ = time;
+  engine.snapshot_index_.release_through(time);
   engine.statistics_.committed_count += engine.log_.release_through(time);
 }
 
@@ -226,7 +234,19 @@ Snapshot TimeWarpEngine::take_snapshot() const {
     }
   };
   snapshot.objects.reserve(engine.objects_.size());
-  for (ObjectTimeline& object : engine.objects_) {
+  const bool is_indexed = engine.snapshot_index_.contains_time(snapshot.time);
+  for (std::uint32_t index = 0; index < engine.objects_.size(); ++index) {
+    ObjectTimeline& object = engine.objects_[index];
+    if (is_indexed) {
+      std::string_view state = object.state.get_bytes();
+      for (const auto& entry : engine.snapshot_index_.get_entries(index)) {
+        if (entry.event.time <= snapshot.time) continue;
+        add_uncommitted_event(entry.event);
+        if (entry.previous_time <= snapshot.time) state = entry.state;
+      }
+      snapshot.objects.push_back({object.object, std::string(state)});
+      continue;
+    }
     snapshot.objects.push_back(
         {object.object, object.copy_state(snapshot.time)});
     for (RecordLink link = object.latest; link.time > snapshot.time;

@@ -40,6 +40,9 @@ struct TimeWarpOptions {
   std::size_t memory_budget_bytes = std::size_t{128} << 20;
   // Required in order to pass a CommitSink.
   bool records_history = false;
+  // Sorted times at which take_snapshot need not undo the later events. Each
+  // costs a copy of every state, from its execution until its commit.
+  std::vector<Time> snapshot_times;
   // Cancels the outputs of an undone event at once, instead of waiting for its
   // re-execution. This stops wrong events sooner: turn it on for a model in
   // which a straggler changes nearly every later output. It is off because on
@@ -89,6 +92,9 @@ class TimeWarpEngine {
   // Executes at most `event_limit` events at or before `horizon`. Returns the
   // number executed; 0 means that nothing can run now.
   std::size_t run_events(Time horizon, std::size_t event_limit);
+
+  // Returns the receiver of the event that was executed last.
+  ObjectIndex get_last_receiver() const;
 
   // Passes the unsent events and anti-messages to `send`, batched by worker.
   void flush_batches(absl::FunctionRef<void(WorkerIndex, std::string)> send);

@@ -70,12 +70,26 @@ TEST_P(TimeWarpEquivalenceTest, ThreadsMatchSequentialEngine) {
   EXPECT_GT(total.remote_anti_message_count, 0);
 }
 
+// Includes adjacent times and gaps.
+std::vector<Time> list_snapshot_times() {
+  std::vector<Time> times;
+  for (Time time = 0; time <= kEndTime; ++time) {
+    if (time % 7 < 4) times.push_back(time);
+  }
+  return times;
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Options, TimeWarpEquivalenceTest,
     testing::Values(
         Configuration{"Default", {}},
         Configuration{"Aggressive", {.cancels_aggressively = true}},
         Configuration{"UndoEveryEvent", {.verifies_rollback = true}},
+        Configuration{"IndexedSnapshots",
+                      {.snapshot_times = list_snapshot_times()}},
+        Configuration{"IndexedSnapshotsWithSmallBudget",
+                      {.memory_budget_bytes = 60'000,
+                       .snapshot_times = list_snapshot_times()}},
         Configuration{"SmallBudget", {.memory_budget_bytes = 60'000}},
         Configuration{"ZeroBudget", {.memory_budget_bytes = 0}}),
     [](const auto& parameter) { return parameter.param.name; });

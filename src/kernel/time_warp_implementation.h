@@ -14,6 +14,7 @@
 #include "kernel/local_index_map.h"
 #include "kernel/object_timeline.h"
 #include "kernel/prefetcher.h"
+#include "kernel/snapshot_index.h"
 #include "kernel/time_warp_engine.h"
 
 namespace twinwarp {
@@ -86,6 +87,7 @@ class TimeWarpEngine::Implementation {
   EventContext context_;
   BatchExchange exchange_;
   HistoryRecorder history_;
+  SnapshotIndex snapshot_index_;
 
   Time committed_time_;
   // Includes the uncommitted readings.

@@ -53,6 +53,7 @@ void TimeWarpEngine::Implementation::execute_with_rollback(
   RecordLink& link = object.rewind_state(
       [&](const RecordLink& later) { return later.is_after(event); }, undone_);
   if (options_.verifies_rollback) verify_rollback(event, index, link);
+  snapshot_index_.add_execution(index, event, link.time, object.state);
   ExecutionRecord& record = execute_handler(event, index, link);
   ++statistics_.executed_count;
   if (record.change_size == 0 && record.output_count == 0) {
@@ -114,6 +115,7 @@ void TimeWarpEngine::Implementation::requeue_undone_events(std::uint32_t index,
       ++objects_[index].annotation_count;
     }
     queue_.push_item(record->event, index);
+    snapshot_index_.remove_execution(index, record->event);
     ExecutionLog::discard_record(*record);
   }
   statistics_.rolled_back_count += undone_.size();
