@@ -103,6 +103,7 @@ void NodeIncarnation::schedule_tick() {
   tick_timer_.expires_after(std::chrono::nanoseconds(TwinNode::kTickInterval));
   tick_timer_.async_wait(lifetime_.guard_callback([this](auto) {
     schedule_tick();
+    executor_.record_tick(TwinNode::kTickInterval);
     if (TwinService* service = twin_->get_service()) {
       MemoryAccount& memory = service->get_memory_account();
       memory.set_usage(MemoryConsumer::kSendQueues,
@@ -125,6 +126,9 @@ void NodeIncarnation::await_completions() {
 }
 
 void NodeIncarnation::add_metrics(MetricWriter& writer) {
+  writer.add_gauge("scenario_duty_ratio",
+                   "The share of time for which a what-if thread may run.",
+                   executor_.get_duty());
   writer.add_gauge("peer_connections", "Open connections with other nodes.",
                    network_->get_connection_count());
 }

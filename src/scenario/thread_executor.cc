@@ -6,6 +6,7 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <ctime>
 #include <memory>
 
 #include "base/check.h"
@@ -15,6 +16,12 @@ namespace {
 
 // The queues grow beyond this capacity on demand.
 constexpr std::size_t kInitialQueueCapacity = 256;
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
 
 }  // namespace
 
@@ -41,6 +48,7 @@ ThreadExecutor::~ThreadExecutor() {
 }
 
 void ThreadExecutor::submit_task(Task task) {
+  ++pending_count_;
   submitted_tasks_.push(std::make_unique<Task>(std::move(task)).release());
   eventfd_write(submission_descriptor_, 1);
 }
@@ -48,11 +56,23 @@ void ThreadExecutor::submit_task(Task task) {
 void ThreadExecutor::run_completions() {
   eventfd_t completed_count = 0;
   if (eventfd_read(completion_descriptor_, &completed_count) != 0) return;
+  pending_count_ -= completed_count;
   // The count bounds the loop although completions submit further tasks.
   for (; completed_count > 0; --completed_count) {
     completed_tasks_.consume_one(
         [](Task* task) { std::unique_ptr<Task>(task)->on_completed(); });
   }
+}
+
+void ThreadExecutor::record_tick(Duration interval) {
+  const Time now = clock_.get_monotonic_time();
+  const Duration cpu_time = read_thread_cpu_time();
+  const Duration length = now - std::exchange(last_tick_time_, now);
+  const Duration busy_duration =
+      cpu_time - std::exchange(last_tick_cpu_time_, cpu_time);
+  if (pending_count_ == 0) return;
+  duty_controller_.record_interval(length, length - interval - busy_duration);
+  duty_ = duty_controller_.get_duty();
 }
 
 void ThreadExecutor::run_thread() {
@@ -63,11 +83,16 @@ void ThreadExecutor::run_thread() {
     spdlog::warn("scenarios run at normal priority: SCHED_IDLE: errno={}",
                  error);
   }
+  PauseSchedule pauses;
   while (!is_stopping_) {
     eventfd_t unit = 0;
     if (eventfd_read(submission_descriptor_, &unit) != 0) continue;
-    submitted_tasks_.consume_one([this](Task* task) {
+    submitted_tasks_.consume_one([&](Task* task) {
+      std::this_thread::sleep_for(std::chrono::nanoseconds(
+          pauses.get_resume_time() - clock_.get_monotonic_time()));
+      const Time start_time = clock_.get_monotonic_time();
       task->work();
+      pauses.record_task(start_time, clock_.get_monotonic_time(), duty_);
       completed_tasks_.push(task);
       eventfd_write(completion_descriptor_, 1);
     });

@@ -6,6 +6,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/system_clock.h"
+#include "scenario/duty_controller.h"
 #include "scenario/executor.h"
 
 namespace twinwarp {
@@ -30,6 +32,11 @@ class ThreadExecutor : public Executor {
   // Runs Task::on_completed of the finished tasks.
   void run_completions();
 
+  // Call from a timer of the protocol thread that restarts with `interval`.
+  // The threads pause between tasks as far as these calls come late.
+  void record_tick(Duration interval);
+  double get_duty() const { return duty_; }
+
  private:
   void run_thread();
 
@@ -40,6 +47,13 @@ class ThreadExecutor : public Executor {
   int submission_descriptor_;
   int completion_descriptor_;
   std::atomic<bool> is_stopping_ = false;
+  const SystemClock clock_;
+  DutyController duty_controller_;
+  std::atomic<double> duty_ = duty_controller_.get_duty();
+  // Submitted, and not passed to run_completions yet.
+  std::size_t pending_count_ = 0;
+  Time last_tick_time_ = clock_.get_monotonic_time();
+  Duration last_tick_cpu_time_ = 0;
   std::vector<std::thread> threads_;
 };
 
