@@ -211,6 +211,7 @@ json describe_scenario(const pb::ScenarioRecord& record) {
         {"time_warp_run_count", execution.time_warp_run_count()},
         {"worker_count", execution.worker_count()},
         {"failed_attempt_count", execution.failed_attempt_count()},
+        {"round_count", execution.round_count()},
         {"rolled_back_count", execution.rolled_back_count()},
         {"remote_event_count", execution.remote_event_count()},
         {"remote_anti_message_count", execution.remote_anti_message_count()},

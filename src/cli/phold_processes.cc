@@ -11,6 +11,7 @@
 #include <random>
 
 #include "base/record_codec.h"
+#include "base/system_clock.h"
 #include "cli/command.h"
 #include "scenario/run/distributed_worker.h"
 #include "transport/port_reservation.h"
@@ -64,7 +65,7 @@ class WorkerProcess : public NetworkHandler {
                 const TcpNetworkOptions& options)
       : network_(get_or_throw(TcpNetwork::create(io_context_, options))),
         worker_(
-            plan, options.index, executor_,
+            plan, options.index, executor_, clock_,
             [this](WorkerIndex receiver, std::string message) {
               network_->send_message(receiver, Lane::kScenario,
                                      std::move(message));
@@ -100,6 +101,7 @@ class WorkerProcess : public NetworkHandler {
  private:
   boost::asio::io_context io_context_{1};
   InlineExecutor executor_;
+  SystemClock clock_;
   std::unique_ptr<TcpNetwork> network_;
   DistributedWorker worker_;
   std::optional<std::string> result_;

@@ -37,6 +37,23 @@ std::vector<NodeIndex> assign_homes(const pb::Configuration& previous,
   return homes;
 }
 
+// In breadth-first order.
+std::vector<NodeIndex> list_tree_nodes(const pb::Configuration& configuration) {
+  std::vector<NodeIndex> order = {configuration.coordinator()};
+  // Control nodes, which have other work, and nodes that may be slow or about
+  // to leave come last, as leaves.
+  for (const auto state :
+       {pb::Member::ACTIVE, pb::Member::RELIEVED, pb::Member::DRAINED}) {
+    for (int index = configuration.members_size() - 1; index >= 0; --index) {
+      const pb::Member& member = configuration.members(index);
+      if (member.state() == state && member.index() != order.front()) {
+        order.push_back(member.index());
+      }
+    }
+  }
+  return order;
+}
+
 }  // namespace
 
 const pb::Member* find_member(const pb::Configuration& configuration,
@@ -111,18 +128,7 @@ void place_lps(const pb::Configuration& previous,
 
 TreePosition find_tree_position(const pb::Configuration& configuration,
                                 NodeIndex node) {
-  std::vector<NodeIndex> order = {configuration.coordinator()};
-  // Control nodes, which have other work, and nodes that may be slow or about
-  // to leave come last, as leaves.
-  for (const auto state :
-       {pb::Member::ACTIVE, pb::Member::RELIEVED, pb::Member::DRAINED}) {
-    for (int index = configuration.members_size() - 1; index >= 0; --index) {
-      const pb::Member& member = configuration.members(index);
-      if (member.state() == state && member.index() != order.front()) {
-        order.push_back(member.index());
-      }
-    }
-  }
+  const std::vector<NodeIndex> order = list_tree_nodes(configuration);
   const std::size_t rank =
       std::find(order.begin(), order.end(), node) - order.begin();
   TreePosition position{.parent =
@@ -132,6 +138,13 @@ TreePosition find_tree_position(const pb::Configuration& configuration,
     position.children.push_back(order[child]);
   }
   return position;
+}
+
+std::vector<NodeIndex> list_inner_tree_nodes(
+    const pb::Configuration& configuration) {
+  std::vector<NodeIndex> nodes = list_tree_nodes(configuration);
+  nodes.resize((nodes.size() + kTreeFanOut - 2) / kTreeFanOut);
+  return nodes;
 }
 
 }  // namespace twinwarp

@@ -52,4 +52,8 @@ struct TreePosition {
 TreePosition find_tree_position(const pb::Configuration& configuration,
                                 NodeIndex node);
 
+// Returns the nodes that have children.
+std::vector<NodeIndex> list_inner_tree_nodes(
+    const pb::Configuration& configuration);
+
 }  // namespace twinwarp

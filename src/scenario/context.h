@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -11,7 +12,7 @@
 #include "base/clock.h"
 #include "plant/model/definition.h"
 #include "scenario/executor.h"
-#include "scenario/scheduler/node_speeds.h"
+#include "scenario/scheduler/run_cost_model.h"
 #include "twin/twin_service.h"
 
 namespace twinwarp {
@@ -35,17 +36,22 @@ struct ScenarioContext {
     return memory_budget_bytes / 4;
   }
 
+  // Bounds what a Time Warp worker keeps in order to undo events, with its
+  // event queue.
+  std::size_t get_speculation_budget_bytes() const {
+    return std::clamp<std::size_t>(memory_budget_bytes / 4, 32 << 20, 64 << 20);
+  }
+
   TwinService& twin;
   const Clock& clock;
   Executor& executor;
   SharedDefinition definition;
-  // The result of benefits_from_distribution.
-  bool prefers_distribution = false;
   std::size_t memory_budget_bytes = 0;
   // Starts at a random value.
   std::uint64_t last_id = 0;
   std::map<std::string, ForecastFunction> forecast_functions;
-  NodeSpeeds node_speeds;
+  RunCostModel run_costs{twin.get_model().object_lps,
+                         twin.get_model().lp_count};
 };
 
 }  // namespace twinwarp

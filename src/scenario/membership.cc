@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "membership/placement.h"
+
 namespace twinwarp {
 namespace {
 
-// From this size a run gains less from one more node than it loses by waiting
-// for the coordinator's node, which has the least idle time.
-constexpr std::size_t kLargeClusterNodeCount = 16;
+// From these sizes a cluster can spare the nodes through which all commit
+// rounds pass: first the coordinator, then also the other control nodes and the
+// inner nodes of the tree. See journal/what-if-duty.md.
+constexpr std::size_t kMinCountToSpareCoordinator = 16;
+constexpr std::size_t kMinCountToSpareInnerNodes = 32;
 
 }  // namespace
 
@@ -39,9 +43,22 @@ std::vector<NodeIndex> list_worker_nodes(
   for (const pb::Member& member : configuration.members()) {
     if (member.state() == pb::Member::ACTIVE) nodes.push_back(member.index());
   }
-  if (nodes.size() >= kLargeClusterNodeCount) {
+  if (nodes.size() >= kMinCountToSpareCoordinator) {
     std::erase(nodes, configuration.coordinator());
   }
+  return nodes;
+}
+
+std::vector<NodeIndex> list_spared_nodes(const pb::Configuration& configuration,
+                                         NodeIndex control_node_count) {
+  std::vector<NodeIndex> nodes = list_worker_nodes(configuration);
+  if (nodes.size() + 1 < kMinCountToSpareInnerNodes) return {};
+  const std::vector<NodeIndex> inner_nodes =
+      list_inner_tree_nodes(configuration);
+  std::erase_if(nodes, [&](NodeIndex node) {
+    return node >= control_node_count &&
+           std::ranges::count(inner_nodes, node) == 0;
+  });
   return nodes;
 }
 

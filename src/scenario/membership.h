@@ -23,4 +23,9 @@ NodeIndex find_scheduler(const pb::Configuration& configuration,
 std::vector<NodeIndex> list_worker_nodes(
     const pb::Configuration& configuration);
 
+// Returns the worker nodes that only a request for more workers than the others
+// provide may use.
+std::vector<NodeIndex> list_spared_nodes(const pb::Configuration& configuration,
+                                         NodeIndex control_node_count);
+
 }  // namespace twinwarp

@@ -30,8 +30,6 @@ class ScenarioService::Implementation {
         host(context),
         store(context, storage),
         forecast_horizon_(options.forecast_horizon) {
-    context.prefers_distribution =
-        benefits_from_distribution(*context.definition);
     register_scheduler_service<pb::ScenarioCommand, pb::ScenarioRecord>();
     register_scheduler_service<pb::ScenarioListRequest, pb::ScenarioRecords>();
     register_scheduler_service<pb::ForecastQuery, pb::ForecastAnswer>();

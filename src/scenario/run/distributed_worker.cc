@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/record_codec.h"
 
@@ -16,46 +17,71 @@ struct MessageTrailer {
 };
 
 // Bounds how long a task keeps other runs on its thread waiting.
-constexpr std::size_t kWorkerSliceEventCount = 30'000;
+constexpr std::size_t kWorkerSliceEventCount = 8'000;
+// Keeps a burst of events from delaying GVT indefinitely.
+constexpr std::uint64_t kMaxRoundEventCount = 200'000;
 
 }  // namespace
 
 // The engine, and the inputs and outputs of a round.
 struct DistributedWorker::Core {
-  void run_slice() {
+  Core(DistributedRunPlan plan, WorkerIndex self, const Clock& clock,
+       std::shared_ptr<WorkerProgram> program)
+      : plan(std::move(plan)),
+        self(self),
+        clock(clock),
+        program(std::move(program)) {}
+
+  void run_round_slice() {
     if (engine == nullptr) engine = program->create_engine();
-    if (std::exchange(is_round_new, false)) receive_batches();
-    const std::size_t count =
-        engine->run_events(horizon, kWorkerSliceEventCount);
-    // The limit keeps a burst of events from delaying GVT indefinitely.
-    is_round_complete =
-        count < kWorkerSliceEventCount ||
-        engine->get_statistics().executed_count - statistics.executed_count >
-            2 * plan.pacing.round_event_count;
-    if (is_round_complete) complete_round();
+    if (std::exchange(is_round_new, false)) {
+      receive_batches();
+      commit_before_sample();
+    }
+    run_events();
+    if (engine->get_statistics().executed_count - statistics.executed_count >
+        kMaxRoundEventCount) {
+      has_reached_horizon = true;
+    }
+    if (has_reached_horizon) prepare_exchange();
+  }
+
+  void run_exchange_slice() {
+    commit_before_gvt();
+    run_events();
+  }
+
+  void run_events() {
+    for (std::size_t count = 0; count < kWorkerSliceEventCount;
+         count += kTimedEventStride) {
+      engine->run_events(horizon, kTimedEventStride - 1);
+      const Time start_time = clock.get_monotonic_time();
+      has_reached_horizon = engine->run_events(horizon, 1) == 0;
+      if (has_reached_horizon) return;
+      program->record_event_duration(engine->get_last_receiver(),
+                                     clock.get_monotonic_time() - start_time);
+      if (is_interrupted) return;
+    }
   }
 
   void receive_batches() {
     for (const RoutedBatch& batch : received_batches) {
       engine->receive_batch(batch.sender, batch.bytes);
     }
-    commit_before_gvt();
   }
 
-  void complete_round() {
+  void prepare_exchange() {
     outgoing_batches.clear();
     engine->flush_batches([this](WorkerIndex receiver, std::string batch) {
       outgoing_batches.push_back({self, receiver, std::move(batch)});
     });
     const TimeWarpStatistics previous =
         std::exchange(statistics, engine->get_statistics());
-    const std::uint64_t executed_count =
-        statistics.executed_count - previous.executed_count;
     report = {.gvt = engine->report_barrier_gvt(),
-              .executed_count = executed_count,
-              .rolled_back_count =
-                  statistics.rolled_back_count - previous.rolled_back_count,
-              .max_executed_count = executed_count};
+              .max_executed_count =
+                  statistics.executed_count - previous.executed_count,
+              .max_rolled_back_count =
+                  statistics.rolled_back_count - previous.rolled_back_count};
   }
 
   void commit_before_gvt() {
@@ -66,17 +92,22 @@ struct DistributedWorker::Core {
       engine->commit_through(committed_time, nullptr);
       program->record_sample(*engine);
     }
-    if (sample_count < times.size() && gvt - 1 > committed_time) {
-      committed_time = gvt - 1;
-      engine->commit_through(committed_time, nullptr);
-    }
+    commit_before_sample();
+  }
+
+  void commit_before_sample() {
+    if (sample_count == plan.sample_times.size()) return;
+    committed_time =
+        std::clamp(gvt - 1, committed_time, plan.sample_times[sample_count]);
+    engine->commit_through(committed_time, nullptr);
   }
 
   DistributedRunPlan plan;
   WorkerIndex self = 0;
+  const Clock& clock;
   std::shared_ptr<WorkerProgram> program;
   std::unique_ptr<TimeWarpEngine> engine;
-  Time committed_time = 0;
+  Time committed_time = plan.start_time;
   std::size_t sample_count = 0;
   // At the end of the previous round.
   TimeWarpStatistics statistics;
@@ -84,7 +115,9 @@ struct DistributedWorker::Core {
   Time gvt = 0;
   Time horizon = 0;
   bool is_round_new = false;
-  bool is_round_complete = false;
+  bool has_reached_horizon = false;
+  // Set by the protocol thread to end the task in progress early.
+  std::atomic<bool> is_interrupted = false;
   // Each thread frees only the batches that it allocated. Otherwise the
   // protocol thread could wait for an allocator lock that a preempted executor
   // thread holds.
@@ -95,12 +128,14 @@ struct DistributedWorker::Core {
 };
 
 DistributedWorker::DistributedWorker(DistributedRunPlan plan, WorkerIndex self,
-                                     Executor& executor, SendFunction send,
+                                     Executor& executor, const Clock& clock,
+                                     SendFunction send,
                                      Callback<std::string> done)
     : plan_(std::move(plan)),
       grid_(plan_.create_grid()),
       self_(self),
       executor_(executor),
+      clock_(clock),
       send_(std::move(send)),
       done_(std::move(done)),
       exchange_(grid_, self,
@@ -108,7 +143,7 @@ DistributedWorker::DistributedWorker(DistributedRunPlan plan, WorkerIndex self,
                   send_message(peer, MessageType::kExchange,
                                std::move(message));
                 }),
-      pacer_(plan_.pacing, plan_.start_time, plan_.sample_times),
+      pacer_(plan_.pacing, plan_.start_time, plan_.sample_times.back()),
       sent_counts_(plan_.worker_count),
       received_counts_(plan_.worker_count),
       // They are merged on the executor, because that takes long.
@@ -121,10 +156,7 @@ DistributedWorker::~DistributedWorker() {
 }
 
 void DistributedWorker::start(std::shared_ptr<WorkerProgram> program) {
-  core_ = std::make_shared<Core>(Core{.plan = plan_,
-                                      .self = self_,
-                                      .program = std::move(program),
-                                      .committed_time = plan_.start_time});
+  core_ = std::make_shared<Core>(plan_, self_, clock_, std::move(program));
   start_round();
 }
 
@@ -142,7 +174,7 @@ void DistributedWorker::handle_message(WorkerIndex sender,
     return child_results_.add_part(std::string(message));
   }
   exchange_.add_message(sender, message);
-  advance_run();
+  advance_exchange();
 }
 
 void DistributedWorker::send_message(WorkerIndex receiver, MessageType type,
@@ -157,26 +189,60 @@ void DistributedWorker::start_round() {
   core_->horizon = pacer_.get_horizon();
   core_->received_batches = exchange_.take_batches();
   core_->is_round_new = true;
+  core_->is_interrupted = false;
+  phase_ = Phase::kExecuting;
   submit_slice();
 }
 
 void DistributedWorker::submit_slice() {
+  has_task_ = true;
+  const auto run_slice = phase_ == Phase::kExecuting
+                             ? &Core::run_round_slice
+                             : &Core::run_exchange_slice;
   executor_.submit_task(
-      {[core = core_] { core->run_slice(); },
-       lifetime_.guard_callback([this] { complete_slice(); })});
+      {std::bind_front(run_slice, core_),
+       lifetime_.guard_callback([this,
+                                 start_time = clock_.get_monotonic_time()] {
+         has_task_ = false;
+         if (timing_.round_count > 0) {
+           timing_.busy_duration += clock_.get_monotonic_time() - start_time;
+           timing_.total_duration =
+               clock_.get_monotonic_time() - timing_start_time_;
+         }
+         if (!is_failed_) complete_slice();
+       })});
 }
 
 void DistributedWorker::complete_slice() {
-  if (is_failed_) return;
-  if (!core_->is_round_complete) return submit_slice();
-  exchange_.start_exchange(core_->outgoing_batches, core_->report);
-  advance_run();
+  if (phase_ == Phase::kExchanged) return complete_round();
+  if (!core_->has_reached_horizon) return submit_slice();
+  if (phase_ == Phase::kExchanging) return;
+  const WorkerTiming previous = std::exchange(reported_timing_, timing_);
+  RoundReport report = core_->report;
+  report.round_duration_sum = timing_.total_duration - previous.total_duration;
+  report.max_busy_duration = timing_.busy_duration - previous.busy_duration;
+  exchange_.start_exchange(core_->outgoing_batches, report);
+  phase_ = Phase::kExchanging;
+  if (timing_.round_count > 0) {
+    core_->horizon = pacer_.get_next_horizon();
+    submit_slice();
+  }
+  advance_exchange();
 }
 
-void DistributedWorker::advance_run() {
+void DistributedWorker::advance_exchange() {
   if (!exchange_.advance_exchange()) return;
+  phase_ = Phase::kExchanged;
+  core_->is_interrupted = true;
+  if (!has_task_) complete_round();
+}
+
+void DistributedWorker::complete_round() {
+  if (timing_.round_count++ == 0)
+    timing_start_time_ = clock_.get_monotonic_time();
   pacer_.record_round(exchange_.get_report());
   if (!has_reached_end()) return start_round();
+  phase_ = Phase::kMerging;
   child_results_.await_parts(
       grid_.list_children(self_).size(),
       std::bind_front(&DistributedWorker::submit_merge, this));
@@ -184,10 +250,12 @@ void DistributedWorker::advance_run() {
 
 void DistributedWorker::submit_merge(std::vector<std::string> child_results) {
   core_->received_batches = exchange_.take_batches();
-  const auto merge_results = [core = core_, gvt = get_gvt(),
+  const auto merge_results = [core = core_, gvt = get_gvt(), timing = timing_,
                               child_results = std::move(child_results)] {
     core->gvt = gvt;
     core->receive_batches();
+    core->commit_before_gvt();
+    core->program->record_timing(timing);
     core->result = core->program->merge_results(child_results);
   };
   const auto deliver_result = [this] {

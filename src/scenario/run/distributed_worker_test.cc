@@ -4,11 +4,16 @@
 
 #include <deque>
 #include <map>
+#include <nlohmann/json.hpp>
 #include <random>
 
 #include "base/record_codec.h"
 #include "kernel/chaotic_model.h"
 #include "kernel/sequential_engine.h"
+#include "plant/file/plant_file.h"
+#include "plant/generator/generator.h"
+#include "plant/model/plant_model.h"
+#include "scenario/run/time_warp_run.h"
 
 namespace twinwarp {
 namespace {
@@ -20,6 +25,15 @@ struct Outcome {
   std::array<std::uint64_t, kSampleTimes.size()> digests{};
   std::uint64_t rolled_back_count = 0;
   std::uint64_t anti_message_count = 0;
+  // Of worker 0.
+  WorkerTiming timing;
+};
+
+struct ManualClock : Clock {
+  Time get_wall_time() const override { return now; }
+  Time get_monotonic_time() const override { return now; }
+
+  Time now = 1;
 };
 
 class DigestProgram : public WorkerProgram {
@@ -37,6 +51,10 @@ class DigestProgram : public WorkerProgram {
     outcome_.rolled_back_count = engine.get_statistics().rolled_back_count;
     outcome_.anti_message_count =
         engine.get_statistics().remote_anti_message_count;
+  }
+
+  void record_timing(const WorkerTiming& timing) override {
+    outcome_.timing = timing;
   }
 
   std::string merge_results(std::vector<std::string> child_results) override {
@@ -68,7 +86,7 @@ class TestRun {
     const DistributedRunPlan plan = {
         .worker_count = worker_count,
         .sample_times = {kSampleTimes.begin(), kSampleTimes.end()},
-        .pacing = {.initial_step = 8},
+        .pacing = {.initial_window = 8},
         .max_grid_extent = 3};
     auto owners = std::make_shared<std::vector<WorkerIndex>>();
     for (ObjectIndex object = 0; object < kObjectCount; ++object) {
@@ -78,7 +96,7 @@ class TestRun {
         create_initial_snapshot(model, 0), *owners, worker_count);
     for (WorkerIndex self = 0; self < worker_count; ++self) {
       workers_.emplace_back(
-          plan, self, executors_[self],
+          plan, self, executors_[self], clock_,
           [this, self](WorkerIndex receiver, std::string message) {
             links_[{self, receiver}].push_back(std::move(message));
           },
@@ -112,11 +130,29 @@ class TestRun {
   std::size_t count_links() const { return links_.size(); }
 
  private:
+  ManualClock clock_;
   std::deque<InlineExecutor> executors_;
   std::deque<DistributedWorker> workers_;
   std::map<std::pair<WorkerIndex, WorkerIndex>, std::deque<std::string>> links_;
   std::optional<absl::StatusOr<std::string>> result_;
 };
+
+struct OracleOutcome {
+  decltype(Outcome::digests) digests{};
+  std::uint64_t event_count = 0;
+};
+
+OracleOutcome run_oracle(const Model& model,
+                         std::span<const Time> sample_times) {
+  OracleOutcome outcome;
+  SequentialEngine oracle(model, create_initial_snapshot(model, 0));
+  for (std::size_t sample = 0; sample < sample_times.size(); ++sample) {
+    oracle.run_until(sample_times[sample]);
+    outcome.digests.at(sample) = compute_digest(oracle.take_snapshot());
+  }
+  outcome.event_count = oracle.get_event_count();
+  return outcome;
+}
 
 class DistributedWorkerTest : public testing::TestWithParam<WorkerIndex> {};
 
@@ -130,12 +166,7 @@ TEST_P(DistributedWorkerTest, MatchesSequentialEngineAtEverySample) {
                       : TimeWarpOptions();
     const Outcome outcome =
         TestRun(model, GetParam(), options).complete_run(seed).value();
-    SequentialEngine oracle(model, create_initial_snapshot(model, 0));
-    for (std::size_t sample = 0; sample < kSampleTimes.size(); ++sample) {
-      oracle.run_until(kSampleTimes[sample]);
-      EXPECT_EQ(outcome.digests[sample],
-                compute_digest(oracle.take_snapshot()));
-    }
+    EXPECT_EQ(outcome.digests, run_oracle(model, kSampleTimes).digests);
     total.rolled_back_count += outcome.rolled_back_count;
     total.anti_message_count += outcome.anti_message_count;
   }
@@ -158,6 +189,217 @@ TEST(DistributedRunTest, FailsOnMessageOutOfSequence) {
   EXPECT_TRUE(
       absl::IsUnavailable(TestRun(model, 4, {}).complete_run(1, 20).status()));
 }
+
+constexpr std::array<Time, 3> kPlantSampleTimes = {20 * kMinute, 40 * kMinute,
+                                                   kHour};
+constexpr Duration kVirtualEventDuration = 400;
+constexpr Duration kVirtualTaskDuration = 50 * kMicrosecond;
+constexpr Duration kVirtualLatency = 3 * kMillisecond;
+
+// Runs a plant in virtual time, with fixed costs for events and messages.
+class VirtualTimeRun {
+ public:
+  // Worker 1 takes `slowdown` times as long as the others.
+  VirtualTimeRun(const plant::PlantModel& model, WorkerIndex worker_count,
+                 Duration slowdown) {
+    const DistributedRunPlan plan = {
+        .worker_count = worker_count,
+        .sample_times = {kPlantSampleTimes.begin(), kPlantSampleTimes.end()},
+        .pacing = kPlantPacing,
+        .max_grid_extent = kMaxGridExtent};
+    auto owners = std::make_shared<std::vector<WorkerIndex>>();
+    for (const auto& object : model.get_definition().objects) {
+      owners->push_back(object.lp * worker_count /
+                        model.get_definition().lp_count);
+    }
+    std::vector<Snapshot> parts = split_snapshot(
+        create_initial_snapshot(model, 0), *owners, worker_count);
+    for (WorkerIndex self = 0; self < worker_count; ++self) {
+      auto engine = std::make_unique<TimeWarpEngine>(
+          model, std::move(parts[self]), owners, self,
+          TimeWarpOptions{.snapshot_times = plan.sample_times});
+      workers_.emplace_back(
+          plan, self,
+          executors_.emplace_back(*this, *engine, self == 1 ? slowdown : 1),
+          clock_,
+          [this, self](WorkerIndex receiver, std::string message) {
+            schedule_action(kVirtualLatency,
+                            [=, this, message = std::move(message)] {
+                              workers_[receiver].handle_message(self, message);
+                            });
+          },
+          [this, self](absl::StatusOr<std::string> result) {
+            executors_[self].engine = nullptr;
+            if (self == 0) result_ = std::move(result).value();
+          });
+      workers_.back().start(std::make_shared<DigestProgram>(std::move(engine)));
+    }
+  }
+
+  // Returns nothing if the run is incomplete at `deadline`.
+  std::optional<Outcome> complete_run(Time deadline) {
+    while (result_.empty() && !actions_.empty() && clock_.now < deadline) {
+      const auto action = actions_.extract(actions_.begin());
+      clock_.now = action.key();
+      action.mapped()();
+    }
+    std::string_view encoded = result_;
+    return remove_trailer<Outcome>(encoded);
+  }
+
+ private:
+  struct VirtualExecutor : Executor {
+    VirtualExecutor(VirtualTimeRun& run, const TimeWarpEngine& engine,
+                    Duration slowdown)
+        : run(run), engine(&engine), slowdown(slowdown) {}
+
+    std::size_t get_thread_count() const override { return 1; }
+
+    void submit_task(Task task) override {
+      run.schedule_action(0, [this, task = std::move(task)] {
+        const Duration previous_count = count_operations();
+        task.work();
+        run.schedule_action(
+            slowdown *
+                (kVirtualTaskDuration +
+                 kVirtualEventDuration * (count_operations() - previous_count)),
+            task.on_completed);
+      });
+    }
+
+    Duration count_operations() const {
+      if (engine == nullptr) return 0;
+      const TimeWarpStatistics statistics = engine->get_statistics();
+      return static_cast<Duration>(statistics.executed_count +
+                                   statistics.rolled_back_count);
+    }
+
+    VirtualTimeRun& run;
+    // Null once the worker has its result.
+    const TimeWarpEngine* engine;
+    Duration slowdown;
+  };
+
+  void schedule_action(Duration delay, std::function<void()> action) {
+    actions_.emplace(clock_.now + delay, std::move(action));
+  }
+
+  ManualClock clock_;
+  std::multimap<Time, std::function<void()>> actions_;
+  std::deque<VirtualExecutor> executors_;
+  std::deque<DistributedWorker> workers_;
+  std::string result_;
+};
+
+using nlohmann::json;
+
+json generate_test_plant(plant::LineCoupling coupling,
+                         std::uint32_t lp_count = 75) {
+  return json::parse(plant::generate_plant({.object_count = 3000,
+                                            .lp_count = lp_count,
+                                            .line_coupling = coupling})
+                         .value());
+}
+
+json generate_plant_without_link_delays() {
+  json plant = generate_test_plant(plant::LineCoupling::kTransfer);
+  for (json& object : plant["objects"]) {
+    if (object["type"] != "transfer") continue;
+    object.erase("travel_time");
+    object.update({{"type", "buffer"}, {"capacity", 1}, {"initial_parts", 0}});
+  }
+  return plant;
+}
+
+json generate_plant_with_one_fleet() {
+  json plant = generate_test_plant(plant::LineCoupling::kTransfer);
+  json fleet_name;
+  for (json& object : plant["objects"]) {
+    if (object["type"] == "agv_fleet" && fleet_name.is_null()) {
+      fleet_name = object["name"];
+      object["count"] = 30;
+    }
+    if (object.contains("fleet")) object["fleet"] = fleet_name;
+  }
+  return plant;
+}
+
+json generate_serial_line() {
+  constexpr int kLastIndex = 2999;
+  json objects = json::array();
+  for (int index = 0; index <= kLastIndex; ++index) {
+    json object = {{"type", "conveyor"},
+                   {"capacity", 4},
+                   {"travel_time", "25s"},
+                   {"initial_parts", 2}};
+    if (index == 0 || index == kLastIndex) {
+      object = {{"type", index == 0 ? "source" : "sink"}};
+    } else if (index % 2 == 1) {
+      object = {{"type", "station"},
+                {"cycle_time", "lognormal 40s 3s"},
+                {"mtbf", "exponential 15h"},
+                {"mttr", "3m"}};
+    }
+    object.update({{"name", std::to_string(index)}, {"lp", index / 20}});
+    if (index < kLastIndex) object["next"] = {std::to_string(index + 1)};
+    objects.push_back(object);
+  }
+  return {{"format", 1}, {"objects", objects}};
+}
+
+struct PlantShape {
+  std::string name;
+  std::function<json()> generate_file;
+  // For one simulated hour.
+  std::uint64_t max_round_count = 0;
+};
+
+std::ostream& operator<<(std::ostream& stream, const PlantShape& shape) {
+  return stream << shape.name;
+}
+
+class PacingTest : public testing::TestWithParam<PlantShape> {};
+
+TEST_P(PacingTest, ReachesSequentialResultInFewRounds) {
+  const plant::PlantModel model(
+      plant::parse_plant(GetParam().generate_file().dump()).value(), 1,
+      plant::Mode::kForecast);
+  const OracleOutcome expected = run_oracle(model, kPlantSampleTimes);
+  for (const auto& [worker_count, slowdown] :
+       {std::pair(75, 1), {25, 10}, {16, 1000}}) {
+    SCOPED_TRACE(testing::Message()
+                 << "workers=" << worker_count << " slowdown=" << slowdown);
+    const std::optional<Outcome> outcome =
+        VirtualTimeRun(model, worker_count, slowdown)
+            .complete_run(slowdown * 10 * kSecond);
+    ASSERT_TRUE(outcome.has_value());
+    EXPECT_EQ(outcome->digests, expected.digests);
+    EXPECT_LE(outcome->timing.round_count, GetParam().max_round_count);
+    EXPECT_LT(outcome->rolled_back_count, expected.event_count);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    PlantShapes, PacingTest,
+    testing::Values(
+        PlantShape{
+            "Transfers",
+            [] { return generate_test_plant(plant::LineCoupling::kTransfer); },
+            20},
+        PlantShape{
+            "Conveyors",
+            [] { return generate_test_plant(plant::LineCoupling::kConveyor); },
+            60},
+        PlantShape{"LpsWithinLines",
+                   [] {
+                     return generate_test_plant(plant::LineCoupling::kConveyor,
+                                                700);
+                   },
+                   400},
+        PlantShape{"NoLinkDelays", generate_plant_without_link_delays, 140},
+        PlantShape{"SharedFleet", generate_plant_with_one_fleet, 120},
+        PlantShape{"SerialLine", generate_serial_line, 250}),
+    testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace twinwarp

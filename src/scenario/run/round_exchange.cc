@@ -18,8 +18,11 @@ struct BatchTrailer {
 
 void RoundReport::merge(const RoundReport& other) {
   gvt = std::min(gvt, other.gvt);
-  executed_count += other.executed_count;
-  rolled_back_count += other.rolled_back_count;
+  worker_count += other.worker_count;
+  round_duration_sum += other.round_duration_sum;
+  max_busy_duration = std::max(max_busy_duration, other.max_busy_duration);
+  max_rolled_back_count =
+      std::max(max_rolled_back_count, other.max_rolled_back_count);
   max_executed_count = std::max(max_executed_count, other.max_executed_count);
 }
 

@@ -17,12 +17,19 @@ namespace twinwarp {
 // What some or all workers did in one round.
 struct RoundReport {
   void merge(const RoundReport& other);
+  // Returns the mean over the workers.
+  Duration get_round_duration() const {
+    return round_duration_sum / worker_count;
+  }
 
   Time gvt = kMaxTime;
-  std::uint64_t executed_count = 0;
-  std::uint64_t rolled_back_count = 0;
-  // Of the busiest worker.
+  std::int64_t worker_count = 1;
+  // Sums the time since each worker's previous report.
+  Duration round_duration_sum = 0;
+  // Each is the maximum over the workers.
+  Duration max_busy_duration = 0;
   std::uint64_t max_executed_count = 0;
+  std::uint64_t max_rolled_back_count = 0;
 };
 
 struct RoutedBatch {

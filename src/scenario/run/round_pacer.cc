@@ -1,59 +1,85 @@
 #include "scenario/run/round_pacer.h"
 
 #include <algorithm>
-
-#include "scenario/arithmetic.h"
+#include <cmath>
+#include <utility>
 
 namespace twinwarp {
 namespace {
 
-// How many steps the horizon may be ahead of GVT.
-constexpr Duration kMaxStepsPastGvt = 4;
+// A higher measured cost means that the worker was not scheduled, which a
+// narrower window would not shorten. With this bound the window shrinks only
+// while rounds have many events, so it cannot collapse.
+constexpr double kMaxEventDuration = 2 * kMicrosecond;
+// Applies if the clock is too coarse to measure a round.
+constexpr double kMinEventDuration = 50;
+// The share of an event's cost that a long round adds in cache misses. It
+// limits the window of a run without rollbacks.
+constexpr double kCacheMissShare = 0.03;
+// The window does not limit progress if GVT needs more rounds to cross it.
+constexpr double kMaxRoundsPerWindow = 7;
+constexpr double kMaxWindow = 1e17;
+
+template <typename Number>
+void update_average(double& average, Number sample) {
+  average = std::lerp(average, static_cast<double>(sample), 0.2);
+}
 
 }  // namespace
 
 RoundPacer::RoundPacer(const PacingOptions& options, Time start_time,
-                       std::vector<Time> sample_times)
+                       Time end_time)
     : options_(options),
-      sample_times_(std::move(sample_times)),
-      step_(static_cast<double>(options.initial_step)),
+      end_time_(end_time),
       gvt_(start_time),
-      horizon_(start_time) {
-  advance_horizon();
-}
+      horizon_(start_time),
+      window_(static_cast<double>(options.initial_window)),
+      gvt_advance_(window_) {}
 
 void RoundPacer::record_round(const RoundReport& report) {
-  gvt_ = std::max(gvt_, report.gvt);
-  const double event_headroom =
-      static_cast<double>(options_.round_event_count) /
-      static_cast<double>(report.max_executed_count + 1);
-  const double rollback_ratio = static_cast<double>(report.rolled_back_count) /
-                                static_cast<double>(report.executed_count + 1);
-  // Rollbacks follow a long step only rounds later, so a step that changes
-  // quickly oscillates. It does so only to find the model's time scale.
-  has_rolled_back_ =
-      has_rolled_back_ || rollback_ratio > options_.target_rollback_ratio / 10;
-  const double rollback_headroom =
-      has_rolled_back_
-          ? 1.05 - 0.05 * rollback_ratio / options_.target_rollback_ratio
-          : 2;
-  step_ = std::clamp(
-      step_ * std::clamp(std::min(event_headroom, rollback_headroom), 0.7, 2.0),
-      1.0, static_cast<double>(options_.max_step));
-  advance_horizon();
+  const Time previous_gvt = std::exchange(gvt_, std::max(gvt_, report.gvt));
+  if (report.max_executed_count > 0) {
+    // GVT passes the horizon when no event is pending before it.
+    update_average(gvt_advance_,
+                   std::clamp(horizon_, previous_gvt, gvt_) - previous_gvt);
+    update_window(report);
+  }
+  horizon_ =
+      std::clamp(std::min(gvt_, end_time_) + static_cast<Duration>(window_),
+                 horizon_, end_time_);
 }
 
-void RoundPacer::advance_horizon() {
-  const auto step = static_cast<Duration>(step_);
-  // GVT passes the horizon when no event is pending before it.
-  const Time final_time = std::min(gvt_ - 1, sample_times_.back());
-  horizon_ = std::max(horizon_, final_time);
-  const auto sample_time = std::ranges::upper_bound(sample_times_, horizon_);
-  if (sample_time != sample_times_.end()) {
-    const Duration remainder = *sample_time - horizon_;
-    horizon_ += remainder / divide_rounding_up(remainder, step);
+Time RoundPacer::get_next_horizon() const {
+  if (!options_.executes_ahead) return horizon_;
+  return std::min(end_time_, horizon_ + static_cast<Duration>(gvt_advance_));
+}
+
+void RoundPacer::update_window(const RoundReport& report) {
+  update_average(round_duration_, report.get_round_duration());
+  update_average(busy_duration_, report.max_busy_duration);
+  update_average(executed_count_, report.max_executed_count);
+  update_average(rolled_back_count_, report.max_rolled_back_count);
+  // Undoing an event costs about as much as executing it.
+  const double operation_count = executed_count_ + rolled_back_count_;
+  const double event_duration = std::clamp(
+      busy_duration_ / operation_count, kMinEventDuration, kMaxEventDuration);
+  const double exchange_duration =
+      std::max(round_duration_ - operation_count * event_duration,
+               static_cast<double>(options_.min_exchange_duration));
+  const double wasted_duration =
+      (2 * rolled_back_count_ + kCacheMissShare * executed_count_) *
+      event_duration;
+  // 1 without waste, and 0 at the target.
+  const double headroom =
+      1 - wasted_duration / (options_.target_waste_ratio * exchange_duration);
+  if (headroom < 0) {
+    window_ *= 1 + 0.05 * std::max(headroom, -1.0);
+  } else if (gvt_ > horizon_) {
+    window_ *= 1 + headroom;
+  } else if (window_ < kMaxRoundsPerWindow * gvt_advance_) {
+    window_ *= 1 + 0.2 * headroom;
   }
-  horizon_ = std::min(horizon_, final_time + kMaxStepsPastGvt * step);
+  window_ = std::clamp(window_, 1.0, kMaxWindow);
 }
 
 }  // namespace twinwarp

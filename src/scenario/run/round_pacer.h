@@ -1,48 +1,56 @@
 #pragma once
 
-#include <cstdint>
-#include <vector>
-
 #include "base/time.h"
 #include "scenario/run/round_exchange.h"
 
 namespace twinwarp {
 
 struct PacingOptions {
-  // The simulation time that a round adds, at first and at most.
-  Duration initial_step = kMillisecond;
-  Duration max_step = kHour;
-  // The step shrinks when a worker executes more events in a round, which
-  // bounds the memory for undoing them.
-  std::uint64_t round_event_count = 50'000;
-  // The step also shrinks while a greater share of the events is undone. The
-  // more an exchange costs, the higher the best share.
-  double target_rollback_ratio = 0.01;
+  // How far the first horizon is ahead of the start.
+  Duration initial_window = kMillisecond;
+  // The time that the busiest worker may spend on undone events, as a multiple
+  // of the time that it spends waiting for exchanges.
+  double target_waste_ratio = 0.25;
+  // An exchange counts as at least this long. One that execution hides still
+  // takes CPU time from the protocol thread.
+  Duration min_exchange_duration = 200 * kMicrosecond;
+  // Whether a worker executes past the horizon during an exchange. That saves
+  // 7% on 25 workers, but it is off because it undoes more events and gains
+  // nothing on 48. See journal/round-pacing.md.
+  bool executes_ahead = false;
 };
 
 // Derives GVT and the horizon of the next round from the reports of all
-// workers, so every worker derives the same.
+// workers, so every worker derives the same. The horizon never decreases, and
+// leads GVT by a window that balances two costs: a wide window undoes events,
+// and a narrow one needs many rounds. See journal/round-pacing.md.
 class RoundPacer {
  public:
-  // Rounds end at `sample_times`, where a snapshot then needs no undoing. The
-  // last one ends the run.
-  RoundPacer(const PacingOptions& options, Time start_time,
-             std::vector<Time> sample_times);
+  RoundPacer(const PacingOptions& options, Time start_time, Time end_time);
 
   void record_round(const RoundReport& report);
 
   Time get_gvt() const { return gvt_; }
+  // A worker starts its exchange once it has no event at or before this time.
   Time get_horizon() const { return horizon_; }
+  // The expected horizon of the next round. A worker executes toward it while
+  // it waits for the exchange.
+  Time get_next_horizon() const;
 
  private:
-  void advance_horizon();
+  void update_window(const RoundReport& report);
 
   const PacingOptions options_;
-  const std::vector<Time> sample_times_;
-  double step_;
-  bool has_rolled_back_ = false;
+  const Time end_time_;
   Time gvt_;
   Time horizon_;
+  double window_;
+  // Moving averages for each round. The last three are of the busiest worker.
+  double gvt_advance_;
+  double round_duration_ = 0;
+  double busy_duration_ = 0;
+  double executed_count_ = 0;
+  double rolled_back_count_ = 0;
 };
 
 }  // namespace twinwarp

@@ -51,8 +51,7 @@ struct RunHost::Run {
   Lifetime lifetime;
 };
 
-RunHost::RunHost(const ScenarioContext& context)
-    : context_(context), assignment_(context.twin.get_model()) {
+RunHost::RunHost(const ScenarioContext& context) : context_(context) {
   register_fork_function(context.twin);
   Messenger& messenger = context.twin.get_messenger();
   messenger.register_receiver<pb::RunMessage>(
@@ -179,7 +178,7 @@ std::unique_ptr<RunDriver> RunHost::start_driver(Run& run) {
             fail_run(run, result.status(), context_.twin.get_node_index());
           }};
   if (run.specification.nodes_size() > 1) {
-    return start_time_warp_run(environment, assignment_);
+    return start_time_warp_run(environment);
   }
   return start_sequential_run(environment);
 }

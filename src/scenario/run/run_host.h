@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "scenario/context.h"
-#include "scenario/run/lp_assignment.h"
 #include "scenario/run/run_driver.h"
 #include "scenario/scenario.pb.h"
 
@@ -58,7 +57,6 @@ class RunHost {
   void send_to_children(const Run& run, const pb::RunMessage& message);
 
   const ScenarioContext& context_;
-  const LpAssignment assignment_;
   std::map<std::uint64_t, std::unique_ptr<Run>> runs_;
 };
 

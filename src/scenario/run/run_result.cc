@@ -32,7 +32,7 @@ void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
                                 part.remote_event_count());
   merged.set_remote_anti_message_count(merged.remote_anti_message_count() +
                                        part.remote_anti_message_count());
-  merged.mutable_workers()->MergeFrom(part.workers());
+  merged.mutable_profile()->MergeFrom(part.profile());
   merged.mutable_values()->MergeFrom(part.values());
   merged.mutable_waits()->append(part.waits());
   for (int index = 0; index < part.intervals_size(); ++index) {

@@ -26,6 +26,7 @@ struct SequentialCore {
     engine = std::make_unique<SequentialEngine>(program.inputs->model,
                                                 std::move(snapshot));
     for (const Reading& reading : readings) engine->add_reading(reading);
+    start_time = clock.get_monotonic_time();
   }
 
   // Executes about kSliceEventCount events. Returns whether the engine has
@@ -49,11 +50,20 @@ struct SequentialCore {
     pb::RunResult completed = program.recorder->take_result();
     completed.mutable_outcome()->set_event_count(engine->get_event_count());
     complete_run_result(program.inputs->model.get_definition(), completed);
+    pb::RunProfile& profile = *completed.mutable_profile();
+    profile.set_duration(clock.get_monotonic_time() - start_time);
+    profile.set_event_count(engine->get_event_count());
+    pb::RunProfile::Worker& worker = *profile.add_workers();
+    worker.set_node(node);
+    worker.set_busy_duration(profile.duration());
     result = completed.SerializeAsString();
     engine.reset();
   }
 
   RunProgram program;
+  const Clock& clock;
+  NodeIndex node = 0;
+  Time start_time = 0;
   std::unique_ptr<SequentialEngine> engine;
   Duration step = kSecond;
   std::size_t sample_count = 0;
@@ -66,11 +76,14 @@ class SequentialRun : public RunDriver {
       : executor_(environment.context.executor),
         done_(environment.done),
         time_(environment.inputs->start_time) {
-    environment.load_program({}, [this](RunProgram program) {
-      core_ = std::make_shared<SequentialCore>(
-          SequentialCore{.program = std::move(program)});
-      submit_slice();
-    });
+    environment.load_program(
+        {}, [this, &context = environment.context](RunProgram program) {
+          core_ = std::make_shared<SequentialCore>(
+              SequentialCore{.program = std::move(program),
+                             .clock = context.clock,
+                             .node = context.twin.get_node_index()});
+          submit_slice();
+        });
   }
 
   ~SequentialRun() override { release_in_task(executor_, std::move(core_)); }

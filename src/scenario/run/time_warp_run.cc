@@ -1,20 +1,25 @@
 #include "scenario/run/time_warp_run.h"
 
+#include <algorithm>
+#include <cmath>
+#include <map>
+
 #include "rpc/message_codec.h"
 #include "scenario/run/distributed_worker.h"
-#include "scenario/run/timed_executor.h"
 
 namespace twinwarp {
 namespace {
 
+// An event that takes longer was probably preempted.
+constexpr Duration kMaxTimedEventDuration = 20 * kMicrosecond;
+
 struct PlantWorkerOptions {
   // Its start state holds the LPs of worker `self`.
   RunProgram program;
-  std::shared_ptr<const std::vector<LpIndex>> object_lps;
   std::vector<WorkerIndex> lp_workers;
   WorkerIndex self = 0;
   NodeIndex node = 0;
-  TimedExecutor::Total busy_duration;
+  std::size_t memory_budget_bytes = 0;
 };
 
 // The results are serialized pb::RunResult messages.
@@ -26,13 +31,15 @@ class PlantWorker : public WorkerProgram {
   std::unique_ptr<TimeWarpEngine> create_engine() override {
     auto [snapshot, readings] = options_.program.load_start_state();
     auto owners = std::make_shared<std::vector<WorkerIndex>>();
-    for (const LpIndex lp : *options_.object_lps) {
-      owners->push_back(options_.lp_workers[lp]);
+    for (const plant::ObjectDefinition& object : get_definition().objects) {
+      owners->push_back(options_.lp_workers[object.lp]);
     }
     auto engine = std::make_unique<TimeWarpEngine>(
         options_.program.inputs->model, std::move(snapshot), std::move(owners),
         options_.self,
-        TimeWarpOptions{.memory_budget_bytes = kSpeculationBudgetBytes});
+        TimeWarpOptions{
+            .memory_budget_bytes = options_.memory_budget_bytes,
+            .snapshot_times = options_.program.inputs->sample_times});
     for (const Reading& reading : readings) engine->add_reading(reading);
     return engine;
   }
@@ -42,6 +49,16 @@ class PlantWorker : public WorkerProgram {
     statistics_ = engine.get_statistics();
   }
 
+  void record_event_duration(ObjectIndex receiver, Duration duration) override {
+    const auto bounded_duration = static_cast<double>(
+        std::clamp<Duration>(duration, 1, kMaxTimedEventDuration));
+    lp_durations_[get_definition().objects[receiver].lp] += bounded_duration;
+    log_duration_sum_ += std::log(bounded_duration);
+    ++timed_event_count_;
+  }
+
+  void record_timing(const WorkerTiming& timing) override { timing_ = timing; }
+
   std::string merge_results(std::vector<std::string> child_results) override {
     std::vector<pb::RunResult> parts;
     pb::RunResult& own =
@@ -50,24 +67,47 @@ class PlantWorker : public WorkerProgram {
     own.set_rolled_back_count(statistics_.rolled_back_count);
     own.set_remote_event_count(statistics_.remote_event_count);
     own.set_remote_anti_message_count(statistics_.remote_anti_message_count);
-    pb::RunResult::Worker& worker = *own.add_workers();
-    worker.set_node(options_.node);
-    worker.set_busy_duration(*options_.busy_duration);
-    worker.set_executed_count(statistics_.executed_count);
+    *own.mutable_profile() = create_profile();
     for (const std::string& child_result : child_results) {
       parts.push_back(parse_message<pb::RunResult>(child_result));
     }
     pb::RunResult merged = merge_run_results(std::move(parts));
     if (options_.self == 0) {
-      complete_run_result(options_.program.inputs->model.get_definition(),
-                          merged);
+      merged.mutable_profile()->set_round_count(timing_.round_count);
+      merged.mutable_profile()->set_duration(timing_.total_duration);
+      merged.mutable_profile()->set_event_count(merged.outcome().event_count());
+      complete_run_result(get_definition(), merged);
     }
     return merged.SerializeAsString();
   }
 
  private:
+  const plant::PlantDefinition& get_definition() const {
+    return options_.program.inputs->model.get_definition();
+  }
+
+  pb::RunProfile create_profile() const {
+    pb::RunProfile profile;
+    pb::RunProfile::Worker& worker = *profile.add_workers();
+    worker.set_node(options_.node);
+    worker.set_busy_duration(timing_.busy_duration);
+    for (const auto& [lp, duration] : lp_durations_) {
+      const double typical_duration =
+          std::exp(log_duration_sum_ / timed_event_count_);
+      const double cost = kTimedEventStride * duration / typical_duration;
+      (*profile.mutable_lp_costs())[lp] = cost;
+      worker.set_cost(worker.cost() + cost);
+    }
+    return profile;
+  }
+
   PlantWorkerOptions options_;
   TimeWarpStatistics statistics_;
+  WorkerTiming timing_;
+  // These three sum the timed events.
+  std::map<LpIndex, double> lp_durations_;
+  double log_duration_sum_ = 0;
+  double timed_event_count_ = 0;
 };
 
 DistributedRunPlan plan_plant_run(const RunInputs& inputs,
@@ -75,27 +115,27 @@ DistributedRunPlan plan_plant_run(const RunInputs& inputs,
   return {.worker_count = worker_count,
           .start_time = inputs.start_time,
           .sample_times = inputs.sample_times,
-          .pacing = {.initial_step = 4 * kMinute,
-                     .max_step = 4 * kMinute,
-                     .target_rollback_ratio = 0.1},
+          .pacing = kPlantPacing,
           .max_grid_extent = kMaxGridExtent};
 }
 
 class TimeWarpRun : public RunDriver {
  public:
-  TimeWarpRun(const RunEnvironment& environment, const LpAssignment& assignment)
-      : executor_(environment.context.executor, environment.context.clock),
-        worker_(plan_plant_run(*environment.inputs,
+  explicit TimeWarpRun(const RunEnvironment& environment)
+      : worker_(plan_plant_run(*environment.inputs,
                                environment.specification.nodes_size()),
-                environment.self, executor_, environment.send_message,
+                environment.self, environment.context.executor,
+                environment.context.clock, environment.send_message,
                 environment.done) {
     PlantWorkerOptions options = {
-        .object_lps = assignment.share_object_lps(),
-        .lp_workers =
-            assignment.assign_lps(environment.specification.nodes_size()),
         .self = environment.self,
         .node = environment.context.twin.get_node_index(),
-        .busy_duration = executor_.get_shared_total()};
+        .memory_budget_bytes =
+            environment.context.get_speculation_budget_bytes()};
+    WorkerIndex worker = 0;
+    for (const LpIndex lp_count : environment.specification.lp_counts()) {
+      options.lp_workers.insert(options.lp_workers.end(), lp_count, worker++);
+    }
     std::vector<LpIndex> lps;
     for (LpIndex lp = 0; lp < options.lp_workers.size(); ++lp) {
       if (options.lp_workers[lp] == options.self) lps.push_back(lp);
@@ -114,15 +154,14 @@ class TimeWarpRun : public RunDriver {
   }
 
  private:
-  TimedExecutor executor_;
   DistributedWorker worker_;
 };
 
 }  // namespace
 
 std::unique_ptr<RunDriver> start_time_warp_run(
-    const RunEnvironment& environment, const LpAssignment& assignment) {
-  return std::make_unique<TimeWarpRun>(environment, assignment);
+    const RunEnvironment& environment) {
+  return std::make_unique<TimeWarpRun>(environment);
 }
 
 }  // namespace twinwarp

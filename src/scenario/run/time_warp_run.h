@@ -1,19 +1,20 @@
 #pragma once
 
-#include <cstddef>
 #include <memory>
 
-#include "scenario/run/lp_assignment.h"
+#include "scenario/run/round_pacer.h"
 #include "scenario/run/run_driver.h"
 
 namespace twinwarp {
 
-// Bounds what one worker keeps in order to undo events, with its event queue.
-inline constexpr std::size_t kSpeculationBudgetBytes = std::size_t{32} << 20;
-inline constexpr WorkerIndex kMaxGridExtent = 5;
+inline constexpr WorkerIndex kMaxGridExtent = 8;
+inline constexpr PacingOptions kPlantPacing = {
+    .initial_window = 4 * kMinute,
+    .target_waste_ratio = 1,
+    .min_exchange_duration = 4 * kMillisecond};
 
 // Simulates this node's share of the plant, as one DistributedWorker.
 std::unique_ptr<RunDriver> start_time_warp_run(
-    const RunEnvironment& environment, const LpAssignment& assignment);
+    const RunEnvironment& environment);
 
 }  // namespace twinwarp

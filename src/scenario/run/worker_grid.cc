@@ -1,24 +1,37 @@
 #include "scenario/run/worker_grid.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace twinwarp {
 namespace {
 
+// The latency of a phase, in units of one message's CPU time.
+constexpr WorkerIndex kPhaseCost = 4;
+
+WorkerIndex sum_phase_costs(const std::vector<WorkerIndex>& extents) {
+  WorkerIndex cost = 0;
+  for (const WorkerIndex extent : extents) cost += kPhaseCost + extent - 1;
+  return cost;
+}
+
+// The extents increase.
 std::vector<WorkerIndex> list_extents(WorkerIndex worker_count,
                                       WorkerIndex max_extent) {
-  std::vector<WorkerIndex> extents;
-  while (worker_count > 1) {
-    WorkerIndex extent = std::min(max_extent, worker_count);
-    while (worker_count % extent != 0) --extent;
-    if (extent == 1) {
-      extent = max_extent + 1;
-      while (worker_count % extent != 0) ++extent;
+  if (worker_count == 1) return {};
+  std::vector<WorkerIndex> best = {worker_count};
+  for (WorkerIndex extent = 2; extent * extent <= worker_count; ++extent) {
+    if (worker_count % extent != 0) continue;
+    std::vector<WorkerIndex> extents = list_extents(extent, max_extent);
+    std::ranges::copy(list_extents(worker_count / extent, max_extent),
+                      std::back_inserter(extents));
+    std::ranges::sort(extents);
+    if (best.back() > std::max(max_extent, extents.back()) ||
+        sum_phase_costs(extents) < sum_phase_costs(best)) {
+      best = std::move(extents);
     }
-    extents.push_back(extent);
-    worker_count /= extent;
   }
-  return extents;
+  return best;
 }
 
 }  // namespace
@@ -30,6 +43,10 @@ WorkerGrid::WorkerGrid(WorkerIndex worker_count, WorkerIndex max_extent)
     strides_.push_back(stride);
     stride *= extent;
   }
+}
+
+WorkerIndex WorkerGrid::get_exchange_cost() const {
+  return sum_phase_costs(extents_);
 }
 
 std::vector<WorkerIndex> WorkerGrid::list_peers(WorkerIndex worker,

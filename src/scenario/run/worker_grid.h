@@ -12,11 +12,14 @@ namespace twinwarp {
 // one hop for each dimension.
 class WorkerGrid {
  public:
-  // Each extent is at most `max_extent`, or else a prime factor of
-  // `worker_count`.
+  // Chooses the extents with the least exchange cost. Each is at most
+  // `max_extent`, or else a prime factor of `worker_count`.
   WorkerGrid(WorkerIndex worker_count, WorkerIndex max_extent);
 
   std::size_t get_dimension_count() const { return extents_.size(); }
+
+  // Returns how long an exchange takes, in units of one message's CPU time.
+  WorkerIndex get_exchange_cost() const;
 
   // Returns the workers that differ from `worker` only in `dimension`.
   std::vector<WorkerIndex> list_peers(WorkerIndex worker,

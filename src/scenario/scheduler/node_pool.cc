@@ -15,47 +15,34 @@ namespace {
 
 // States, queues and one snapshot.
 constexpr std::size_t kBytesPerObject = 1200;
-// With fewer objects a worker spends more time on messages than it saves.
-constexpr std::size_t kMinObjectsPerWorker = 750;
-// The exchanges of a worker take as long as this many objects.
-constexpr std::size_t kExchangeCost = 500;
-// A smaller plant simulates a shift on one node faster than its rounds take.
-constexpr std::size_t kMinDistributedObjectCount = 8000;
-// Each short link between two workers limits how far a round advances GVT.
-constexpr Duration kShortLinkDelay = 30 * kSecond;
-constexpr std::size_t kMaxShortLinkPercentage = 10;
 
 }  // namespace
 
-bool benefits_from_distribution(const plant::PlantDefinition& definition) {
-  if (definition.objects.size() < kMinDistributedObjectCount) return false;
-  std::size_t link_count = 0;
-  std::size_t short_link_count = 0;
-  for (const plant::ObjectDefinition& object : definition.objects) {
-    for (const plant::Link& link : object.outputs) {
-      if (definition.objects[link.peer].lp == object.lp) continue;
-      ++link_count;
-      if (link.delay < kShortLinkDelay) ++short_link_count;
-    }
-  }
-  return 100 * short_link_count <= kMaxShortLinkPercentage * link_count;
-}
-
 std::size_t RunSizing::estimate_worker_bytes(std::size_t worker_count) const {
   return object_count * kBytesPerObject / worker_count +
-         (worker_count > 1 ? kSpeculationBudgetBytes : 0);
+         (worker_count > 1 ? speculation_budget_bytes : 0);
 }
 
-NodePool::NodePool(const RunSizing& sizing,
+NodePool::NodePool(const RunSizing& sizing, const RunCostModel& costs,
                    const std::map<NodeIndex, double>& slowdowns,
-                   std::uint32_t cluster_node_count)
+                   std::uint32_t cluster_node_count,
+                   const std::vector<NodeIndex>& spared_nodes)
     : sizing_(sizing),
+      costs_(costs),
       group_size_(divide_rounding_up(
           cluster_node_count,
           divide_rounding_up(cluster_node_count, kMaxWorkerCount))) {
   std::map<std::uint32_t, std::size_t> group_node_counts;
+  std::map<std::uint32_t, std::size_t> group_regular_counts;
   for (const auto& [node, slowdown] : slowdowns) {
-    loads_[node].slowdown = slowdown;
+    const bool is_spared = std::ranges::binary_search(spared_nodes, node);
+    loads_[node] = {.slowdown = slowdown, .is_spared = is_spared};
+    if (is_spared) {
+      ++spared_count_;
+    } else {
+      max_group_regular_count_ = std::max(
+          max_group_regular_count_, ++group_regular_counts[node / group_size_]);
+    }
     max_group_node_count_ = std::max(max_group_node_count_,
                                      ++group_node_counts[node / group_size_]);
   }
@@ -95,11 +82,28 @@ absl::StatusOr<WorkerRange> NodePool::get_worker_range(
                                 sizing_.memory_budget_bytes / 2) {
     ++minimum;
   }
-  const std::size_t useful_count =
-      is_time_warp || sizing_.prefers_distribution
-          ? sizing_.object_count / kMinObjectsPerWorker
-          : 1;
-  return WorkerRange{minimum, std::clamp(useful_count, minimum, limit)};
+  std::vector<double> slowdowns;
+  slowdowns.reserve(loads_.size());
+  for (const auto& [node, load] : loads_) {
+    if (!load.is_spared) slowdowns.push_back(load.slowdown);
+  }
+  std::ranges::sort(slowdowns);
+  slowdowns.resize(std::clamp(max_group_regular_count_, minimum, limit), 1);
+  return WorkerRange{minimum, choose_worker_count(slowdowns, minimum)};
+}
+
+std::vector<NodeIndex> NodePool::select_idle_nodes(
+    std::size_t max_count) const {
+  std::vector<NodeIndex> nodes =
+      select_nodes(std::min(max_count, sizing_.lp_count),
+                   sizing_.memory_budget_bytes / 2, Sharing::kNever);
+  while (!nodes.empty() && !has_small_extents(nodes.size(), kMaxGridExtent))
+    nodes.pop_back();
+  if (nodes.empty() || sizing_.estimate_worker_bytes(nodes.size()) >
+                           sizing_.memory_budget_bytes / 2)
+    return {};
+  std::ranges::sort(nodes);
+  return nodes;
 }
 
 std::vector<NodeIndex> NodePool::allocate_nodes(WorkerRange range,
@@ -109,13 +113,24 @@ std::vector<NodeIndex> NodePool::allocate_nodes(WorkerRange range,
       std::clamp(fair_count, range.minimum, range.maximum);
   const std::size_t least_count = std::max(range.minimum, (count + 1) / 2);
   const std::size_t worker_bytes = sizing_.estimate_worker_bytes(least_count);
+  const bool uses_spared_nodes = range.minimum > max_group_regular_count_;
   std::vector<NodeIndex> nodes =
-      select_nodes(count, worker_bytes, Sharing::kNever);
+      select_nodes(count, worker_bytes, Sharing::kNever, uses_spared_nodes);
   if (nodes.size() < least_count && sharing != Sharing::kNever) {
-    nodes = select_nodes(count, worker_bytes, sharing);
+    nodes = select_nodes(count, worker_bytes, sharing, uses_spared_nodes);
   }
   if (nodes.size() < least_count) return {};
-  nodes.resize(choose_worker_count(nodes, least_count));
+  std::vector<double> slowdowns(nodes.size());
+  std::ranges::transform(nodes, slowdowns.begin(),
+                         std::bind_front(&NodePool::estimate_slowdown, this));
+  // Few workers can be slower than one, although many are faster.
+  const bool fits_one_node = loads_.at(nodes.front()).memory_bytes +
+                                 sizing_.estimate_worker_bytes(1) <=
+                             sizing_.memory_budget_bytes;
+  nodes.resize(range.minimum == 1 && fits_one_node &&
+                       choose_worker_count(slowdowns, 1) == 1
+                   ? 1
+                   : choose_worker_count(slowdowns, least_count));
   std::ranges::sort(nodes);
   add_run(nodes, /*is_long=*/false);
   return nodes;
@@ -123,7 +138,8 @@ std::vector<NodeIndex> NodePool::allocate_nodes(WorkerRange range,
 
 std::vector<NodeIndex> NodePool::select_nodes(std::size_t count,
                                               std::size_t worker_bytes,
-                                              Sharing sharing) const {
+                                              Sharing sharing,
+                                              bool uses_spared_nodes) const {
   std::map<std::uint32_t, std::vector<NodeIndex>> groups;
   for (const auto& [node, load] : loads_) {
     const bool is_shared =
@@ -131,7 +147,7 @@ std::vector<NodeIndex> NodePool::select_nodes(std::size_t count,
     const bool has_thread =
         sharing == Sharing::kAlways ||
         load.run_count < sizing_.thread_count + (is_shared ? 1 : 0);
-    if (has_thread &&
+    if (has_thread && (uses_spared_nodes || !load.is_spared) &&
         load.memory_bytes + worker_bytes <= sizing_.memory_budget_bytes) {
       groups[node / group_size_].push_back(node);
     }
@@ -155,20 +171,16 @@ double NodePool::estimate_slowdown(NodeIndex node) const {
                            static_cast<double>(sizing_.thread_count));
 }
 
-// A run takes as long as the share of its slowest worker, and the exchanges add
-// to that.
-std::size_t NodePool::choose_worker_count(const std::vector<NodeIndex>& nodes,
+std::size_t NodePool::choose_worker_count(std::span<const double> slowdowns,
                                           std::size_t minimum) const {
   std::size_t best_count = minimum;
-  double best_cost = INFINITY;
-  for (std::size_t count = minimum; count <= nodes.size(); ++count) {
-    const std::size_t object_count =
-        sizing_.object_count / count + kExchangeCost;
-    const double cost =
-        estimate_slowdown(nodes[count - 1]) * static_cast<double>(object_count);
-    if (cost < best_cost && has_small_extents(count, kMaxGridExtent)) {
+  double best_duration = INFINITY;
+  for (std::size_t count = minimum; count <= slowdowns.size(); ++count) {
+    const double duration =
+        costs_.estimate_event_duration(slowdowns.first(count));
+    if (duration < best_duration) {
       best_count = count;
-      best_cost = cost;
+      best_duration = duration;
     }
   }
   return best_count;

@@ -3,21 +3,17 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "plant/model/definition.h"
 #include "scenario/scenario.pb.h"
+#include "scenario/scheduler/run_cost_model.h"
 #include "transport/network.h"
 
 // Decides how many nodes a run gets, and which. See
 // journal/scenario-scheduling.md.
 namespace twinwarp {
-
-// Whether Time Warp on many nodes is likely to outperform the sequential
-// engine: the plant is large, and its LPs are linked mostly by transfers that
-// take long.
-bool benefits_from_distribution(const plant::PlantDefinition& definition);
 
 // The capacity of each node, and the size of the plant.
 struct RunSizing {
@@ -26,9 +22,9 @@ struct RunSizing {
 
   std::size_t object_count = 0;
   std::size_t lp_count = 0;
-  bool prefers_distribution = false;
   std::size_t thread_count = 1;
   std::size_t memory_budget_bytes = 0;
+  std::size_t speculation_budget_bytes = 0;
 };
 
 // The worker counts that a request permits.
@@ -43,21 +39,28 @@ enum class Sharing : std::uint8_t { kNever, kWithLongRun, kAlways };
 // The load of the nodes that can run scenarios, at one time.
 class NodePool {
  public:
-  // `slowdowns` has the value of NodeSpeeds for each node of the pool.
-  NodePool(const RunSizing& sizing,
+  // `slowdowns` has the value of NodeSpeeds for each node of the pool. A run
+  // gets the sorted `spared_nodes` only if the others are too few for its
+  // minimum.
+  NodePool(const RunSizing& sizing, const RunCostModel& costs,
            const std::map<NodeIndex, double>& slowdowns,
-           std::uint32_t cluster_node_count);
+           std::uint32_t cluster_node_count,
+           const std::vector<NodeIndex>& spared_nodes = {});
 
   void add_run(const std::vector<NodeIndex>& nodes, bool is_long);
 
   std::size_t count_threads() const {
-    return loads_.size() * sizing_.thread_count;
+    return (loads_.size() - spared_count_) * sizing_.thread_count;
   }
 
   // Fails with kResourceExhausted if the plant does not fit the memory budget
   // of the nodes that `request` can have.
   absl::StatusOr<WorkerRange> get_worker_range(
       const pb::ScenarioRequest& request) const;
+
+  // Returns the most idle nodes, up to `max_count`, that a run can use, or none
+  // if the plant does not fit their memory. Adds no run.
+  std::vector<NodeIndex> select_idle_nodes(std::size_t max_count) const;
 
   // Returns the nodes of a new run in increasing order, and adds it. Returns
   // none if the run should wait: if it would get under half of `fair_count`.
@@ -68,6 +71,7 @@ class NodePool {
  private:
   struct Load {
     double slowdown = 1;
+    bool is_spared = false;
     std::size_t run_count = 0;
     std::size_t long_run_count = 0;
     std::size_t memory_bytes = 0;
@@ -75,18 +79,22 @@ class NodePool {
 
   // Returns at most `count` nodes of one group, the fastest first.
   std::vector<NodeIndex> select_nodes(std::size_t count,
-                                      std::size_t worker_bytes,
-                                      Sharing sharing) const;
+                                      std::size_t worker_bytes, Sharing sharing,
+                                      bool uses_spared_nodes = false) const;
 
   double estimate_slowdown(NodeIndex node) const;
-  // Returns the length of the prefix of `nodes` that would finish first.
-  std::size_t choose_worker_count(const std::vector<NodeIndex>& nodes,
+  // Returns how many nodes with the increasing `slowdowns` a run should use.
+  std::size_t choose_worker_count(std::span<const double> slowdowns,
                                   std::size_t minimum) const;
 
   const RunSizing sizing_;
+  const RunCostModel& costs_;
   const std::uint32_t group_size_;
   std::map<NodeIndex, Load> loads_;
+  std::size_t spared_count_ = 0;
+  // The most nodes in one group, with and without the spared ones.
   std::size_t max_group_node_count_ = 0;
+  std::size_t max_group_regular_count_ = 0;
 };
 
 }  // namespace twinwarp

@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "plant/file/plant_file.h"
-#include "plant/generator/generator.h"
+#include "scenario/membership.h"
 #include "scenario/request.h"
+#include "scenario/scheduler/lp_assignment.h"
 #include "scenario/scheduler/node_speeds.h"
 
 namespace twinwarp {
@@ -15,17 +15,47 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-NodePool create_pool(NodeIndex node_count, std::size_t object_count,
-                     std::map<NodeIndex, double> slowdowns = {}) {
-  for (NodeIndex node = 0; node < node_count; ++node)
-    slowdowns.emplace(node, 1);
-  return {{.object_count = object_count,
-           .lp_count = object_count / 150,
-           .prefers_distribution = object_count >= 60'000,
-           .memory_budget_bytes = std::size_t{192} << 20},
-          slowdowns,
-          node_count};
-}
+constexpr std::uint64_t kRunEventCount = 100'000'000;
+
+class NodePoolTest : public testing::Test {
+ protected:
+  NodePool create_pool(NodeIndex node_count, std::uint32_t object_count,
+                       std::map<NodeIndex, double> slowdowns = {},
+                       const std::vector<NodeIndex>& spared_nodes = {}) {
+    for (NodeIndex node = 0; node < node_count; ++node) {
+      slowdowns.emplace(node, 1);
+    }
+    const std::size_t lp_count = object_count / 150;
+    std::vector<std::uint32_t> object_lps(object_count);
+    for (std::uint32_t object = 0; object < object_count; ++object) {
+      object_lps[object] = object / 150;
+    }
+    return {{.object_count = object_count,
+             .lp_count = lp_count,
+             .memory_budget_bytes = std::size_t{192} << 20,
+             .speculation_budget_bytes = std::size_t{64} << 20},
+            costs_.emplace(object_lps, lp_count),
+            slowdowns,
+            node_count,
+            spared_nodes};
+  }
+
+  // Records a run in which each of the nodes from 0 on is busy for
+  // `busy_duration`.
+  void record_run(NodeIndex worker_count, Duration busy_duration,
+                  Duration duration) {
+    pb::RunProfile profile;
+    profile.set_event_count(kRunEventCount);
+    profile.set_duration(duration);
+    for (NodeIndex node = 0; node < worker_count; ++node) {
+      profile.add_workers()->set_node(node);
+      profile.mutable_workers()->rbegin()->set_busy_duration(busy_duration);
+    }
+    costs_->record_run(profile, 0);
+  }
+
+  std::optional<RunCostModel> costs_;
+};
 
 std::vector<NodeIndex> allocate_run(NodePool& pool, std::size_t fair_count,
                                     Sharing sharing = Sharing::kNever) {
@@ -33,38 +63,105 @@ std::vector<NodeIndex> allocate_run(NodePool& pool, std::size_t fair_count,
                              sharing);
 }
 
-bool is_distribution_beneficial(std::uint32_t object_count,
-                                std::uint32_t lp_count) {
-  const std::string text =
-      plant::generate_plant({object_count, lp_count}).value();
-  return benefits_from_distribution(*plant::parse_plant(text).value());
-}
-
-TEST(DistributionTest, NeedsLargePlantWithLongLinksBetweenLps) {
-  EXPECT_TRUE(is_distribution_beneficial(9000, 60));
-  EXPECT_FALSE(is_distribution_beneficial(3000, 20));
-  // These LPs are smaller than a line.
-  EXPECT_FALSE(is_distribution_beneficial(9000, 2000));
-}
-
-TEST(NodePoolTest, RunsSmallPlantOnOneNode) {
+TEST_F(NodePoolTest, RunsSmallPlantOnOneNode) {
   NodePool pool = create_pool(80, 3000);
   EXPECT_THAT(allocate_run(pool, 80), SizeIs(1));
 }
 
-TEST(NodePoolTest, SkipsSlowNode) {
+TEST_F(NodePoolTest, UsesOneNodeIfRoundsTookLonger) {
+  NodePool pool = create_pool(64, 60'000);
+  record_run(1, 20 * kSecond, 20 * kSecond);
+  record_run(4, 8 * kSecond, 30 * kSecond);
+  record_run(64, kSecond, 90 * kSecond);
+  EXPECT_THAT(allocate_run(pool, 64), SizeIs(1));
+}
+
+TEST_F(NodePoolTest, UsesWorkerCountThatWasFastest) {
+  NodePool pool = create_pool(64, 60'000);
+  record_run(1, 20 * kSecond, 20 * kSecond);
+  record_run(4, 8 * kSecond, 9 * kSecond);
+  record_run(16, 2 * kSecond, 4 * kSecond);
+  record_run(64, kSecond / 2, 2 * kSecond);
+  EXPECT_GE(pool.get_worker_range({})->maximum, 60);
+  record_run(64, kSecond / 2, 20 * kSecond);
+  EXPECT_THAT(allocate_run(pool, 64), SizeIs(testing::AnyOf(15, 16)));
+}
+
+TEST_F(NodePoolTest, UsesOneNodeIfFairShareIsTooSmallToGain) {
+  NodePool pool = create_pool(64, 60'000);
+  record_run(1, 10 * kSecond, 10 * kSecond);
+  record_run(4, 10 * kSecond, 11 * kSecond);
+  record_run(64, kSecond, 2 * kSecond);
+  EXPECT_THAT(allocate_run(pool, 4), SizeIs(1));
+}
+
+TEST_F(NodePoolTest, AssignsLpsByMeasuredCostAndSpeed) {
+  create_pool(2, 1500);
+  pb::RunProfile profile;
+  profile.set_event_count(kRunEventCount);
+  for (NodeIndex node = 0; node < 2; ++node) {
+    pb::RunProfile::Worker& worker = *profile.add_workers();
+    worker.set_node(node);
+    for (std::uint32_t lp = 5 * node; lp < 5 * node + 5; ++lp) {
+      const double cost = (*profile.mutable_lp_costs())[lp] =
+          lp == 0 ? 20e6 : 1e6;
+      worker.set_cost(worker.cost() + cost);
+    }
+    worker.set_busy_duration(static_cast<Duration>(100 * worker.cost()));
+  }
+  const auto assign_after_runs = [&] {
+    for (int run = 0; run < 8; ++run) costs_->record_run(profile, 0);
+    pb::RunSpecification specification;
+    costs_->assign_workers({0, 1}, 0, specification);
+    return specification.lp_counts();
+  };
+  EXPECT_THAT(assign_after_runs(), ElementsAre(1, 9));
+  profile.mutable_workers(1)->set_busy_duration(
+      10 * profile.workers(1).busy_duration());
+  EXPECT_THAT(assign_after_runs(), ElementsAre(8, 2));
+}
+
+TEST_F(NodePoolTest, SparesControlAndInnerNodesUnlessRequestNeedsThem) {
+  pb::Configuration configuration;
+  for (NodeIndex node = 0; node < 40; ++node) {
+    pb::Member& member = *configuration.add_members();
+    member.set_index(node);
+    member.set_state(pb::Member::ACTIVE);
+  }
+  const std::vector<NodeIndex> spared_nodes =
+      list_spared_nodes(configuration, 5);
+  ASSERT_THAT(spared_nodes, ElementsAre(1, 2, 3, 4, 37, 38, 39));
+  NodePool pool = create_pool(40, 60'000, {}, spared_nodes);
+  EXPECT_THAT(NodePool(pool).allocate_nodes({36, 36}, 1, Sharing::kNever),
+              SizeIs(36));
+  for (int run = 0; run < 33; ++run) {
+    EXPECT_THAT(allocate_run(pool, 1),
+                ElementsAre(testing::Not(testing::AnyOfArray(spared_nodes))));
+  }
+  EXPECT_THAT(allocate_run(pool, 1), IsEmpty());
+}
+
+TEST(LpAssignmentTest, GivesEveryWorkerAnLp) {
+  EXPECT_THAT(assign_consecutive_lps({{1, 1, 1, 100}}, {{1, 1000, 1}}),
+              ElementsAre(2, 1, 1));
+  EXPECT_THAT(assign_consecutive_lps({{1, 1, 1, 1}}, {{1, 1, 1000}}),
+              ElementsAre(2, 1, 1));
+}
+
+TEST_F(NodePoolTest, SkipsSlowNode) {
   NodePool pool = create_pool(5, 60'000, {{3, 4.0}});
+  record_run(4, 8 * kSecond, 10 * kSecond);
   EXPECT_THAT(allocate_run(pool, 5), ElementsAre(0, 1, 2, 4));
 }
 
-TEST(NodePoolTest, WaitsInsteadOfTakingFewNodes) {
+TEST_F(NodePoolTest, WaitsInsteadOfTakingFewNodes) {
   NodePool pool = create_pool(20, 60'000);
   EXPECT_THAT(allocate_run(pool, 16), SizeIs(16));
   EXPECT_THAT(allocate_run(pool, 10, Sharing::kWithLongRun), IsEmpty());
   EXPECT_THAT(allocate_run(pool, 8), SizeIs(4));
 }
 
-TEST(NodePoolTest, SharesThreadWithOneLongRun) {
+TEST_F(NodePoolTest, SharesThreadWithOneLongRun) {
   NodePool pool = create_pool(1, 3000);
   pool.add_run({0}, /*is_long=*/true);
   EXPECT_THAT(allocate_run(pool, 1), IsEmpty());
@@ -73,7 +170,7 @@ TEST(NodePoolTest, SharesThreadWithOneLongRun) {
   EXPECT_THAT(allocate_run(pool, 1, Sharing::kAlways), ElementsAre(0));
 }
 
-TEST(NodePoolTest, KeepsEachRunWithinOneGroup) {
+TEST_F(NodePoolTest, KeepsEachRunWithinOneGroup) {
   NodePool pool = create_pool(1000, 750'000);
   for (int run = 0; run < 8; ++run) {
     const std::vector<NodeIndex> nodes = allocate_run(pool, 1000);
@@ -82,7 +179,7 @@ TEST(NodePoolTest, KeepsEachRunWithinOneGroup) {
   }
 }
 
-TEST(NodePoolTest, SpreadsPlantThatExceedsOneNodesMemory) {
+TEST_F(NodePoolTest, SpreadsPlantThatExceedsOneNodesMemory) {
   NodePool pool = create_pool(80, 750'000);
   EXPECT_GE(allocate_run(pool, 1).size(), 5);
   pb::ScenarioRequest request;
@@ -92,11 +189,11 @@ TEST(NodePoolTest, SpreadsPlantThatExceedsOneNodesMemory) {
 }
 
 TEST(NodeSpeedsTest, SlowdownIsMeasuredAndDecays) {
-  pb::RunResult result;
+  pb::RunProfile result;
   for (NodeIndex node = 0; node < 3; ++node) {
-    pb::RunResult::Worker& worker = *result.add_workers();
+    pb::RunProfile::Worker& worker = *result.add_workers();
     worker.set_node(node);
-    worker.set_executed_count(1'000'000);
+    worker.set_cost(1'000'000);
     worker.set_busy_duration(node == 1 ? 3 * kSecond : kSecond);
   }
   NodeSpeeds speeds;

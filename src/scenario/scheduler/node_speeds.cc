@@ -10,18 +10,18 @@ namespace {
 constexpr Duration kHalfLife = 5 * kMinute;
 constexpr double kSampleWeight = 0.5;
 // A worker with fewer events mostly measures its start.
-constexpr std::uint64_t kMinEventCount = 100'000;
+constexpr double kMinWorkerCost = 50'000;
 
 }  // namespace
 
-void NodeSpeeds::record_run(const pb::RunResult& result, Time now) {
+void NodeSpeeds::record_run(const pb::RunProfile& profile, Time now) {
   std::vector<std::pair<double, NodeIndex>> costs;
   std::vector<double> slowdowns;
-  for (const pb::RunResult::Worker& worker : result.workers()) {
-    if (worker.executed_count() < kMinEventCount) continue;
-    costs.emplace_back(static_cast<double>(worker.busy_duration() + 1) /
-                           static_cast<double>(worker.executed_count()),
-                       worker.node());
+  for (const pb::RunProfile::Worker& worker : profile.workers()) {
+    if (worker.cost() < kMinWorkerCost) continue;
+    costs.emplace_back(
+        static_cast<double>(worker.busy_duration() + 1) / worker.cost(),
+        worker.node());
     slowdowns.push_back(get_slowdown(worker.node(), now));
   }
   if (costs.empty()) return;

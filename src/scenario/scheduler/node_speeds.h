@@ -13,7 +13,7 @@ namespace twinwarp {
 // and in their live load.
 class NodeSpeeds {
  public:
-  void record_run(const pb::RunResult& result, Time now);
+  void record_run(const pb::RunProfile& profile, Time now);
 
   // Returns 1 for an average node, and 2 for one that takes twice as long. It
   // returns to 1 without new samples, so that a slow node is tried again.

@@ -30,7 +30,7 @@ constexpr std::uint32_t kMaxUnaggregatedRunCount = 128;
 struct ScenarioJob::Aggregation {
   void add_results() {
     if (!aggregator) aggregator.emplace(definition, request);
-    timings.clear();
+    profiles.clear();
     std::vector<pb::RunResult> replication;
     for (const std::string& result : results) {
       const pb::RunResult& run =
@@ -38,7 +38,8 @@ struct ScenarioJob::Aggregation {
       rolled_back_count += run.rolled_back_count();
       remote_event_count += run.remote_event_count();
       remote_anti_message_count += run.remote_anti_message_count();
-      *timings.emplace_back().mutable_workers() = run.workers();
+      round_count += run.profile().round_count();
+      profiles.push_back(run.profile());
       if (replication.size() < count_runs_per_replication(request)) continue;
       aggregator->add_replication(replication);
       replication.clear();
@@ -52,8 +53,9 @@ struct ScenarioJob::Aggregation {
   std::vector<std::string> results;
   std::optional<ResultAggregator> aggregator;
   pb::ScenarioRecord output;
-  // Only the workers of `results`.
-  std::vector<pb::RunResult> timings;
+  // Of `results`.
+  std::vector<pb::RunProfile> profiles;
+  std::uint64_t round_count = 0;
   std::uint64_t rolled_back_count = 0;
   std::uint64_t remote_event_count = 0;
   std::uint64_t remote_anti_message_count = 0;
@@ -117,7 +119,8 @@ void ScenarioJob::start_run(const std::vector<NodeIndex>& nodes,
   const std::uint32_t index =
       pending_runs_.extract(pending_runs_.begin()).value();
   pb::RunSpecification specification = specify_run(get_request(), index);
-  specification.mutable_nodes()->Add(nodes.begin(), nodes.end());
+  context_.run_costs.assign_workers(nodes, context_.get_monotonic_time(),
+                                    specification);
   specification.set_checkpoint_stride(checkpoint_stride);
   runs_[index] = std::make_unique<RunMonitor>(
       context_, std::move(specification), stall_timeout_);
@@ -233,13 +236,14 @@ void ScenarioJob::submit_aggregation() {
 void ScenarioJob::complete_aggregation() {
   is_aggregating_ = false;
   aggregation_->results.clear();
-  for (const pb::RunResult& timing : aggregation_->timings) {
-    context_.node_speeds.record_run(timing, context_.get_monotonic_time());
+  for (const pb::RunProfile& profile : aggregation_->profiles) {
+    context_.run_costs.record_run(profile, context_.get_monotonic_time());
   }
   if (is_finished()) return;
   record_.set_result(aggregation_->output.result());
   record_.set_area_series(aggregation_->output.area_series());
   pb::ScenarioExecution& execution = *record_.mutable_execution();
+  execution.set_round_count(aggregation_->round_count);
   execution.set_rolled_back_count(aggregation_->rolled_back_count);
   execution.set_remote_event_count(aggregation_->remote_event_count);
   execution.set_remote_anti_message_count(

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "cluster/settings.h"
 #include "scenario/membership.h"
 #include "scenario/request.h"
 
@@ -41,7 +42,8 @@ Scheduler::Scheduler(ScenarioContext& context, ReplicatedStore& store,
                      Duration forecast_horizon)
     : context_(context),
       store_(store),
-      forecaster_(context, forecast_horizon) {}
+      forecaster_(context, forecast_horizon),
+      calibrator_(context) {}
 
 void Scheduler::tick() {
   detect_interruption();
@@ -57,7 +59,10 @@ void Scheduler::tick() {
     suspect_nodes(entry.job->tick());
     if (entry.job->is_finished()) write_final_record(id, entry);
   }
-  if (entries_.empty() && !forecaster_.can_start_run()) return;
+  calibrator_.tick(/*has_scenarios=*/!entries_.empty());
+  if (entries_.empty() && !calibrator_.can_start_run() &&
+      !forecaster_.can_start_run())
+    return;
   const Time now = context_.get_monotonic_time();
   if (now >= last_start_time_ + kStartInterval ||
       measure_total_load() != last_total_load_) {
@@ -285,19 +290,23 @@ NodePool Scheduler::create_pool(bool excludes_suspects) const {
   const Time now = context_.get_monotonic_time();
   std::map<NodeIndex, double> slowdowns;
   for (const NodeIndex node : nodes) {
-    slowdowns[node] = context_.node_speeds.get_slowdown(node, now);
+    slowdowns[node] = context_.run_costs.get_slowdown(node, now);
   }
   for (const auto& [node, end_time] : suspicion_end_times_) {
     if (excludes_suspects && now < end_time) slowdowns.erase(node);
   }
   return {{.object_count = context_.definition->objects.size(),
            .lp_count = context_.definition->lp_count,
-           .prefers_distribution = context_.prefers_distribution,
            .thread_count = context_.executor.get_thread_count(),
            .memory_budget_bytes = context_.memory_budget_bytes -
-                                  context_.get_checkpoint_budget_bytes()},
+                                  context_.get_checkpoint_budget_bytes(),
+           .speculation_budget_bytes = context_.get_speculation_budget_bytes()},
+          context_.run_costs,
           slowdowns,
-          node_count};
+          node_count,
+          list_spared_nodes(
+              configuration,
+              get_voter_count(context_.twin.get_genesis().node_count()))};
 }
 
 Scheduler::PlannerLoads Scheduler::measure_planner_loads() const {
@@ -347,6 +356,7 @@ void Scheduler::start_runs() {
   forecaster_.add_runs_to_pool(pool);
   for (const auto& [id, entry] : entries_) entry.job->add_runs_to_pool(pool);
   forecaster_.start_run(pool);
+  if (entries_.empty()) calibrator_.start_run(pool);
   PlannerLoads planners = measure_planner_loads();
   std::size_t started_count = 0;
   while (Entry* const entry = choose_next_entry(planners)) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "scenario/scheduler/calibrator.h"
 #include "scenario/scheduler/forecaster.h"
 #include "scenario/scheduler/scenario_job.h"
 #include "scenario/store/replicated_store.h"
@@ -91,6 +92,7 @@ class Scheduler {
   ScenarioContext& context_;
   ReplicatedStore& store_;
   Forecaster forecaster_;
+  Calibrator calibrator_;
   std::map<std::string, Entry> entries_;
   // The time until which each node gets no new run.
   std::map<NodeIndex, Time> suspicion_end_times_;

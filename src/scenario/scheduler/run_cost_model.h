@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "scenario/scenario.pb.h"
+#include "scenario/scheduler/node_speeds.h"
+
+namespace twinwarp {
+
+// Predicts how long a run takes on given nodes, from the profiles of earlier
+// runs. All durations are in nanoseconds for each event of the result. See
+// journal/engine-choice.md.
+class RunCostModel {
+ public:
+  RunCostModel(std::span<const std::uint32_t> object_lps, std::size_t lp_count);
+
+  void record_run(const pb::RunProfile& profile, Time now);
+
+  // `slowdowns` has one value for each worker; one worker means the sequential
+  // engine.
+  double estimate_event_duration(std::span<const double> slowdowns) const;
+
+  // Returns when a run on about `worker_count` workers was last recorded, or
+  // kMinTime.
+  Time get_measurement_time(std::size_t worker_count) const;
+
+  double get_slowdown(NodeIndex node, Time now) const {
+    return node_speeds_.get_slowdown(node, now);
+  }
+
+  // Sets the nodes of `specification`, and divides the LPs among them by their
+  // measured costs and speeds.
+  void assign_workers(const std::vector<NodeIndex>& nodes, Time now,
+                      pb::RunSpecification& specification) const;
+
+ private:
+  struct Measurement {
+    // Returns the values at `weight` of the way to `other`, with its time.
+    Measurement interpolate_toward(const Measurement& other,
+                                   double weight) const;
+
+    // The base 2 logarithm of the worker count.
+    double octave = 0;
+    // The busy time of all workers together, on nodes of average speed.
+    double work_duration = 0;
+    // The time for which the busiest worker waits, divided by
+    // WorkerGrid::get_exchange_cost.
+    double wait_duration = 0;
+    Time time = kMinTime;
+  };
+
+  Measurement estimate_measurement(double octave) const;
+  void record_lp_costs(const pb::RunProfile& profile);
+
+  const double object_count_;
+  // By worker count.
+  std::vector<double> exchange_costs_ = {0};
+  NodeSpeeds node_speeds_;
+  // Each LP's share of the objects and of the cost of a run.
+  std::vector<double> lp_object_shares_;
+  std::vector<double> lp_cost_shares_;
+  // Moving averages, by the rounded octave.
+  std::map<long, Measurement> measurements_;
+};
+
+}  // namespace twinwarp
