@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/check.h"
@@ -15,10 +16,9 @@ namespace {
 constexpr Duration kMaxCloseStep = 5 * kSecond;
 // Waves also carry the clock and collect the nodes' warnings.
 constexpr Duration kIdleWaveInterval = 100 * kMillisecond;
-// A round commits what it has after this long instead of waiting for all of it.
-constexpr Duration kPartialCommitDelay = 100 * kMillisecond;
-// Further waves of a round are paced, so that they leave the nodes time to
-// work.
+// Bounds the messages that wait for a node that is not running.
+constexpr std::size_t kMaxWaveCount = 10;
+// Waves that keep failing are paced, so that they leave the nodes time to work.
 constexpr std::uint32_t kUnpacedWaveCount = 3;
 constexpr Duration kWavePause = 4 * kMillisecond;
 // How long a report of blocked ingest holds; longer than until the next wave.
@@ -38,64 +38,103 @@ CommitDriver::CommitDriver(const NodeContext& context, Proposer& proposer,
       sources_(sources),
       reopen_end_time_(reopen_end_time),
       commit_time_(proposer.get_commit_time()),
-      persisted_time_(commit_time_),
+      final_time_(commit_time_),
       close_time_(commit_time_) {}
 
 void CommitDriver::advance_round() {
-  if (step_ != Step::kIdle) return;
   const Time now = context_.get_running_time();
   const Time target = std::min(get_target_time(), commit_time_ + kMaxCloseStep);
-  const pb::Settings& settings = context_.get_settings();
-  const Duration elapsed = now - round_start_time_;
-  if (round_wave_count_ > 0) {
-    if (round_wave_count_ < kUnpacedWaveCount ||
-        now - step_start_time_ >= kWavePause) {
-      start_wave();
-    }
-    return;
-  }
-  // An engine at its memory budget advances only a little with each commit, so
-  // round_interval would limit how fast it catches up.
+  const bool may_repeat =
+      waves_.empty() && (failed_wave_count_ < kUnpacedWaveCount ||
+                         now - wave_start_time_ >= kWavePause);
+  // An engine at its memory budget advances only a little with each wave, so
+  // round_interval would limit how fast it catches up. Overlapping waves would
+  // always find messages in flight.
   const bool is_catching_up =
-      target - persisted_time_ > kSlowBacklog + settings.round_interval();
-  if (elapsed < settings.round_interval() && !is_catching_up) return;
-  // Frequent rounds gain little if the lag is mostly `lateness`.
-  const bool can_advance =
-      std::max(target, close_time_) > persisted_time_ &&
-      (elapsed >= std::min(settings.lateness() / 20, kIdleWaveInterval) ||
-       target - persisted_time_ > kSlowBacklog);
-  if (can_advance) {
+      target - final_time_ >
+      kSlowBacklog + context_.get_settings().round_interval();
+  if (is_catching_up
+          ? may_repeat
+          : waves_.size() < kMaxWaveCount &&
+                now - round_start_time_ >= get_wave_interval(target)) {
     close_time_ = std::max(close_time_, target);
-  } else if (elapsed < kIdleWaveInterval && next_broadcast_waiters_.empty() &&
-             (announced_time_ == commit_time_ || target > persisted_time_)) {
-    return;
+    round_start_time_ = now;
+    start_wave();
+  } else if (may_repeat && final_time_ < close_time_) {
+    start_wave();
   }
-  round_start_time_ = now;
-  start_wave();
+}
+
+Duration CommitDriver::get_wave_interval(Time target) const {
+  const pb::Settings& settings = context_.get_settings();
+  Duration interval = kIdleWaveInterval;
+  if (!broadcast_waiters_.empty() || target - final_time_ > kSlowBacklog) {
+    interval = 0;
+  } else if (target > final_time_) {
+    // Frequent waves gain little if the lag is mostly `lateness`.
+    interval = std::min(settings.lateness() / 20, interval);
+  } else if (announced_time_ < commit_time_) {
+    interval = settings.round_interval();
+  }
+  // Spreads kMaxWaveCount waves over the time that a slow one takes.
+  const Duration backoff =
+      waves_.empty() ? 0 : (round_start_time_ - waves_.front().start_time) / 3;
+  return std::max({interval, backoff, settings.round_interval()});
 }
 
 void CommitDriver::handle_report(const pb::Report& report) {
+  TWINWARP_CHECK(report.wave() + waves_.size() == wave_number_ + 1);
   const Time now = context_.get_running_time();
-  if (now - step_start_time_ > kStallDuration) sources_.extend_holds(now);
-  for (const auto& done : std::exchange(current_broadcast_waiters_, {})) done();
-  if (step_ == Step::kWave) return finish_wave(report);
-
-  TWINWARP_CHECK(step_ == Step::kPersist);
-  record_delay(report.last_node());
-  for (const std::string& source : announced_losses_) {
-    sources_.mark_loss_logged(source);
+  if (is_stalled() || report.is_ingest_blocked()) sources_.extend_holds(now);
+  const Wave wave = std::move(waves_.front());
+  waves_.pop_front();
+  for (const auto& done : wave.broadcast_waiters) done();
+  report_ = report;
+  // Readings must not become late while we refuse them.
+  if (report.is_ingest_blocked()) {
+    reopen_end_time_ =
+        now + kBlockedDuration + context_.get_settings().lateness();
   }
-  // The next round overlaps with the write to the register.
-  proposer_.write_commit_time(persisted_time_, [this, time = persisted_time_] {
-    TWINWARP_CHECK(time > commit_time_);
-    commit_time_ = time;
-    advance_round();
+  const std::optional<Time> gvt =
+      GvtReport{report.minimum_time(), report.in_flight_count()}.get_gvt();
+  in_flight_since_ =
+      gvt ? std::nullopt
+          : std::optional(in_flight_since_.value_or(wave.start_time));
+  const Time final_time = gvt ? *gvt - 1 : final_time_;
+  TWINWARP_CHECK(final_time <= wave.close_time);
+  record_delay(gvt && final_time < wave.close_time ? report.minimum_node()
+                                                   : report.last_node(),
+               wave.start_time);
+  ++failed_wave_count_;
+  if (final_time > final_time_) {
+    final_time_ = final_time;
+    failed_wave_count_ = 0;
+    write_final_time(report);
+  }
+  advance_round();
+}
+
+void CommitDriver::write_final_time(const pb::Report& report) {
+  std::erase_if(announced_losses_, [this](const auto& loss) {
+    if (loss.second >= final_time_) return false;
+    sources_.mark_loss_logged(loss.first);
+    return true;
   });
-  finish_round();
+  std::vector<std::uint64_t> batch_counts(std::ranges::max(report.primaries()) +
+                                          1);
+  for (int index = 0; index < report.primaries_size(); ++index) {
+    batch_counts[report.primaries(index)] = report.batch_counts(index);
+  }
+  proposer_.write_commit_time(final_time_, batch_counts,
+                              [this, time = final_time_] {
+                                TWINWARP_CHECK(time > commit_time_);
+                                commit_time_ = time;
+                                advance_round();
+                              });
 }
 
 void CommitDriver::notify_after_broadcast(std::function<void()> done) {
-  next_broadcast_waiters_.push_back(std::move(done));
+  broadcast_waiters_.push_back(std::move(done));
 }
 
 std::optional<NodeIndex> CommitDriver::take_slow_node() {
@@ -103,8 +142,9 @@ std::optional<NodeIndex> CommitDriver::take_slow_node() {
 }
 
 bool CommitDriver::is_stalled() const {
-  return step_ != Step::kIdle &&
-         context_.get_running_time() - step_start_time_ > kStallDuration;
+  return !waves_.empty() &&
+         context_.get_running_time() - waves_.front().start_time >
+             kStallDuration;
 }
 
 std::string CommitDriver::describe_limit() const {
@@ -146,97 +186,48 @@ Time CommitDriver::get_target_time() const {
                    flow_.get_close_limit()});
 }
 
+void CommitDriver::announce_losses(pb::Directive::Wave& wave) {
+  const std::set<std::string>& losses = sources_.get_unlogged_losses();
+  std::erase_if(announced_losses_,
+                [&](const auto& loss) { return !losses.contains(loss.first); });
+  for (const std::string& source : losses) {
+    announced_losses_.try_emplace(source, close_time_);
+    wave.add_lost_sources(source);
+  }
+}
+
 void CommitDriver::start_wave() {
-  ++round_wave_count_;
+  TWINWARP_CHECK(commit_time_ <= final_time_ && final_time_ <= close_time_);
+  wave_start_time_ = context_.get_running_time();
   pb::Directive directive;
-  directive.mutable_wave()->set_number(++wave_number_);
-  directive.mutable_wave()->set_close_time(close_time_);
-  directive.mutable_wave()->set_has_lost_messages(
-      in_flight_since_ && context_.get_running_time() - *in_flight_since_ >
-                              2 * context_.get_heartbeat_interval());
+  pb::Directive::Wave& wave = *directive.mutable_wave();
+  wave.set_answered_number(wave_number_ - waves_.size());
+  wave.set_number(++wave_number_);
+  wave.set_close_time(close_time_);
+  wave.set_final_time(final_time_);
+  wave.set_has_lost_messages(in_flight_since_ &&
+                             wave_start_time_ - *in_flight_since_ >
+                                 2 * context_.get_heartbeat_interval());
   if (const auto limit = sources_.get_limit();
-      limit && limit->watermark <= persisted_time_) {
-    directive.mutable_wave()->set_limiting_source(limit->source);
+      limit && limit->watermark <= final_time_) {
+    wave.set_limiting_source(limit->source);
   }
-  if (const auto& flow = flow_.get_directive()) {
-    *directive.mutable_wave()->mutable_flow() = *flow;
-  }
-  announced_losses_ = sources_.get_unlogged_losses();
-  directive.mutable_wave()->mutable_lost_sources()->Add(
-      announced_losses_.begin(), announced_losses_.end());
-  send_directive(Step::kWave, std::move(directive));
-}
-
-void CommitDriver::finish_wave(const pb::Report& report) {
-  report_ = report;
-  // Readings must not become late while we refuse them.
-  if (report.is_ingest_blocked()) {
-    const Time now = context_.get_running_time();
-    sources_.extend_holds(now);
-    reopen_end_time_ =
-        now + kBlockedDuration + context_.get_settings().lateness();
-  }
-  control_flow(report.flow());
-  const std::optional<Time> gvt =
-      GvtReport{report.minimum_time(), report.in_flight_count()}.get_gvt();
-  in_flight_since_ =
-      gvt ? std::nullopt
-          : std::optional(in_flight_since_.value_or(step_start_time_));
-  const Time final_time = gvt ? *gvt - 1 : persisted_time_;
-  TWINWARP_CHECK(final_time <= close_time_);
-  record_delay(gvt && final_time < close_time_ ? report.minimum_node()
-                                               : report.last_node());
-  const bool is_overdue =
-      context_.get_running_time() - round_start_time_ >= kPartialCommitDelay ||
-      close_time_ - persisted_time_ > kSlowBacklog;
-  // Another wave delays what is final already, so it must promise as much
-  // again.
-  if (final_time > persisted_time_ &&
-      (final_time - persisted_time_ >= close_time_ - final_time ||
-       is_overdue)) {
-    persisted_time_ = final_time;
-    pb::Directive directive;
-    directive.mutable_persist()->set_time(final_time);
-    return send_directive(Step::kPersist, std::move(directive));
-  }
-  if (close_time_ == persisted_time_) return finish_round();
-  step_ = Step::kIdle;
-  advance_round();
-}
-
-void CommitDriver::control_flow(const pb::FlowReport& report) {
-  FlowController::Progress progress{commit_time_, get_target_time()};
-  if (const auto limit = sources_.get_limit())
-    progress.lowest_watermark = limit->watermark;
-  flow_.record_report(report, progress, context_.get_running_time());
-  sources_.set_overloaded(flow_.get_directive().has_value());
-}
-
-void CommitDriver::finish_round() {
-  round_wave_count_ = 0;
-  step_ = Step::kIdle;
-  advance_round();
-}
-
-void CommitDriver::send_directive(Step step, pb::Directive directive) {
-  TWINWARP_CHECK(commit_time_ <= persisted_time_ &&
-                 persisted_time_ <= close_time_);
-  step_ = step;
-  step_start_time_ = context_.get_running_time();
+  announce_losses(wave);
+  waves_.push_back(
+      {wave_start_time_, close_time_, std::exchange(broadcast_waiters_, {})});
   announced_time_ = commit_time_;
-  current_broadcast_waiters_ = std::exchange(next_broadcast_waiters_, {});
   directive.set_epoch(proposer_.get_ballot());
   directive.set_commit_time(commit_time_);
   directive.set_now(clock_.get_time());
   directive.set_timeout_exponent(
-      context_.backoff.update_base_exponent(step_start_time_));
+      context_.backoff.update_base_exponent(wave_start_time_));
   directive.set_source_version(proposer_.get_state().source_version());
   directive.set_is_history_complete(report_ &&
                                     report_->missing_segment_count() == 0);
   context_.messenger.send_message(context_.get_index(), directive);
 }
 
-void CommitDriver::record_delay(NodeIndex node) {
+void CommitDriver::record_delay(NodeIndex node, Time start_time) {
   const Time now = context_.get_running_time();
   const Duration backlog = get_target_time() - commit_time_;
   if (backlog < kSlowBacklog) return delays_.clear();
@@ -244,7 +235,7 @@ void CommitDriver::record_delay(NodeIndex node) {
     backlog_start_time_ = now;
     initial_backlog_ = backlog;
   }
-  delays_[node] += std::max(now - step_start_time_, kWavePause);
+  delays_[node] += std::max(now - start_time, kWavePause);
   const Duration window = now - backlog_start_time_;
   if (window < kSlowNodeWindow) return;
   // A cluster that is catching up, or uniformly overloaded, has no slow node.

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -17,8 +17,9 @@
 
 namespace twinwarp {
 
-// Runs the commit rounds of one activated epoch on the coordinator: close
-// ingest, compute GVT, persist the commit batches, write the register.
+// Runs the waves of one activated epoch on the coordinator. Each closes ingest
+// and finds a time through which history is final and durable, which is then
+// written to the register. Waves overlap.
 class CommitDriver {
  public:
   // `proposer` must be destroyed together with the driver. No time is closed
@@ -50,17 +51,20 @@ class CommitDriver {
   std::string describe_limit() const;
 
  private:
-  enum class Step { kIdle, kWave, kPersist };
+  struct Wave {
+    Time start_time = 0;
+    Time close_time = 0;
+    std::vector<std::function<void()>> broadcast_waiters;
+  };
 
   Time get_clock_limit() const;
   // The time to which ingest could be closed now.
   Time get_target_time() const;
+  Duration get_wave_interval(Time target) const;
   void start_wave();
-  void finish_wave(const pb::Report& report);
-  void control_flow(const pb::FlowReport& report);
-  void finish_round();
-  void send_directive(Step step, pb::Directive directive);
-  void record_delay(NodeIndex node);
+  void announce_losses(pb::Directive::Wave& wave);
+  void write_final_time(const pb::Report& report);
+  void record_delay(NodeIndex node, Time start_time);
 
   const NodeContext& context_;
   Proposer& proposer_;
@@ -70,24 +74,25 @@ class CommitDriver {
   // space, can still write.
   Time& reopen_end_time_;
 
-  Step step_ = Step::kIdle;
-  Time step_start_time_ = kInfinitePast;
-  Time round_start_time_ = kInfinitePast;
+  // The unanswered waves.
+  std::deque<Wave> waves_;
   std::uint64_t wave_number_ = 0;
-  // 0 between rounds.
-  std::uint32_t round_wave_count_ = 0;
+  Time wave_start_time_ = kInfinitePast;
+  // The same without the waves that only repeat an earlier one.
+  Time round_start_time_ = kInfinitePast;
+  // The answered waves since final_time_ advanced.
+  std::uint32_t failed_wave_count_ = 0;
   // The start of the first wave since the last one that gave a GVT.
   std::optional<Time> in_flight_since_;
   Time commit_time_;
   Time announced_time_ = kMinTime;
-  Time persisted_time_;
+  Time final_time_;
   Time close_time_;
   std::optional<pb::Report> report_;
   FlowController flow_;
-  // The lost sources of the last wave.
-  std::set<std::string> announced_losses_;
-  std::vector<std::function<void()>> next_broadcast_waiters_;
-  std::vector<std::function<void()>> current_broadcast_waiters_;
+  // The close time of the first wave that named each lost source.
+  std::map<std::string, Time> announced_losses_;
+  std::vector<std::function<void()>> broadcast_waiters_;
 
   // Who delayed the rounds since the backlog became large.
   Time backlog_start_time_ = 0;

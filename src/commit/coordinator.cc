@@ -265,7 +265,7 @@ void Coordinator::start_recovery() {
   }
   place_lps(previous, get_drained_nodes(), context_.model.lp_count,
             context_.get_replica_count(), configuration_);
-  set_epoch_ends(previous, proposer_.get_commit_time(), state_.complete_epoch,
+  set_epoch_ends(previous, proposer_.get_value(), state_.complete_epoch,
                  configuration_);
   enter_phase(Phase::kRecovering);
 
@@ -277,6 +277,7 @@ void Coordinator::start_recovery() {
       context_.backoff.update_base_exponent(phase_start_time_));
   pb::Directive::Recover& recover = *directive.mutable_recover();
   *recover.mutable_previous() = previous;
+  *recover.mutable_batch_counts() = proposer_.get_value().batch_counts();
   *recover.mutable_next() = configuration_;
   *recover.mutable_switches() = proposer_.get_state().switches();
   for (const pb::LostNode& lost : proposer_.get_state().lost_nodes()) {

@@ -2,8 +2,7 @@
 
 #include <cstdint>
 
-#include "base/time.h"
-#include "cluster/cluster.pb.h"
+#include "consensus/register.pb.h"
 
 namespace twinwarp {
 
@@ -11,10 +10,11 @@ namespace twinwarp {
 // complete, for the case that more than two disks are lost afterwards.
 inline constexpr int kSpareEpochEndCount = 64;
 
-// Sets next.epoch_ends, given that `previous` ended at `commit_time`. An end is
+// Sets next.epoch_ends, given that `previous` ended with `value`. An end is
 // omitted only if it precedes `complete_epoch`, in which every replica had all
 // its history, so that no older tail is needed.
-void set_epoch_ends(const pb::Configuration& previous, Time commit_time,
+void set_epoch_ends(const pb::Configuration& previous,
+                    const pb::RegisterValue& value,
                     std::uint64_t complete_epoch, pb::Configuration& next);
 
 }  // namespace twinwarp

@@ -11,7 +11,9 @@ pb::Configuration end_epochs(int epoch_count, std::uint64_t complete_epoch) {
   for (int epoch = 1; epoch <= epoch_count; ++epoch) {
     pb::Configuration previous = configuration;
     previous.set_epoch(epoch);
-    set_epoch_ends(previous, epoch, complete_epoch, configuration);
+    pb::RegisterValue value;
+    value.set_commit_time(static_cast<std::int64_t>(epoch));
+    set_epoch_ends(previous, value, complete_epoch, configuration);
   }
   return configuration;
 }

@@ -15,6 +15,8 @@ void merge_report(pb::Report& merged, pb::Report report) {
     merged.set_minimum_node(report.minimum_node());
   }
   merged.set_last_node(report.last_node());
+  merged.mutable_primaries()->MergeFrom(report.primaries());
+  merged.mutable_batch_counts()->MergeFrom(report.batch_counts());
   merged.set_in_flight_count(merged.in_flight_count() +
                              report.in_flight_count());
   merged.set_missing_segment_count(merged.missing_segment_count() +
@@ -58,22 +60,33 @@ TreeReducer::TreeReducer(const NodeContext& context,
                          const pb::Configuration& configuration)
     : context_(context),
       epoch_(configuration.epoch()),
-      position_(find_tree_position(configuration, context.get_index())),
-      reports_(merge_report) {}
+      position_(find_tree_position(configuration, context.get_index())) {}
 
 void TreeReducer::forward_directive(const pb::Directive& directive) {
   for (const NodeIndex child : position_.children) {
     context_.messenger.send_message(child, directive);
   }
-  reports_.await_parts(position_.children.size() + 1,
-                       std::bind_front(&TreeReducer::send_report, this));
+  reductions_.emplace_back(merge_report)
+      .await_parts(position_.children.size() + 1,
+                   std::bind_front(&TreeReducer::send_report, this));
 }
 
 void TreeReducer::add_own_report(pb::Report report) {
   report.set_epoch(epoch_);
   report.set_minimum_node(context_.get_index());
   report.set_last_node(context_.get_index());
-  reports_.add_part(std::move(report));
+  add_report(context_.get_index(), std::move(report));
+}
+
+void TreeReducer::add_report(NodeIndex node, pb::Report report) {
+  // After a lost report only a new epoch continues.
+  if (report.wave() != next_waves_[node]) return;
+  const std::uint64_t position = next_waves_[node]++ - first_wave_;
+  TWINWARP_CHECK(position < reductions_.size());
+  reductions_[position].add_part(std::move(report));
+  if (reductions_.front().has_parts()) return;
+  reductions_.pop_front();
+  ++first_wave_;
 }
 
 void TreeReducer::send_report(pb::Report report) const {

@@ -37,10 +37,14 @@ void Proposer::tick() {
   }
 }
 
-void Proposer::write_commit_time(Time commit_time, std::function<void()> done) {
+void Proposer::write_commit_time(Time commit_time,
+                                 std::span<const std::uint64_t> batch_counts,
+                                 std::function<void()> done) {
   TWINWARP_CHECK(phase_ == Phase::kAccept);
   TWINWARP_CHECK(commit_time >= value_.commit_time());
   value_.set_commit_time(commit_time);
+  value_.mutable_batch_counts()->Assign(batch_counts.begin(),
+                                        batch_counts.end());
   value_.mutable_version()->set_sequence(value_.version().sequence() + 1);
   start_write(std::move(done));
 }
@@ -48,7 +52,10 @@ void Proposer::write_commit_time(Time commit_time, std::function<void()> done) {
 void Proposer::write_state(absl::FunctionRef<void(pb::ControlState&)> modify,
                            std::function<void()> done) {
   TWINWARP_CHECK(phase_ == Phase::kAccept);
+  const std::uint64_t epoch = state_.configuration().epoch();
   modify(state_);
+  // An epoch starts with replicas that are final through the commit time.
+  if (state_.configuration().epoch() != epoch) value_.clear_batch_counts();
   value_.mutable_version()->set_sequence(value_.version().sequence() + 1);
   *value_.mutable_state_version() = value_.version();
   for (VoterLink& link : voters_) link.has_state = false;
@@ -171,6 +178,7 @@ void Proposer::start_accept() {
   TWINWARP_CHECK(newest->version().ballot() < ballot_);
   state_ = newest->state();
   value_.set_commit_time(newest->commit_time());
+  *value_.mutable_batch_counts() = newest->batch_counts();
   value_.mutable_version()->set_ballot(ballot_);
   phase_ = Phase::kAccept;
   phase_start_time_ = context_.get_running_time();

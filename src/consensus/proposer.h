@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -35,9 +36,12 @@ class Proposer {
   // The newest proposals, which may not be chosen yet.
   const pb::ControlState& get_state() const { return state_; }
   Time get_commit_time() const { return value_.commit_time(); }
+  const pb::RegisterValue& get_value() const { return value_; }
 
   // Each calls `done` once a quorum has durably accepted the change.
-  void write_commit_time(Time commit_time, std::function<void()> done);
+  void write_commit_time(Time commit_time,
+                         std::span<const std::uint64_t> batch_counts,
+                         std::function<void()> done);
   void write_state(absl::FunctionRef<void(pb::ControlState&)> modify,
                    std::function<void()> done);
 

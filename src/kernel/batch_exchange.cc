@@ -12,6 +12,7 @@ namespace {
 // A batch is Transmission[], AntiMessage[] and BatchTrailer, in memory layout.
 struct BatchTrailer {
   std::uint64_t wave;
+  Time minimum_send_time;
   std::uint64_t anti_message_bytes;
 };
 static_assert(std::endian::native == std::endian::little &&
@@ -31,11 +32,13 @@ void BatchExchange::flush_batches(
   if (std::exchange(unsent_bytes_, 0) == 0) return;
   for (Outbox& outbox : outboxes_) {
     if (outbox.transmissions.empty() && outbox.anti_messages.empty()) continue;
-    const BatchTrailer trailer{wave_, outbox.anti_messages.size()};
+    const Time send_time = std::exchange(outbox.minimum_send_time, kMaxTime);
+    const BatchTrailer trailer{wave_, send_time, outbox.anti_messages.size()};
     std::string& batch = outbox.transmissions;
     batch += outbox.anti_messages;
     append_record(batch, trailer);
-    ++get_balance(wave_);
+    minimum_send_time_ = std::min(minimum_send_time_, send_time);
+    uncounted_batches_.push_back({wave_, send_time, 1});
     send(outbox.worker, batch);
     clear_buffer(outbox.transmissions);
     clear_buffer(outbox.anti_messages);
@@ -44,26 +47,29 @@ void BatchExchange::flush_batches(
 
 BatchContents BatchExchange::decode_batch(std::string_view batch) {
   const BatchTrailer trailer = remove_trailer<BatchTrailer>(batch).value();
-  TWINWARP_CHECK(trailer.wave <= wave_ + 1 &&
-                 trailer.anti_message_bytes <= batch.size());
+  TWINWARP_CHECK(trailer.anti_message_bytes <= batch.size());
   const std::size_t transmission_bytes =
       batch.size() - trailer.anti_message_bytes;
   TWINWARP_CHECK(transmission_bytes % sizeof(Transmission) == 0 &&
                  trailer.anti_message_bytes % sizeof(AntiMessage) == 0);
-  --(trailer.wave < wave_ ? old_balance_ : get_balance(trailer.wave));
+  uncounted_batches_.push_back({trailer.wave, trailer.minimum_send_time, -1});
   return {batch.substr(0, transmission_bytes),
           batch.substr(transmission_bytes)};
 }
 
-GvtReport BatchExchange::report_gvt(std::uint64_t wave, Time pending_time) {
+GvtReport BatchExchange::report_gvt(std::uint64_t wave, Time pending_time,
+                                    Time limit) {
   TWINWARP_CHECK(wave == wave_ + 1 && unsent_bytes_ == 0);
-  const GvtReport report{
-      .minimum_time =
-          std::min(pending_time, std::exchange(minimum_send_time_, kMaxTime)),
-      .in_flight_count = old_balance_};
-  old_balance_ += std::exchange(get_balance(wave_), 0);
+  std::erase_if(uncounted_batches_, [&](const UncountedBatch& batch) {
+    if (batch.wave >= wave_ || batch.minimum_send_time >= limit) return false;
+    balance_ += batch.balance;
+    return true;
+  });
   wave_ = wave;
-  return report;
+  return {
+      .minimum_time = std::min(
+          {limit, pending_time, std::exchange(minimum_send_time_, kMaxTime)}),
+      .in_flight_count = balance_};
 }
 
 }  // namespace twinwarp

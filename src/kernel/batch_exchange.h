@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -33,14 +32,16 @@ struct BatchContents {
 //
 // A batch carries the last wave for which its sender had reported. The report
 // for wave w covers the batches of wave w - 1 by their earliest send time, and
-// counts older ones as sent or received (Mattern, 1993).
+// counts older ones as sent or received (Mattern, 1993). A batch is counted
+// only once a wave's limit reaches its earliest send time, so speculative
+// traffic beyond that limit never makes a wave fail.
 class BatchExchange {
  public:
   void send_transmission(WorkerIndex worker, const Transmission& transmission) {
-    append_message(transmission, find_outbox(worker).transmissions);
+    append_message(transmission, find_outbox(worker), &Outbox::transmissions);
   }
   void send_anti_message(WorkerIndex worker, const AntiMessage& anti_message) {
-    append_message(anti_message, find_outbox(worker).anti_messages);
+    append_message(anti_message, find_outbox(worker), &Outbox::anti_messages);
   }
 
   // The batch passed to `send` is valid during that call.
@@ -51,10 +52,12 @@ class BatchExchange {
   BatchContents decode_batch(std::string_view batch);
 
   // `pending_time` is the time of the earliest local unprocessed event.
-  GvtReport report_gvt(std::uint64_t wave, Time pending_time);
+  GvtReport report_gvt(std::uint64_t wave, Time pending_time, Time limit);
 
   // Returns the earliest due time of the messages sent since the last call.
+  // Replaces report_gvt.
   Time take_minimum_due_time() {
+    uncounted_batches_.clear();
     return std::exchange(minimum_due_time_, kMaxTime);
   }
 
@@ -65,6 +68,13 @@ class BatchExchange {
     WorkerIndex worker = 0;
     std::string transmissions;
     std::string anti_messages;
+    Time minimum_send_time = kMaxTime;
+  };
+  struct UncountedBatch {
+    std::uint64_t wave = 0;
+    Time minimum_send_time = 0;
+    // 1 if it was sent, and -1 if it was received.
+    int balance = 0;
   };
 
   Outbox& find_outbox(WorkerIndex worker) {
@@ -75,15 +85,14 @@ class BatchExchange {
   }
 
   template <typename Message>
-  void append_message(const Message& message, std::string& bytes) {
-    bytes.append(reinterpret_cast<const char*>(&message), sizeof(message));
+  void append_message(const Message& message, Outbox& outbox,
+                      std::string Outbox::*bytes) {
+    (outbox.*bytes)
+        .append(reinterpret_cast<const char*>(&message), sizeof(message));
     unsent_bytes_ += sizeof(message);
-    minimum_send_time_ = std::min(minimum_send_time_, message.send_time);
+    outbox.minimum_send_time =
+        std::min(outbox.minimum_send_time, message.send_time);
     minimum_due_time_ = std::min(minimum_due_time_, message.time);
-  }
-
-  std::int64_t& get_balance(std::uint64_t wave) {
-    return balances_[wave % balances_.size()];
   }
 
   absl::flat_hash_map<WorkerIndex, std::size_t> outbox_indexes_;
@@ -94,10 +103,9 @@ class BatchExchange {
   std::uint64_t wave_ = 0;
   // Over the messages sent since the report for wave_.
   Time minimum_send_time_ = kMaxTime;
-  // Batches sent minus batches received, for the waves before wave_.
-  std::int64_t old_balance_ = 0;
-  // The same for wave_ and wave_ + 1.
-  std::array<std::int64_t, 2> balances_{};
+  // Batches sent minus batches received, except for uncounted_batches_.
+  std::int64_t balance_ = 0;
+  std::vector<UncountedBatch> uncounted_batches_;
 };
 
 }  // namespace twinwarp

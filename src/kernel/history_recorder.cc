@@ -2,38 +2,77 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace twinwarp {
 
-void HistoryRecorder::add_transmission(const Transmission& transmission) {
+void HistoryRecorder::add_transmission(const Transmission& transmission,
+                                       std::uint32_t index) {
   if (transmission.time == transmission.send_time) return;
   events_.try_emplace({transmission.send_time, transmission.get_id()},
-                      transmission);
+                      ReceivedEvent{transmission, index});
+  revise_history(transmission.send_time, index);
 }
 
-void HistoryRecorder::cancel_transmission(const AntiMessage& anti_message) {
-  events_.erase({anti_message.send_time, anti_message.get_id()});
-}
-
-void HistoryRecorder::commit_interval(Time from, Time to,
-                                      std::span<ObjectTimeline> objects,
-                                      CommitSink* sink) {
-  auto event = events_.begin();
-  for (; event != events_.end() && event->second.send_time <= to; ++event) {
-    if (sink != nullptr) sink->record_event(event->second);
+void HistoryRecorder::cancel_transmission(const AntiMessage& anti_message,
+                                          std::uint32_t index) {
+  if (events_.erase({anti_message.send_time, anti_message.get_id()}) > 0) {
+    revise_history(anti_message.send_time, index);
   }
-  events_.erase(events_.begin(), event);
+}
 
+void HistoryRecorder::revise_history(Time time, std::uint32_t index) {
+  if (time > exported_time_) return;
+  Time& revision = revisions_.try_emplace(index, time).first->second;
+  revision = std::min(revision, time);
+  revision_time_ = std::min(revision_time_, time);
+}
+
+void HistoryRecorder::revoke_revisions(std::span<const ObjectTimeline> objects,
+                                       TentativeSink& sink) const {
+  for (const auto& [index, time] : revisions_) {
+    sink.revoke_history(time, objects[index].object);
+  }
+}
+
+void HistoryRecorder::export_through(Time time,
+                                     std::span<ObjectTimeline> objects,
+                                     CommitSink* sink) {
+  TWINWARP_CHECK(time >= exported_time_);
   std::vector<std::uint32_t> indexes;
-  for (; !state_changes_.empty() && state_changes_.top().first <= to;
+  for (; !state_changes_.empty() && state_changes_.top().first <= time;
        state_changes_.pop()) {
     indexes.push_back(state_changes_.top().second);
   }
-  if (sink == nullptr) return;
-  std::sort(indexes.begin(), indexes.end());
-  indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
-  for (const std::uint32_t index : indexes) {
-    record_states(from, to, objects[index], *sink);
+  if (sink != nullptr) {
+    for (auto entry = events_.lower_bound({get_unexported_time(), {}});
+         entry != events_.end() && entry->first.first <= time; ++entry) {
+      const auto& [event, index] = entry->second;
+      if (event.send_time > get_valid_time(index)) sink->record_event(event);
+    }
+    for (const auto& revision : revisions_) indexes.push_back(revision.first);
+    std::sort(indexes.begin(), indexes.end());
+    indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
+    for (const std::uint32_t index : indexes) {
+      record_states(get_valid_time(index), time, objects[index], *sink);
+    }
   }
+  revisions_.clear();
+  revision_time_ = kMaxTime;
+  exported_time_ = time;
+}
+
+void HistoryRecorder::release_through(Time time) {
+  TWINWARP_CHECK(time <= exported_time_ &&
+                 (revisions_.empty() || time < revision_time_));
+  auto end = events_.begin();
+  while (end != events_.end() && end->first.first <= time) ++end;
+  events_.erase(events_.begin(), end);
+}
+
+Time HistoryRecorder::get_valid_time(std::uint32_t index) const {
+  const auto revision = revisions_.find(index);
+  return revision == revisions_.end() ? exported_time_ : revision->second - 1;
 }
 
 void HistoryRecorder::record_states(Time from, Time to, ObjectTimeline& object,

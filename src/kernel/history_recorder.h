@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -15,23 +16,38 @@
 
 namespace twinwarp {
 
-// Indexes by time what a CommitSink will receive, so that a commit visits only
-// the objects that changed in its interval.
+// Indexes by time what a CommitSink will receive, so that an export visits only
+// the objects that changed since the last one. An `index` is a position in the
+// `objects` of the engine.
 class HistoryRecorder {
  public:
-  void add_transmission(const Transmission& transmission);
-  void cancel_transmission(const AntiMessage& anti_message);
+  explicit HistoryRecorder(Time start_time) : exported_time_(start_time) {}
 
-  // Records that `objects[index]` changed at `time`. Stays valid after a
-  // rollback.
+  void add_transmission(const Transmission& transmission, std::uint32_t index);
+  void cancel_transmission(const AntiMessage& anti_message,
+                           std::uint32_t index);
+
   void add_state_change(Time time, std::uint32_t index) {
+    if (time <= exported_time_) return revise_history(time, index);
     state_changes_.emplace(time, index);
   }
+  // Records that what was exported of the object is wrong from `time` on.
+  void revise_history(Time time, std::uint32_t index);
 
-  // Passes the history in (from, to] to `sink` unless that is null, and drops
-  // it.
-  void commit_interval(Time from, Time to, std::span<ObjectTimeline> objects,
-                       CommitSink* sink);
+  Time get_exported_time() const { return exported_time_; }
+  Time get_unexported_time() const {
+    return std::min(revision_time_ - 1, exported_time_) + 1;
+  }
+
+  // Revokes what the next export_through replaces.
+  void revoke_revisions(std::span<const ObjectTimeline> objects,
+                        TentativeSink& sink) const;
+  // Passes the revised history, and the new history through `time`, to `sink`
+  // unless that is null.
+  void export_through(Time time, std::span<ObjectTimeline> objects,
+                      CommitSink* sink);
+  // Requires: the history through `time` is exported and final.
+  void release_through(Time time);
 
   std::size_t get_memory_bytes() const {
     return events_.size() * sizeof(EventMap::value_type) +
@@ -39,16 +55,28 @@ class HistoryRecorder {
   }
 
  private:
+  struct ReceivedEvent {
+    Event event;
+    std::uint32_t index = 0;
+  };
   // Keyed by send time first.
-  using EventMap = absl::btree_map<std::pair<Time, TransmissionId>, Event>;
+  using EventMap =
+      absl::btree_map<std::pair<Time, TransmissionId>, ReceivedEvent>;
   using TimedIndex = std::pair<Time, std::uint32_t>;
 
+  // The export of the object is right through the returned time.
+  Time get_valid_time(std::uint32_t index) const;
   void record_states(Time from, Time to, ObjectTimeline& object,
                      CommitSink& sink);
 
+  Time exported_time_;
   EventMap events_;
+  // After exported_time_. An entry stays after a rollback.
   std::priority_queue<TimedIndex, std::vector<TimedIndex>, std::greater<>>
       state_changes_;
+  // The earliest revised time of each object, and of all.
+  absl::btree_map<std::uint32_t, Time> revisions_;
+  Time revision_time_ = kMaxTime;
   std::vector<ExecutionRecord*> undone_;
 };
 

@@ -20,7 +20,7 @@
 namespace twinwarp {
 
 // Rebuilds snapshots from the history alone.
-class HistorySink : public CommitSink {
+class HistorySink : public TentativeSink {
  public:
   explicit HistorySink(const Snapshot& initial)
       : events_(initial.pending_events) {
@@ -35,6 +35,15 @@ class HistorySink : public CommitSink {
     states_[object].emplace(time, state);
   }
   void record_event(const Event& event) override { events_.push_back(event); }
+  void revoke_history(Time time, ObjectIndex object) override {
+    EXPECT_GT(time, final_time_);
+    states_[object].erase(states_[object].lower_bound(time),
+                          states_[object].end());
+    std::erase_if(events_, [&](const Event& event) {
+      return event.receiver == object && event.send_time >= time;
+    });
+  }
+  void set_final_time(Time time) { final_time_ = time; }
 
   Snapshot restore_snapshot(Time time) const {
     Snapshot snapshot{.time = time};
@@ -53,6 +62,7 @@ class HistorySink : public CommitSink {
  private:
   std::vector<std::map<Time, std::string>> states_;
   std::vector<Event> events_;
+  Time final_time_ = kMinTime;
 };
 
 inline std::vector<WorkerIndex> create_random_owners(const Model& model,
@@ -74,13 +84,14 @@ struct ScheduleWorkload {
 };
 
 // Runs workers on one thread, with random delays of batches, readings, GVT
-// reports and commits.
+// reports and commits. Odd seeds export tentative history, and overlap waves.
 class RandomSchedule {
  public:
   RandomSchedule(ScheduleWorkload workload, std::uint64_t seed,
                  TimeWarpOptions options)
       : workload_(std::move(workload)),
         random_(seed),
+        is_tentative_(seed % 2 == 1),
         sink_(workload_.initial),
         oracle_(create_oracle()),
         worker_count_(1 + random_() % 6),
@@ -122,6 +133,12 @@ class RandomSchedule {
   }
 
  private:
+  struct Wave {
+    Time limit = 0;
+    GvtReport report;
+  };
+
+  static constexpr std::size_t kMaxWaveCount = 3;
   static constexpr int kMaxStepCount = 5'000'000;
   static constexpr int kHistorySampleCount = 60;
 
@@ -144,6 +161,9 @@ class RandomSchedule {
         return report_gvt(worker);
       case 2:
         if (random_() % 50 == 0) verify_snapshot();
+        if (is_tentative_) {
+          engine.export_history(gvt_ + random_() % (2 * window_), sink_);
+        }
         return engine.commit_through(get_final_time(), &sink_);
       case 3:
         return flush_batches(worker);
@@ -184,15 +204,25 @@ class RandomSchedule {
   }
 
   void report_gvt(WorkerIndex worker) {
-    if (reported_waves_[worker] == wave_) return;
-    reported_waves_[worker] = wave_;
+    const std::size_t position = reported_waves_[worker] - finished_wave_count_;
+    if (position == (is_tentative_ ? kMaxWaveCount : 1)) return;
+    if (position == waves_.size()) {
+      limit_ = is_tentative_ ? std::max<Time>(
+                                   limit_, gvt_ + 1 + random_() % (2 * window_))
+                             : kMaxTime;
+      waves_.push_back({limit_});
+    }
     flush_batches(worker);
-    report_.merge(engines_[worker].report_gvt(wave_));
-    if (!readings_.empty()) report_.merge({.minimum_time = readings_[0].time});
-    if (*std::min_element(reported_waves_.begin(), reported_waves_.end()) ==
-        wave_) {
-      gvt_ = std::max(gvt_, std::exchange(report_, {}).get_gvt().value_or(0));
-      ++wave_;
+    TimeWarpEngine& engine = engines_[worker];
+    auto& [limit, report] = waves_[position];
+    report.merge(engine.report_gvt(++reported_waves_[worker], limit));
+    if (is_tentative_) report.merge({engine.get_unexported_time()});
+    if (!readings_.empty()) report.merge({.minimum_time = readings_[0].time});
+    if (std::ranges::min(reported_waves_) > finished_wave_count_) {
+      gvt_ = std::max(gvt_, report.get_gvt().value_or(0));
+      sink_.set_final_time(gvt_ - 1);
+      waves_.pop_front();
+      ++finished_wave_count_;
     }
   }
 
@@ -223,6 +253,7 @@ class RandomSchedule {
 
   const ScheduleWorkload workload_;
   std::mt19937_64 random_;
+  const bool is_tentative_;
   HistorySink sink_;
   std::unique_ptr<SequentialEngine> oracle_;
   std::size_t worker_count_;
@@ -233,8 +264,9 @@ class RandomSchedule {
   std::vector<std::deque<std::string>> links_;
   std::vector<std::uint64_t> reported_waves_;
   std::deque<TimeWarpEngine> engines_;
-  std::uint64_t wave_ = 1;
-  GvtReport report_;
+  std::uint64_t finished_wave_count_ = 0;
+  std::deque<Wave> waves_;
+  Time limit_ = kMinTime;
   Time gvt_;
 };
 

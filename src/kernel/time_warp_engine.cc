@@ -38,6 +38,7 @@ TimeWarpEngine::Implementation::Implementation(
       prefetcher_(model, snapshot.objects),
       arena_(snapshot.objects),
       context_(model.get_object_count(), &log_),
+      history_(snapshot.time),
       snapshot_index_(options.snapshot_times, snapshot.objects.size()),
       committed_time_(snapshot.time),
       reading_digest_(snapshot.reading_digest) {
@@ -117,7 +118,10 @@ inline void TimeWarpEngine::Implementation::receive_transmission(
                                 get_local_index(transmission.receiver));
   }
   deferred_events_.push_back(transmission);
-  if (options_.records_history) history_.add_transmission(transmission);
+  if (options_.records_history) {
+    history_.add_transmission(transmission,
+                              get_local_index(transmission.receiver));
+  }
 }
 
 void TimeWarpEngine::Implementation::release_deferred_events() {
@@ -187,11 +191,11 @@ void TimeWarpEngine::flush_batch_views(
   implementation_->exchange_.flush_batches(send);
 }
 
-GvtReport TimeWarpEngine::report_gvt(std::uint64_t wave) {
+GvtReport TimeWarpEngine::report_gvt(std::uint64_t wave, Time limit) {
   implementation_->release_deferred_events();
   const QueueEntry* first = implementation_->find_first_uncancelled();
   return implementation_->exchange_.report_gvt(
-      wave, first == nullptr ? kMaxTime : first->time);
+      wave, first == nullptr ? kMaxTime : first->time, limit);
 }
 
 Time TimeWarpEngine::report_barrier_gvt() {
@@ -201,6 +205,19 @@ Time TimeWarpEngine::report_barrier_gvt() {
                   implementation_->exchange_.take_minimum_due_time());
 }
 
+void TimeWarpEngine::export_history(Time time, TentativeSink& sink) {
+  Implementation& engine = *implementation_;
+  TWINWARP_CHECK(engine.options_.records_history);
+  engine.history_.revoke_revisions(engine.objects_, sink);
+  engine.history_.export_through(
+      std::max(time, engine.history_.get_exported_time()), engine.objects_,
+      &sink);
+}
+
+Time TimeWarpEngine::get_unexported_time() const {
+  return implementation_->history_.get_unexported_time();
+}
+
 void TimeWarpEngine::commit_through(Time time, CommitSink* sink) {
   Implementation& engine = *implementation_;
   const QueueEntry* first = engine.find_first_uncancelled();
@@ -208,8 +225,10 @@ void TimeWarpEngine::commit_through(Time time, CommitSink* sink) {
   TWINWARP_CHECK(first == nullptr || first->time > time);
   TWINWARP_CHECK(sink == nullptr || engine.options_.records_history);
   if (engine.options_.records_history) {
-    engine.history_.commit_interval(engine.committed_time_, time,
-                                    engine.objects_, sink);
+    if (time > engine.history_.get_exported_time()) {
+      engine.history_.export_through(time, engine.objects_, sink);
+    }
+    engine.history_.release_through(time);
   }
   engine.committed_time_ = time;
   engine.snapshot_index_.release_through(time);

@@ -33,6 +33,14 @@ class CommitSink {
   virtual void record_event(const Event& event) = 0;
 };
 
+// Receives history that a rollback may still change.
+class TentativeSink : public CommitSink {
+ public:
+  // The recorded states of `object` at or after `time` are void, and so are the
+  // recorded events that were sent to it then.
+  virtual void revoke_history(Time time, ObjectIndex object) = 0;
+};
+
 struct TimeWarpOptions {
   // Bounds saved states, queues and unsent messages. At the budget only the
   // earliest work runs, and later work is undone to free memory for it.
@@ -102,18 +110,28 @@ class TimeWarpEngine {
   void flush_batch_views(
       absl::FunctionRef<void(WorkerIndex, std::string_view)> send);
 
-  // Requires: `wave` counts from 1, every worker has reported for wave - 1, and
-  // flush_batches was called after the last other non-const call.
-  GvtReport report_gvt(std::uint64_t wave);
+  // Reports at most `limit`, and ignores the batches that were sent from then
+  // on. Waves may overlap. Requires: `wave` counts from 1, its `limit` is the
+  // same on all workers and not below the previous wave's, and flush_batches
+  // was called after the last receive_batch and run_events.
+  GvtReport report_gvt(std::uint64_t wave, Time limit = kMaxTime);
 
   // Replaces report_gvt if the workers exchange all flushed batches at a
   // barrier. The minimum of all workers' results is GVT once those batches have
   // been received; it counts them at their due time, so it does not lag.
   Time report_barrier_gvt();
 
-  // Frees the history at or before `time`, after passing it to `sink` unless
-  // that is null. Requires: time < GVT, and not below an earlier call's. At
-  // the memory budget, progress requires that `time` reaches GVT - 1.
+  // Updates `sink` to the history that has been executed so far, through `time`
+  // or the latest time of an earlier call. Requires: records_history.
+  void export_history(Time time, TentativeSink& sink);
+  // The exported history equals the executed history before the returned time.
+  // A caller of export_history caps its GVT reports there.
+  Time get_unexported_time() const;
+
+  // Frees the history at or before `time`, after passing what is not exported
+  // to `sink` unless that is null. Requires: time < GVT, and not below an
+  // earlier call's. At the memory budget, progress requires that `time` reaches
+  // GVT - 1.
   void commit_through(Time time, CommitSink* sink);
 
   // Returns the state of a local object after the events at or before `time`

@@ -111,7 +111,7 @@ class TimeWarpEngine::Implementation {
 inline void TimeWarpEngine::Implementation::enqueue_transmission(
     const Transmission& transmission, std::uint32_t index) {
   queue_.push_item(transmission, index);
-  if (options_.records_history) history_.add_transmission(transmission);
+  if (options_.records_history) history_.add_transmission(transmission, index);
 }
 
 // Executes `event` on the current state, and inserts its record at `link`. The

@@ -114,6 +114,9 @@ void TimeWarpEngine::Implementation::requeue_undone_events(std::uint32_t index,
                                                                outputs.end());
       ++objects_[index].annotation_count;
     }
+    if (options_.records_history && record->change_size > 0) {
+      history_.revise_history(record->event.time, index);
+    }
     queue_.push_item(record->event, index);
     snapshot_index_.remove_execution(index, record->event);
     ExecutionLog::discard_record(*record);
@@ -170,7 +173,9 @@ void TimeWarpEngine::Implementation::apply_anti_message(
   // No re-execution will confirm or cancel these outputs.
   for (const Transmission& held : annotation.held_outputs) cancel_output(held);
   annotation.held_outputs.clear();
-  if (options_.records_history) history_.cancel_transmission(anti_message);
+  if (options_.records_history) {
+    history_.cancel_transmission(anti_message, index);
+  }
 }
 
 // Cancelled events that are due in the far future would otherwise accumulate.

@@ -32,17 +32,32 @@ void LogWriter::write_readings(const ReadingSet& readings) {
   }
   for (auto& [backups, group] : groups_) {
     if (group.append.has_readings()) {
-      send_append(backups, std::exchange(group.append, {}));
+      send_append(backups, std::exchange(group.append, {}),
+                  readings.begin()->time);
     }
   }
 }
 
-void LogWriter::write_commit_batch(Time time) {
+void LogWriter::write_batch(Time first_time, Time covered_time) {
+  TWINWARP_CHECK(first_time > replicas_.get_commit_time());
+  pb::BatchPosition position;
+  position.set_primary(context_.get_index());
+  position.set_batch_count(batch_count_ + 1);
+  position.set_commit_time(replicas_.get_commit_time());
+  std::size_t remaining_count = groups_.size();
   for (auto& [backups, group] : groups_) {
+    if (--remaining_count == 0) ++batch_count_;
     group.append.mutable_covered_lps()->Add(group.lps.begin(), group.lps.end());
-    group.append.set_covered_time(time);
-    send_append(backups, std::exchange(group.append, {}));
+    group.append.set_covered_time(covered_time);
+    *group.append.mutable_position() = position;
+    send_append(backups, std::exchange(group.append, {}), first_time);
   }
+}
+
+void LogWriter::revoke_history(Time time, ObjectIndex object) {
+  pb::Append& append = get_append(context_.model.object_lps[object]);
+  append.add_revoked_objects(object);
+  append.add_revoked_times(time);
 }
 
 void LogWriter::record_state(Time time, ObjectIndex object,
@@ -58,16 +73,20 @@ void LogWriter::record_event(const Event& event) {
       *get_append(context_.model.object_lps[event.receiver]).mutable_events());
 }
 
-void LogWriter::await_durable(StatusCallback done) {
-  if (writes_.empty() || !status_.ok()) return done(status_);
-  writes_.back().waiters.push_back(std::move(done));
+void LogWriter::await_durable_before(Time time, StatusCallback done) {
+  const auto last = std::find_if(
+      writes_.rbegin(), writes_.rend(),
+      [time](const Write& write) { return write.first_time < time; });
+  if (last == writes_.rend() || !status_.ok()) return done(status_);
+  last->waiters.push_back(std::move(done));
 }
 
 void LogWriter::send_append(const std::vector<NodeIndex>& backups,
-                            pb::Append append) {
+                            pb::Append append, Time first_time) {
   if (!status_.ok()) return;
   append.set_epoch(epoch_);
-  Write& write = writes_.emplace_back(Write{backups.size() + 1});
+  Write& write =
+      writes_.emplace_back(Write{first_time, batch_count_, backups.size() + 1});
   for (const NodeIndex node : backups) {
     context_.messenger.call_peer<pb::Empty>(
         node, Lane::kLive, append, kAppendTimeout,
@@ -87,6 +106,7 @@ void LogWriter::finish_copy(Write& write) {
   --write.awaited_count;
   while (!writes_.empty() && writes_.front().awaited_count == 0) {
     const auto waiters = std::move(writes_.front().waiters);
+    durable_batch_count_ = writes_.front().batch_count;
     writes_.pop_front();
     for (const StatusCallback& done : waiters) done(absl::OkStatus());
   }

@@ -15,9 +15,8 @@
 namespace twinwarp {
 
 // Writes the history of a primary's LPs to all their replicas, for one epoch.
-// Writes complete in order, and none completes after one has failed, so a
-// durable commit batch implies that the readings before it are durable.
-class LogWriter : public CommitSink {
+// Writes complete in order, and none completes after one has failed.
+class LogWriter : public TentativeSink {
  public:
   LogWriter(const NodeContext& context, const pb::Configuration& configuration,
             ReplicaStore& replicas, PeerMonitor& monitor);
@@ -27,16 +26,23 @@ class LogWriter : public CommitSink {
 
   // Both write the local replicas at once.
   void write_readings(const ReadingSet& readings);
-  // Writes what was recorded since the last call as the batch through `time`.
-  void write_commit_batch(Time time);
+  // Writes what was recorded since the last call as the history batch that
+  // changes the interval [first_time, covered_time].
+  void write_batch(Time first_time, Time covered_time);
+  std::uint64_t get_durable_batch_count() const { return durable_batch_count_; }
 
+  void revoke_history(Time time, ObjectIndex object) override;
   void record_state(Time time, ObjectIndex object,
                     std::string_view state) override;
   void record_event(const Event& event) override;
 
   // Calls `done`, possibly at once, when all writes so far are durable on every
   // replica or one has failed.
-  void await_durable(StatusCallback done);
+  void await_durable(StatusCallback done) {
+    await_durable_before(kMaxTime, std::move(done));
+  }
+  // The same for the writes that change anything before `time`.
+  void await_durable_before(Time time, StatusCallback done);
 
  private:
   // The LPs that have the same replicas.
@@ -45,12 +51,17 @@ class LogWriter : public CommitSink {
     pb::Append append;
   };
   struct Write {
+    // The earliest time that it changes.
+    Time first_time = 0;
+    // The batches that are complete with it.
+    std::uint64_t batch_count = 0;
     std::size_t awaited_count = 0;
     std::vector<StatusCallback> waiters;
   };
 
   pb::Append& get_append(LpIndex lp) { return lp_groups_[lp]->append; }
-  void send_append(const std::vector<NodeIndex>& backups, pb::Append append);
+  void send_append(const std::vector<NodeIndex>& backups, pb::Append append,
+                   Time first_time);
   void finish_copy(Write& write);
   void fail_writes(NodeIndex node, const absl::Status& error);
 
@@ -63,6 +74,8 @@ class LogWriter : public CommitSink {
   std::vector<Group*> lp_groups_;
   // References to elements stay valid: it changes only at its ends.
   std::deque<Write> writes_;
+  std::uint64_t batch_count_ = 0;
+  std::uint64_t durable_batch_count_ = 0;
   absl::Status status_;
   Lifetime lifetime_;
 };

@@ -103,6 +103,8 @@ class RecoveryClient {
     target.set_lp(lp);
     target.mutable_previous()->set_epoch(get_plan().previous().epoch());
     target.mutable_previous()->set_time(directive_.commit_time());
+    *target.mutable_previous()->mutable_batch_counts() =
+        get_plan().batch_counts();
     *target.mutable_switches() = get_plan().switches();
   }
 

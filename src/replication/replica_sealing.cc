@@ -11,8 +11,7 @@ bool ReplicaStore::has_complete_segment(LpIndex lp,
   const Replica* replica = find_replica(lp);
   if (replica == nullptr) return false;
   const Time end_time = context_.get_layout().get_end_time(replica->id);
-  return end_time <= commit.time() &&
-         replica->has_history(commit.epoch(), end_time);
+  return end_time <= commit.time() && replica->has_history(commit, end_time);
 }
 
 void ReplicaStore::seal_segments(LpIndex lp, const pb::CommitPoint& commit) {
@@ -69,6 +68,7 @@ void ReplicaStore::store_first_segment(Replica& replica) {
   const std::size_t initial_count = tail.readings.size();
   segments_.store_segment(replica.id, replica.sealer->finish_sealing(tail), {});
   replica.sealer.reset();
+  replica.final_change_count = replica.final_event_count = 0;
   ++replica.id.index;
   TWINWARP_CHECK(tail.checkpoint.snapshot.time ==
                  context_.get_layout().get_begin_time(replica.id));

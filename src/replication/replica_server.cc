@@ -69,6 +69,15 @@ void ReplicaServer::serve_append(pb::Append& append,
       append.epoch() != installed_epoch_) {
     return reply(get_epoch_error(append.epoch()));
   }
+  // A batch revises its predecessor, which a link failure may have lost.
+  if (append.has_position() &&
+      append.position().batch_count() !=
+          replicas_.find_replica(append.covered_lps(0))
+                  ->position.batch_count() +
+              1) {
+    return reply(absl::UnavailableError(fmt::format(
+        "node {} has missed a history batch", context_.get_index())));
+  }
   replicas_.append_history(std::move(append));
   replicas_.await_durable([reply = std::move(reply)] { reply(pb::Empty()); });
 }
@@ -169,8 +178,7 @@ const Replica* ReplicaServer::find_valid_replica(
     const pb::RecoveryTarget& target) const {
   const Replica* replica = replicas_.find_replica(target.lp());
   const pb::CommitPoint& commit = target.previous();
-  return replica != nullptr &&
-                 replica->has_history(commit.epoch(), commit.time())
+  return replica != nullptr && replica->has_history(commit, commit.time())
              ? replica
              : nullptr;
 }

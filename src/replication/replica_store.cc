@@ -134,6 +134,7 @@ void ReplicaStore::log_tail(LpIndex lp) {
   reset.set_lp(lp);
   reset.set_epoch(replica.synced_epoch);
   reset.set_covered_time(replica.covered_time);
+  *reset.mutable_position() = replica.position;
   reset.set_has_log_gap(replica.has_log_gap);
   reset.set_tail(encode_segment(replica.tail, kMaxTime));
 }
@@ -167,6 +168,7 @@ void ReplicaStore::apply_entry(const pb::LogRecord::Entry& entry) {
 // During replay, an LP has no replica until the record with its tail.
 void ReplicaStore::apply_append(const pb::Append& append) {
   insert_readings(append.readings());
+  apply_revocations(append);
   const std::vector<LpIndex>& object_lps = context_.model.object_lps;
   for (StateChange& change : unpack_changes(append.changes())) {
     if (auto& replica = replicas_[object_lps[change.state.object]]) {
@@ -181,6 +183,7 @@ void ReplicaStore::apply_append(const pb::Append& append) {
   for (const LpIndex lp : append.covered_lps()) {
     if (auto& replica = replicas_[lp]) {
       replica->covered_time = append.covered_time();
+      replica->position = append.position();
     }
   }
 }
@@ -201,6 +204,8 @@ void ReplicaStore::apply_reset(const pb::Reset& reset) {
       (replica->has_log_gap && reset.epoch() == replica->synced_epoch);
   replica->synced_epoch = reset.epoch();
   replica->covered_time = reset.covered_time();
+  replica->position = reset.position();
+  replica->final_change_count = replica->final_event_count = 0;
   erase_batches(replica->tail,
                 [&](Time time) { return time > reset.covered_time(); });
   insert_readings(reset.readings());

@@ -16,11 +16,9 @@ namespace twinwarp {
 
 // One node's copy of the unsealed history of an LP.
 struct Replica {
-  // Whether the tail holds the committed history through `time`, given that
-  // `time` was committed in `epoch` or earlier.
-  bool has_history(std::uint64_t epoch, Time time) const {
-    return synced_epoch >= epoch && covered_time >= time;
-  }
+  // Whether the tail holds the committed history through `time`, which is at or
+  // before `commit`.
+  bool has_history(const pb::CommitPoint& commit, Time time) const;
 
   // Starts with the checkpoint of segment `id`, and has all that followed it.
   Segment tail;
@@ -30,8 +28,13 @@ struct Replica {
   bool has_id = false;
   // The epoch whose recovery last installed this replica.
   std::uint64_t synced_epoch = 0;
-  // The end of the last commit batch, which may be uncommitted.
+  // The end of the last history batch, which may be uncommitted.
   Time covered_time = 0;
+  pb::BatchPosition position;
+  // At least this many of the first changes and events of the tail are
+  // committed.
+  std::size_t final_change_count = 0;
+  std::size_t final_event_count = 0;
   // It was installed after this node started, so it has lost no write.
   bool is_trusted = false;
   // It ends at a lost log record, so it may lack acknowledged readings. Stays
@@ -110,6 +113,7 @@ class ReplicaStore {
   void log_all_tails();
   void apply_entry(const pb::LogRecord::Entry& entry);
   void apply_append(const pb::Append& append);
+  void apply_revocations(const pb::Append& append);
   void apply_reset(const pb::Reset& reset);
   void assign_missing_id(LpIndex lp);
   void erase_replica(LpIndex lp);

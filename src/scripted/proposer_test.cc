@@ -96,7 +96,7 @@ TEST_F(ProposerTest, WritesBackTheValueOfTheHighestBallot) {
 TEST_F(ProposerTest, DiscardsTheGrantOfAVoterThatHasRestartedSince) {
   elect_proposer();
   bool is_chosen = false;
-  proposer_->write_commit_time(5, [&] { is_chosen = true; });
+  proposer_->write_commit_time(5, {}, [&] { is_chosen = true; });
   send_replies({1});
   pb::Generation generation;
   generation.set_counter(1);
@@ -124,7 +124,7 @@ TEST_F(ProposerTest, ConfirmsLeadershipOnlyWithNewRepliesFromAQuorum) {
 TEST_F(ProposerTest, FailsWhenAVoterHasPromisedAHigherBallot) {
   elect_proposer();
   bool is_chosen = false;
-  proposer_->write_commit_time(5, [&] { is_chosen = true; });
+  proposer_->write_commit_time(5, {}, [&] { is_chosen = true; });
   replies_[1].set_is_granted(false);
   get_state(1).set_promised_ballot(proposer_->get_ballot() + 1);
   send_replies({0, 1, 2});

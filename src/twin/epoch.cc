@@ -17,6 +17,7 @@ Epoch::Active::Active(Epoch& epoch)
                 epoch.state_.gate_sources, epoch.state_.memory,
                 [&epoch](const Reading& reading) {
                   ++epoch.statistics_.admitted_reading_count;
+                  epoch.has_new_readings_ = true;
                   epoch.timeline_->add_reading(reading);
                 }),
       maintainer(epoch.context_, epoch.state_.view, epoch.state_.replicas,
@@ -32,18 +33,34 @@ Epoch::Epoch(const NodeContext& context, NodeState& state,
       initial_statistics_(statistics),
       monitor_(context, get_configuration()),
       tree_(context, get_configuration()),
-      recovery_client_(context, recover_, monitor_) {
+      recovery_client_(context, recover_, monitor_),
+      waves_{{0, context.clock.get_monotonic_time(), recover_.commit_time()}} {
   watch_partners();
   tree_.forward_directive(recover_);
   start_recovery();
 }
 
+Duration Epoch::get_max_delay(const pb::Directive::Wave& wave) const {
+  return context_.clock.get_monotonic_time() -
+         get_wave(wave.answered_number()).arrival_time;
+}
+
 void Epoch::handle_directive(const pb::Directive& directive) {
   tree_.forward_directive(directive);
-  // A directive shows that the parent received the last report.
-  monitor_.record_reply(get_parent());
+  const pb::Directive::Wave& wave = directive.wave();
+  // This shows that the parent has received another report.
+  if (!active_ || waves_.front().number < wave.answered_number()) {
+    monitor_.record_reply(get_parent());
+  }
+  while (waves_.front().number < wave.answered_number()) waves_.pop_front();
+  if (waves_.back().close_time == recover_.commit_time() &&
+      wave.close_time() > recover_.commit_time()) {
+    context_.backoff.record_attempt(recover_.commit_time());
+  }
+  waves_.push_back(
+      {wave.number(), context_.clock.get_monotonic_time(), wave.close_time()});
   if (const Time now = context_.get_running_time();
-      directive.wave().has_lost_messages() && now >= next_probe_time_) {
+      wave.has_lost_messages() && now >= next_probe_time_) {
     next_probe_time_ = now + context_.get_failure_timeout();
     monitor_.probe_links();
   }
@@ -60,31 +77,16 @@ void Epoch::handle_directive(const pb::Directive& directive) {
     active_.emplace(*this);
   }
   active_->admission.record_commit(directive.commit_time());
-
-  if (directive.has_wave()) {
-    view.flow = directive.wave().has_flow()
-                    ? std::optional(directive.wave().flow())
-                    : std::nullopt;
-    view.limiting_source = directive.wave().limiting_source();
-    active_->admission.handle_wave(directive.wave());
-    timeline_->close_time(directive.wave().close_time());
-    unanswered_wave_ = directive.wave().number();
-    return;
+  active_->admission.handle_wave(wave);
+  timeline_->close_time(wave.close_time());
+  if (timeline_->release_through(wave.final_time())) {
+    ++statistics_.commit_round_count;
   }
-  if (statistics_.commit_round_count++ ==
-      initial_statistics_.commit_round_count) {
-    context_.backoff.record_attempt(directive.commit_time());
-  }
-  timeline_->commit_through(directive.persist().time(), active_->writer);
-  active_->writer.write_commit_batch(directive.persist().time());
-  active_->writer.await_durable([this](const absl::Status& status) {
-    if (status.ok()) tree_.add_own_report({});
-  });
 }
 
 void Epoch::handle_report(NodeIndex child, const pb::Report& report) {
   monitor_.record_reply(child);
-  tree_.add_child_report(report);
+  tree_.add_report(child, report);
 }
 
 void Epoch::handle_batch(NodeIndex sender, const pb::EventBatch& batch) {
@@ -123,8 +125,11 @@ void Epoch::tick() {
 bool Epoch::run_slice() {
   if (!active_) return false;
   const bool has_work = timeline_->run_slice();
-  if (const auto wave = std::exchange(unanswered_wave_, std::nullopt)) {
-    report_wave(*wave);
+  if (!has_work && std::exchange(has_new_readings_, false)) {
+    timeline_->write_history_ahead(active_->writer);
+  }
+  while (reported_wave_ < waves_.back().number) {
+    report_wave(get_wave(++reported_wave_));
   }
   return has_work;
 }
@@ -200,10 +205,12 @@ void Epoch::finish_lp_recovery(const absl::Status& status) {
   tree_.add_own_report(std::move(recovery_report_));
 }
 
-void Epoch::report_wave(std::uint64_t wave) {
-  const GvtReport gvt = timeline_->report_gvt(wave);
+void Epoch::report_wave(const Wave& wave) {
+  timeline_->write_needed_history(active_->writer);
+  const GvtReport gvt = timeline_->report_gvt(wave.number, wave.close_time);
   const TimeWarpStatistics engine = timeline_->get_statistics();
   pb::Report report;
+  report.set_wave(wave.number);
   report.set_minimum_time(gvt.minimum_time);
   report.set_in_flight_count(gvt.in_flight_count);
   report.set_missing_segment_count(active_->maintainer.get_missing_count() +
@@ -211,16 +218,22 @@ void Epoch::report_wave(std::uint64_t wave) {
                                    state_.missing_record_count);
   report.set_committed_event_count(engine.committed_count);
   report.set_rolled_back_count(engine.rolled_back_count);
-  timeline_->get_failures().add_failures(state_.view.commit_point.time(),
-                                         report);
-  timeline_->get_disagreements().add_disagreements(
-      state_.view.commit_point.time(), report);
+  timeline_->add_problems(state_.view.commit_point.time(), report);
   report.set_is_ingest_blocked(!recoveries_.empty() &&
                                is_disk_full(context_.storage.get_space()));
   *report.mutable_flow() =
       active_->admission.create_flow_report(report.is_ingest_blocked());
   add_warnings(report);
-  tree_.add_own_report(std::move(report));
+  // The maximum keeps the reports in order.
+  reported_time_ = std::max(reported_time_, gvt.minimum_time);
+  active_->writer.await_durable_before(
+      reported_time_,
+      [this, report = std::move(report)](const absl::Status& status) mutable {
+        if (!status.ok()) return;
+        report.add_primaries(context_.get_index());
+        report.add_batch_counts(active_->writer.get_durable_batch_count());
+        tree_.add_own_report(std::move(report));
+      });
 }
 
 void Epoch::add_warnings(pb::Report& report) const {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <list>
 #include <optional>
 
@@ -31,7 +32,13 @@ class Epoch {
   bool is_active() const { return active_.has_value(); }
   bool is_connected() const { return monitor_.is_connected(); }
 
-  // For a Wave or Persist step. The first one activates the epoch.
+  // False after a lost wave; only a new epoch repairs that.
+  bool is_next_wave(const pb::Directive::Wave& wave) const {
+    return wave.number() == waves_.back().number + 1;
+  }
+  // Bounds the time since the coordinator sent `wave`, which is the next one.
+  Duration get_max_delay(const pb::Directive::Wave& wave) const;
+  // For the next wave. The first one activates the epoch.
   void handle_directive(const pb::Directive& directive);
   void handle_report(NodeIndex child, const pb::Report& report);
   void handle_batch(NodeIndex sender, const pb::EventBatch& batch);
@@ -58,6 +65,16 @@ class Epoch {
     HistoryMaintainer maintainer;
   };
 
+  struct Wave {
+    std::uint64_t number = 0;
+    // Monotonic.
+    Time arrival_time = 0;
+    Time close_time = 0;
+  };
+
+  const Wave& get_wave(std::uint64_t number) const {
+    return waves_.at(number - waves_.front().number);
+  }
   const pb::Configuration& get_configuration() const {
     return recover_.recover().next();
   }
@@ -65,7 +82,7 @@ class Epoch {
   void start_recovery();
   void restore_recovered_lp(LpIndex lp, const RecoveryOutcome& outcome);
   void finish_lp_recovery(const absl::Status& status);
-  void report_wave(std::uint64_t wave);
+  void report_wave(const Wave& wave);
   void add_warnings(pb::Report& report) const;
   void update_statistics();
 
@@ -87,8 +104,14 @@ class Epoch {
   // Null until the LPs are recovered.
   std::unique_ptr<LiveTimeline> timeline_;
   std::optional<Active> active_;
-  // A wave is answered after the next slice, which usually finishes its work.
-  std::optional<std::uint64_t> unanswered_wave_;
+  // From the last one that every node has answered. Number 0 is the recovery.
+  std::deque<Wave> waves_;
+  // A wave is reported after the next slice, which usually finishes its work.
+  std::uint64_t reported_wave_ = 0;
+  // The latest time that was reported.
+  Time reported_time_ = kMinTime;
+  // Readings were written since the last slice that finished its work.
+  bool has_new_readings_ = false;
   bool is_history_complete_ = false;
   Time next_probe_time_ = 0;
 };

@@ -43,7 +43,7 @@ void HistoryServer::find_segment(const std::shared_ptr<Job>& job) {
     return post_segment(job);
   }
   if (replica != nullptr && job->id == replica->id &&
-      replica->has_history(request.commit().epoch(), request.to())) {
+      replica->has_history(request.commit(), request.to())) {
     return evaluate_segment(job, replica->tail);
   }
   if (replica == nullptr || job->id >= replica->id) {

@@ -18,7 +18,11 @@ constexpr Duration kUnboundedLead = kMinute;
 // The horizon moves in steps, so that a peer gets few and large batches.
 constexpr Duration kHorizonStep = 100 * kMillisecond;
 
-// A commit batch is built in one piece, which must take far less than the
+// History is written this far past the time that could be closed now, so that a
+// wave finds it durable. See journal/write-ahead-commit.md.
+constexpr Duration kWriteAhead = 200 * kMillisecond;
+
+// A history batch is built in one piece, which must take far less than the
 // failure timeout.
 constexpr std::uint64_t kMaxBatchEventCount = 20000;
 
@@ -29,24 +33,25 @@ std::size_t get_engine_budget(const NodeContext& context) {
   return context.memory_budget_bytes / 8;
 }
 
-class ProblemRecordingSink : public CommitSink {
+class ProblemRecordingSink : public TentativeSink {
  public:
-  ProblemRecordingSink(FailureRecorder& failures,
-                       DisagreementRecorder& disagreements, CommitSink& next)
-      : failures_(failures), disagreements_(disagreements), next_(next) {}
+  ProblemRecordingSink(ProblemRecorder& problems, TentativeSink& next)
+      : problems_(problems), next_(next) {}
 
+  void revoke_history(Time time, ObjectIndex object) override {
+    problems_.revoke_history(time, object);
+    next_.revoke_history(time, object);
+  }
   void record_state(Time time, ObjectIndex object,
                     std::string_view state) override {
-    failures_.record_state(time, object, state);
-    disagreements_.record_state(object, state);
+    problems_.record_state(time, object, state);
     next_.record_state(time, object, state);
   }
   void record_event(const Event& event) override { next_.record_event(event); }
 
  private:
-  FailureRecorder& failures_;
-  DisagreementRecorder& disagreements_;
-  CommitSink& next_;
+  ProblemRecorder& problems_;
+  TentativeSink& next_;
 };
 
 std::shared_ptr<const std::vector<WorkerIndex>> list_owners(
@@ -74,9 +79,9 @@ LiveTimeline::LiveTimeline(const NodeContext& context,
       monitor_(monitor),
       final_time_(snapshot.time),
       closed_time_(snapshot.time),
+      covered_time_(snapshot.time),
       horizon_(snapshot.time),
-      failures_(snapshot),
-      disagreements_(*context.model.model, snapshot),
+      problems_(*context.model.model, snapshot),
       engine_(*context.model.model, std::move(snapshot),
               list_owners(context.model, configuration), context.get_index(),
               {.memory_budget_bytes = get_engine_budget(context),
@@ -119,15 +124,21 @@ bool LiveTimeline::advance_horizon() {
   return true;
 }
 
-Time LiveTimeline::get_batch_limit() const {
+Time LiveTimeline::get_batch_end_time() const {
+  const Time closable_time =
+      std::clamp(clock_.get_time() - context_.get_settings().lateness(),
+                 closed_time_, closed_time_ + kLead);
+  const Time target =
+      std::clamp(closable_time + kWriteAhead, covered_time_, horizon_);
   std::uint64_t event_count = 0;
   for (const auto& [end_time, count] : steps_) {
+    if (end_time >= target) break;
     event_count += count;
-    if (end_time > final_time_ && event_count > kMaxBatchEventCount) {
+    if (end_time > covered_time_ && event_count > kMaxBatchEventCount) {
       return end_time;
     }
   }
-  return horizon_;
+  return target;
 }
 
 void LiveTimeline::receive_batch(NodeIndex sender,
@@ -163,18 +174,44 @@ bool LiveTimeline::run_slice() {
   return has_work;
 }
 
-GvtReport LiveTimeline::report_gvt(std::uint64_t wave) {
-  GvtReport report = engine_.report_gvt(wave);
-  report.minimum_time = std::min(report.minimum_time,
-                                 std::min(closed_time_, get_batch_limit()) + 1);
+void LiveTimeline::write_needed_history(LogWriter& writer) {
+  if (engine_.get_unexported_time() <= closed_time_ + kWriteAhead / 2) {
+    write_batch(writer);
+  }
+}
+
+void LiveTimeline::write_history_ahead(LogWriter& writer) {
+  if (engine_.get_unexported_time() <= get_batch_end_time() - kWriteAhead / 4) {
+    write_batch(writer);
+  }
+}
+
+void LiveTimeline::write_batch(LogWriter& writer) {
+  const Time first_time = engine_.get_unexported_time();
+  covered_time_ = get_batch_end_time();
+  if (first_time > covered_time_) return;
+  TWINWARP_CHECK(first_time > final_time_);
+  ProblemRecordingSink sink(problems_, writer);
+  engine_.export_history(covered_time_, sink);
+  writer.write_batch(first_time, covered_time_);
+  while (!steps_.empty() && steps_.front().first <= covered_time_) {
+    steps_.pop_front();
+  }
+}
+
+GvtReport LiveTimeline::report_gvt(std::uint64_t wave, Time close_time) {
+  TWINWARP_CHECK(close_time <= closed_time_ && covered_time_ <= horizon_);
+  GvtReport report = engine_.report_gvt(wave, close_time + 1);
+  report.merge({.minimum_time = engine_.get_unexported_time()});
   return report;
 }
 
-void LiveTimeline::commit_through(Time time, CommitSink& sink) {
-  ProblemRecordingSink recording_sink(failures_, disagreements_, sink);
-  engine_.commit_through(time, &recording_sink);
+bool LiveTimeline::release_through(Time time) {
+  if (time == final_time_) return false;
+  TWINWARP_CHECK(time < engine_.get_unexported_time());
+  engine_.commit_through(time, nullptr);
   final_time_ = time;
-  while (!steps_.empty() && steps_.front().first <= time) steps_.pop_front();
+  return true;
 }
 
 pb::SpeculativeReply LiveTimeline::read_state(ObjectIndex object) const {

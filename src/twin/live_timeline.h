@@ -9,9 +9,8 @@
 #include "commit/cluster_clock.h"
 #include "kernel/time_warp_engine.h"
 #include "membership/peer_monitor.h"
-#include "replication/replica_store.h"
-#include "twin/disagreement_recorder.h"
-#include "twin/failure_recorder.h"
+#include "replication/log_writer.h"
+#include "twin/problem_recorder.h"
 #include "twin/twin.pb.h"
 
 namespace twinwarp {
@@ -37,23 +36,33 @@ class LiveTimeline {
   // whether more can be executed.
   bool run_slice();
 
-  // Requires: run_slice was the last call that changed the timeline.
-  GvtReport report_gvt(std::uint64_t wave);
-  void commit_through(Time time, CommitSink& sink);
+  // Writes a history batch if the written history is about to limit the commit
+  // point. Call it before report_gvt.
+  void write_needed_history(LogWriter& writer);
+  // Writes a history batch if that may save one later. Call it when the batch
+  // can share the packets and the sync of other writes.
+  void write_history_ahead(LogWriter& writer);
+
+  // Nothing before the reported time is missing from the written batches.
+  // Requires: no event was received or added since the last run_slice.
+  GvtReport report_gvt(std::uint64_t wave, Time close_time);
+  // Frees the history through `time`, which is final. Returns whether that
+  // time has advanced.
+  bool release_through(Time time);
 
   // Requires: this node is the primary of `object`.
   pb::SpeculativeReply read_state(ObjectIndex object) const;
   TimeWarpStatistics get_statistics() const { return engine_.get_statistics(); }
-  const FailureRecorder& get_failures() const { return failures_; }
-  const DisagreementRecorder& get_disagreements() const {
-    return disagreements_;
+  void add_problems(Time commit_time, pb::Report& report) {
+    problems_.add_problems(commit_time, report);
   }
 
  private:
   // Adds one step of readings to the engine, if it may run that far.
   bool advance_horizon();
-  // The latest time to which the next commit batch may extend.
-  Time get_batch_limit() const;
+  // The time to which the next history batch extends.
+  Time get_batch_end_time() const;
+  void write_batch(LogWriter& writer);
 
   const NodeContext& context_;
   const std::uint64_t epoch_;
@@ -64,13 +73,14 @@ class LiveTimeline {
   // The engine has freed its history through this time.
   Time final_time_;
   Time closed_time_;
+  // The end of the last history batch.
+  Time covered_time_;
   // The engine has every reading through this time.
   Time horizon_;
-  // The earlier horizons after final_time_, with the events executed in each.
+  // The earlier horizons after covered_time_, with the events executed in each.
   std::deque<std::pair<Time, std::uint64_t>> steps_;
   std::uint64_t step_start_count_ = 0;
-  FailureRecorder failures_;
-  DisagreementRecorder disagreements_;
+  ProblemRecorder problems_;
   TimeWarpEngine engine_;
   std::map<NodeIndex, std::uint64_t> sent_counts_;
   std::map<NodeIndex, std::uint64_t> received_counts_;

@@ -108,16 +108,13 @@ Epoch* Participant::find_epoch(std::uint64_t number) const {
 void Participant::handle_directive(pb::Directive& directive) {
   const Time cluster_time = directive.now();
   const int timeout_exponent = directive.timeout_exponent();
-  // The coordinator sends the next directive of an epoch only after this node's
-  // report, which bounds its delay.
-  const Time arrival_time = context_.clock.get_monotonic_time();
-  const bool is_recent =
-      !directive.has_recover() &&
-      arrival_time - directive_arrival_time_ <
-          kMaxDirectiveDelay + context_.get_settings().round_interval();
+  bool is_recent = false;
   if (directive.has_recover()) {
     if (!start_epoch(directive)) return;
   } else if (Epoch* epoch = find_epoch(directive.epoch())) {
+    if (!epoch->is_next_wave(directive.wave())) return;
+    is_recent = epoch->get_max_delay(directive.wave()) <
+                kMaxDirectiveDelay + context_.get_settings().round_interval();
     const bool was_active = epoch->is_active();
     epoch->handle_directive(directive);
     if (!was_active) {
@@ -128,7 +125,6 @@ void Participant::handle_directive(pb::Directive& directive) {
     return;
   }
   directive_time_ = context_.get_running_time();
-  directive_arrival_time_ = arrival_time;
   if (epoch_->get_parent() != context_.get_index()) {
     state_.clock.set_time(cluster_time, is_recent);
     context_.backoff.set_base_exponent(timeout_exponent);

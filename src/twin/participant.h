@@ -38,9 +38,8 @@ class Participant {
   ReplicaServer replica_server_;
   NodeStatistics statistics_;
   std::unique_ptr<Epoch> epoch_;
-  // Of the last directive, as a running time and as a monotonic time.
+  // The running time of the last directive.
   Time directive_time_ = kInfinitePast;
-  Time directive_arrival_time_ = kInfinitePast;
   Time next_join_time_ = 0;
   Duration join_interval_ = 0;
 };
