@@ -95,6 +95,7 @@ void CommitDriver::handle_report(const pb::Report& report) {
     reopen_end_time_ =
         now + kBlockedDuration + context_.get_settings().lateness();
   }
+  control_flow(report.flow());
   const std::optional<Time> gvt =
       GvtReport{report.minimum_time(), report.in_flight_count()}.get_gvt();
   in_flight_since_ =
@@ -112,6 +113,14 @@ void CommitDriver::handle_report(const pb::Report& report) {
     write_final_time(report);
   }
   advance_round();
+}
+
+void CommitDriver::control_flow(const pb::FlowReport& report) {
+  FlowController::Progress progress{commit_time_, get_target_time()};
+  if (const auto limit = sources_.get_limit())
+    progress.lowest_watermark = limit->watermark;
+  flow_.record_report(report, progress, context_.get_running_time());
+  sources_.set_overloaded(flow_.get_directive().has_value());
 }
 
 void CommitDriver::write_final_time(const pb::Report& report) {
@@ -212,6 +221,7 @@ void CommitDriver::start_wave() {
       limit && limit->watermark <= final_time_) {
     wave.set_limiting_source(limit->source);
   }
+  if (const auto& flow = flow_.get_directive()) *wave.mutable_flow() = *flow;
   announce_losses(wave);
   waves_.push_back(
       {wave_start_time_, close_time_, std::exchange(broadcast_waiters_, {})});

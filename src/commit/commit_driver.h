@@ -63,6 +63,7 @@ class CommitDriver {
   Duration get_wave_interval(Time target) const;
   void start_wave();
   void announce_losses(pb::Directive::Wave& wave);
+  void control_flow(const pb::FlowReport& report);
   void write_final_time(const pb::Report& report);
   void record_delay(NodeIndex node, Time start_time);
 

@@ -163,6 +163,14 @@ void Coordinator::handle_report(const pb::Report& report) {
   block_epoch(std::move(cause), false);
 }
 
+void Coordinator::handle_admitted_watermark(
+    const pb::AdmittedWatermark& watermark) {
+  if (watermark.epoch() != configuration_.epoch()) return;
+  state_.sources.record_admitted_watermark(watermark.source(),
+                                           watermark.time());
+  handle_watermarks();
+}
+
 void Coordinator::handle_watermarks() {
   if (driver_ && !has_ended()) driver_->advance_round();
 }

@@ -45,9 +45,10 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
     add_holder(name, commit_time, running_time);
   }
   for (auto& entry : holders_) {
+    // The last epoch may have lost the readings of an admitted watermark.
+    set_limit(entry, std::max(entry.second.watermark, commit_time));
     if (entry.second.watermark >= commit_time) continue;
-    set_watermark(entry, commit_time);
-    entry.second = {.watermark = commit_time};
+    entry.second = {.watermark = commit_time, .limit = entry.second.limit};
   }
   lost_sources_ = std::move(lost_sources);
   for (const pb::SourceStatus& lost : lost_sources_) {
@@ -81,6 +82,14 @@ bool SourceTable::remove_source(const std::string& source, Time running_time) {
   if (holder == holders_.end()) return erase_lost_source(source);
   erase_holder(holder);
   return true;
+}
+
+void SourceTable::record_admitted_watermark(const std::string& source,
+                                            Time watermark) {
+  if (const auto holder = holders_.find(source);
+      holder != holders_.end() && watermark > holder->second.limit) {
+    set_limit(*holder, watermark);
+  }
 }
 
 void SourceTable::record_report(const std::string& source,
@@ -142,7 +151,7 @@ bool SourceTable::expire_holders(Time now, Time running_time) {
   std::erase_if(close_times_, [running_time](const auto& entry) {
     return entry.second < running_time - kDelayedRequestLifetime;
   });
-  TWINWARP_CHECK(watermarks_.size() == holders_.size());
+  TWINWARP_CHECK(limits_.size() == holders_.size());
   return has_expired;
 }
 
@@ -174,8 +183,8 @@ std::vector<std::string> SourceTable::get_holders() const {
 }
 
 std::optional<SourceTable::Limit> SourceTable::get_limit() const {
-  if (watermarks_.empty()) return std::nullopt;
-  const auto& [watermark, source] = *watermarks_.begin();
+  if (limits_.empty()) return std::nullopt;
+  const auto& [watermark, source] = *limits_.begin();
   return Limit{std::string(source), watermark};
 }
 
@@ -265,14 +274,19 @@ bool SourceTable::evaluate_hold(Holder& holder, Duration max_hold, Time now,
 }
 
 void SourceTable::set_watermark(Holders::value_type& holder, Time watermark) {
-  watermarks_.erase({holder.second.watermark, holder.first});
   holder.second.watermark = watermark;
-  watermarks_.emplace(watermark, holder.first);
+  if (watermark > holder.second.limit) set_limit(holder, watermark);
+}
+
+void SourceTable::set_limit(Holders::value_type& holder, Time limit) {
+  limits_.erase({holder.second.limit, holder.first});
+  holder.second.limit = limit;
+  limits_.emplace(limit, holder.first);
 }
 
 SourceTable::Holders::iterator SourceTable::erase_holder(
     Holders::iterator holder) {
-  watermarks_.erase({holder->second.watermark, holder->first});
+  limits_.erase({holder->second.limit, holder->first});
   return holders_.erase(holder);
 }
 

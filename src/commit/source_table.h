@@ -58,6 +58,8 @@ class SourceTable {
   // Returns false if `source` neither held nor was lost.
   bool remove_source(const std::string& source, Time running_time);
 
+  // Raises the limit of a holder until the next reset_sources.
+  void record_admitted_watermark(const std::string& source, Time watermark);
   void record_report(const std::string& source, const SourceReport& report,
                      Time running_time);
 
@@ -103,6 +105,8 @@ class SourceTable {
   };
   struct Holder {
     Time watermark = kMinTime;
+    // The maximum of `watermark` and the admitted watermarks.
+    Time limit = kMinTime;
     // Whether `watermark` came from the source and not from the commit time.
     bool has_reported = false;
     // Since the last evaluation.
@@ -138,14 +142,15 @@ class SourceTable {
   bool evaluate_hold(Holder& holder, Duration max_hold, Time now,
                      Time running_time) const;
   void set_watermark(Holders::value_type& holder, Time watermark);
+  void set_limit(Holders::value_type& holder, Time limit);
   Holders::iterator erase_holder(Holders::iterator holder);
   bool erase_lost_source(const std::string& source);
 
   const pb::Settings& settings_;
   bool is_overloaded_ = false;
   Holders holders_;
-  // The watermark and name of each entry of holders_.
-  std::set<std::pair<Time, std::string_view>> watermarks_;
+  // The limit and name of each entry of holders_.
+  std::set<std::pair<Time, std::string_view>> limits_;
   std::vector<pb::SourceStatus> lost_sources_;
   std::map<std::string, NonHolder> non_holders_;
   std::map<std::string, Time> close_times_;

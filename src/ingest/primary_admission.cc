@@ -52,6 +52,7 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                   .readings = unpack_readings(message.readings()),
                   .resend_options = {message.resends_late_states(),
                                      message.resends_quality_changes()}};
+  if (message.has_watermark()) request.watermark = message.watermark();
   AdmissionQueue::Request queued{
       .reading_count = request.readings.size(),
       .holder = message.is_holding() ? message.source() : ""};
@@ -132,6 +133,9 @@ void PrimaryAdmission::decide_request(const std::string& source,
       gate_sources_.record_reading(source, reading);
     }
   }
+  // A report waits for the readings before its time, so they need not be
+  // durable.
+  if (request.watermark) shortcut_.send_watermark(source, *request.watermark);
 
   request.awaited_count = lookups.size();
   if (is_decided(request)) store_resends(request);

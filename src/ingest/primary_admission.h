@@ -4,11 +4,13 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/lifetime.h"
 #include "cluster/control.pb.h"
 #include "commit/cluster_clock.h"
+#include "commit/watermark_shortcut.h"
 #include "flow/admission_queue.h"
 #include "ingest/batch.h"
 #include "ingest/gate_sources.h"
@@ -62,6 +64,7 @@ class PrimaryAdmission {
     // The request's readings, until its resends are stored.
     std::vector<Reading> readings;
     ResendOptions resend_options;
+    std::optional<Time> watermark;
     std::vector<Resend> resends;
   };
   struct Lookup {
@@ -104,6 +107,7 @@ class PrimaryAdmission {
   ResendPlanner resend_planner_;
   MemoryAccount& memory_;
   AdmissionQueue queue_;
+  WatermarkShortcut shortcut_{context_, view_};
   bool is_admission_scheduled_ = false;
   bool has_ended_ = false;
   Time closed_time_ = kMinTime;

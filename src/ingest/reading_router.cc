@@ -130,6 +130,11 @@ void ReadingRouter::send_part(Part part) {
   request.set_source(part.submission->batch.source);
   request.set_is_holding(part.submission->batch.is_holding ||
                          has_watermark(part.submission->batch));
+  const IngestBatch& batch = part.submission->batch;
+  if (has_watermark(batch) && part.positions.size() == batch.readings.size()) {
+    request.set_watermark(batch.get_watermark().value_or(kMinTime));
+    part.submission->is_watermark_forwarded = true;
+  }
   const ResendOptions& options = part.submission->batch.resend_options;
   request.set_resends_late_states(options.resends_late_states);
   request.set_resends_quality_changes(options.resends_quality_changes);
@@ -201,6 +206,9 @@ void ReadingRouter::finish_submission(
       .is_unregistered = submission->is_unregistered};
   if (!batch.source.empty() && (report.watermark || report.clock_time)) {
     relay_.publish_report(batch.source, report);
+  }
+  if (has_watermark(batch) && !submission->is_watermark_forwarded) {
+    shortcut_.send_watermark(batch.source, report.watermark.value_or(kMinTime));
   }
   submission->result.commit_point = view_.commit_point.time();
   call_once(submission->done, std::move(submission->result));

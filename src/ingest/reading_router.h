@@ -11,6 +11,7 @@
 #include "base/retry_policy.h"
 #include "commit/hold_registrar.h"
 #include "commit/watermark_relay.h"
+#include "commit/watermark_shortcut.h"
 #include "ingest/batch.h"
 #include "ingest/ingest.pb.h"
 
@@ -43,6 +44,8 @@ class ReadingRouter {
     IngestResult result;
     std::size_t undecided_count = 0;
     std::vector<bool> is_decided;
+    // Its only primary has the watermark.
+    bool is_watermark_forwarded = false;
     // As in SourceReport.
     bool is_unregistered = true;
   };
@@ -73,6 +76,7 @@ class ReadingRouter {
   ClusterView& view_;
   HoldRegistrar& registrar_;
   WatermarkRelay& relay_;
+  WatermarkShortcut shortcut_{context_, view_};
   // The submissions of sources, with the running time of their next report.
   std::deque<std::pair<Time, std::weak_ptr<Submission>>> wait_reports_;
   std::uint64_t last_part_id_ = 0;

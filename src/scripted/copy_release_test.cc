@@ -96,6 +96,7 @@ TEST_F(CopyReleaseTest, AVoidedCommitBatchIsNotSealed) {
   cluster.run_for(1500 * kMillisecond);
   // Node 2 has a commit batch past `end_time` that is never committed.
   cluster.get_disk(1).is_stalled = true;
+  submit_batch(1, {.readings = {{end_time - 1, 1}}});
   set_watermark(end_time + kMillisecond);
   cluster.run_for(100 * kMillisecond);
   cluster.stop_nodes({0, 2});

@@ -39,6 +39,7 @@ class ReplicaTest : public ::testing::Test {
     target.set_incarnation(incarnation_);
     target.mutable_previous()->set_epoch(previous_epoch);
     target.mutable_previous()->set_time(commit_time_);
+    target.mutable_previous()->add_batch_counts(committed_batch_count_);
     return target;
   }
 
@@ -75,6 +76,7 @@ class ReplicaTest : public ::testing::Test {
     append.set_epoch(epoch);
     append.add_covered_lps(0);
     append.set_covered_time(covered_time);
+    append.mutable_position()->set_batch_count(++batch_count_);
     return call_replica<pb::Empty>(append).status();
   }
 
@@ -82,6 +84,8 @@ class ReplicaTest : public ::testing::Test {
   Stub& primary_ = cluster_.start_stub(0);
   std::uint64_t incarnation_ = 0;
   Time commit_time_ = kStartTime;
+  std::uint64_t batch_count_ = 0;
+  std::uint64_t committed_batch_count_ = 0;
 };
 
 TEST_F(ReplicaTest, RefusesAppendsOfAFencedEpoch) {
@@ -113,6 +117,22 @@ TEST_F(ReplicaTest, IsInvalidIfItMissedAnEpochOrACommitBatch) {
   EXPECT_FALSE(fence_replica(7, 6)->is_valid());
   commit_time_ += 1;
   EXPECT_FALSE(fence_replica(8, 5)->is_valid());
+}
+
+TEST_F(ReplicaTest, AnOldDiskThatCoversTheCommitPointNeedsItsBatches) {
+  EXPECT_TRUE(append_batch(5, kStartTime + kSecond).ok());
+  restart_replica();
+  commit_time_ += 1;
+  committed_batch_count_ = 1;
+  EXPECT_TRUE(fence_replica(6, 5)->is_valid());
+  committed_batch_count_ = 2;
+  EXPECT_FALSE(fence_replica(7, 5)->is_valid());
+}
+
+TEST_F(ReplicaTest, RefusesABatchAfterAGap) {
+  EXPECT_TRUE(append_batch(5, kStartTime + 1).ok());
+  ++batch_count_;
+  EXPECT_TRUE(absl::IsUnavailable(append_batch(5, kStartTime + 3)));
 }
 
 TEST_F(ReplicaTest, RefusesAnInstallationForAnEarlierIncarnation) {

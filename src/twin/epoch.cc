@@ -77,6 +77,8 @@ void Epoch::handle_directive(const pb::Directive& directive) {
     active_.emplace(*this);
   }
   active_->admission.record_commit(directive.commit_time());
+  view.flow = wave.has_flow() ? std::optional(wave.flow()) : std::nullopt;
+  view.limiting_source = wave.limiting_source();
   active_->admission.handle_wave(wave);
   timeline_->close_time(wave.close_time());
   if (timeline_->release_through(wave.final_time())) {

@@ -91,7 +91,7 @@ class TwinNode::Implementation {
   }
 
   bool run_pending_work() {
-    const bool has_events = twin_ && twin_->run_slice();
+    bool has_events = twin_ && twin_->run_slice();
     flush_buffers();
     if (!tasks_.has_tasks()) return has_events;
     const Time end_time = clock_.get_monotonic_time() + kTaskSliceDuration;
@@ -100,6 +100,8 @@ class TwinNode::Implementation {
          ++count) {
       tasks_.run_next_task();
     }
+    // The effects of admitted readings so share their packets and their sync.
+    has_events = has_events || (twin_ && twin_->run_slice());
     flush_buffers();
     return has_events || tasks_.has_tasks();
   }

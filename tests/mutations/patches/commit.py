@@ -47,4 +47,10 @@ MUTATIONS = [
         "settings.set_retention_floor(floor);",
         "if (!MUTANT) ORIGINAL",
     ),
+    Mutation(
+        "keep_admitted_watermarks_across_epochs",
+        "commit/source_table.cc",
+        "std::max(entry.second.watermark, commit_time)",
+        "std::max(ORIGINAL, MUTANT ? entry.second.limit : kMinTime)",
+    ),
 ]

@@ -39,4 +39,10 @@ MUTATIONS = [
         "rejoin_if_superseded(request.receiver_generation());",
         "if (!MUTANT) ORIGINAL",
     ),
+    Mutation(
+        "drop_batch_counts_at_election",
+        "consensus/proposer.cc",
+        "*value_.mutable_batch_counts() = newest->batch_counts();",
+        "if (!MUTANT) ORIGINAL",
+    ),
 ]

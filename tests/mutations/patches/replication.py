@@ -72,9 +72,9 @@ MUTATIONS = [
     ),
     Mutation(
         "accept_replica_of_old_epoch",
-        "replication/replica_store.h",
-        "synced_epoch >= epoch",
-        "(ORIGINAL || MUTANT)",
+        "replication/tentative_history.cc",
+        "synced_epoch < commit.epoch()",
+        "(ORIGINAL && !MUTANT)",
     ),
     Mutation(
         "recover_lp_with_too_few_disks",
@@ -106,5 +106,17 @@ MUTATIONS = [
         "replication/replica_server.cc",
         "context_.versions.record_switches(target.switches())",
         "MUTANT ? absl::OkStatus() : ORIGINAL",
+    ),
+    Mutation(
+        "ignore_batch_count",
+        "replication/tentative_history.cc",
+        "position.batch_count() == 0",
+        "ORIGINAL || MUTANT",
+    ),
+    Mutation(
+        "accept_batch_after_gap",
+        "replication/replica_server.cc",
+        "append.has_position()",
+        "ORIGINAL && !MUTANT",
     ),
 ]

@@ -6,7 +6,7 @@ MUTATIONS = [
     Mutation(
         "report_gvt_past_closed_time",
         "twin/live_timeline.cc",
-        "std::min(closed_time_, get_batch_limit()) + 1",
+        "close_time + 1",
         "ORIGINAL + MUTANT",
     ),
     Mutation(
@@ -27,5 +27,11 @@ MUTATIONS = [
         "twin/epoch.cc",
         "announced > recover_.commit_time()",
         "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "report_before_history_is_durable",
+        "twin/epoch.cc",
+        "reported_time_ = std::max(reported_time_, gvt.minimum_time);",
+        "if (!MUTANT) ORIGINAL",
     ),
 ]

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+
+#include "cluster/cluster_view.h"
+#include "cluster/node_context.h"
+
+namespace twinwarp {
+
+// Sends watermarks straight to the coordinator, as far as that can take them.
+// It only saves time: WatermarkRelay delivers every watermark later.
+class WatermarkShortcut {
+ public:
+  WatermarkShortcut(const NodeContext& context, const ClusterView& view)
+      : context_(context), view_(view) {}
+
+  // Requires: the readings of `source` through `time` are durable, or were
+  // decided by their primaries in the epoch of the view.
+  void send_watermark(const std::string& source, Time time) {
+    // Bounds the coordinator's load at 2,500 packets a second.
+    constexpr Duration kIntervalPerNode = 400 * kMicrosecond;
+    // The commit point gains only if every source gets through.
+    constexpr Duration kMaxUsefulInterval = 50 * kMillisecond;
+    const pb::Configuration& configuration = view_.configuration;
+    const Duration interval = kIntervalPerNode * configuration.members_size();
+    const Time now = context_.get_running_time();
+    if (interval > kMaxUsefulInterval || now - send_time_ < interval) return;
+    send_time_ = now;
+    pb::AdmittedWatermark watermark;
+    watermark.set_epoch(configuration.epoch());
+    watermark.set_source(source);
+    watermark.set_time(time);
+    context_.messenger.send_message(configuration.coordinator(), watermark);
+  }
+
+ private:
+  const NodeContext& context_;
+  const ClusterView& view_;
+  Time send_time_ = kInfinitePast;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,85 @@
+#include "scripted/cluster_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+// One source holds the commit point at held_time_, and history is written past
+// it.
+class WaveTest : public ClusterFixture {
+ protected:
+  static constexpr Duration kStep = 50 * kMillisecond;
+
+  WaveTest() {
+    ClusterOptions options{.node_count = 8};
+    options.settings.set_lateness(0);
+    ScriptedCluster& cluster = start_cluster(options);
+    held_time_ = cluster.get_time() + kStep;
+    EXPECT_TRUE(
+        write_batch(5, {.source = "gateway", .watermark = held_time_}).ok());
+    cluster.run_for(4 * kStep);
+    EXPECT_EQ(read_commit_point(0).value(), held_time_);
+  }
+
+  IngestBatch create_batch(Time reading_time) const {
+    return {.source = "gateway",
+            .watermark = held_time_ + kStep,
+            .readings = {{reading_time, 5}}};
+  }
+
+  Time held_time_ = 0;
+};
+
+TEST_F(WaveTest, CommitsWhatIsWrittenAheadWithoutWaitingForLaterReadings) {
+  get_cluster().get_disk(6).is_stalled = true;
+  const auto result = submit_batch(5, create_batch(held_time_ + kStep + 1));
+  get_cluster().run_for(kStep);
+  EXPECT_EQ(read_commit_point(0).value(), held_time_ + kStep);
+  EXPECT_FALSE(result->has_value());
+}
+
+TEST_F(WaveTest, DoesNotCommitAReadingThatIsNotDurable) {
+  get_cluster().get_disk(6).is_stalled = true;
+  submit_batch(5, create_batch(held_time_ + 1));
+  get_cluster().run_for(kStep);
+  EXPECT_EQ(read_commit_point(0).value(), held_time_);
+}
+
+TEST_F(WaveTest, AnAdmittedWatermarkEndsWithItsEpoch) {
+  get_cluster().get_network().cut_links(5, {6, 7});
+  submit_batch(5, create_batch(held_time_ + 1));
+  get_cluster().run_for(kStep);
+  get_cluster().stop_nodes({5});
+  get_cluster().run_for(4 * kSecond);
+  EXPECT_EQ(
+      write_batch(0, create_batch(held_time_ + 1)).value().admissions.at(0),
+      Admission::kAccepted);
+}
+
+TEST_F(WaveTest, RecoveryRejectsOldDisksWithRevokedHistory) {
+  ScriptedCluster& cluster = get_cluster();
+  const DiskImage primary_image = cluster.get_disk(5).image;
+  const DiskImage backup_image = cluster.get_disk(6).image;
+  ASSERT_TRUE(write_batch(5, create_batch(held_time_ + 1)).ok());
+  cluster.run_for(kStep);
+  ASSERT_EQ(read_commit_point(0).value(), held_time_ + kStep);
+  const auto read_state = [&] {
+    return cluster
+        .wait_for_result(start_future<SpeculativeState>(
+            [&](Callback<SpeculativeState> done) {
+              cluster.get_service(0).read_speculative_state(5, std::move(done));
+            }))
+        .value()
+        .state;
+  };
+  const std::string expected = read_state();
+
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.get_disk(5).image = primary_image;
+  cluster.get_disk(6).image = backup_image;
+  cluster.start_nodes(cluster.list_nodes());
+  cluster.run_for(3 * kSecond);
+  EXPECT_EQ(read_state(), expected);
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
