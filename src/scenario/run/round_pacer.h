@@ -10,7 +10,7 @@ struct PacingOptions {
   Duration initial_window = kMillisecond;
   // The time that the busiest worker may spend on undone events, as a multiple
   // of the time that it spends waiting for exchanges.
-  double target_waste_ratio = 0.25;
+  double target_waste_ratio = 0.5;
   // An exchange counts as at least this long. One that execution hides still
   // takes CPU time from the protocol thread.
   Duration min_exchange_duration = 200 * kMicrosecond;

@@ -17,8 +17,10 @@ constexpr Duration kFirstPassDelay = 2 * kSecond;
 constexpr Duration kPassInterval = kMinute;
 constexpr Duration kMaxMeasurementAge = 15 * kMinute;
 constexpr Duration kCalibrationTimeout = 5 * kSecond;
+// Fewer live events per second do not load a node.
+constexpr double kMinLiveEventRate = 100;
 // Each worker executes about this many events.
-constexpr Duration kCalibrationEventCount = 400'000;
+constexpr Duration kCalibrationEventCount = 800'000;
 // The typical simulation time between two events of one object.
 constexpr Duration kObjectEventInterval = 20 * kSecond;
 
@@ -43,12 +45,36 @@ pb::ScenarioRequest create_calibration_request(const ScenarioContext& context,
 Calibrator::Calibrator(ScenarioContext& context)
     : context_(context),
       max_worker_count_(kMaxWorkerCount),
-      next_start_time_(context.definition->objects.size() <
-                               kMinCalibratedObjectCount
-                           ? kMaxTime
-                           : context.get_monotonic_time() + kFirstPassDelay) {}
+      next_start_time_(context.get_monotonic_time() + kFirstPassDelay),
+      load_check_interval_(kFirstPassDelay),
+      load_check_time_(context.get_monotonic_time()),
+      checked_event_count_(context.twin.get_statistics().executed_event_count) {
+}
+
+// The live load changes the costs, as when a feed starts. Each change doubles
+// the interval, so a load that keeps changing causes few passes.
+void Calibrator::detect_load_change() {
+  const Duration interval = context_.get_monotonic_time() - load_check_time_;
+  if (interval < load_check_interval_) return;
+  load_check_time_ += interval;
+  const std::uint64_t count =
+      context_.twin.get_statistics().executed_event_count;
+  const double rate = std::max(
+      kMinLiveEventRate,
+      (static_cast<double>(count) - static_cast<double>(checked_event_count_)) *
+          kSecond / static_cast<double>(interval));
+  checked_event_count_ = count;
+  if (rate < 2 * live_event_rate_ && live_event_rate_ < 2 * rate) return;
+  live_event_rate_ = rate;
+  load_check_interval_ = std::min(2 * load_check_interval_, kMaxMeasurementAge);
+  context_.run_costs.expire_measurements();
+  run_.reset();
+  max_worker_count_ = kMaxWorkerCount;
+  next_start_time_ = load_check_time_;
+}
 
 void Calibrator::tick(bool has_scenarios) {
+  detect_load_change();
   if (run_ == nullptr) return;
   const Time now = context_.get_monotonic_time();
   const pb::RunStatus& status = run_->get_status();
@@ -92,7 +118,9 @@ void Calibrator::record_timeout() {
 }
 
 bool Calibrator::can_start_run() const {
-  return run_ == nullptr && context_.get_monotonic_time() >= next_start_time_ &&
+  return run_ == nullptr &&
+         context_.definition->objects.size() >= kMinCalibratedObjectCount &&
+         context_.get_monotonic_time() >= next_start_time_ &&
          context_.twin.get_statistics().commit_point >=
              context_.twin.get_genesis().start_time();
 }

@@ -20,6 +20,7 @@ class Calibrator {
   void start_run(const NodePool& pool);
 
  private:
+  void detect_load_change();
   void record_timeout();
 
   ScenarioContext& context_;
@@ -27,6 +28,11 @@ class Calibrator {
   // Of the next run in this pass.
   std::size_t max_worker_count_;
   Time next_start_time_;
+  // The live twin's events per second on this node, when they last changed.
+  double live_event_rate_ = 0;
+  Duration load_check_interval_;
+  Time load_check_time_;
+  std::uint64_t checked_event_count_;
 };
 
 }  // namespace twinwarp

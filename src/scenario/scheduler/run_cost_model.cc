@@ -13,7 +13,7 @@ namespace {
 // A shorter run mostly measures its first and last rounds.
 constexpr std::uint64_t kMinMeasuredEventCount = 20'000;
 constexpr double kMinMeasuredEventsPerObject = 10;
-constexpr double kMeasurementWeight = 0.5;
+constexpr double kLpSampleWeight = 0.5;
 // A change can stop an LP in one run, so its object count keeps this weight.
 constexpr double kObjectCountWeight = 0.2;
 // A slower node delays each exchange too, however few LPs it has.
@@ -40,7 +40,8 @@ RunCostModel::Measurement RunCostModel::Measurement::interpolate_toward(
       .octave = std::lerp(octave, other.octave, weight),
       .work_duration = std::lerp(work_duration, other.work_duration, weight),
       .wait_duration = std::lerp(wait_duration, other.wait_duration, weight),
-      .time = other.time};
+      .time = other.time,
+      .event_count = other.event_count};
 }
 
 RunCostModel::RunCostModel(std::span<const std::uint32_t> object_lps,
@@ -67,7 +68,8 @@ void RunCostModel::record_run(const pb::RunProfile& profile, Time now) {
   node_speeds_.record_run(profile, now);
   record_lp_costs(profile);
   Measurement sample = {.octave = std::log2(profile.workers_size()),
-                        .time = now};
+                        .time = now,
+                        .event_count = event_count};
   std::vector<double> slowdowns;
   Duration wait_duration = profile.duration();
   for (const pb::RunProfile::Worker& worker : profile.workers()) {
@@ -83,7 +85,15 @@ void RunCostModel::record_run(const pb::RunProfile& profile, Time now) {
   Measurement& measurement =
       measurements_.try_emplace(std::lround(sample.octave), sample)
           .first->second;
-  measurement = measurement.interpolate_toward(sample, kMeasurementWeight);
+  measurement = measurement.interpolate_toward(
+      sample, event_count / (event_count + measurement.event_count));
+}
+
+void RunCostModel::expire_measurements() {
+  for (auto& [rounded_octave, measurement] : measurements_) {
+    measurement.time = kMinTime;
+    measurement.event_count = 0;
+  }
 }
 
 void RunCostModel::record_lp_costs(const pb::RunProfile& profile) {
@@ -94,7 +104,7 @@ void RunCostModel::record_lp_costs(const pb::RunProfile& profile) {
     const double sample =
         std::lerp(entry.second / total_cost, lp_object_shares_[entry.first],
                   kObjectCountWeight);
-    share = std::lerp(share, sample, kMeasurementWeight);
+    share = std::lerp(share, sample, kLpSampleWeight);
   }
 }
 

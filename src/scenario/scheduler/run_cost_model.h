@@ -19,6 +19,9 @@ class RunCostModel {
 
   void record_run(const pb::RunProfile& profile, Time now);
 
+  // Keeps the estimates, but lets the next run of each size replace them.
+  void expire_measurements();
+
   // `slowdowns` has one value for each worker; one worker means the sequential
   // engine.
   double estimate_event_duration(std::span<const double> slowdowns) const;
@@ -38,7 +41,7 @@ class RunCostModel {
 
  private:
   struct Measurement {
-    // Returns the values at `weight` of the way to `other`, with its time.
+    // Returns the values at `weight` of the way to `other`.
     Measurement interpolate_toward(const Measurement& other,
                                    double weight) const;
 
@@ -49,7 +52,9 @@ class RunCostModel {
     // The time for which the busiest worker waits, divided by
     // WorkerGrid::get_exchange_cost.
     double wait_duration = 0;
+    // These two are of the latest run.
     Time time = kMinTime;
+    double event_count = 0;
   };
 
   Measurement estimate_measurement(double octave) const;
