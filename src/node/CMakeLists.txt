@@ -7,3 +7,11 @@ twinwarp_add_layer(node DEPENDS
   nlohmann_json::nlohmann_json OpenSSL::Crypto)
 target_compile_definitions(twinwarp_node
   PUBLIC TWINWARP_VERSION="${PROJECT_VERSION}")
+
+# Replaces malloc in the program; see journal/ingest-cost.md. The sanitizers
+# have their own allocators.
+if(NOT TWINWARP_SANITIZE)
+  find_library(TCMALLOC_LIBRARY tcmalloc_minimal REQUIRED)
+  target_link_libraries(twinwarp_node PUBLIC ${TCMALLOC_LIBRARY})
+  target_compile_definitions(twinwarp_node PRIVATE TWINWARP_USES_TCMALLOC)
+endif()

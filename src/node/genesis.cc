@@ -1,6 +1,7 @@
 #include "node/genesis.h"
 
 #include <fmt/format.h>
+#include <gperftools/malloc_extension_c.h>
 
 #include "base/compression.h"
 #include "base/system_clock.h"
@@ -43,9 +44,14 @@ absl::StatusOr<PartitionedModel> load_genesis_model(const pb::Genesis& genesis,
         "unknown model_version={}; this release supports versions 1 to {}",
         version, plant::kModelVersion));
   }
-  TWINWARP_ASSIGN_OR_RETURN(const std::string text,
+  TWINWARP_ASSIGN_OR_RETURN(std::string text,
                             decompress_bytes(genesis.definition()));
-  TWINWARP_ASSIGN_OR_RETURN(const auto definition, plant::parse_plant(text));
+  TWINWARP_ASSIGN_OR_RETURN(const auto definition,
+                            plant::parse_plant(std::exchange(text, {})));
+#ifdef TWINWARP_USES_TCMALLOC
+  // The text and its parsed form took more than the definition.
+  MallocExtension_ReleaseFreeMemory();
+#endif
   PartitionedModel partitioned = create_live_plant(definition, genesis.seed());
   if (slow_lp.event_time > 0) {
     partitioned.model = std::make_shared<SlowPlantModel>(
