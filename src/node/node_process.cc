@@ -168,7 +168,7 @@ class NodeProcess {
   }
 
   void add_metrics(MetricWriter& writer) {
-    write_resource_metrics(data_directory_, writer);
+    resource_metrics_.write_metrics(writer);
     writer.add_gauge("memory_budget_bytes", "The configured memory_budget.",
                      config_.memory_budget_bytes);
     writer.add_gauge(
@@ -198,6 +198,7 @@ class NodeProcess {
   std::map<std::string, Role> token_roles_;
   // Of the certificates that the process started with, by their metric label.
   std::map<std::string, Time> expiry_times_;
+  ResourceMetrics resource_metrics_{data_directory_};
   ApiServer api_server_;
   // Has started whenever a handler runs.
   std::optional<NodeIncarnation> incarnation_;
