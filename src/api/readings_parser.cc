@@ -4,6 +4,7 @@
 #include <simdjson.h>
 
 #include <algorithm>
+#include <array>
 
 #include "client/reading_json.h"
 #include "http/limits.h"
@@ -19,8 +20,6 @@ constexpr std::size_t kMaxReusedParserBytes = 256 << 10;
 // A reading has a brace and at most four commas. Counting these first bounds
 // the size of the parsed document.
 constexpr std::ptrdiff_t kMaxDelimiterCount = 6 * kMaxReadingsPerRequest;
-// The number of sensor lookups whose cache misses overlap.
-constexpr std::uint32_t kPrefetchDistance = 4;
 
 bool has_too_many_values(const std::string& body) {
   return std::ssize(body) > kMaxDelimiterCount &&
@@ -62,6 +61,22 @@ absl::StatusOr<element> parse_document(const std::string& body,
       "body is not valid JSON: {}", simdjson::error_message(error)));
 }
 
+// Advances `position` over the next group of readings.
+void prefetch_sensors(const plant::PlantDefinition& plant,
+                      simdjson::dom::array::iterator& position,
+                      simdjson::dom::array::iterator end) {
+  std::array<std::string_view, plant::NameTable::kMaxPrefetchCount> names;
+  std::size_t count = 0;
+  for (; count < names.size() && position != end; ++count, ++position) {
+    std::ignore = (*position)["sensor"].get(names[count]);
+  }
+  plant.sensor_names.prefetch_names(
+      {names.data(), count}, [&](SensorIndex sensor) {
+        __builtin_prefetch(&plant.sensors[sensor].object);
+        __builtin_prefetch(&plant.sensors[sensor].max);
+      });
+}
+
 absl::Status parse_readings(element value, const plant::PlantDefinition& plant,
                             IngestRequest& request) {
   simdjson::dom::array readings;
@@ -73,15 +88,9 @@ absl::Status parse_readings(element value, const plant::PlantDefinition& plant,
   request.indexes.reserve(readings.size());
   std::uint32_t index = 0;
   auto prefetched = readings.begin();
-  std::uint32_t prefetched_count = 0;
   for (const element entry : readings) {
-    for (; prefetched_count <= index + kPrefetchDistance &&
-           prefetched != readings.end();
-         ++prefetched, ++prefetched_count) {
-      if (std::string_view name;
-          (*prefetched)["sensor"].get(name) == simdjson::SUCCESS) {
-        plant.sensor_names.prefetch_name(name);
-      }
+    if (index % plant::NameTable::kMaxPrefetchCount == 0) {
+      prefetch_sensors(plant, prefetched, readings.end());
     }
     if (const auto reading = parse_reading_json(entry); reading.ok()) {
       add_named_reading(plant, request, index, reading->sensor, reading->time,

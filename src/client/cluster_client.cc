@@ -170,10 +170,11 @@ ClusterClient::Endpoint ClusterClient::find_primary(
     std::string_view sensor) const {
   const auto entry =
       sensor_lps_.find(absl::string_view(sensor.data(), sensor.size()));
-  if (entry == sensor_lps_.end() || entry->second >= lp_primaries_.size()) {
-    return 0;
-  }
-  return lp_primaries_[entry->second];
+  return entry == sensor_lps_.end() ? 0 : find_lp_primary(entry->second);
+}
+
+ClusterClient::Endpoint ClusterClient::find_lp_primary(std::uint32_t lp) const {
+  return lp < lp_primaries_.size() ? lp_primaries_[lp] : 0;
 }
 
 ClusterClient::Endpoint ClusterClient::choose_endpoint() {

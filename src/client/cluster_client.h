@@ -49,6 +49,7 @@ class ClusterClient {
 
   // Returns the last known primary of `sensor`, or else the first URL.
   Endpoint find_primary(std::string_view sensor) const;
+  Endpoint find_lp_primary(std::uint32_t lp) const;
 
   // Returns a random endpoint, avoiding those that failed recently.
   Endpoint choose_endpoint();

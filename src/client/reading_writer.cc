@@ -35,7 +35,8 @@ std::string encode_batch(std::string_view source, std::optional<Time> watermark,
     body += ',';
   }
   if (!readings.empty()) body.pop_back();
-  return body + "]}";
+  body += "]}";
+  return body;
 }
 
 }  // namespace
@@ -142,7 +143,8 @@ void ReadingWriter::partition_by_primary(
   std::map<ClusterClient::Endpoint, std::size_t> counts{{last_endpoint_, 0}};
   for (const OutgoingReading& entry : readings) {
     ++counts[primaries.emplace_back(
-        client_.find_primary(entry.reading.sensor))];
+        entry.lp ? client_.find_lp_primary(*entry.lp)
+                 : client_.find_primary(entry.reading.sensor))];
   }
   const ClusterClient::Endpoint main_endpoint =
       std::max_element(counts.begin(), counts.end(),
@@ -153,6 +155,11 @@ void ReadingWriter::partition_by_primary(
 
   requests_.clear();
   requests_.push_back({.endpoint = main_endpoint});
+  if (counts[main_endpoint] == readings.size() &&
+      readings.size() <= kMaxRequestSize) {
+    requests_.front().readings = std::move(readings);
+    return;
+  }
   std::map<ClusterClient::Endpoint, std::size_t> open_requests{
       {main_endpoint, 0}};
   for (std::size_t index = 0; index < readings.size(); ++index) {

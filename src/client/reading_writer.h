@@ -18,6 +18,8 @@ struct OutgoingReading {
   NamedReading reading;
   // Not sent; identifies the reading to the caller in a WriteResult.
   std::uint64_t context = 0;
+  // Saves looking the sensor up by name.
+  std::optional<std::uint32_t> lp;
 };
 
 struct WriteRefusal {

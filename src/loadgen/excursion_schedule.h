@@ -41,6 +41,12 @@ class ExcursionSchedule {
   }
 
   bool is_out_of_range(SensorIndex sensor, Time time) const;
+  // Loads what is_out_of_range and the sensor's value depend on.
+  [[gnu::always_inline]] void prefetch_sensor(SensorIndex sensor) const {
+    __builtin_prefetch(&positions_[sensor]);
+    __builtin_prefetch(&definition_.sensors[sensor].min);
+    __builtin_prefetch(&definition_.sensors[sensor].max + 1);
+  }
 
  private:
   struct Excursion {

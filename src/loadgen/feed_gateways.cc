@@ -29,6 +29,10 @@ FeedGateways::FeedGateways(boost::asio::io_context& io_context,
       options_(std::move(options)),
       shard_(std::move(shard)),
       timer_(io_context) {
+  sensor_routes_.reserve(definition.sensors.size());
+  while (sensor_routes_.size() < definition.sensors.size()) {
+    sensor_routes_.push_back(find_route(sensor_routes_.size()));
+  }
   for (std::uint32_t index = shard_.begin; index < shard_.end; ++index) {
     gateways_.push_back(
         {.writer = std::make_unique<ReadingWriter>(
@@ -89,8 +93,15 @@ void FeedGateways::handle_tick() {
   });
 }
 
+FeedGateways::Route FeedGateways::find_route(SensorIndex sensor) const {
+  if (sensor < sensor_routes_.size()) return sensor_routes_[sensor];
+  const ObjectIndex object = plant::get_sensor_object(definition_, sensor);
+  return {shard_.object_gateways[object], definition_.objects[object].lp};
+}
+
 void FeedGateways::advance_stream(Time now) {
   std::vector<Reading> readings;
+  std::vector<GatewayQueue*> queues;
   std::bernoulli_distribution is_duplicated(options_.duplicate_share);
   std::uniform_int_distribution<Duration> draw_repeat_delay(0, kSecond);
   // Delayed readings do not count, since only an advance releases them. A share
@@ -102,11 +113,15 @@ void FeedGateways::advance_stream(Time now) {
     readings.clear();
     stream_time_ = stream_->generate_readings(now, readings);
     generated_count += readings.size();
+    // In a loop of their own, the cache misses overlap.
+    queues.clear();
     for (const Reading& reading : readings) {
-      const ObjectIndex object =
-          plant::get_sensor_object(definition_, reading.sensor);
-      GatewayQueue& queue =
-          gateways_[shard_.object_gateways[object] - shard_.begin].queue;
+      queues.push_back(
+          &gateways_[find_route(reading.sensor).gateway - shard_.begin].queue);
+    }
+    for (std::size_t index = 0; index < readings.size(); ++index) {
+      const Reading& reading = readings[index];
+      GatewayQueue& queue = *queues[index];
       const Time arrival_time =
           reading.time + options_.delay.draw_delay(random_);
       queue.add_entry({reading, arrival_time});
@@ -125,12 +140,19 @@ void FeedGateways::release_readings(Gateway& gateway, Time time) {
     std::shuffle(entries.begin(), entries.end(), random_);
   }
   for (const GatewayQueue::Entry& entry : entries) {
+    const SensorIndex sensor = entry.reading.sensor;
+    if (sensor >= sensor_routes_.size()) continue;
+    __builtin_prefetch(&sensor_routes_[sensor]);
+    plant::prefetch_text(definition_.sensor_names.get_name(sensor));
+  }
+  for (const GatewayQueue::Entry& entry : entries) {
     const Reading& reading = entry.reading;
     NamedReading named{plant::get_sensor_name(definition_, reading.sensor),
                        reading.time, reading.sequence, reading.value};
     if (!entry.is_duplicate) observe_(named);
-    gateway.writer->add_reading(
-        {std::move(named), entry.is_duplicate ? kDuplicate : kOriginal});
+    gateway.writer->add_reading({std::move(named),
+                                 entry.is_duplicate ? kDuplicate : kOriginal,
+                                 find_route(reading.sensor).lp});
   }
   statistics_.sent_count += entries.size();
 }

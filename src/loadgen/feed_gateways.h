@@ -80,6 +80,12 @@ class FeedGateways {
     bool has_backlog = false;
   };
 
+  struct Route {
+    std::uint32_t gateway = 0;
+    std::uint32_t lp = 0;
+  };
+
+  Route find_route(SensorIndex sensor) const;
   void handle_tick();
   void advance_stream(Time now);
   void release_readings(Gateway& gateway, Time time);
@@ -94,6 +100,8 @@ class FeedGateways {
   GatewayShard shard_;
   boost::asio::steady_timer timer_;
   std::vector<Gateway> gateways_;
+  // For each declared sensor.
+  std::vector<Route> sensor_routes_;
   std::size_t next_gateway_ = 0;
   std::mt19937_64 random_{std::random_device()()};
 

@@ -47,15 +47,17 @@ std::vector<std::uint32_t> assign_gateways(
 }
 
 std::vector<GatewayQueue::Entry> GatewayQueue::take_arrived(Time time) {
-  const auto first_arrived = std::stable_partition(
+  const auto first_arrived = std::partition(
       entries_.begin(), entries_.end(),
       [time](const Entry& entry) { return entry.arrival_time > time; });
   std::vector<Entry> arrived(first_arrived, entries_.end());
   entries_.erase(first_arrived, entries_.end());
-  std::stable_sort(arrived.begin(), arrived.end(),
-                   [](const Entry& left, const Entry& right) {
-                     return left.arrival_time < right.arrival_time;
-                   });
+  std::sort(arrived.begin(), arrived.end(),
+            [](const Entry& left, const Entry& right) {
+              return left.arrival_time != right.arrival_time
+                         ? left.arrival_time < right.arrival_time
+                         : ReadingOrder()(left.reading, right.reading);
+            });
   return arrived;
 }
 

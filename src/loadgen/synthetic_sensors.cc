@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kMaxStep = 100 * kMillisecond;
 constexpr double kMaxJitter = 20 * kMillisecond;
+constexpr std::size_t kScanPrefetchDistance = 16;
 
 }  // namespace
 
@@ -122,6 +123,10 @@ void SyntheticSensors::run_scan(Scan& scan, Time end_time,
     }
     const SensorIndex index = scan.sensors[scan.next_position];
     scan.next_position = (scan.next_position + 1) % scan.sensors.size();
+    if (const std::size_t ahead = scan.next_position + kScanPrefetchDistance;
+        ahead < scan.sensors.size()) {
+      excursions_.prefetch_sensor(scan.sensors[ahead]);
+    }
     const Time time = time_ + 1 +
                       static_cast<Duration>(scan.next_slot_offset +
                                             max_jitter * draw_unit(random_));

@@ -1,6 +1,9 @@
 #include "plant/model/name_table.h"
 
+#include <array>
 #include <utility>
+
+#include "base/check.h"
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -31,12 +34,31 @@ std::optional<std::uint32_t> NameTable::find_index(
   return index == kEmpty ? std::nullopt : std::optional(index);
 }
 
-void NameTable::prefetch_name(std::string_view name) const {
-  __builtin_prefetch(&slots_[hash_name(name) & (slots_.size() - 1)]);
-}
-
-std::string_view NameTable::get_name(std::uint32_t index) const {
-  return {names_.data() + offsets_[index], names_.data() + offsets_[index + 1]};
+void NameTable::prefetch_names(
+    std::span<const std::string_view> names,
+    absl::FunctionRef<void(std::uint32_t)> prefetch_entry) const {
+  TWINWARP_CHECK(names.size() <= kMaxPrefetchCount);
+  const std::size_t mask = slots_.size() - 1;
+  std::array<Slot, kMaxPrefetchCount> buffer;
+  const std::span<Slot> found(buffer.data(), names.size());
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    found[index].hash = hash_name(names[index]);
+    __builtin_prefetch(&slots_[found[index].hash & mask]);
+  }
+  for (Slot& slot : found) {
+    std::size_t position = slot.hash & mask;
+    while (slots_[position].index != kEmpty &&
+           slots_[position].hash != slot.hash) {
+      position = (position + 1) & mask;
+    }
+    slot = slots_[position];
+    if (slot.index == kEmpty) continue;
+    __builtin_prefetch(&offsets_[slot.index]);
+    prefetch_entry(slot.index);
+  }
+  for (const Slot slot : found) {
+    if (slot.index != kEmpty) prefetch_text(get_name(slot.index));
+  }
 }
 
 std::size_t NameTable::find_slot(std::string_view name,

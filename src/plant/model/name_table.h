@@ -3,24 +3,43 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "kernel/huge_page_vector.h"
 
 namespace twinwarp::plant {
 
+// For a text that spans at most two cache lines. GCC 12 deletes a call of a
+// function that only prefetches, unless inlined.
+[[gnu::always_inline]] inline void prefetch_text(std::string_view text) {
+  __builtin_prefetch(text.data());
+  __builtin_prefetch(text.data() + text.size());
+}
+
 // Maps names to the indexes at which they were appended. The names are stored
-// in that order, so those of one node's LPs stay in the cache, and a lookup has
-// one cache miss, which prefetch_name hides.
+// in that order, so those of one node's LPs are close together.
 class NameTable {
  public:
   // Returns false if an earlier index has `name`. That one is then found.
   bool append_name(std::string_view name);
 
   std::optional<std::uint32_t> find_index(std::string_view name) const;
-  void prefetch_name(std::string_view name) const;
+  std::string_view get_name(std::uint32_t index) const {
+    return {names_.data() + offsets_[index],
+            names_.data() + offsets_[index + 1]};
+  }
+
+  // Loads what find_index will read for up to kMaxPrefetchCount names, so that
+  // their cache misses overlap. Passes the probable indexes to
+  // `prefetch_entry`.
+  static constexpr std::size_t kMaxPrefetchCount = 32;
+  void prefetch_names(
+      std::span<const std::string_view> names,
+      absl::FunctionRef<void(std::uint32_t)> prefetch_entry) const;
 
  private:
   static constexpr std::uint32_t kEmpty = 0xffffffff;
@@ -29,7 +48,6 @@ class NameTable {
     std::uint32_t index = kEmpty;
   };
 
-  std::string_view get_name(std::uint32_t index) const;
   // Returns the position of the slot with `name`, or else of an empty one.
   std::size_t find_slot(std::string_view name, std::uint32_t hash) const;
   void double_slots();

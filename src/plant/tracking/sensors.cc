@@ -57,7 +57,9 @@ bool has_sensor(const PlantDefinition& definition, SensorIndex sensor) {
 
 std::string get_sensor_name(const PlantDefinition& definition,
                             SensorIndex sensor) {
-  if (sensor < kFirstSlotSensor) return definition.sensors[sensor].name;
+  if (sensor < kFirstSlotSensor) {
+    return std::string(definition.sensor_names.get_name(sensor));
+  }
   return fmt::format(
       "{}:{}", definition.objects[get_sensor_object(definition, sensor)].name,
       is_parameter_sensor(sensor)
