@@ -1,6 +1,7 @@
 #include "plant/tracking/directory.h"
 
 #include "plant/model/flow.h"
+#include "plant/model/jobs.h"
 #include "plant/model/loans.h"
 
 namespace twinwarp::plant {

@@ -1,5 +1,6 @@
 #include "plant/tracking/resumption.h"
 
+#include "plant/model/availability.h"
 #include "plant/model/ideal_time.h"
 #include "plant/model/jobs.h"
 #include "plant/tracking/directory.h"
