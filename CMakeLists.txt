@@ -18,7 +18,7 @@ add_subdirectory(web)
 foreach(layer
     base kernel phold plant storage transport rpc history model flow cluster
     consensus
-    membership commit replication ingest twin scenario
+    membership commit replication ingest query twin scenario
     client formats plant_import connectors loadgen
     http api node scripted simulator cli)
   add_subdirectory(src/${layer})

@@ -43,21 +43,19 @@ void add_alarm_details(const plant::PlantDefinition& plant,
   }
 }
 
-// `segment` has the readings of `snapshot`, and is null for a forecast.
-std::string collect_alarms(const Segment* segment, const PlantVersion& version,
+// Returns the number of alarms, and a line for each: its "since", a tab and its
+// JSON. A forecast has no `last_readings`.
+std::string collect_alarms(const std::vector<Reading>& last_readings,
+                           const PlantVersion& version,
                            const Snapshot& snapshot,
                            std::string_view argument) {
   const auto query = decode_record<AlarmQuery>(argument);
   const plant::PlantDefinition& plant = version.get_definition();
-  std::vector<Reading> last_readings;
-  json alarms = json::array();
+  std::uint64_t alarm_count = 0;
+  std::string lines;
   for (const ObjectState& state : snapshot.objects) {
     json object_alarms = version.list_alarms(state.bytes);
     if (object_alarms.empty()) continue;
-    if (query.has_full_detail != 0 && segment != nullptr &&
-        last_readings.empty()) {
-      last_readings = restore_lp(*segment, snapshot.time).last_readings;
-    }
     const json description =
         describe_object(version, state.object, state.bytes, last_readings);
     if (query.area != kAllAreas &&
@@ -70,42 +68,77 @@ std::string collect_alarms(const Segment* segment, const PlantVersion& version,
       if (query.has_full_detail != 0) {
         add_alarm_details(plant, object, description, alarm);
       }
-      alarms.push_back(std::move(alarm));
+      ++alarm_count;
+      lines += alarm["since"].get<std::string>() + '\t' +
+               serialize_json(alarm) + '\n';
     }
   }
-  return serialize_json(alarms);
+  return encode_record(alarm_count) + lines;
+}
+
+struct AlarmLines {
+  std::uint64_t alarm_count = 0;
+  // At most kMaxAlarmCount, newest first.
+  std::vector<std::string_view> lines;
+};
+
+AlarmLines select_newest_alarms(std::span<const std::string> results) {
+  AlarmLines newest;
+  for (std::string_view bytes : results) {
+    newest.alarm_count += consume_record<std::uint64_t>(bytes);
+    for (; !bytes.empty(); bytes.remove_prefix(newest.lines.back().size())) {
+      newest.lines.push_back(bytes.substr(0, bytes.find('\n') + 1));
+    }
+  }
+  // The text of these times sorts as they do.
+  std::ranges::stable_sort(
+      newest.lines, std::greater(),
+      [](std::string_view line) { return line.substr(0, line.find('\t')); });
+  newest.lines.resize(std::min(newest.lines.size(), kMaxAlarmCount));
+  return newest;
+}
+
+std::string merge_alarms(std::span<const std::string> results) {
+  const AlarmLines newest = select_newest_alarms(results);
+  std::string merged = encode_record(newest.alarm_count);
+  for (const std::string_view line : newest.lines) merged += line;
+  return merged;
 }
 
 json reduce_alarms(const PlantAnswer& answer) {
-  std::vector<json> alarms;
-  for (const std::string& result : answer.results) {
-    for (json& alarm : json::parse(result)) alarms.push_back(std::move(alarm));
+  const AlarmLines newest = select_newest_alarms(answer.results);
+  json alarms = json::array();
+  for (const std::string_view line : newest.lines) {
+    alarms.push_back(json::parse(line.substr(line.find('\t'))));
   }
-  // The text of these times sorts as they do.
-  std::stable_sort(alarms.begin(), alarms.end(),
-                   [](const json& left, const json& right) {
-                     return left["since"] > right["since"];
-                   });
-  const std::size_t alarm_count = alarms.size();
-  alarms.resize(std::min(alarm_count, kMaxAlarmCount));
-  return {{"alarms", alarms}, {"alarm_count", alarm_count}};
+  return {{"alarms", std::move(alarms)}, {"alarm_count", newest.alarm_count}};
+}
+
+std::unique_ptr<SegmentMapper> create_alarm_mapper(
+    const ApiContext& context, const MapArguments& arguments) {
+  const auto query = decode_record<AlarmQuery>(arguments.argument);
+  return create_state_mapper(
+      {.has_last_readings = query.has_full_detail != 0},
+      [&context](const LpState& state, const MapArguments& mapped) {
+        return collect_alarms(state.last_readings,
+                              get_plant_version(context, mapped.version),
+                              state.snapshot, mapped.argument);
+      },
+      arguments);
 }
 
 }  // namespace
 
 void add_alarm_routes(ApiContext& context) {
   add_reduction_route(context, "alarms",
-                      std::bind_front(collect_alarms, nullptr), reduce_alarms,
+                      std::bind_front(collect_alarms, std::vector<Reading>()),
+                      reduce_alarms,
                       {{"area", "detail"},
                        std::bind_front(parse_alarm_query, std::cref(context))});
   // Replaces the route's history function, which gets no readings.
   context.service.register_history_function(
-      "alarms", [&context](const Segment& segment, Time time, Time /*to*/,
-                           std::string_view argument) {
-        return collect_alarms(&segment,
-                              get_plant_version(context, segment.version),
-                              restore_snapshot(segment, time), argument);
-      });
+      "alarms",
+      {std::bind_front(create_alarm_mapper, std::cref(context)), merge_alarms});
 }
 
 }  // namespace twinwarp

@@ -8,10 +8,11 @@
 #include "api/admission.h"
 #include "api/metrics.h"
 #include "api/plant_query.h"
+#include "api/query_worker.h"
 #include "api/worker_pool.h"
 #include "base/clock.h"
-#include "flow/quota.h"
 #include "http/router.h"
+#include "query/query_service.h"
 #include "twin/twin_service.h"
 
 namespace twinwarp {
@@ -24,6 +25,7 @@ struct ApiContext {
   const Clock& clock;
   Router& router;
   WorkerPool& workers;
+  QueryWorker& query_worker;
   ReadingAdmission& admission;
   std::vector<MetricSource> metric_sources;
   // Filled by register_snapshot_function.
@@ -33,8 +35,6 @@ struct ApiContext {
   std::function<void(Time time, const PlantQuery& query,
                      Callback<PlantAnswer> done)>
       query_forecast;
-  Quota queried_objects{kMaxQueriedObjectCount};
-  Quota exported_readings{kMaxExportedReadingCount};
 };
 
 }  // namespace twinwarp

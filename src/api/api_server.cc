@@ -15,14 +15,20 @@
 namespace twinwarp {
 namespace {
 
+// Two, so that one large request does not delay all others.
+constexpr std::size_t kWorkerThreadCount = 2;
+
 // Owns what an ApiContext refers to.
 struct Attachment {
   Attachment(TwinService& service, boost::asio::io_context& io_context,
              const Clock& clock, const TagMap& tag_map)
       : plant(service.get_model().get_plant().get_definition()),
-        workers(std::in_place, io_context),
+        workers(std::in_place, io_context, kWorkerThreadCount),
+        query_worker(std::in_place, io_context,
+                     service.get_query_service().get_plant_scheduler()),
         admission(service, plant, clock, *workers),
-        context{service, plant, clock, router, *workers, admission} {
+        context{service,  plant,         clock,    router,
+                *workers, *query_worker, admission} {
     add_ingest_routes(context);
     add_change_routes(context);
     add_influx_routes(context, tag_map);
@@ -38,14 +44,20 @@ struct Attachment {
     add_part_routes(context);
     add_diagnostics_routes(context);
     add_refusal_routes(context);
+    context.metric_sources.emplace_back(
+        std::bind_front(write_query_metrics, std::ref(context)));
   }
 
   // Running work refers to the other members.
-  ~Attachment() { workers.reset(); }
+  ~Attachment() {
+    workers.reset();
+    query_worker.reset();
+  }
 
   const plant::PlantDefinition& plant;
   Router router;
   std::optional<WorkerPool> workers;
+  std::optional<QueryWorker> query_worker;
   ReadingAdmission admission;
   ApiContext context;
 };
@@ -161,7 +173,8 @@ class ApiServer::Implementation : public RequestDispatcher {
                                    clock.get_monotonic_time() - start_time);
           guard_chunk_source(response, weak_attachment);
           deliver(std::move(response));
-        });
+        },
+        {request.is_cancelled});
     absl::Status status = check_query_parameters(request, *route);
     if (status.ok()) status = route->handler(request, responder);
     if (!status.ok()) responder.send_error(status);

@@ -137,7 +137,7 @@ void submit_if_sustainable(ApiContext& context, const RecentChanges& recent,
           submit_changes(context, recent, change, responder);
         });
   };
-  query_plant(context, {}, {.function = kOverridesFunction},
+  query_plant(context, /*client=*/nullptr, {}, {.function = kOverridesFunction},
               responder.on_result<PlantAnswer>(check_rates));
 }
 

@@ -15,8 +15,10 @@ namespace twinwarp {
 namespace {
 
 // The LPs of one query share this many readings equally, whatever their rate.
-constexpr std::size_t kMaxQueryReadingCount = 1'000'000;
-// For one segment, which the protocol thread packs in one step.
+constexpr std::size_t kMaxQueryReadingCount = 500'000;
+// In a window, packed and unpacked.
+constexpr std::size_t kBytesPerExportedReading = 64;
+// For one segment, whose result the protocol thread serializes in one step.
 constexpr std::size_t kMaxSegmentReadingCount = 20'000;
 constexpr Duration kMaxWindowLength = 30 * kSecond;
 constexpr std::size_t kChunkReadingCount = 4096;
@@ -31,29 +33,45 @@ struct ReadingFilter {
   ObjectIndex object = kAny;
 };
 
-// Returns the time through which the result is complete, or kMaxTime if that is
+// Its result is the time through which it is complete, or kMaxTime if that is
 // `to`, followed by pb::Readings.
-std::string pack_window(const plant::PlantDefinition& plant,
-                        const Segment& segment, Time from, Time to,
-                        std::string_view argument) {
-  const auto filter = decode_record<ReadingFilter>(argument);
-  pb::Readings columns;
-  Time complete_through = kMaxTime;
-  std::uint32_t count = 0;
-  for (auto reading = find_reading_after(segment.readings, from);
-       reading != segment.readings.end() &&
-       reading->time <= std::min(to, complete_through);
-       ++reading) {
-    if ((filter.sensor != kAny && reading->sensor != filter.sensor) ||
-        (filter.object != kAny &&
-         plant::get_sensor_object(plant, reading->sensor) != filter.object)) {
-      continue;
-    }
-    append_reading(*reading, columns);
-    if (++count == filter.max_count) complete_through = reading->time;
+class WindowMapper : public SegmentMapper, private SegmentVisitor {
+ public:
+  WindowMapper(const plant::PlantDefinition& plant,
+               const MapArguments& arguments)
+      : SegmentVisitor(select_readings(arguments.from, arguments.to)),
+        plant_(plant),
+        filter_(decode_record<ReadingFilter>(arguments.argument)) {}
+
+  SegmentVisitor& get_visitor() override { return *this; }
+  std::optional<std::string> finish_mapping() override {
+    return encode_record(complete_time_) + columns_.SerializeAsString();
   }
-  return encode_record(complete_through) + columns.SerializeAsString();
-}
+
+ private:
+  void visit_readings(ReadingRange readings) override {
+    for (const Reading& reading : readings) {
+      if (reading.time > complete_time_) return;
+      if ((filter_.sensor != kAny && reading.sensor != filter_.sensor) ||
+          (filter_.object != kAny &&
+           plant::get_sensor_object(plant_, reading.sensor) !=
+               filter_.object)) {
+        continue;
+      }
+      append_reading(reading, columns_);
+      if (++reading_count_ == filter_.max_count) {
+        complete_time_ = reading.time;
+        truncate_selection(complete_time_);
+      }
+    }
+  }
+
+  const plant::PlantDefinition& plant_;
+  const ReadingFilter filter_;
+  pb::Readings columns_;
+  std::uint32_t reading_count_ = 0;
+  Time complete_time_ = kMaxTime;
+};
 
 // Returns the time through which the results of one LP are complete.
 Time get_complete_time(const std::vector<std::string>& segments) {
@@ -119,10 +137,12 @@ struct ExportSelection {
 class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
  public:
   ReadingExport(ApiContext& context, ExportSelection selection,
-                Interval interval, Quota::Reservation reservation)
+                Interval interval, std::shared_ptr<RequestControl> client,
+                Quota::Reservation reservation)
       : context_(context),
         selection_(std::move(selection)),
         remaining_(interval),
+        client_(std::move(client)),
         reservation_(std::move(reservation)) {}
 
   void read_chunk(const Callback<std::string>& done) {
@@ -135,7 +155,7 @@ class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
     const auto chunk = std::span(readings_).subspan(
         offset_, std::min(kChunkReadingCount, readings_.size() - offset_));
     offset_ += chunk.size();
-    context_.workers.run_task(
+    context_.query_worker.run_task(
         [self = shared_from_this(), chunk] {
           return format_lines(self->context_.plant, chunk);
         },
@@ -155,7 +175,7 @@ class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
         kMaxQueryReadingCount / lps.size(), 1, kMaxSegmentReadingCount);
     context_.service.query_history(
         {"readings", encode_record(filter), remaining_.from, get_window_end(),
-         lps},
+         lps, /*is_point_query=*/false, client_},
         [self = shared_from_this(), lps, attempt,
          done](absl::StatusOr<HistoryResult> results) {
           if (results.ok())
@@ -190,7 +210,7 @@ class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
       }
     }
     if (!busy_lps.empty()) return read_window(busy_lps, 1, done);
-    context_.workers.run_task(
+    context_.query_worker.run_task(
         [results = std::exchange(results_, {}), end_time = get_window_end()] {
           return merge_window(results, end_time);
         },
@@ -216,6 +236,7 @@ class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
   const ExportSelection selection_;
   // What has yet to be read into readings_.
   Interval remaining_;
+  const std::shared_ptr<RequestControl> client_;
   const Quota::Reservation reservation_;
   Duration window_length_ = kMaxWindowLength;
   // Of the window that is being read.
@@ -267,19 +288,18 @@ absl::Status get_readings(ApiContext& context, HttpRequest& request,
                           const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(const ExportSelection selection,
                             parse_export_selection(context, request));
-  const auto reservation = context.exported_readings.reserve_amount(std::min(
-      kMaxQueryReadingCount, selection.lps.size() * kMaxSegmentReadingCount));
-  if (!reservation) {
-    return absl::UnavailableError(fmt::format(
-        "the exports in progress on this node may already hold {} readings",
-        kMaxExportedReadingCount));
-  }
+  const std::size_t reading_count = std::min(
+      kMaxQueryReadingCount, selection.lps.size() * kMaxSegmentReadingCount);
   return confirm_interval(
-      context, request, kMaxTime, responder,
-      [&context, selection, reservation, responder](Interval interval) {
-        start_export(std::make_shared<ReadingExport>(context, selection,
-                                                     interval, reservation),
-                     responder);
+      context, request, kMaxTime, responder, [=, &context](Interval interval) {
+        const auto start = [=, &context](Quota::Reservation reservation) {
+          start_export(std::make_shared<ReadingExport>(
+                           context, selection, interval, responder.get_client(),
+                           std::move(reservation)),
+                       responder);
+        };
+        reserve_query_memory(context, reading_count * kBytesPerExportedReading,
+                             responder.on_result<Quota::Reservation>(start));
       });
 }
 
@@ -287,7 +307,9 @@ absl::Status get_readings(ApiContext& context, HttpRequest& request,
 
 void add_export_routes(ApiContext& context) {
   context.service.register_history_function(
-      "readings", std::bind_front(pack_window, std::cref(context.plant)));
+      "readings", {[&context](const MapArguments& arguments) {
+        return std::make_unique<WindowMapper>(context.plant, arguments);
+      }});
   context.router.add_route(
       {.method = "GET",
        .pattern = "/v1/readings",

@@ -49,10 +49,10 @@ class KpiReader : public std::enable_shared_from_this<KpiReader> {
         object_ ? create_object_query(context_, "object_kpis", *object_)
                 : PlantQuery{.function = "kpis"};
     query.reads_migrated_state = kind == SampleKind::kAfterSwitch;
-    query_plant(context_, {.time = time}, query,
+    query_plant(context_, responder_.get_client(), {.time = time}, query,
                 responder_.on_result<PlantAnswer>(
                     [self = shared_from_this(), kind](PlantAnswer answer) {
-                      self->context_.workers.run_task(
+                      self->context_.query_worker.run_task(
                           [self, kind, answer = std::move(answer)] {
                             return self->add_sample(answer, kind);
                           },
@@ -139,7 +139,7 @@ class KpiReader : public std::enable_shared_from_this<KpiReader> {
   }
 
   void send_report() {
-    context_.workers.respond_from_worker(
+    context_.query_worker.respond_from_worker(
         responder_, [self = shared_from_this()] {
           json& body = self->body_;
           body["consistency"] = "committed";

@@ -20,6 +20,8 @@ constexpr Duration kHistoryWindow = 2 * kMinute;
 constexpr Duration kMaxHistoryLength = 8 * kHour;
 constexpr std::uint64_t kDefaultChangeCount = 1000;
 constexpr std::uint64_t kMaxChangeCount = 10'000;
+// The protocol thread copies the result for one segment in one step.
+constexpr std::size_t kMaxSegmentChangeBytes = 1 << 20;
 
 const std::string& get_state(const Snapshot& snapshot, ObjectIndex object) {
   return std::partition_point(
@@ -41,7 +43,7 @@ absl::Status get_object(ApiContext& context, HttpRequest& request,
   TWINWARP_ASSIGN_OR_RETURN(const TimeSelection selection,
                             parse_time_selection(request));
   if (selection.time || !selection.is_speculative) {
-    query_plant(context, selection,
+    query_plant(context, responder.get_client(), selection,
                 create_object_query(context, "object", object),
                 responder.on_result<PlantAnswer>(
                     std::bind_front(send_object, responder)));
@@ -67,31 +69,75 @@ struct ChangeHeader {
   ModelVersion model_version = 0;
 };
 
-// Returns the state at `from` and the changes in (from, to], each as a
+// Its result is the time through which it is complete, or kMaxTime if that is
+// `to`. The state at `from` and the later changes follow, each as a
 // ChangeHeader and the state.
-std::string list_changes(const TwinService& service, const Segment& segment,
-                         Time from, Time to, std::string_view argument) {
-  const pb::Genesis& genesis = service.get_genesis();
-  // The state at a switch time is the last of the earlier version.
-  if (find_version(genesis, from) != segment.version) ++from;
-  const auto encode_change = [&](Time time, const std::string& state) {
-    return encode_record(
-               ChangeHeader{time, static_cast<std::uint32_t>(state.size()),
-                            get_model_version(genesis, segment.version)}) +
-           state;
-  };
-  const auto object = decode_record<ObjectIndex>(argument);
-  const std::string* initial = &get_state(segment.checkpoint.snapshot, object);
-  std::string changes;
-  for (const StateChange& change : segment.changes) {
-    if (change.state.object != object || change.time > to) continue;
-    if (change.time <= from) {
-      initial = &change.state.bytes;
-      continue;
-    }
-    changes += encode_change(change.time, change.state.bytes);
+class ChangeMapper : public SegmentMapper, private SegmentVisitor {
+ public:
+  ChangeMapper(const pb::Genesis& genesis, const MapArguments& arguments)
+      : SegmentVisitor(
+            {.to = arguments.to, .has_readings = false, .has_events = false}),
+        object_(decode_record<ObjectIndex>(arguments.argument)),
+        model_version_(get_model_version(genesis, arguments.version)),
+        from_(arguments.from) {
+    // The state at a switch time is the last of the earlier version.
+    if (find_version(genesis, from_) != arguments.version) ++from_;
   }
-  return encode_change(from, *initial) + changes;
+
+  SegmentVisitor& get_visitor() override { return *this; }
+  std::optional<std::string> finish_mapping() override {
+    return encode_record(complete_time_) +
+           encode_change(from_, initial_state_) + changes_;
+  }
+
+ private:
+  void visit_checkpoint(const LpState& checkpoint) override {
+    initial_state_ = get_state(checkpoint.snapshot, object_);
+  }
+
+  void visit_changes(std::span<const StateChange> changes) override {
+    for (const StateChange& change : changes) {
+      if (change.state.object != object_ || change.time > get_selection().to) {
+        continue;
+      }
+      if (change.time <= from_) {
+        initial_state_ = change.state.bytes;
+        continue;
+      }
+      changes_ += encode_change(change.time, change.state.bytes);
+      if (changes_.size() >= kMaxSegmentChangeBytes) {
+        complete_time_ = change.time;
+        truncate_selection(complete_time_);
+      }
+    }
+  }
+
+  std::string encode_change(Time time, const std::string& state) const {
+    return encode_record(ChangeHeader{time,
+                                      static_cast<std::uint32_t>(state.size()),
+                                      model_version_}) +
+           state;
+  }
+
+  const ObjectIndex object_;
+  const ModelVersion model_version_;
+  Time from_;
+  Time complete_time_ = kMaxTime;
+  std::string initial_state_;
+  std::string changes_;
+};
+
+std::unique_ptr<SegmentMapper> create_object_mapper(
+    const ApiContext& context, const MapArguments& arguments) {
+  const auto object = decode_record<ObjectIndex>(arguments.argument);
+  return create_state_mapper(
+      {.object = object, .has_last_readings = true},
+      [&context, object](const LpState& state, const MapArguments& mapped) {
+        return serialize_json(describe_object(
+            get_plant_version(context, mapped.version), object,
+            get_state(state.snapshot, object), state.last_readings));
+      },
+      arguments);
 }
 
 // Collects the distinct states of an object, one window at a time.
@@ -112,17 +158,19 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
   }
 
   void read_window(Duration length) {
-    const Time from = std::exchange(
+    window_start_time = std::exchange(
         read_through, std::min(interval.to, read_through + length));
     context.service.query_history(
         {"object_changes",
          encode_record(object),
-         from,
+         window_start_time,
          read_through,
-         {context.service.get_model().object_lps[object]}},
+         {context.service.get_model().object_lps[object]},
+         /*is_point_query=*/true,
+         responder.get_client()},
         responder.on_result<HistoryResult>(
             [self = shared_from_this()](HistoryResult lps) {
-              self->context.workers.run_task(
+              self->context.query_worker.run_task(
                   [self, segments = std::move(lps.at(0))] {
                     return self->add_states(segments);
                   },
@@ -133,6 +181,7 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
   // Returns whether the limit has been reached.
   bool add_states(const std::vector<std::string>& segments) {
     for (std::string_view bytes : segments) {
+      const auto complete_time = consume_record<Time>(bytes);
       while (!bytes.empty()) {
         const auto header = consume_record<ChangeHeader>(bytes);
         json state =
@@ -149,6 +198,10 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
         states.push_back(
             {{"time", format_time(header.time)}, {"state", std::move(state)}});
       }
+      if (complete_time != kMaxTime) {
+        read_through = complete_time;
+        break;
+      }
     }
     return false;
   }
@@ -156,16 +209,19 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
   void continue_reading(bool is_full) {
     if (!is_full && read_through < interval.to &&
         read_through - interval.from < kMaxHistoryLength) {
-      return read_window(kHistoryWindow);
+      // A truncated window would waste the results of its later segments.
+      return read_window(std::clamp(2 * (read_through - window_start_time),
+                                    kSecond, kHistoryWindow));
     }
-    context.workers.respond_from_worker(responder, [self = shared_from_this()] {
-      return create_json_response(
-          {{"consistency", "committed"},
-           {"from", format_time(self->interval.from)},
-           {"to", format_time(self->read_through)},
-           {"truncated", self->read_through < self->interval.to},
-           {"states", std::move(self->states)}});
-    });
+    context.query_worker.respond_from_worker(
+        responder, [self = shared_from_this()] {
+          return create_json_response(
+              {{"consistency", "committed"},
+               {"from", format_time(self->interval.from)},
+               {"to", format_time(self->read_through)},
+               {"truncated", self->read_through < self->interval.to},
+               {"states", std::move(self->states)}});
+        });
   }
 
   ApiContext& context;
@@ -174,6 +230,7 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
   std::uint64_t limit = 0;
   bool lists_status_only = false;
   Interval interval;
+  Time window_start_time = 0;
   Time read_through = 0;
   json states = json::array();
 };
@@ -202,14 +259,7 @@ absl::Status get_history(ApiContext& context, HttpRequest& request,
 
 void add_object_routes(ApiContext& context) {
   context.service.register_history_function(
-      "object", [&context](const Segment& segment, Time /*from*/, Time time,
-                           std::string_view argument) {
-        const auto object = decode_record<ObjectIndex>(argument);
-        const LpState lp = restore_lp(segment, time);
-        return serialize_json(
-            describe_object(get_plant_version(context, segment.version), object,
-                            get_state(lp.snapshot, object), lp.last_readings));
-      });
+      "object", {std::bind_front(create_object_mapper, std::cref(context))});
   // A forecast has no readings.
   context.snapshot_functions["object"] = [](const PlantVersion& plant,
                                             const Snapshot& snapshot,
@@ -219,8 +269,10 @@ void add_object_routes(ApiContext& context) {
         describe_object(plant, object, get_state(snapshot, object), {}));
   };
   context.service.register_history_function(
-      "object_changes",
-      std::bind_front(list_changes, std::cref(context.service)));
+      "object_changes", {[&context](const MapArguments& arguments) {
+        return std::make_unique<ChangeMapper>(context.service.get_genesis(),
+                                              arguments);
+      }});
 
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/objects/{name}",

@@ -87,7 +87,8 @@ void register_exit_function(ApiContext& context) {
                                        plant, snapshot,
                                        plant::PartId::parse_text(id).value());
                                return std::string(is_pending ? "pending" : "");
-                             });
+                             },
+                             {select_greatest_result});
 }
 
 bool is_exit_pending(const PlantAnswer& answer) {

@@ -98,7 +98,8 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
 
   void query_location(const TimeSelection& selection, std::vector<LpIndex> lps,
                       Step next) {
-    query_plant(context_, selection, {"part", id_, std::move(lps)},
+    query_plant(context_, responder_.get_client(), selection,
+                {"part", id_, std::move(lps)},
                 [self = shared_from_this(),
                  next](const absl::StatusOr<PlantAnswer>& answer) {
                   if (!answer.ok()) return self->handle_error(answer.status());
@@ -134,7 +135,8 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     // A forecast keeps no directory.
     const Time commit_point = std::max(
         *answer.commit_point, context_.service.get_statistics().commit_point);
-    query_plant(context_, {.time = std::min(time_, commit_point)},
+    query_plant(context_, responder_.get_client(),
+                {.time = std::min(time_, commit_point)},
                 {kExitPendingFunction, id_},
                 responder_.on_result<PlantAnswer>(std::bind_front(
                     &PartTracer::handle_committed_state, shared_from_this(),
@@ -188,7 +190,7 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
                             plant::get_home_object(context_.plant, part_id_));
     query.argument = encode_record(part_id_);
     query_plant(
-        context_, {.time = time}, std::move(query),
+        context_, responder_.get_client(), {.time = time}, std::move(query),
         [self = shared_from_this()](const absl::StatusOr<PlantAnswer>& answer) {
           if (!answer.ok()) return self->handle_error(answer.status());
           self->handle_departure(
@@ -230,7 +232,7 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
       return query_location({.time = after}, {}, &PartTracer::handle_entry);
     }
     const Time middle = std::midpoint(before, after);
-    query_plant(context_, {.time = middle},
+    query_plant(context_, responder_.get_client(), {.time = middle},
                 create_object_query(context_, "departures", id.get_origin()),
                 [=, self = shared_from_this()](
                     const absl::StatusOr<PlantAnswer>& answer) {
@@ -316,7 +318,7 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     if (!ignores_case_) return responder_.send_error(error);
     const Time commit_point = context_.service.get_statistics().commit_point;
     query_plant(
-        context_,
+        context_, responder_.get_client(),
         {.time = std::min(selection_.time.value_or(kMaxTime), commit_point)},
         {"part_spelling", id_},
         responder_.on_result<PlantAnswer>(
@@ -371,10 +373,12 @@ absl::Status get_part(ApiContext& context, HttpRequest& request,
 }  // namespace
 
 void add_part_routes(ApiContext& context) {
-  register_snapshot_function(context, "part", locate_part);
+  register_snapshot_function(context, "part", locate_part,
+                             {select_greatest_result});
   register_snapshot_function(context, "departures", count_departures);
   register_snapshot_function(context, "departure", look_up_departure);
-  register_snapshot_function(context, "part_spelling", find_part_spelling);
+  register_snapshot_function(context, "part_spelling", find_part_spelling,
+                             {select_greatest_result});
   register_exit_function(context);
   context.router.add_route(
       {.method = "GET",

@@ -15,29 +15,29 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kMaxRetentionMargin = kMinute;
+constexpr Duration kMemoryRefusalDelay = 500 * kMillisecond;
+// The results of a query take at most about this much memory for each object.
+constexpr std::size_t kResultBytesPerObject = 16;
 
-void query_committed(ApiContext& context, Time time, PlantQuery query,
-                     Callback<PlantAnswer> done) {
-  const auto reservation = context.queried_objects.reserve_amount(
-      query.lps.size() == 1 ? 0 : context.plant.objects.size());
-  if (!reservation) {
-    return done(absl::UnavailableError(fmt::format(
-        "the whole-plant queries in progress on this node exceed {} objects",
-        kMaxQueriedObjectCount)));
-  }
+void query_committed(ApiContext& context,
+                     std::shared_ptr<RequestControl> client, Time time,
+                     PlantQuery query, Callback<PlantAnswer> done,
+                     absl::StatusOr<Quota::Reservation> reservation) {
+  if (!reservation.ok()) return done(reservation.status());
   // The interval (time, time + 1] selects the first segment after a switch.
   const Time end_time = query.reads_migrated_state ? time + 1 : time;
+  const bool is_point_query = query.lps.size() == 1;
   context.service.query_history(
       {std::move(query.function), std::move(query.argument), time, end_time,
-       std::move(query.lps), /*restores_only=*/true},
-      [&context, reservation, time, end_time,
+       std::move(query.lps), is_point_query, std::move(client)},
+      [&context, reservation = *std::move(reservation), time, end_time,
        done = std::move(done)](absl::StatusOr<HistoryResult> lps) {
         if (!lps.ok()) return done(lps.status());
         PlantAnswer answer{
             .time = time,
             .plant = &get_plant_version(
-                context,
-                find_version(context.service.get_genesis(), end_time))};
+                context, find_version(context.service.get_genesis(), end_time)),
+            .reservation = reservation};
         for (std::vector<std::string>& segments : *lps) {
           answer.results.push_back(std::move(segments.at(0)));
         }
@@ -46,12 +46,13 @@ void query_committed(ApiContext& context, Time time, PlantQuery query,
 }
 
 // A speculative read of a committed time is answered from history.
-void query_speculative(ApiContext& context, Time time, PlantQuery query,
-                       Callback<PlantAnswer> done) {
+void query_speculative(ApiContext& context,
+                       std::shared_ptr<RequestControl> client, Time time,
+                       PlantQuery query, Callback<PlantAnswer> done) {
   const Time commit_point = context.service.get_statistics().commit_point;
   if (time <= commit_point) {
     return query_plant(
-        context, {.time = time}, std::move(query),
+        context, std::move(client), {.time = time}, std::move(query),
         [commit_point, done](absl::StatusOr<PlantAnswer> answer) {
           if (answer.ok()) answer->commit_point = commit_point;
           done(std::move(answer));
@@ -72,14 +73,24 @@ const PlantVersion& get_plant_version(const ApiContext& context,
 }
 
 void register_snapshot_function(ApiContext& context, const std::string& name,
-                                const SnapshotFunction& function) {
+                                const SnapshotFunction& function,
+                                const SnapshotOptions& options) {
   context.snapshot_functions[name] = function;
+  const auto map_state = [&context, function](const LpState& state,
+                                              const MapArguments& arguments) {
+    return function(get_plant_version(context, arguments.version),
+                    state.snapshot, arguments.argument);
+  };
   context.service.register_history_function(
-      name, [&context, function](const Segment& segment, Time time, Time /*to*/,
-                                 std::string_view argument) {
-        return function(get_plant_version(context, segment.version),
-                        restore_snapshot(segment, time), argument);
-      });
+      name, {std::bind_front(create_state_mapper,
+                             StateSelection{.has_reading_digest =
+                                                options.has_reading_digest},
+                             map_state),
+             options.merge_results});
+}
+
+std::string select_greatest_result(std::span<const std::string> results) {
+  return std::ranges::max(results);
 }
 
 PlantQuery create_object_query(const ApiContext& context, std::string function,
@@ -135,32 +146,66 @@ void confirm_time(ApiContext& context, std::optional<Time> time,
       });
 }
 
-void query_plant(ApiContext& context, const TimeSelection& selection,
-                 PlantQuery query, Callback<PlantAnswer> done) {
+void query_plant(ApiContext& context, std::shared_ptr<RequestControl> client,
+                 const TimeSelection& selection, PlantQuery query,
+                 Callback<PlantAnswer> done) {
   if (selection.is_speculative) {
     return query_speculative(
-        context, selection.time.value_or(context.clock.get_wall_time()),
+        context, std::move(client),
+        selection.time.value_or(context.clock.get_wall_time()),
         std::move(query), std::move(done));
   }
   confirm_time(
       context, selection.time, "at",
-      [&context, query = std::move(query),
+      [&context, client = std::move(client), query = std::move(query),
        done = std::move(done)](const absl::StatusOr<Time>& time) mutable {
         if (!time.ok()) return done(time.status());
-        query_committed(context, *time, std::move(query), std::move(done));
+        const std::size_t object_count =
+            query.lps.size() == 1 ? 0 : context.plant.objects.size();
+        reserve_query_memory(
+            context, object_count * kResultBytesPerObject,
+            std::bind_front(query_committed, std::ref(context),
+                            std::move(client), *time, std::move(query),
+                            std::move(done)));
       });
+}
+
+void reserve_query_memory(ApiContext& context, std::size_t bytes,
+                          Callback<Quota::Reservation> done) {
+  auto reservation = context.service.get_query_service().reserve_memory(bytes);
+  if (reservation.ok()) return done(std::move(reservation));
+  context.workers.run_after(
+      kMemoryRefusalDelay,
+      std::bind_front(std::move(done), reservation.status()));
+}
+
+void write_query_metrics(ApiContext& context, MetricWriter& writer) {
+  QueryService& queries = context.service.get_query_service();
+  for (const auto& [name, scheduler] :
+       {std::pair("point", &queries.get_point_scheduler()),
+        std::pair("plant", &queries.get_plant_scheduler())}) {
+    const MetricLabels labels = {{"class", name}};
+    writer.add_gauge("queued_queries",
+                     "Queries that have segments to read on this node.",
+                     scheduler->get_job_count(), labels);
+    writer.add_counter(
+        "query_seconds_total",
+        "Time that counted against the share of the work class.",
+        static_cast<double>(scheduler->get_charged_duration()) / kSecond,
+        labels);
+  }
 }
 
 void add_reduction_route(
     ApiContext& context, const std::string& name,
     const SnapshotFunction& function,
     const std::function<nlohmann::json(const PlantAnswer& answer)>& reduce,
-    ReductionParameters parameters) {
+    ReductionParameters parameters, const SnapshotOptions& options) {
   parameters.names.insert(parameters.names.begin(), {"at", "consistency"});
-  register_snapshot_function(context, name, function);
+  register_snapshot_function(context, name, function, options);
   const auto send_answer = [&context, reduce](const Responder& responder,
                                               PlantAnswer answer) {
-    context.workers.respond_from_worker(
+    context.query_worker.respond_from_worker(
         responder, [answer = std::move(answer), reduce] {
           nlohmann::json body = reduce(answer);
           body.update(describe_consistency(answer));
@@ -179,7 +224,8 @@ void add_reduction_route(
                                    parse_time_selection(request));
          TWINWARP_ASSIGN_OR_RETURN(std::string argument,
                                    parse_argument(request));
-         query_plant(context, selection, {name, std::move(argument)},
+         query_plant(context, responder.get_client(), selection,
+                     {name, std::move(argument)},
                      responder.on_result<PlantAnswer>(
                          std::bind_front(send_answer, responder)));
          return absl::OkStatus();

@@ -7,16 +7,19 @@
 #include <string_view>
 #include <vector>
 
+#include "flow/quota.h"
 #include "history/segment.h"
 #include "http/http.h"
 #include "model/plant_version.h"
+#include "query/history_query.h"
 
-// Reads of the plant at one instant, committed or forecast. A function runs on
-// each LP where it is stored, and the node that got the request reduces the
-// results.
+// Reads of the plant at one instant, committed or forecast. A function maps
+// each LP where it is stored, the nodes of a tree merge the results, and the
+// node that got the request finalizes them.
 namespace twinwarp {
 
 struct ApiContext;
+class MetricWriter;
 
 // Returns the reader of the states of `version`. Only for the protocol thread;
 // the result may be used on any.
@@ -29,8 +32,19 @@ using SnapshotFunction = std::function<std::string(const PlantVersion& plant,
                                                    const Snapshot& snapshot,
                                                    std::string_view argument)>;
 
+struct SnapshotOptions {
+  // May be empty.
+  MergeFunction merge_results;
+  // If false, no readings are scanned and Snapshot::reading_digest may be 0.
+  bool has_reading_digest = false;
+};
+
 void register_snapshot_function(ApiContext& context, const std::string& name,
-                                const SnapshotFunction& function);
+                                const SnapshotFunction& function,
+                                const SnapshotOptions& options = {});
+
+// A MergeFunction.
+std::string select_greatest_result(std::span<const std::string> results);
 
 struct PlantQuery {
   std::string function;
@@ -62,6 +76,8 @@ struct PlantAnswer {
   std::vector<std::string> results;
   // The version that produced `results`.
   const PlantVersion* plant = nullptr;
+  // For `results`. Must be released on the protocol thread.
+  Quota::Reservation reservation;
 };
 
 // Returns {"consistency", "time"}, and "commit_point" if speculative.
@@ -72,8 +88,17 @@ nlohmann::json describe_consistency(const PlantAnswer& answer);
 void confirm_time(ApiContext& context, std::optional<Time> time,
                   std::string_view field, Callback<Time> done);
 
-void query_plant(ApiContext& context, const TimeSelection& selection,
-                 PlantQuery query, Callback<PlantAnswer> done);
+// `client` is as in HistoryQuery.
+void query_plant(ApiContext& context, std::shared_ptr<RequestControl> client,
+                 const TimeSelection& selection, PlantQuery query,
+                 Callback<PlantAnswer> done);
+
+// Calls `done` with a reservation or an overload error. The error is delayed,
+// which bounds the request rate of clients that ignore Retry-After.
+void reserve_query_memory(ApiContext& context, std::size_t bytes,
+                          Callback<Quota::Reservation> done);
+
+void write_query_metrics(ApiContext& context, MetricWriter& writer);
 
 // The further query parameters of a reduction route.
 struct ReductionParameters {
@@ -89,7 +114,7 @@ void add_reduction_route(
     ApiContext& context, const std::string& name,
     const SnapshotFunction& function,
     const std::function<nlohmann::json(const PlantAnswer& answer)>& reduce,
-    ReductionParameters parameters = {});
+    ReductionParameters parameters = {}, const SnapshotOptions& options = {});
 
 // Returns the start of the retained history, with a margin in which a query can
 // complete before retention passes that time.

@@ -180,7 +180,8 @@ void query_forecast(const ScenarioApi& api, Time time, const PlantQuery& query,
                    const absl::StatusOr<pb::ForecastAnswer>& answer) {
         if (absl::IsFailedPrecondition(answer.status())) {
           // The time was committed while the query was on its way.
-          return query_plant(api.context, {.time = time}, query,
+          return query_plant(api.context, /*client=*/nullptr, {.time = time},
+                             query,
                              [done](absl::StatusOr<PlantAnswer> committed) {
                                if (committed.ok())
                                  committed->commit_point = committed->time;

@@ -38,14 +38,14 @@ absl::Status get_snapshot(ApiContext& context, HttpRequest& request,
           std::min(kMaxSnapshotLpCount, plant_lp_count - *lp)));
   std::vector<LpIndex> lps(lp_count.value_or(1));
   std::iota(lps.begin(), lps.end(), *lp);
-  query_plant(
-      context, selection, {.function = "snapshot", .lps = std::move(lps)},
-      responder.on_result<PlantAnswer>(
-          [&context, responder](PlantAnswer answer) {
-            context.workers.respond_from_worker(
-                responder,
-                std::bind_front(create_snapshot_response, std::move(answer)));
-          }));
+  query_plant(context, responder.get_client(), selection,
+              {.function = "snapshot", .lps = std::move(lps)},
+              responder.on_result<PlantAnswer>(
+                  [&context, responder](PlantAnswer answer) {
+                    context.query_worker.respond_from_worker(
+                        responder, std::bind_front(create_snapshot_response,
+                                                   std::move(answer)));
+                  }));
   return absl::OkStatus();
 }
 
@@ -57,7 +57,8 @@ void add_snapshot_routes(ApiContext& context) {
       [](const PlantVersion& /*plant*/, const Snapshot& snapshot,
          std::string_view /*argument*/) {
         return pack_snapshot(snapshot).SerializeAsString();
-      });
+      },
+      {.has_reading_digest = true});
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/snapshot",
                             .role = Role::kRead,

@@ -20,12 +20,22 @@ std::string summarize_snapshot(const PlantVersion& plant,
       LpSummary{compute_digest(snapshot), plant.count_parts(snapshot)});
 }
 
-json reduce_summary(const PlantAnswer& answer) {
+LpSummary sum_summaries(std::span<const std::string> results) {
   LpSummary total;
-  for (const LpSummary& lp : decode_records<LpSummary>(answer.results)) {
-    total.digest += lp.digest;
-    total.parts += lp.parts;
+  for (const std::string& result : results) {
+    const auto summary = decode_record<LpSummary>(result);
+    total.digest += summary.digest;
+    total.parts += summary.parts;
   }
+  return total;
+}
+
+std::string merge_summaries(std::span<const std::string> results) {
+  return encode_record(sum_summaries(results));
+}
+
+json reduce_summary(const PlantAnswer& answer) {
+  const LpSummary total = sum_summaries(answer.results);
   return {{"digest", format_digest(total.digest)},
           {"parts", answer.plant->describe_part_totals(total.parts)},
           {"handoff_count", total.parts.handoff_count},
@@ -36,7 +46,9 @@ json reduce_summary(const PlantAnswer& answer) {
 }  // namespace
 
 void add_summary_routes(ApiContext& context) {
-  add_reduction_route(context, "summary", summarize_snapshot, reduce_summary);
+  add_reduction_route(
+      context, "summary", summarize_snapshot, reduce_summary, {},
+      {.merge_results = merge_summaries, .has_reading_digest = true});
 }
 
 }  // namespace twinwarp

@@ -9,9 +9,6 @@
 namespace twinwarp {
 namespace {
 
-// Two, so that one large request does not delay all others.
-constexpr std::size_t kThreadCount = 2;
-
 struct Task {
   std::function<void()> work;
   std::function<void()> done;
@@ -21,8 +18,8 @@ struct Task {
 }  // namespace
 
 struct WorkerPool::State : std::enable_shared_from_this<State> {
-  explicit State(boost::asio::io_context& protocol_context)
-      : io_context(protocol_context) {}
+  State(boost::asio::io_context& protocol_context, std::size_t thread_count)
+      : io_context(protocol_context), threads(thread_count) {}
 
   // Returns a handler that completes `task` unless the pool has been destroyed.
   auto create_completion(std::list<Task>::iterator task) {
@@ -38,11 +35,12 @@ struct WorkerPool::State : std::enable_shared_from_this<State> {
   boost::asio::io_context& io_context;
   // Modified only on the protocol thread. Outlives `threads`.
   std::list<Task> tasks;
-  boost::asio::thread_pool threads{kThreadCount};
+  boost::asio::thread_pool threads;
 };
 
-WorkerPool::WorkerPool(boost::asio::io_context& io_context)
-    : state_(std::make_shared<State>(io_context)) {}
+WorkerPool::WorkerPool(boost::asio::io_context& io_context,
+                       std::size_t thread_count)
+    : state_(std::make_shared<State>(io_context, thread_count)) {}
 
 WorkerPool::~WorkerPool() = default;
 

@@ -16,7 +16,7 @@ namespace twinwarp {
 // running work and drops everything else.
 class WorkerPool {
  public:
-  explicit WorkerPool(boost::asio::io_context& io_context);
+  WorkerPool(boost::asio::io_context& io_context, std::size_t thread_count);
   ~WorkerPool();
 
   // Calls `work()` on a worker thread, then `done(result)` on the protocol

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <ctime>
 
 #include "base/clock.h"
 
@@ -23,5 +24,12 @@ class SystemClock : public Clock {
         .count();
   }
 };
+
+// Returns the CPU time that the calling thread has used. Makes a system call.
+inline Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
 
 }  // namespace twinwarp

@@ -14,11 +14,12 @@ enum class MemoryConsumer : std::uint8_t {
   kEngine,
   kSendQueues,
   kHttpBodies,
+  kQueries,
   kWhatIfs,
 };
-inline constexpr auto kMemoryConsumerNames =
-    std::to_array<std::string_view>({"tails", "admission_queue", "engine",
-                                     "send_queues", "http_bodies", "what_ifs"});
+inline constexpr auto kMemoryConsumerNames = std::to_array<std::string_view>(
+    {"tails", "admission_queue", "engine", "send_queues", "http_bodies",
+     "queries", "what_ifs"});
 
 // A node's memory_budget. Each consumer reports what it uses, and may use what
 // the others leave. Not thread-safe.

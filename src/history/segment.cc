@@ -111,12 +111,15 @@ Snapshot restore_snapshot(const Segment& segment, Time time) {
               hash_readings(get_readings_through(segment.readings, time))};
 }
 
+std::vector<Reading> restore_last_readings(const Segment& segment, Time time) {
+  std::vector<Reading> readings = segment.checkpoint.last_readings;
+  update_last_readings(get_readings_through(segment.readings, time), readings);
+  return readings;
+}
+
 LpState restore_lp(const Segment& segment, Time time) {
-  LpState state = {restore_snapshot(segment, time),
-                   segment.checkpoint.last_readings};
-  update_last_readings(get_readings_through(segment.readings, time),
-                       state.last_readings);
-  return state;
+  return {restore_snapshot(segment, time),
+          restore_last_readings(segment, time)};
 }
 
 }  // namespace twinwarp

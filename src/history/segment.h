@@ -29,6 +29,9 @@ struct StateChange {
   ObjectState state;
 };
 
+inline Time get_entry_time(const StateChange& change) { return change.time; }
+inline Time get_entry_time(const Event& event) { return event.send_time; }
+
 // A self-contained interval of one LP's history: a checkpoint and what followed
 // it. The newest segment of an LP also holds entries after the commit point.
 struct Segment {
@@ -64,7 +67,9 @@ void update_last_readings(ReadingRange readings,
 LpState restore_lp(const Segment& segment, Time time);
 // The same without the last readings.
 Snapshot restore_snapshot(const Segment& segment, Time time);
-// The parts of that which do not depend on the readings.
+// LpState::last_readings alone.
+std::vector<Reading> restore_last_readings(const Segment& segment, Time time);
+// The parts of a snapshot that do not depend on the readings.
 std::vector<ObjectState> restore_objects(const Segment& segment, Time time);
 std::vector<Event> restore_pending_events(const Segment& segment, Time time);
 

@@ -17,9 +17,6 @@ constexpr std::size_t kPartReadingCount = 2048;
 constexpr std::size_t kPartBytes = 128 << 10;
 constexpr std::size_t kReservedBytesPerReading = 16;
 
-Time get_entry_time(const StateChange& change) { return change.time; }
-Time get_entry_time(const Event& event) { return event.send_time; }
-
 std::size_t get_entry_bytes(const StateChange& change) {
   return sizeof(change) + change.state.bytes.size();
 }
@@ -89,6 +86,10 @@ class SegmentReader {
   }
 
   const pb::Segment& get_last_part() const { return last_part_; }
+  LpState unpack_checkpoint() const {
+    return {unpack_snapshot(last_part_.checkpoint()),
+            unpack_readings(last_part_.last_readings())};
+  }
   std::size_t get_part_count() const { return frames_.size(); }
 
   // Returns a lower bound for the times of the readings in the part.
@@ -128,6 +129,26 @@ template <typename Entry>
 void move_entries(std::vector<Entry> source, std::vector<Entry>& target) {
   target.insert(target.end(), std::make_move_iterator(source.begin()),
                 std::make_move_iterator(source.end()));
+}
+
+void unpack_part(const pb::Segment& part, const SegmentSelection& selection,
+                 Segment& segment) {
+  if (selection.has_readings) {
+    for (const Reading& reading : unpack_readings(part.readings())) {
+      if (selection.from < reading.time && reading.time <= selection.to) {
+        segment.readings.insert(reading);
+      }
+    }
+  }
+  if (selection.changes == SegmentSelection::Changes::kAll) {
+    move_entries(unpack_changes(part.changes()), segment.changes);
+  } else if (selection.changes != SegmentSelection::Changes::kNone) {
+    move_entries(unpack_last_changes(part.changes(), selection.to),
+                 segment.changes);
+  }
+  if (selection.has_events) {
+    move_entries(unpack_events(part.events()), segment.events);
+  }
 }
 
 }  // namespace
@@ -201,30 +222,62 @@ std::string encode_segment(const Segment& segment, Time end_time) {
   return encoder.finish_encoding(segment);
 }
 
-absl::StatusOr<Segment> decode_segment(std::string_view encoded,
-                                       std::optional<Time> instant) {
+absl::StatusOr<Segment> decode_segment(std::string_view encoded) {
   SegmentReader reader;
   TWINWARP_RETURN_IF_ERROR(reader.open_segment(encoded));
-  const pb::Segment& last_part = reader.get_last_part();
-  Segment segment{.checkpoint = {unpack_snapshot(last_part.checkpoint()),
-                                 unpack_readings(last_part.last_readings())},
-                  .version = last_part.version()};
-  const Time end_time = instant.value_or(kMaxTime);
+  Segment segment{.checkpoint = reader.unpack_checkpoint(),
+                  .version = reader.get_last_part().version()};
   for (std::size_t index = 0; index < reader.get_part_count(); ++index) {
-    if (reader.is_reading_part(index) &&
-        reader.get_first_reading_time(index) > end_time) {
-      continue;
-    }
     TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
-    for (const Reading& reading : unpack_readings(part->readings())) {
-      if (reading.time <= end_time) segment.readings.insert(reading);
-    }
-    move_entries(instant ? unpack_last_changes(part->changes(), *instant)
-                         : unpack_changes(part->changes()),
-                 segment.changes);
-    move_entries(unpack_events(part->events()), segment.events);
+    unpack_part(*part, {}, segment);
   }
   return segment;
+}
+
+struct EncodedSegmentScan::State {
+  std::string encoded;
+  SegmentReader reader;
+  std::size_t part_index = 0;
+};
+
+EncodedSegmentScan::EncodedSegmentScan(std::string encoded)
+    : state_(std::make_unique<State>()) {
+  state_->encoded = std::move(encoded);
+}
+
+EncodedSegmentScan::~EncodedSegmentScan() = default;
+
+absl::StatusOr<VersionIndex> EncodedSegmentScan::open_segment() {
+  TWINWARP_RETURN_IF_ERROR(state_->reader.open_segment(state_->encoded));
+  return state_->reader.get_last_part().version();
+}
+
+absl::StatusOr<bool> EncodedSegmentScan::scan_part(SegmentVisitor& visitor) {
+  SegmentReader& reader = state_->reader;
+  std::size_t& index = state_->part_index;
+  const SegmentSelection selection = visitor.get_selection();
+  if (index == 0 && selection.has_checkpoint) {
+    visitor.visit_checkpoint(reader.unpack_checkpoint());
+  }
+  while (reader.is_reading_part(index) &&
+         (!selection.has_readings ||
+          reader.get_first_reading_time(index) > selection.to ||
+          reader.get_first_reading_time(index + 1) <= selection.from)) {
+    ++index;
+  }
+  if (!reader.is_reading_part(index) && !selection.has_events &&
+      selection.changes == SegmentSelection::Changes::kNone) {
+    index = reader.get_part_count() - 1;
+  }
+  TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
+  Segment entries;
+  unpack_part(*part, selection, entries);
+  if (!entries.readings.empty()) {
+    visitor.visit_readings({entries.readings.begin(), entries.readings.end()});
+  }
+  visitor.visit_changes(entries.changes);
+  visitor.visit_events(entries.events);
+  return ++index < reader.get_part_count();
 }
 
 absl::StatusOr<ReadingSet> find_encoded_readings(std::string_view encoded,

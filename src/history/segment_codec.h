@@ -1,13 +1,14 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "history/segment.h"
+#include "history/segment_scan.h"
 
 // An encoded segment is a sequence of checksummed zstd frames, each with a
 // pb::Segment. Full parts of readings come first, and then full parts of
@@ -48,9 +49,23 @@ class SegmentEncoder {
 // Runs all steps of a SegmentEncoder.
 std::string encode_segment(const Segment& segment, Time end_time);
 
-// With `instant`, decodes only the entries that restoring that time needs.
-absl::StatusOr<Segment> decode_segment(std::string_view encoded,
-                                       std::optional<Time> instant = {});
+absl::StatusOr<Segment> decode_segment(std::string_view encoded);
+
+// Visits an encoded segment, one frame in each step.
+class EncodedSegmentScan {
+ public:
+  explicit EncodedSegmentScan(std::string encoded);
+  ~EncodedSegmentScan();
+
+  // Must be the first step. Returns Segment::version.
+  absl::StatusOr<VersionIndex> open_segment();
+  // Returns whether another step must follow.
+  absl::StatusOr<bool> scan_part(SegmentVisitor& visitor);
+
+ private:
+  struct State;
+  const std::unique_ptr<State> state_;
+};
 
 // Returns the stored readings with the identities of `keys`. Decodes only the
 // parts that could have them.

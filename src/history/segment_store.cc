@@ -88,11 +88,10 @@ std::optional<std::string> SegmentStore::read_encoded_segment(SegmentId id) {
   return encoded;
 }
 
-std::shared_ptr<const Segment> SegmentStore::read_segment(
-    SegmentId id, std::optional<Time> instant) {
+std::shared_ptr<const Segment> SegmentStore::read_segment(SegmentId id) {
   if (auto cached = find_cached(id)) return cached;
   const std::optional<std::string> encoded = read_encoded_segment(id);
-  return encoded ? decode_stored(id, *encoded, instant) : nullptr;
+  return encoded ? decode_stored(id, *encoded) : nullptr;
 }
 
 std::shared_ptr<const Segment> SegmentStore::search_segment(
@@ -105,7 +104,7 @@ std::shared_ptr<const Segment> SegmentStore::search_segment(
       return std::make_shared<Segment>(Segment{.readings = *std::move(found)});
     }
   }
-  return decode_stored(id, *encoded, std::nullopt);
+  return decode_stored(id, *encoded);
 }
 
 std::shared_ptr<const Segment> SegmentStore::find_cached(SegmentId id) {
@@ -116,14 +115,13 @@ std::shared_ptr<const Segment> SegmentStore::find_cached(SegmentId id) {
 }
 
 std::shared_ptr<const Segment> SegmentStore::decode_stored(
-    SegmentId id, const std::string& encoded, std::optional<Time> instant) {
-  absl::StatusOr<Segment> decoded = decode_segment(encoded, instant);
+    SegmentId id, const std::string& encoded) {
+  absl::StatusOr<Segment> decoded = decode_segment(encoded);
   if (!decoded.ok()) {
     mark_damaged(id.lp, {id.index});
     return nullptr;
   }
   auto segment = std::make_shared<const Segment>(*std::move(decoded));
-  if (instant) return segment;
   for (; cached_size_ > kCacheSize; cache_.pop_back()) {
     cached_size_ -= cache_.back().encoded_size;
   }

@@ -43,9 +43,7 @@ class SegmentStore {
   // Both return nothing for a missing segment, and treat a damaged one as
   // missing until a read succeeds or it is stored again.
   std::optional<std::string> read_encoded_segment(SegmentId id);
-  // `instant` is as for decode_segment; such a result is not cached.
-  std::shared_ptr<const Segment> read_segment(SegmentId id,
-                                              std::optional<Time> instant = {});
+  std::shared_ptr<const Segment> read_segment(SegmentId id);
   // Like read_segment, but the result may have nothing except the readings with
   // the identities of `keys`.
   std::shared_ptr<const Segment> search_segment(SegmentId id,
@@ -84,8 +82,7 @@ class SegmentStore {
   std::shared_ptr<const Segment> find_cached(SegmentId id);
   // Returns null for a damaged segment.
   std::shared_ptr<const Segment> decode_stored(SegmentId id,
-                                               const std::string& encoded,
-                                               std::optional<Time> instant);
+                                               const std::string& encoded);
   bool contains_segment(SegmentId id) const;
   void mark_damaged(LpIndex lp, const std::vector<SegmentIndex>& indexes);
   void write_indexes(LpIndex lp, WriteBatch& batch);

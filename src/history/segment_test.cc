@@ -67,6 +67,18 @@ void expect_equal_states(const LpState& actual, const LpState& expected) {
   EXPECT_EQ(actual.last_readings, expected.last_readings);
 }
 
+constexpr StateSelection kWholeState{.has_reading_digest = true,
+                                     .has_last_readings = true};
+
+LpState restore_encoded(const std::string& encoded, Time time) {
+  EncodedSegmentScan scan(encoded);
+  EXPECT_TRUE(scan.open_segment().ok());
+  StateRestorer restorer(time, kWholeState);
+  while (scan.scan_part(restorer).value()) {
+  }
+  return restorer.take_state();
+}
+
 TEST(SegmentTest, DecodingForOneInstantRestoresTheSameState) {
   std::mt19937_64 random(1);
   for (int iteration = 0; iteration < 20; ++iteration) {
@@ -77,9 +89,8 @@ TEST(SegmentTest, DecodingForOneInstantRestoresTheSameState) {
         [](const StateChange& change) { return change.state.object; });
     const std::string encoded = encode_segment(segment, kEndTime);
     for (Time time = 0; time <= kEndTime; ++time) {
-      expect_equal_states(
-          restore_lp(decode_segment(encoded, time).value(), time),
-          restore_lp(segment, time));
+      expect_equal_states(restore_encoded(encoded, time),
+                          restore_lp(segment, time));
     }
   }
 }
@@ -183,6 +194,57 @@ TEST(SegmentTest, LastReadingsAreTheLastValidOneAndALaterBadOne) {
   }
 }
 
+TEST(SegmentTest, ScanInStepsRestoresEveryStateWhileTheTailChanges) {
+  constexpr Time kCommitTime = 80;
+  std::mt19937_64 random(2);
+  Segment original = draw_large_segment(random);
+  // A later step passes an uncommitted event, whose erasure moves the others.
+  std::ranges::stable_sort(original.events, {}, &Event::send_time);
+  std::ranges::rotate(original.events.begin() + 5000, original.events.end() - 1,
+                      original.events.end());
+  for (Time time = 3; time <= kCommitTime; time += 11) {
+    Segment tail = original;
+    SegmentScan scan;
+    StateRestorer restorer(time, kWholeState);
+    std::uint32_t step_count = 0;
+    for (; scan.scan_part(tail, restorer); ++step_count) {
+      tail.readings.insert(
+          {.time = kCommitTime + 1, .sensor = 100 + step_count});
+      erase_batches(tail, [&](Time entry_time) {
+        return entry_time > kEndTime - step_count;
+      });
+    }
+    if (time == kCommitTime) {
+      EXPECT_GE(step_count, 3);
+    }
+    expect_equal_states(restorer.take_state(), restore_lp(original, time));
+  }
+}
+
+TEST(SegmentTest, ScansVisitExactlyTheSelectedReadings) {
+  std::mt19937_64 random(3);
+  const Segment segment = draw_large_segment(random);
+  const std::string encoded = encode_segment(segment, kEndTime);
+  for (Time from = 0; from < kEndTime; ++from) {
+    const SegmentSelection selection =
+        select_readings(from, std::min(from + 30, kEndTime));
+    SegmentCopier tail_copier(selection);
+    for (SegmentScan scan; scan.scan_part(segment, tail_copier);) {
+    }
+    SegmentCopier sealed_copier(selection);
+    EncodedSegmentScan scan(encoded);
+    ASSERT_TRUE(scan.open_segment().ok());
+    while (scan.scan_part(sealed_copier).value()) {
+    }
+    const ReadingRange expected{
+        find_reading_after(segment.readings, from),
+        find_reading_after(segment.readings, selection.to)};
+    EXPECT_TRUE(std::ranges::equal(tail_copier.get_copy().readings, expected));
+    EXPECT_TRUE(
+        std::ranges::equal(sealed_copier.get_copy().readings, expected));
+  }
+}
+
 TEST(SegmentTest, SealingInStepsKeepsEveryStateWhileTheTailChanges) {
   constexpr Time kSealTime = 70;
   constexpr Time kCommitTime = 80;
@@ -208,8 +270,7 @@ TEST(SegmentTest, SealingInStepsKeepsEveryStateWhileTheTailChanges) {
   for (Time time = 0; time <= kSealTime; time += 7) {
     const LpState expected = restore_lp(original, time);
     expect_equal_states(restore_lp(sealed, time), expected);
-    expect_equal_states(restore_lp(*decode_segment(encoded, time), time),
-                        expected);
+    expect_equal_states(restore_encoded(encoded, time), expected);
   }
   for (const Time time : {kSealTime, kCommitTime}) {
     expect_equal_states(restore_lp(tail, time), restore_lp(original, time));

@@ -81,11 +81,18 @@ struct Responder::State {
   }
 
   std::function<void(HttpResponse)> deliver;
+  std::shared_ptr<RequestControl> client;
 };
 
-Responder::Responder(std::function<void(HttpResponse)> deliver)
+Responder::Responder(std::function<void(HttpResponse)> deliver,
+                     RequestControl client)
     : state_(std::make_shared<State>()) {
   state_->deliver = std::move(deliver);
+  state_->client = std::make_shared<RequestControl>(std::move(client));
+}
+
+const std::shared_ptr<RequestControl>& Responder::get_client() const {
+  return state_->client;
 }
 
 void Responder::send_response(HttpResponse response) const {

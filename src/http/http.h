@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "flow/request_control.h"
 
 // Requests and responses as route handlers see them.
 namespace twinwarp {
@@ -33,6 +34,8 @@ struct HttpRequest {
   Fields headers;
   // As sent: a Content-Encoding is left to the handler.
   std::string body;
+  // Whether the client has closed the connection.
+  std::function<bool()> is_cancelled = [] { return false; };
 };
 
 // Produces the next chunk of a streamed body, and is called again only after
@@ -68,7 +71,11 @@ HttpResponse create_error_response(const absl::Status& error);
 // counts. If the last copy is destroyed without one, the answer is 503.
 class Responder {
  public:
-  explicit Responder(std::function<void(HttpResponse)> deliver);
+  explicit Responder(std::function<void(HttpResponse)> deliver,
+                     RequestControl client = {});
+
+  // For HistoryQuery::client.
+  const std::shared_ptr<RequestControl>& get_client() const;
 
   void send_response(HttpResponse response) const;
   void send_json(const nlohmann::json& body, int status = 200) const;

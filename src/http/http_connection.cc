@@ -1,6 +1,7 @@
 #include "http/http_connection.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/ssl.hpp>
@@ -188,10 +189,20 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     HttpRequest request = std::move(request_);
     request.body = std::move(body);
+    request.is_cancelled = [weak_self = weak_from_this()] {
+      const auto self = weak_self.lock();
+      return !self || self->is_closed_by_client();
+    };
     group_->dispatcher->dispatch_request(
         request, [self = shared_from_this()](HttpResponse response) {
           self->send_response(std::move(response));
         });
+  }
+
+  bool is_closed_by_client() {
+    pollfd descriptor{.fd = stream_.socket().native_handle(),
+                      .events = POLLRDHUP};
+    return poll(&descriptor, 1, /*timeout=*/0) > 0;
   }
 
   void handle_error(const error_code& error) {

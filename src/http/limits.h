@@ -20,11 +20,6 @@ inline constexpr std::size_t kMaxBufferedResponseBytes = 64 << 20;
 inline constexpr std::size_t kMaxSourceNameBytes = 128;
 inline constexpr int kMaxJsonDepth = 32;
 inline constexpr std::size_t kMaxConnectionCount = 2048;
-// The results of a whole-plant query take memory for each object. This many
-// objects may be in the queries in progress.
-inline constexpr std::size_t kMaxQueriedObjectCount = 8'000'000;
-// Of the windows of all exports in progress; four of the whole plant fit.
-inline constexpr std::size_t kMaxExportedReadingCount = 4'000'000;
 // For a request's header, including the idle time before it.
 inline constexpr Duration kIdleTimeout = 2 * kMinute;
 // For a request's body, and for each write of a response.

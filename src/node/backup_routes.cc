@@ -1,11 +1,30 @@
 #include "node/backup_routes.h"
 
 #include "api/routes.h"
-#include "history/codec.h"
+#include "history/segment_codec.h"
 #include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {
+
+// Encodes a segment through the query's time.
+class BackupMapper : public SegmentMapper {
+ public:
+  explicit BackupMapper(const MapArguments& arguments)
+      : copier_(SegmentSelection{.to = arguments.to}), encoder_(arguments.to) {
+    copier_.get_copy().version = arguments.version;
+  }
+
+  SegmentVisitor& get_visitor() override { return copier_; }
+  std::optional<std::string> finish_mapping() override {
+    if (encoder_.encode_part(copier_.get_copy())) return std::nullopt;
+    return encoder_.finish_encoding(copier_.get_copy());
+  }
+
+ private:
+  SegmentCopier copier_;
+  SegmentEncoder encoder_;
+};
 
 absl::Status get_genesis(ApiContext& context, HttpRequest& /*request*/,
                          const Responder& responder) {
@@ -35,7 +54,8 @@ absl::Status get_segment(ApiContext& context, HttpRequest& request,
       {.function = "segment",
        .from = *time,
        .to = *time,
-       .lps = {static_cast<LpIndex>(*lp)}},
+       .lps = {static_cast<LpIndex>(*lp)},
+       .client = responder.get_client()},
       responder.on_result<HistoryResult>([responder](HistoryResult result) {
         responder.send_response({.content_type = "application/zstd",
                                  .body = std::move(result.at(0).at(0))});
@@ -47,10 +67,9 @@ absl::Status get_segment(ApiContext& context, HttpRequest& request,
 
 void add_backup_routes(ApiContext& context) {
   context.service.register_history_function(
-      "segment", [](const Segment& segment, Time /*from*/, Time to,
-                    std::string_view /*argument*/) {
-        return encode_segment(segment, to);
-      });
+      "segment", {[](const MapArguments& arguments) {
+        return std::make_unique<BackupMapper>(arguments);
+      }});
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/cluster",
                             .handler = bind_context(context, get_genesis)});

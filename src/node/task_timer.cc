@@ -1,7 +1,8 @@
 #include "node/task_timer.h"
 
-#include <ctime>
 #include <utility>
+
+#include "base/system_clock.h"
 
 namespace twinwarp {
 
@@ -21,10 +22,6 @@ Time TaskTimer::finish_task() {
   return now;
 }
 
-void TaskTimer::skip_interval() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  cpu_time_ = time.tv_sec * kSecond + time.tv_nsec;
-}
+void TaskTimer::skip_interval() { cpu_time_ = get_thread_cpu_time(); }
 
 }  // namespace twinwarp

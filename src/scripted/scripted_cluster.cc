@@ -1,5 +1,6 @@
 #include "scripted/scripted_cluster.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <numeric>
@@ -43,6 +44,29 @@ pb::Member create_member(NodeIndex index, std::uint64_t incarnation) {
   member.set_index(index);
   member.set_incarnation(incarnation);
   return member;
+}
+
+// "readings" lists the readings of a segment. "objects" lists the objects of
+// an LP, each followed by the argument, and merges by concatenation.
+void register_history_functions(TwinService& service) {
+  const auto list_readings = [](const ReadingSet& readings) {
+    std::string records;
+    for (const Reading& reading : readings) append_record(records, reading);
+    return records;
+  };
+  service.register_history_function(
+      "readings", {std::bind_front(create_readings_mapper, list_readings)});
+  const auto list_objects = [](const LpState& state,
+                               const MapArguments& arguments) {
+    return fmt::format("{}{}", state.snapshot.objects.at(0).object,
+                       arguments.argument);
+  };
+  service.register_history_function(
+      "objects",
+      {std::bind_front(create_state_mapper, StateSelection(), list_objects),
+       [](std::span<const std::string> lists) {
+         return fmt::to_string(fmt::join(lists, ""));
+       }});
 }
 
 // Far apart, because call ids start from the incarnation.
@@ -118,20 +142,7 @@ void ScriptedCluster::start_nodes(const std::vector<NodeIndex>& nodes) {
             .incarnation = last_incarnation_ += kIncarnationStep,
             .memory_budget_bytes = options_.memory_budget_bytes,
             .load_model = [this](const pb::Genesis&) { return model_; },
-            .on_service_created =
-                [](TwinService& service) {
-                  service.register_history_function(
-                      "readings", [](const Segment& segment, Time from, Time to,
-                                     std::string_view) {
-                        std::string records;
-                        for (const Reading& reading : ReadingRange{
-                                 find_reading_after(segment.readings, from),
-                                 find_reading_after(segment.readings, to)}) {
-                          append_record(records, reading);
-                        }
-                        return records;
-                      });
-                },
+            .on_service_created = register_history_functions,
             .on_declared_lost =
                 [&machine] { machine.is_declared_lost = true; }},
         machine, machine.port, machine.disk);

@@ -12,22 +12,22 @@ LpSummary summarize_lp(const LpState& state, const TestModel& model) {
 }
 
 void register_history_functions(TwinService& service, const TestModel& model) {
+  const auto summarize = [&model](const LpState& state, const MapArguments&) {
+    return encode_record(summarize_lp(state, model));
+  };
   service.register_history_function(
       kSummaryFunction,
-      [&model](const Segment& segment, Time, Time to, std::string_view) {
-        return encode_record(summarize_lp(restore_lp(segment, to), model));
-      });
+      {std::bind_front(
+          create_state_mapper,
+          StateSelection{.has_reading_digest = true, .has_last_readings = true},
+          summarize)});
+  const auto encode = [](const ReadingSet& readings) {
+    std::string bytes;
+    for (const Reading& reading : readings) append_record(bytes, reading);
+    return bytes;
+  };
   service.register_history_function(
-      kReadingsFunction,
-      [](const Segment& segment, Time from, Time to, std::string_view) {
-        std::string bytes;
-        for (auto reading = find_reading_after(segment.readings, from);
-             reading != segment.readings.end() && reading->time <= to;
-             ++reading) {
-          bytes += encode_record(*reading);
-        }
-        return bytes;
-      });
+      kReadingsFunction, {std::bind_front(create_readings_mapper, encode)});
 }
 
 }  // namespace twinwarp::simulator

@@ -1,1 +1,1 @@
-twinwarp_add_layer(twin DEPENDS twinwarp_ingest)
+twinwarp_add_layer(twin DEPENDS twinwarp_ingest twinwarp_query)

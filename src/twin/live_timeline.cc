@@ -221,7 +221,7 @@ pb::SpeculativeReply LiveTimeline::read_state(ObjectIndex object) const {
   reply.set_time(time);
   reply.set_state(engine_.copy_state(object, time));
   const Segment& tail = replicas_.find_replica(model.object_lps[object])->tail;
-  for (const Reading& reading : restore_lp(tail, time).last_readings) {
+  for (const Reading& reading : restore_last_readings(tail, time)) {
     if (model.model->get_reading_receiver(reading.sensor) == object) {
       append_reading(reading, *reply.mutable_last_readings());
     }

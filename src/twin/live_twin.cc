@@ -8,7 +8,6 @@
 #include "commit/loss_declaration.h"
 #include "history/codec.h"
 #include "rpc/retry.h"
-#include "twin/history_client.h"
 
 namespace twinwarp {
 
@@ -23,7 +22,6 @@ LiveTwin::LiveTwin(const NodeContext& context)
                if (control_node_) control_node_->record_watermarks(watermarks);
              }),
       router_(context, state_.view, registrar_, relay_),
-      history_server_(context, state_),
       participant_(context, state_, [this] {
         const NodeIndex coordinator = state_.view.configuration.coordinator();
         coordinator_.set_coordinator(coordinator);
@@ -42,6 +40,7 @@ void LiveTwin::tick() {
   participant_.tick();
   router_.tick();
   state_.gate_sources.tick();
+  state_.queries.tick();
   coordinator_.tick();
   operator_client_.tick();
   if (control_node_) control_node_->tick();
@@ -94,7 +93,7 @@ void LiveTwin::get_status(Callback<pb::ClusterStatus> done) {
 
 void LiveTwin::register_history_function(std::string name,
                                          HistoryFunction function) {
-  history_server_.register_function(std::move(name), std::move(function));
+  state_.queries.register_function(std::move(name), std::move(function));
 }
 
 void LiveTwin::query_history(HistoryQuery query, Callback<HistoryResult> done) {
@@ -198,7 +197,7 @@ void LiveTwin::query_committed(HistoryQuery query,
   }
   if (absl::Status status = check_placement(); !status.ok())
     return done(status);
-  run_history_query(context_, state_.view, std::move(query), std::move(done));
+  state_.queries.run_query(std::move(query), std::move(done));
 }
 
 absl::Status LiveTwin::check_placement() const {

@@ -7,7 +7,6 @@
 #include "commit/coordinator_client.h"
 #include "ingest/reading_router.h"
 #include "ingest/series_registry.h"
-#include "twin/history_server.h"
 #include "twin/participant.h"
 #include "twin/twin_service.h"
 
@@ -55,6 +54,7 @@ class LiveTwin : public TwinService {
   void register_history_function(std::string name,
                                  HistoryFunction function) override;
   void query_history(HistoryQuery query, Callback<HistoryResult> done) override;
+  QueryService& get_query_service() override { return state_.queries; }
   void read_speculative_state(ObjectIndex object,
                               Callback<SpeculativeState> done) override;
   void change_settings(const pb::SettingsChange& change,
@@ -89,7 +89,6 @@ class LiveTwin : public TwinService {
   HoldRegistrar registrar_;
   WatermarkRelay relay_;
   ReadingRouter router_;
-  HistoryServer history_server_;
   Participant participant_;
   SeriesRegistry series_registry_{context_};
 };

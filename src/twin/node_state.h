@@ -6,6 +6,7 @@
 #include "history/scrubber.h"
 #include "history/segment_store.h"
 #include "ingest/gate_sources.h"
+#include "query/query_service.h"
 #include "replication/replica_store.h"
 #include "replication/segment_loader.h"
 
@@ -22,6 +23,7 @@ struct NodeState {
                       2 * context.get_settings().segment_duration()}),
         replicas(context, segments),
         loader(context, view, segments),
+        queries(context, view, memory, segments, replicas, loader),
         gate_sources(context, view) {}
 
   ClusterView view;
@@ -31,6 +33,7 @@ struct NodeState {
   Scrubber scrubber;
   ReplicaStore replicas;
   SegmentLoader loader;
+  QueryService queries;
   GateSources gate_sources;
   // See TwinService::set_missing_record_count.
   std::uint64_t missing_record_count = 0;

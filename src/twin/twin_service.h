@@ -14,34 +14,12 @@
 #include "ingest/batch.h"
 #include "ingest/series.pb.h"
 #include "model/partitioned_model.h"
+#include "query/history_query.h"
 #include "rpc/messenger.h"
 
 namespace twinwarp {
 
-// Reads the committed history of several LPs on the nodes that store it.
-struct HistoryQuery {
-  // The name given to register_history_function.
-  std::string function;
-  std::string argument;
-  // The interval (from, to], or the instant `to` if from == to.
-  Time from = 0;
-  Time to = 0;
-  // Empty means all LPs.
-  std::vector<LpIndex> lps;
-  // The function only restores the instant `to`, so the segment that it gets
-  // may lack all other entries.
-  bool restores_only = false;
-};
-
-// Evaluates a HistoryQuery on one segment, with `from` and `to` clipped to it.
-// It must ignore entries after `to`, which may be uncommitted. It runs on the
-// protocol thread and should take about a millisecond at most.
-using HistoryFunction = std::function<std::string(
-    const Segment& segment, Time from, Time to, std::string_view argument)>;
-
-// For each LP in query order, the results of its segments in time order. An
-// instant has exactly one segment.
-using HistoryResult = std::vector<std::vector<std::string>>;
+class QueryService;
 
 struct SpeculativeState {
   Time time = 0;
@@ -120,6 +98,9 @@ class TwinService {
   // point, and with kOutOfRange if query.from is before the retained history.
   virtual void query_history(HistoryQuery query,
                              Callback<HistoryResult> done) = 0;
+
+  // For the flow control of the work that higher layers do for queries.
+  virtual QueryService& get_query_service() = 0;
 
   // Returns the live timeline's current estimate for wall-clock.
   virtual void read_speculative_state(ObjectIndex object,

@@ -1,7 +1,5 @@
 #include "scenario/run/fork.h"
 
-#include <map>
-
 #include "base/check.h"
 #include "base/compression.h"
 #include "cluster/version_history.h"
@@ -22,43 +20,26 @@ Snapshot decompress_snapshot(std::string_view compressed) {
   return unpack_snapshot(packed);
 }
 
-// The runs of a scenario all load the same time, and the function runs on the
-// protocol thread, so it keeps its results for the most recent time.
-class CachingForkFunction {
- public:
-  explicit CachingForkFunction(const TwinService& twin) : twin_(twin) {}
-
-  std::string operator()(const Segment& segment, Time /*from*/, Time time,
-                         std::string_view /*argument*/) {
-    if (time != time_) results_.clear();
-    time_ = time;
-    const std::vector<ObjectState>& objects =
-        segment.checkpoint.snapshot.objects;
-    if (objects.empty()) return compress_snapshot({.time = time});
-    std::string& result = results_[objects.front().object];
-    if (result.empty()) {
-      // A what-if runs the current model, whatever the version at `time`.
-      Snapshot snapshot = restore_snapshot(segment, time);
-      const PartitionedModel& model = twin_.get_model();
-      model.migrate_snapshot(
-          get_model_version(twin_.get_genesis(), segment.version),
-          model.version, snapshot);
-      result = compress_snapshot(snapshot);
-    }
-    return result;
-  }
-
- private:
-  const TwinService& twin_;
-  Time time_ = kMinTime;
-  // By the first object of the LP.
-  std::map<ObjectIndex, std::string> results_;
-};
+// A what-if runs the current model, whatever the version of `state`.
+std::string create_lp_fork(const TwinService& twin, LpState state,
+                           const MapArguments& arguments) {
+  const PartitionedModel& model = twin.get_model();
+  model.migrate_snapshot(
+      get_model_version(twin.get_genesis(), arguments.version), model.version,
+      state.snapshot);
+  return compress_snapshot(state.snapshot);
+}
 
 }  // namespace
 
 void register_fork_function(TwinService& twin) {
-  twin.register_history_function(kForkFunction, CachingForkFunction(twin));
+  // The runs of a scenario all load the same time.
+  twin.register_history_function(
+      kForkFunction,
+      {.create_mapper = std::bind_front(
+           create_state_mapper, StateSelection{.has_reading_digest = true},
+           StateFunction(std::bind_front(create_lp_fork, std::cref(twin)))),
+       .caches_results = true});
 }
 
 void load_fork(TwinService& twin, Time time, std::vector<LpIndex> lps,

@@ -1,0 +1,144 @@
+#include "history/segment_scan.h"
+
+#include <algorithm>
+#include <iterator>
+#include <limits>
+#include <utility>
+
+#include "absl/container/flat_hash_set.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr std::size_t kScanStepEntryCount = 4096;
+
+auto is_entry_through(Time time) {
+  return [time](const auto& entry) { return get_entry_time(entry) <= time; };
+}
+
+// Advances `index` by `remaining_count`, which it reduces accordingly. An entry
+// after `time` may be erased before the next step, which would move its
+// successors, so those are all taken with it. Few of them are selected.
+template <typename Entry>
+std::span<const Entry> take_entries(const std::vector<Entry>& entries,
+                                    Time time, std::size_t& index,
+                                    std::size_t& remaining_count) {
+  const auto remainder =
+      std::span(entries).subspan(std::min(index, entries.size()));
+  const auto taken =
+      remainder.first(std::min(remaining_count, remainder.size()));
+  remaining_count -= taken.size();
+  if (std::ranges::all_of(taken, is_entry_through(time))) {
+    index += taken.size();
+    return taken;
+  }
+  index = std::numeric_limits<std::size_t>::max();
+  return remainder;
+}
+
+}  // namespace
+
+bool SegmentScan::scan_part(const Segment& segment, SegmentVisitor& visitor) {
+  const SegmentSelection selection = visitor.get_selection();
+  if (!std::exchange(has_started_, true) && selection.has_checkpoint) {
+    visitor.visit_checkpoint(segment.checkpoint);
+  }
+  std::size_t remaining_count = kScanStepEntryCount;
+  if (selection.has_readings) {
+    const auto first =
+        last_reading_ ? segment.readings.upper_bound(*last_reading_)
+                      : find_reading_after(segment.readings, selection.from);
+    auto last = first;
+    for (; remaining_count > 0 && last != segment.readings.end() &&
+           last->time <= selection.to;
+         ++last) {
+      --remaining_count;
+    }
+    if (last != first) {
+      last_reading_ = *std::prev(last);
+      visitor.visit_readings({first, last});
+    }
+  }
+  if (selection.changes != SegmentSelection::Changes::kNone) {
+    visitor.visit_changes(take_entries(segment.changes, selection.to,
+                                       change_index_, remaining_count));
+  }
+  if (selection.has_events) {
+    visitor.visit_events(take_entries(segment.events, selection.to,
+                                      event_index_, remaining_count));
+  }
+  return remaining_count == 0;
+}
+
+void SegmentCopier::visit_changes(std::span<const StateChange> changes) {
+  std::ranges::copy_if(changes, std::back_inserter(copy_.changes),
+                       is_entry_through(get_selection().to));
+}
+
+void SegmentCopier::visit_events(std::span<const Event> events) {
+  std::ranges::copy_if(events, std::back_inserter(copy_.events),
+                       is_entry_through(get_selection().to));
+}
+
+StateRestorer::StateRestorer(Time time, const StateSelection& selection)
+    : SegmentVisitor({.to = time,
+                      .has_readings = selection.has_reading_digest ||
+                                      selection.has_last_readings,
+                      .changes = SegmentSelection::Changes::kLastOfEachObject,
+                      .has_events = !selection.object}),
+      state_selection_(selection) {}
+
+void StateRestorer::visit_checkpoint(const LpState& checkpoint) {
+  Snapshot& snapshot = compacted_.checkpoint.snapshot;
+  for (const ObjectState& state : checkpoint.snapshot.objects) {
+    if (state.object == state_selection_.object.value_or(state.object)) {
+      snapshot.objects.push_back(state);
+    }
+  }
+  if (get_selection().has_events) {
+    visit_events(checkpoint.snapshot.pending_events);
+  }
+  if (state_selection_.has_reading_digest) {
+    snapshot.reading_digest = checkpoint.snapshot.reading_digest;
+  }
+  if (state_selection_.has_last_readings) {
+    compacted_.checkpoint.last_readings = checkpoint.last_readings;
+  }
+}
+
+void StateRestorer::visit_readings(ReadingRange readings) {
+  if (state_selection_.has_reading_digest) {
+    compacted_.checkpoint.snapshot.reading_digest += hash_readings(readings);
+  }
+  if (state_selection_.has_last_readings) {
+    update_last_readings(readings, compacted_.checkpoint.last_readings);
+  }
+}
+
+void StateRestorer::visit_changes(std::span<const StateChange> changes) {
+  absl::flat_hash_set<ObjectIndex> objects;
+  for (std::size_t index = changes.size(); index-- > 0;) {
+    const ObjectIndex object = changes[index].state.object;
+    if (changes[index].time <= get_selection().to &&
+        object == state_selection_.object.value_or(object) &&
+        objects.insert(object).second) {
+      compacted_.changes.push_back(changes[index]);
+    }
+  }
+}
+
+void StateRestorer::visit_events(std::span<const Event> events) {
+  const Time time = get_selection().to;
+  for (const Event& event : events) {
+    if (event.send_time <= time && time < event.time) {
+      compacted_.events.push_back(event);
+    }
+  }
+}
+
+LpState StateRestorer::take_state() {
+  return {restore_snapshot(compacted_, get_selection().to),
+          std::move(compacted_.checkpoint.last_readings)};
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "history/segment.h"
+
+namespace twinwarp {
+
+// The entries of a segment that a reader needs.
+struct SegmentSelection {
+  enum class Changes : std::uint8_t { kNone, kLastOfEachObject, kAll };
+
+  // Selects the readings in (from, to], and the other entries through `to`.
+  Time from = kMinTime;
+  Time to = kMaxTime;
+  bool has_checkpoint = true;
+  bool has_readings = true;
+  Changes changes = Changes::kAll;
+  bool has_events = true;
+};
+
+inline SegmentSelection select_readings(Time from, Time to) {
+  return {.from = from,
+          .to = to,
+          .has_checkpoint = false,
+          .changes = SegmentSelection::Changes::kNone,
+          .has_events = false};
+}
+
+// Receives the checkpoint of a segment, and then its entries in groups of
+// bounded size, in stored order. Changes and events may be a superset of the
+// selected ones. An argument is valid only during its call.
+class SegmentVisitor {
+ public:
+  explicit SegmentVisitor(const SegmentSelection& selection)
+      : selection_(selection) {}
+  virtual ~SegmentVisitor() = default;
+
+  const SegmentSelection& get_selection() const { return selection_; }
+
+  virtual void visit_checkpoint(const LpState& /*checkpoint*/) {}
+  virtual void visit_readings(ReadingRange /*readings*/) {}
+  virtual void visit_changes(std::span<const StateChange> /*changes*/) {}
+  virtual void visit_events(std::span<const Event> /*events*/) {}
+
+ protected:
+  // Takes effect from the next step of the scan.
+  void truncate_selection(Time time) { selection_.to = time; }
+
+ private:
+  SegmentSelection selection_;
+};
+
+// Visits a segment in steps of bounded cost. Between the steps, entries after
+// SegmentSelection::to may be appended and erased.
+class SegmentScan {
+ public:
+  // Returns whether another step must follow.
+  bool scan_part(const Segment& segment, SegmentVisitor& visitor);
+
+ private:
+  bool has_started_ = false;
+  std::optional<Reading> last_reading_;
+  std::size_t change_index_ = 0;
+  std::size_t event_index_ = 0;
+};
+
+class SegmentCopier : public SegmentVisitor {
+ public:
+  using SegmentVisitor::SegmentVisitor;
+
+  void visit_checkpoint(const LpState& checkpoint) override {
+    copy_.checkpoint = checkpoint;
+  }
+  void visit_readings(ReadingRange readings) override {
+    copy_.readings.insert(readings.begin(), readings.end());
+  }
+  void visit_changes(std::span<const StateChange> changes) override;
+  void visit_events(std::span<const Event> events) override;
+
+  // Its version is not set.
+  Segment& get_copy() { return copy_; }
+
+ private:
+  Segment copy_;
+};
+
+// What a StateRestorer restores, in addition to object states.
+struct StateSelection {
+  // Omits all other objects, and the pending events.
+  std::optional<ObjectIndex> object;
+  // If false, Snapshot::reading_digest is 0.
+  bool has_reading_digest = false;
+  bool has_last_readings = false;
+};
+
+// The incremental form of restore_lp.
+class StateRestorer : public SegmentVisitor {
+ public:
+  StateRestorer(Time time, const StateSelection& selection);
+
+  void visit_checkpoint(const LpState& checkpoint) override;
+  void visit_readings(ReadingRange readings) override;
+  void visit_changes(std::span<const StateChange> changes) override;
+  void visit_events(std::span<const Event> events) override;
+
+  // Must be the last call.
+  LpState take_state();
+
+ private:
+  const StateSelection state_selection_;
+  // Has the same state at the selected time as the visited entries. Readings
+  // are applied to its checkpoint.
+  Segment compacted_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,1 @@
+twinwarp_add_layer(query DEPENDS twinwarp_flow twinwarp_replication)

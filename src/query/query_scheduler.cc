@@ -1,0 +1,112 @@
+#include "query/query_scheduler.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kMaxBacklogDuration = kSecond;
+// Fewer jobs are no backlog, however large the plant is.
+constexpr std::size_t kMinBacklogJobCount = 8;
+// A longer step was preempted, or waited for the disk.
+constexpr Duration kMaxChargedStepDuration = 5 * kMillisecond;
+constexpr int kAveragedItemCount = 256;
+
+}  // namespace
+
+QueryScheduler::Job::Job(QueryScheduler& scheduler, Time start_time,
+                         std::size_t item_count)
+    : scheduler_(scheduler),
+      priority_(start_time, ++scheduler.last_sequence_),
+      item_count_(item_count),
+      arrival_time_(scheduler.arrival_times_.insert(
+          scheduler.arrival_times_.end(),
+          scheduler.tasks_.get_running_time())) {
+  scheduler.pending_item_count_ += item_count;
+}
+
+QueryScheduler::Job::~Job() {
+  scheduler_.pending_item_count_ -= item_count_;
+  scheduler_.arrival_times_.erase(arrival_time_);
+  scheduler_.steps_.erase(priority_);
+}
+
+void QueryScheduler::Job::post_step(std::function<void()> step) {
+  if (scheduler_.work_class_ == WorkClass::kPointQuery) {
+    priority_ = {kMinTime, ++scheduler_.last_sequence_};
+  }
+  scheduler_.add_step(priority_, std::move(step));
+}
+
+void QueryScheduler::Job::finish_item() {
+  TWINWARP_CHECK(item_count_ > 0);
+  --item_count_;
+  --scheduler_.pending_item_count_;
+  const Duration duration =
+      scheduler_.charged_duration_ - scheduler_.averaged_duration_;
+  scheduler_.averaged_duration_ = scheduler_.charged_duration_;
+  scheduler_.item_duration_ +=
+      (duration - scheduler_.item_duration_) / kAveragedItemCount;
+}
+
+void QueryScheduler::post_step(std::function<void()> step) {
+  add_step({kMinTime, ++last_sequence_}, std::move(step));
+}
+
+void QueryScheduler::charge_time(Duration duration) {
+  refill_budget();
+  // The bound keeps one long task of a worker from timing out other queries.
+  budget_ = std::max(budget_ - duration, -kQueryBurstDuration);
+  charged_duration_ += duration;
+}
+
+bool QueryScheduler::is_full() const {
+  return std::max(get_job_count(), steps_.size()) >= kMaxQueryJobCount;
+}
+
+bool QueryScheduler::has_backlog() const {
+  if (get_job_count() < kMinBacklogJobCount) return false;
+  const Duration estimate = static_cast<Duration>(pending_item_count_) *
+                            item_duration_ * 100 / kQuerySharePercent;
+  const Duration age = tasks_.get_running_time() - arrival_times_.front();
+  return std::max(estimate, age) > kMaxBacklogDuration;
+}
+
+void QueryScheduler::add_step(Priority priority, std::function<void()> step) {
+  const bool is_new = steps_.emplace(priority, std::move(step)).second;
+  TWINWARP_CHECK(is_new);
+  if (!is_scheduled_) schedule_next_step();
+}
+
+void QueryScheduler::schedule_next_step() {
+  is_scheduled_ = !steps_.empty();
+  if (!is_scheduled_) return;
+  refill_budget();
+  if (budget_ >= 0) {
+    return tasks_.post_task(work_class_, [this] { run_next_step(); });
+  }
+  tasks_.schedule_timer(-budget_ * 100 / kQuerySharePercent,
+                        [this] { schedule_next_step(); });
+}
+
+void QueryScheduler::run_next_step() {
+  if (!steps_.empty()) {
+    const Time start_time = tasks_.get_running_time();
+    ++step_count_;
+    steps_.extract(steps_.begin()).mapped()();
+    charge_time(std::min(tasks_.get_running_time() - start_time,
+                         kMaxChargedStepDuration));
+  }
+  schedule_next_step();
+}
+
+void QueryScheduler::refill_budget() {
+  const Time now = tasks_.get_running_time();
+  const Duration elapsed = now - std::exchange(refill_time_, now);
+  budget_ = std::min(kQueryBurstDuration,
+                     budget_ + elapsed * kQuerySharePercent / 100);
+}
+
+}  // namespace twinwarp

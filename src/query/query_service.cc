@@ -1,0 +1,101 @@
+#include "query/query_service.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "flow/overload_error.h"
+
+namespace twinwarp {
+namespace {
+
+// A refused query has cost packets on all nodes, so the next one waits. This is
+// shorter than the backlog that caused the refusal.
+constexpr Duration kRefusalBackoff = 500 * kMillisecond;
+constexpr Duration kDeadlineCheckInterval = 50 * kMillisecond;
+
+std::size_t get_max_result_bytes(const MemoryAccount& memory) {
+  return memory.get_budget_bytes() / 4;
+}
+
+}  // namespace
+
+QueryService::QueryService(const NodeContext& node, const ClusterView& view,
+                           MemoryAccount& memory, SegmentStore& segments,
+                           ReplicaStore& replicas, SegmentLoader& loader)
+    : context_{node, view, segments, replicas, loader},
+      memory_(memory),
+      result_bytes_(get_max_result_bytes(memory)) {}
+
+void QueryService::run_query(HistoryQuery query, Callback<HistoryResult> done) {
+  const std::uint64_t id = ++last_run_id_;
+  auto run = std::make_unique<QueryRun>(
+      context_, std::move(query),
+      [this, id, done](absl::StatusOr<HistoryResult> result) {
+        erase_run(id, result.status());
+        done(std::move(result));
+      });
+  if (!run->is_sheddable()) return (runs_[id] = std::move(run))->start_query();
+  if (waiting_ids_.size() == kMaxWaitingQueryCount) {
+    return done(create_overload_error(
+        fmt::format("node {} has {} waiting queries", context_.node.get_index(),
+                    kMaxWaitingQueryCount)));
+  }
+  runs_[id] = std::move(run);
+  waiting_ids_.insert(id);
+  start_waiting_query();
+}
+
+absl::StatusOr<Quota::Reservation> QueryService::reserve_memory(
+    std::size_t bytes) {
+  const std::size_t used_bytes = result_bytes_.get_used_amount();
+  if (bytes == 0 || used_bytes == 0 || memory_.has_room(bytes)) {
+    if (auto reservation = result_bytes_.reserve_amount(bytes)) {
+      return reservation;
+    }
+  }
+  return create_overload_error(fmt::format(
+      "node {} has no memory for this query: it needs {} bytes, and those in "
+      "progress have {} of at most {}, a quarter of memory_budget",
+      context_.node.get_index(), bytes, used_bytes,
+      get_max_result_bytes(memory_)));
+}
+
+void QueryService::tick() {
+  memory_.set_usage(MemoryConsumer::kQueries,
+                    result_bytes_.get_used_amount() + context_.buffered_bytes);
+  cursors_.tick();
+  if (const Time now = context_.node.get_running_time();
+      now >= next_check_time_) {
+    next_check_time_ = now + kDeadlineCheckInterval;
+    // A run's callback may add and erase runs.
+    for (auto run = runs_.begin(); run != runs_.end();) {
+      const std::uint64_t id = run->first;
+      run->second->check_deadline_and_client();
+      run = runs_.upper_bound(id);
+    }
+  }
+  start_waiting_query();
+}
+
+void QueryService::erase_run(std::uint64_t id, const absl::Status& status) {
+  const auto entry = runs_.extract(id);
+  if (waiting_ids_.erase(id) > 0 || !entry.mapped()->is_sheddable()) return;
+  --running_count_;
+  if (is_overload_error(status)) {
+    next_start_time_ = context_.node.get_running_time() + kRefusalBackoff;
+  }
+}
+
+// Starts one query at most, because planning takes time for each LP.
+void QueryService::start_waiting_query() {
+  if (waiting_ids_.empty() || running_count_ == kMaxRunningQueryCount ||
+      context_.node.get_running_time() < next_start_time_ ||
+      context_.plant_scheduler.has_backlog()) {
+    return;
+  }
+  ++running_count_;
+  runs_.at(waiting_ids_.extract(waiting_ids_.begin()).value())->start_query();
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "flow/memory_account.h"
+#include "flow/quota.h"
+#include "query/cursor_server.h"
+#include "query/query_run.h"
+
+namespace twinwarp {
+
+// For the sheddable queries that have one node as their root.
+inline constexpr std::size_t kMaxRunningQueryCount = 8;
+inline constexpr std::size_t kMaxWaitingQueryCount = 256;
+
+// The history queries of one node: those that it admits as their root, and its
+// part of all others. See journal/query-flow-control.md.
+class QueryService {
+ public:
+  QueryService(const NodeContext& node, const ClusterView& view,
+               MemoryAccount& memory, SegmentStore& segments,
+               ReplicaStore& replicas, SegmentLoader& loader);
+
+  // Every node must register the same functions before it handles messages.
+  void register_function(std::string name, HistoryFunction function) {
+    context_.functions[std::move(name)] = {std::move(function)};
+  }
+
+  // Requires: query.to is committed, and this node knows a placement.
+  void run_query(HistoryQuery query, Callback<HistoryResult> done);
+
+  // Reserves memory for the results of queries. Fails with an overload error.
+  absl::StatusOr<Quota::Reservation> reserve_memory(std::size_t bytes);
+
+  QueryScheduler& get_point_scheduler() { return context_.point_scheduler; }
+  QueryScheduler& get_plant_scheduler() { return context_.plant_scheduler; }
+
+  void tick();
+
+ private:
+  void erase_run(std::uint64_t id, const absl::Status& status);
+  void start_waiting_query();
+
+  QueryContext context_;
+  MemoryAccount& memory_;
+  Quota result_bytes_;
+  CursorServer cursors_{context_};
+  std::uint64_t last_run_id_ = 0;
+  std::map<std::uint64_t, std::unique_ptr<QueryRun>> runs_;
+  // Of the sheddable runs.
+  std::set<std::uint64_t> waiting_ids_;
+  std::size_t running_count_ = 0;
+  Time next_start_time_ = 0;
+  Time next_check_time_ = 0;
+};
+
+}  // namespace twinwarp
