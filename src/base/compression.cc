@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/cooperative_yield.h"
 
 namespace twinwarp {
 
@@ -29,6 +30,7 @@ std::string compress_bytes(std::string_view bytes) {
 }
 
 absl::StatusOr<std::string> decompress_bytes(std::string_view compressed) {
+  count_work_steps(compressed.size() / 16);
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)>
       context(ZSTD_createDCtx(), ZSTD_freeDCtx);
   const auto size =

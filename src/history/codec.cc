@@ -1,5 +1,7 @@
 #include "history/codec.h"
 
+#include "base/cooperative_yield.h"
+
 namespace twinwarp {
 namespace {
 
@@ -123,6 +125,7 @@ pb::Snapshot pack_snapshot(const Snapshot& snapshot) {
   packed.set_reading_digest(snapshot.reading_digest);
   pb::Changes& states = *packed.mutable_states();
   for (const ObjectState& state : snapshot.objects) {
+    count_work_steps();
     states.add_objects(state.object);
     states.add_states(state.bytes);
   }

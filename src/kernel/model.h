@@ -8,6 +8,7 @@
 #include <stdexcept>
 #include <string_view>
 
+#include "base/cooperative_yield.h"
 #include "kernel/event.h"
 #include "kernel/event_context.h"
 #include "kernel/snapshot.h"
@@ -82,6 +83,7 @@ class Model {
 inline void invoke_handler(const Model& model, const Event& event,
                            StateBuffer& state, std::uint32_t send_count,
                            EventContext& context) {
+  count_work_steps();
   context.begin_event(event, state, send_count);
   if (get_failure_code(state.get_bytes()) != 0) [[unlikely]]
     return;

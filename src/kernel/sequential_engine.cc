@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/cooperative_yield.h"
 #include "kernel/event_queue.h"
 #include "kernel/prefetcher.h"
 #include "kernel/state_buffer.h"
@@ -21,6 +22,7 @@ class SequentialEngine::Implementation {
     TWINWARP_CHECK(snapshot.objects.size() == model.get_object_count());
     objects_.reserve(snapshot.objects.size());
     for (const ObjectState& state : snapshot.objects) {
+      count_work_steps();
       objects_.push_back({arena_.add_state(state.bytes)});
     }
     queue_.reserve_items(2 * snapshot.pending_events.size());
@@ -105,9 +107,11 @@ Snapshot SequentialEngine::take_snapshot() const {
                     .reading_digest = engine.reading_digest_};
   snapshot.objects.reserve(engine.objects_.size());
   for (ObjectIndex object = 0; object < engine.objects_.size(); ++object) {
+    count_work_steps();
     snapshot.objects.push_back({object, std::string(get_state(object))});
   }
   for (const QueueEntry& entry : engine.queue_.list_entries()) {
+    count_work_steps();
     const Event& event = engine.queue_.get_item(entry);
     if (!event.is_reading()) snapshot.pending_events.push_back(event);
   }

@@ -8,6 +8,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "base/cooperative_yield.h"
+
 namespace twinwarp {
 
 std::uint64_t hash_reading(const Reading& reading) {
@@ -21,6 +23,7 @@ std::uint64_t compute_digest(const Snapshot& snapshot) {
   static_assert(std::has_unique_object_representations_v<Event>);
   std::uint64_t digest = snapshot.reading_digest;
   for (const ObjectState& state : snapshot.objects) {
+    count_work_steps(2);
     digest += XXH3_64bits_withSeed(state.bytes.data(), state.bytes.size(),
                                    std::uint64_t{state.object} + 1);
   }
@@ -37,6 +40,7 @@ std::string format_digest(std::uint64_t digest) {
 Snapshot merge_snapshots(std::vector<Snapshot> parts) {
   Snapshot merged;
   for (Snapshot& part : parts) {
+    count_work_steps(part.objects.size());
     merged.time = part.time;
     merged.reading_digest += part.reading_digest;
     std::move(part.objects.begin(), part.objects.end(),

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/cooperative_yield.h"
 #include "kernel/time_warp_implementation.h"
 
 namespace twinwarp {
@@ -255,6 +256,7 @@ Snapshot TimeWarpEngine::take_snapshot() const {
   snapshot.objects.reserve(engine.objects_.size());
   const bool is_indexed = engine.snapshot_index_.contains_time(snapshot.time);
   for (std::uint32_t index = 0; index < engine.objects_.size(); ++index) {
+    count_work_steps(2);
     ObjectTimeline& object = engine.objects_[index];
     if (is_indexed) {
       std::string_view state = object.state.get_bytes();

@@ -14,7 +14,8 @@ class Executor {
  public:
   struct Task {
     // May run on another thread, concurrently with other tasks. Takes about a
-    // millisecond where the work can be divided.
+    // millisecond where the work can be divided. Its long loops call
+    // count_work_steps.
     std::function<void()> work;
     // Runs on the protocol thread after `work`, never within submit_task.
     std::function<void()> on_completed;

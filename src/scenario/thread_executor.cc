@@ -10,7 +10,7 @@
 #include <memory>
 
 #include "base/check.h"
-#include "scenario/yield_timer.h"
+#include "base/cooperative_yield.h"
 
 namespace twinwarp {
 namespace {
@@ -84,8 +84,8 @@ void ThreadExecutor::run_thread() {
     spdlog::warn("scenarios run at normal priority: SCHED_IDLE: errno={}",
                  error);
   }
+  yield_core();
   PauseSchedule pauses;
-  YieldTimer yield_timer;
   while (!is_stopping_) {
     eventfd_t unit = 0;
     if (eventfd_read(submission_descriptor_, &unit) != 0) continue;
@@ -93,9 +93,7 @@ void ThreadExecutor::run_thread() {
       std::this_thread::sleep_for(std::chrono::nanoseconds(
           pauses.get_resume_time() - clock_.get_monotonic_time()));
       const Time start_time = clock_.get_monotonic_time();
-      yield_timer.set_enabled(true);
       task->work();
-      yield_timer.set_enabled(false);
       pauses.record_task(start_time, clock_.get_monotonic_time(), duty_);
       completed_tasks_.push(task);
       eventfd_write(completion_descriptor_, 1);

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "base/cooperative_yield.h"
 #include "base/record_codec.h"
 #include "plant/model/current_object.h"
 #include "plant/model/held_parts.h"
@@ -164,6 +165,7 @@ KpiTotals count_kpis(const PlantDefinition& definition,
                      const Snapshot& snapshot) {
   KpiTotals totals = {.time = snapshot.time};
   for (const ObjectState& state : snapshot.objects) {
+    count_work_steps();
     const StateView view(state.bytes);
     const CurrentObject current(definition, state.object, view);
     const ObjectDefinition& object = current.get_definition();
@@ -243,6 +245,7 @@ absl::StatusOr<KpiTotals> decode_kpi_totals(std::string_view bytes) {
 
 Kpis derive_kpis(const KpiCounters& from, const KpiCounters& to,
                  Duration interval) {
+  count_work_steps(2);
   Kpis kpis;
   if (interval <= 0) return kpis;
   const double milliseconds = static_cast<double>(interval) / kMillisecond;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/cooperative_yield.h"
 #include "base/record_codec.h"
 #include "plant/kpi/deadlock.h"
 
@@ -145,6 +146,7 @@ void update_longest_active(const pb::Bottleneck& candidate,
 
 plant::KpiTotals get_sample_totals(const pb::RunResult& result,
                                    int sample_index) {
+  count_work_steps(result.samples(sample_index).size() / 64);
   return plant::decode_kpi_totals(result.samples(sample_index)).value();
 }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/compression.h"
+#include "base/cooperative_yield.h"
 #include "scenario/request.h"
 #include "scenario/run/run_result.h"
 
@@ -15,6 +16,7 @@ constexpr double kOnsetShare = 0.1;
 
 void append_estimate(const MeanEstimator& estimator, bool has_intervals,
                      pb::Estimates& estimates) {
+  count_work_steps();
   estimates.add_means(static_cast<float>(estimator.get_mean().value_or(NAN)));
   if (!has_intervals) return;
   estimates.add_half_widths(
