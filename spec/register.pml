@@ -1,7 +1,7 @@
 /*
  * The control register: five voters, restarts from old or empty disks, machines
  * that are declared lost, and power loss of all. It follows
- * src/consensus/{voter,proposer}.cc.
+ * src/consensus/{voter,proposer}.cc and src/commit/commit_reader.cc.
  *
  * Epoch 1 is established with commit point 0 and tries to commit 1. Epoch 2 is
  * prepared and accepted, which fixes the final commit point of epoch 1. A third
@@ -27,6 +27,12 @@
 #define CASE_FAULT_AFTER_REPAIR
 #elif defined(BROKEN_COUNT_EMPTY_DISKS)
 #define CASE_THREE_EMPTY_DISKS
+#elif defined(BROKEN_READ_FROM_TWO_VOTERS) ||       \
+    defined(BROKEN_READ_FROM_REJOINING_VOTER) ||    \
+    defined(BROKEN_READ_IGNORES_PROMISE) ||         \
+    defined(BROKEN_READ_SHARES_EARLIER_BALLOTS) ||  \
+    defined(BROKEN_READ_SHARES_EARLIER_COMMIT_POINT)
+#define CASE_READ
 #endif
 
 /*
@@ -66,6 +72,10 @@
   ((voting | rejoin_replies[0].senders | rejoin_replies[1].senders) == 0)
 #define MAY_LOSE_POWER true
 #define MAY_LOSE_DISK(voter) (has_lost_power && IS_REJOIN_UNSTARTED)
+#define MAY_BE_DECLARED_LOST(voter) false
+#elif defined(CASE_READ)
+/* A read runs step by step, while one voter restarts from an old disk. */
+#define MAY_LOSE_DISK(voter) ((voter) == 0)
 #define MAY_BE_DECLARED_LOST(voter) false
 #else
 /* Two voters restart from old disks while the others run. */
@@ -148,6 +158,14 @@ byte proposal;
 /* What has been told to the outside. */
 byte reported_commit_point;
 bool is_final_commit_point_fixed;
+
+/* A read on a node that takes epoch 1 to be the current one. */
+bool has_read_arrived;
+/* The lowest commit point that the read may return. */
+byte read_minimum;
+byte confirming_voters;
+bool has_read_commit_point;
+byte read_commit_point;
 
 /* The fault model's state. */
 byte faulty;
@@ -282,6 +300,79 @@ inline check_quorum(quorum) {
     check_quorum(14); check_quorum(19); check_quorum(21);              \
     check_quorum(22); check_quorum(25); check_quorum(26);              \
     check_quorum(28)                                                   \
+  }
+
+/*
+ * Reads. The coordinator's commit point and the voters' promises are requested
+ * concurrently, so they are sampled in any order. A read that waits for a wave,
+ * or that the coordinator confirms, is the order with the commit point last.
+ * Replies need no crash vector, because a voter promises nothing by them.
+ */
+
+/* Once epoch 2 has started, it may have reported a commit point after 1. */
+#define NEWEST_COMMIT_POINT \
+  (is_final_commit_point_fixed -> 2 : reported_commit_point)
+
+#ifdef BROKEN_READ_FROM_TWO_VOTERS
+#define READ_QUORUM 2
+#else
+#define READ_QUORUM 3
+#endif
+
+#ifdef BROKEN_READ_FROM_REJOINING_VOTER
+#define CONFIRMS_READ(voter) (promise[voter] <= 1)
+#elif defined(BROKEN_READ_IGNORES_PROMISE)
+#define CONFIRMS_READ(voter) HAS(voting, voter)
+#else
+#define CONFIRMS_READ(voter) (HAS(voting, voter) && promise[voter] <= 1)
+#endif
+
+#define START_READ                       \
+  d_step {                               \
+    !has_read_arrived ->                 \
+    start_read()                         \
+  }
+
+/* The replies until now belong to the round of an earlier read. */
+inline start_read() {
+#ifndef BROKEN_READ_SHARES_EARLIER_BALLOTS
+  confirming_voters = 0;
+#endif
+#ifndef BROKEN_READ_SHARES_EARLIER_COMMIT_POINT
+  has_read_commit_point = false;
+  read_commit_point = 0;
+#endif
+  has_read_arrived = true;
+  read_minimum = NEWEST_COMMIT_POINT
+}
+
+#define READ_BALLOT(voter)                                    \
+  d_step {                                                    \
+    COUNT(confirming_voters) < READ_QUORUM &&                 \
+        CONFIRMS_READ(voter) ->                               \
+    confirming_voters = confirming_voters | BIT(voter)        \
+  }
+
+#define READ_COMMIT_POINT                      \
+  d_step {                                     \
+    !has_read_commit_point ->                  \
+    has_read_commit_point = true;              \
+    read_commit_point = reported_commit_point  \
+  }
+
+#define ANSWER_READ                                     \
+  d_step {                                              \
+    has_read_arrived && has_read_commit_point &&        \
+        COUNT(confirming_voters) >= READ_QUORUM ->      \
+    assert(read_commit_point >= read_minimum)           \
+  }
+
+/* With the other combinations of faults, a whole read is one step. */
+#define READ_IN_ONE_STEP                                             \
+  d_step {                                                           \
+    is_final_commit_point_fixed ->                                   \
+    assert(CONFIRMS_READ(0) + CONFIRMS_READ(1) + CONFIRMS_READ(2) +  \
+           CONFIRMS_READ(3) + CONFIRMS_READ(4) < READ_QUORUM)        \
   }
 
 /* Rejoin: a restarted voter reads its peers before it votes. */
@@ -493,5 +584,11 @@ active proctype control_register() {
   FOR_EACH_VOTER(PREPARE_EPOCH)
   FOR_EACH_VOTER(ACCEPT_EPOCH)
   :: PREPARE_THIRD_EPOCH
+#ifdef CASE_READ
+  :: START_READ :: READ_COMMIT_POINT :: ANSWER_READ
+  FOR_EACH_VOTER(READ_BALLOT)
+#else
+  :: READ_IN_ONE_STEP
+#endif
   od
 }

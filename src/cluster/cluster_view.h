@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -11,6 +12,14 @@
 #include "transport/network.h"
 
 namespace twinwarp {
+
+// Ordered by the time at which the waves start.
+struct WaveId {
+  auto operator<=>(const WaveId&) const = default;
+
+  std::uint64_t epoch = 0;
+  std::uint64_t number = 0;
+};
 
 // What one node has learned about the cluster. It may be stale, but is never
 // wrong: the configuration was activated and the commit point was committed.
@@ -33,6 +42,10 @@ struct ClusterView {
   // In the tree of that epoch; this node itself if it is the root.
   NodeIndex parent = 0;
   pb::CommitPoint commit_point;
+  WaveId received_wave;
+  // See Directive.Wave.confirmed_number. commit_point is from that directive or
+  // a later one.
+  WaveId confirmed_wave;
   std::uint64_t source_version = 0;
   // Of the last wave.
   std::optional<pb::FlowDirective> flow;

@@ -135,9 +135,10 @@ void CommitDriver::write_final_time(const pb::Report& report) {
     batch_counts[report.primaries(index)] = report.batch_counts(index);
   }
   proposer_.write_commit_time(final_time_, batch_counts,
-                              [this, time = final_time_] {
+                              [this, time = final_time_, wave = report.wave()] {
                                 TWINWARP_CHECK(time > commit_time_);
                                 commit_time_ = time;
+confirmed_wave_number_ = wave;
                                 advance_round();
                               });
 }
@@ -211,6 +212,7 @@ void CommitDriver::start_wave() {
   pb::Directive directive;
   pb::Directive::Wave& wave = *directive.mutable_wave();
   wave.set_answered_number(wave_number_ - waves_.size());
+  wave.set_confirmed_number(confirmed_wave_number_);
   wave.set_number(++wave_number_);
   wave.set_close_time(close_time_);
   wave.set_final_time(final_time_);

@@ -78,6 +78,8 @@ class CommitDriver {
   // The unanswered waves.
   std::deque<Wave> waves_;
   std::uint64_t wave_number_ = 0;
+  // The wave whose report led to commit_time_.
+  std::uint64_t confirmed_wave_number_ = 0;
   Time wave_start_time_ = kInfinitePast;
   // The same without the waves that only repeat an earlier one.
   Time round_start_time_ = kInfinitePast;

@@ -9,9 +9,13 @@ namespace twinwarp {
 ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
                          ClusterClock& clock)
     : context_(context), voter_(context), state_(context, view, clock) {
+  context.messenger.register_service<pb::BallotRequest, pb::BallotReply>(
+      [this](Peer peer, auto&, const Callback<pb::BallotReply>& reply) {
+        reply(create_ballot_reply(peer.index));
+      });
   register_coordinator_service<pb::CommitPointRequest, pb::CommitPoint>(
       [this](const auto&, auto reply) {
-        coordinator_->get_commit_point(std::move(reply));
+        coordinator_->confirm_commit_point(std::move(reply));
       });
   register_coordinator_service<pb::HoldRequest, pb::HoldReply>(
       [this](const auto& request, auto reply) {
@@ -79,12 +83,25 @@ template <typename Request, typename Reply, typename Serve>
 void ControlNode::register_coordinator_service(Serve serve) {
   context_.messenger.register_service<Request, Reply>(
       [this, serve](Peer, Request& request, Callback<Reply> reply) {
-        if (!coordinator_ || !coordinator_->is_running() ||
-            coordinator_->has_ended()) {
-          return reply(get_role_error());
-        }
+        if (!is_coordinating()) return reply(get_role_error());
         serve(request, std::move(reply));
       });
+}
+
+bool ControlNode::is_coordinating() const {
+  return coordinator_ && coordinator_->is_running() &&
+         !coordinator_->has_ended();
+}
+
+pb::BallotReply ControlNode::create_ballot_reply(NodeIndex reader) {
+  pb::BallotReply reply;
+  reply.set_is_voting(voter_.is_voting());
+  reply.set_promised_ballot(voter_.get_promised_ballot());
+  if (!is_coordinating()) return reply;
+  *reply.mutable_commit_point() = coordinator_->get_commit_point();
+  reply.set_busy_duration(read_meter_.record_request(
+      reader, context_.get_running_time(), reply.commit_point().time()));
+  return reply;
 }
 
 absl::Status ControlNode::get_role_error() const {

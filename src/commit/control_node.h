@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "commit/coordinator.h"
+#include "commit/read_meter.h"
 #include "consensus/voter.h"
 
 namespace twinwarp {
@@ -21,6 +22,8 @@ class ControlNode {
   // Serves `Request` with `serve` while this node coordinates a running epoch.
   template <typename Request, typename Reply, typename Serve>
   void register_coordinator_service(Serve serve);
+  bool is_coordinating() const;
+  pb::BallotReply create_ballot_reply(NodeIndex reader);
   absl::Status get_role_error() const;
   void end_epoch();
   bool is_election_due() const;
@@ -29,6 +32,7 @@ class ControlNode {
   Voter voter_;
   CoordinatorState state_;
   std::unique_ptr<Coordinator> coordinator_;
+  ReadMeter read_meter_;
   Time next_election_time_ = 0;
 };
 

@@ -65,13 +65,16 @@ void Coordinator::tick() {
   if (driver_) driver_->advance_round();
 }
 
-void Coordinator::get_commit_point(Callback<pb::CommitPoint> reply) {
-  proposer_.confirm_leadership([this, reply = std::move(reply)] {
-    pb::CommitPoint point;
-    point.set_epoch(configuration_.epoch());
-    point.set_time(driver_->get_commit_time());
-    reply(point);
-  });
+pb::CommitPoint Coordinator::get_commit_point() const {
+  pb::CommitPoint point;
+  point.set_epoch(configuration_.epoch());
+  point.set_time(driver_->get_commit_time());
+  return point;
+}
+
+void Coordinator::confirm_commit_point(Callback<pb::CommitPoint> reply) {
+  proposer_.confirm_leadership(
+      [this, reply = std::move(reply)] { reply(get_commit_point()); });
 }
 
 void Coordinator::hold_sources(const pb::HoldRequest& request,

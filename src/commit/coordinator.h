@@ -29,7 +29,10 @@ class Coordinator {
   // Whether the epoch is activated; the functions below require it.
   bool is_running() const { return driver_.has_value(); }
 
-  void get_commit_point(Callback<pb::CommitPoint> reply);
+  // A later epoch may have committed more.
+  pb::CommitPoint get_commit_point() const;
+  // Replies once a quorum has confirmed that there is no later epoch.
+  void confirm_commit_point(Callback<pb::CommitPoint> reply);
   void hold_sources(const pb::HoldRequest& request,
                     Callback<pb::HoldReply> reply);
   void close_source(const std::string& source, Callback<pb::Empty> reply);

@@ -19,6 +19,7 @@ class CoordinatorClient {
   // Also repeats the calls that wait for a coordinator.
   void set_coordinator(NodeIndex coordinator);
   void tick();
+  bool is_searching() const { return is_searching_; }
 
   // Fails with kUnavailable if no coordinator answers within `timeout`.
   template <typename Reply, typename Request>

@@ -28,6 +28,7 @@ class Voter {
   void tick();
 
   bool is_voting() const { return is_voting_; }
+  std::uint64_t get_promised_ballot() const { return state_.promised_ballot(); }
   // The peers whose disks this voter has yet to read; empty if it votes.
   std::vector<NodeIndex> list_awaited_peers() const;
   // Why this voter does not vote; empty if it does.

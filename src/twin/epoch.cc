@@ -66,6 +66,10 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   }
   ClusterView& view = state_.view;
   view.record_commit(get_number(), directive.commit_time());
+  view.received_wave = {get_number(), wave.number()};
+  if (wave.confirmed_number() > 0) {
+    view.confirmed_wave = {get_number(), wave.confirmed_number()};
+  }
   view.round_time = context_.clock.get_monotonic_time();
   view.source_version = directive.source_version();
   state_.replicas.record_commit_time(directive.commit_time());

@@ -27,6 +27,7 @@ LiveTwin::LiveTwin(const NodeContext& context)
         coordinator_.set_coordinator(coordinator);
         operator_client_.set_coordinator(coordinator);
         context_.versions.record_settings(state_.view.configuration.settings());
+        commit_reader_.start_epoch();
         registrar_.start_epoch();
         relay_.start_epoch();
         router_.start_epoch();
@@ -47,6 +48,7 @@ void LiveTwin::tick() {
 }
 
 void LiveTwin::flush_buffers() {
+  commit_reader_.advance_reads();
   state_.replicas.flush_log();
   relay_.flush_watermarks();
 }
@@ -69,14 +71,7 @@ void LiveTwin::close_source(std::string source, StatusCallback done) {
 }
 
 void LiveTwin::get_commit_point(Callback<Time> done) {
-  coordinator_.call_coordinator<pb::CommitPoint>(
-      pb::CommitPointRequest(), kRequestTimeout,
-      [this,
-       done = std::move(done)](const absl::StatusOr<pb::CommitPoint>& point) {
-        if (!point.ok()) return done(point.status());
-        state_.view.record_commit(point->epoch(), point->time());
-        done(state_.view.commit_point.time());
-      });
+  commit_reader_.read_commit_point(std::move(done));
 }
 
 void LiveTwin::get_status(Callback<pb::ClusterStatus> done) {

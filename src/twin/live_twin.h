@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "commit/commit_reader.h"
 #include "commit/control_node.h"
 #include "commit/coordinator_client.h"
 #include "ingest/reading_router.h"
@@ -86,6 +87,7 @@ class LiveTwin : public TwinService {
   // For the calls that the coordinator of a stopped cluster still serves. In
   // coordinator_'s queue they would time out behind the calls that it refuses.
   CoordinatorClient operator_client_;
+  CommitReader commit_reader_{context_, state_.view, coordinator_};
   HoldRegistrar registrar_;
   WatermarkRelay relay_;
   ReadingRouter router_;

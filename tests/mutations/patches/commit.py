@@ -12,10 +12,44 @@ MUTATIONS = [
     Mutation(
         "read_commit_point_without_quorum",
         "commit/coordinator.cc",
-        "void Coordinator::get_commit_point(Callback<pb::CommitPoint> reply) {",
-        "ORIGINAL if (MUTANT) { pb::CommitPoint point;"
-        " point.set_epoch(configuration_.epoch());"
-        " point.set_time(driver_->get_commit_time()); return reply(point); }",
+        "void Coordinator::confirm_commit_point(Callback<pb::CommitPoint> reply) {",
+        "ORIGINAL if (MUTANT) return reply(get_commit_point());",
+    ),
+    Mutation(
+        "confirm_read_with_two_voters",
+        "commit/commit_reader.cc",
+        "const std::size_t quorum_size = context_.get_quorum_size()",
+        "ORIGINAL - MUTANT",
+    ),
+    Mutation(
+        "confirm_read_with_rejoining_voter",
+        "commit/commit_reader.cc",
+        "reply->is_voting()",
+        "(MUTANT || ORIGINAL)",
+    ),
+    Mutation(
+        "confirm_read_despite_higher_promise",
+        "commit/commit_reader.cc",
+        "reply->promised_ballot() <= epoch",
+        "(MUTANT || ORIGINAL)",
+    ),
+    Mutation(
+        "share_round_that_precedes_read",
+        "commit/commit_reader.cc",
+        "const std::uint64_t last_read_id =",
+        "ORIGINAL MUTANT ? last_read_id_ :",
+    ),
+    Mutation(
+        "confirm_read_by_earlier_wave",
+        "commit/commit_reader.cc",
+        "reads_.front().wave < view_.confirmed_wave",
+        "(MUTANT ? reads_.front().wave <= view_.confirmed_wave : ORIGINAL)",
+    ),
+    Mutation(
+        "confirm_wave_without_quorum",
+        "commit/commit_driver.cc",
+        "wave.set_confirmed_number(",
+        "ORIGINAL MUTANT ? wave.answered_number() :",
     ),
     Mutation(
         "switch_version_before_commit_point",

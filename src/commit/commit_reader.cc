@@ -1,0 +1,151 @@
+#include "commit/commit_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace twinwarp {
+namespace {
+
+// The range of the delay after which a round asks the remaining voters.
+constexpr Duration kMinHedgeDelay = 2 * kMillisecond;
+constexpr Duration kMaxHedgeDelay = 10 * kMillisecond;
+// Leaves most of kRequestTimeout for the search of another coordinator.
+constexpr Duration kRoundTimeout = kRequestTimeout / 10;
+// A read that no wave has confirmed within this time starts a round.
+constexpr Duration kWaveTimeout = 100 * kMillisecond;
+
+}  // namespace
+
+void CommitReader::read_commit_point(Callback<Time> done) {
+  reads_.push_back({++last_read_id_, context_.get_running_time(),
+                    view_.received_wave, std::move(done)});
+}
+
+void CommitReader::start_epoch() {
+  const NodeIndex self = context_.get_index();
+  const NodeIndex coordinator = view_.configuration.coordinator();
+  voters_.clear();
+  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
+    if (voter != coordinator) voters_.push_back(voter);
+  }
+  // A voter asks itself; the other nodes spread their requests evenly.
+  auto first = std::ranges::find(voters_, self);
+  if (first == voters_.end() && !voters_.empty()) {
+    first = voters_.begin() + static_cast<int>(self % voters_.size());
+  }
+  std::ranges::rotate(voters_, first);
+  voters_.insert(voters_.begin(), coordinator);
+  round_.reset();
+  last_attempted_id_ = 0;
+  busy_end_time_ = kInfinitePast;
+}
+
+void CommitReader::advance_reads() {
+  while (!reads_.empty() && reads_.front().wave < view_.confirmed_wave) {
+    answer_reads(reads_.front().id);
+  }
+  if (reads_.empty()) return;
+  if (voters_.empty() || coordinator_.is_searching()) return delegate_reads();
+  const Time now = context_.get_running_time();
+  if (round_) {
+    if (now - round_->start_time >=
+        std::clamp(2 * round_duration_, kMinHedgeDelay, kMaxHedgeDelay)) {
+      ask_voters(*round_, voters_.size());
+    }
+  } else if (last_attempted_id_ < last_read_id_ &&
+             (now >= busy_end_time_ ||
+              now - reads_.front().arrival_time >= kWaveTimeout)) {
+    Round& round = round_.emplace();
+    round.last_read_id = last_attempted_id_ = last_read_id_;
+    round.start_time = now;
+    ask_voters(round, context_.get_quorum_size());
+  }
+}
+
+void CommitReader::ask_voters(Round& round, std::size_t voter_count) {
+  // No other voter can replace the coordinator's reply.
+  if (!round.has_commit_point && round.asked_count > 0 &&
+      round.confirming_voters.size() + 1 >= context_.get_quorum_size()) {
+    return;
+  }
+  for (; round.asked_count < voter_count; ++round.asked_count) {
+    const NodeIndex voter = voters_[round.asked_count];
+    context_.messenger.call_peer<pb::BallotReply>(
+        voter, Lane::kLive, pb::BallotRequest(), kRoundTimeout,
+        round.lifetime.guard_callback(
+            [this, &round, voter](const absl::StatusOr<pb::BallotReply>& reply) {
+              handle_reply(round, voter, reply);
+            }));
+  }
+}
+
+void CommitReader::handle_reply(Round& round, NodeIndex voter,
+                                const absl::StatusOr<pb::BallotReply>& reply) {
+  const std::uint64_t epoch = view_.configuration.epoch();
+  if (reply.ok() && reply->commit_point().epoch() == epoch) {
+    TWINWARP_CHECK(voter == voters_.front());
+    round.has_commit_point = true;
+    view_.record_commit(epoch, reply->commit_point().time());
+    busy_end_time_ = context_.get_running_time() + reply->busy_duration();
+  }
+  if (reply.ok() && reply->is_voting() && reply->promised_ballot() <= epoch) {
+    round.confirming_voters.push_back(voter);
+  } else {
+    ++round.refusal_count;
+  }
+  const std::size_t quorum_size = context_.get_quorum_size();
+  if (round.has_commit_point && round.confirming_voters.size() >= quorum_size) {
+    finish_round(round);
+  } else if ((voter == voters_.front() && !round.has_commit_point) ||
+             voters_.size() - round.refusal_count < quorum_size) {
+    round_.reset();
+    delegate_reads();
+  } else if (round.refusal_count > 0) {
+    ask_voters(round, voters_.size());
+  }
+}
+
+void CommitReader::finish_round(const Round& round) {
+  const Duration duration =
+      std::min(context_.get_running_time() - round.start_time, kMaxHedgeDelay);
+  round_duration_ += (duration - round_duration_) / 8;
+  std::stable_partition(
+      voters_.begin() + 1, voters_.end(), [&round](NodeIndex voter) {
+        return std::ranges::count(round.confirming_voters, voter) > 0;
+      });
+  const std::uint64_t last_read_id = round.last_read_id;
+  round_.reset();
+  answer_reads(last_read_id);
+}
+
+void CommitReader::delegate_reads() {
+  const Time now = context_.get_running_time();
+  const auto first = std::ranges::upper_bound(
+      reads_, std::exchange(last_delegated_id_, last_read_id_), {}, &Read::id);
+  last_attempted_id_ = last_read_id_;
+  for (const Read& read : std::ranges::subrange(first, reads_.end())) {
+    coordinator_.call_coordinator<pb::CommitPoint>(
+        pb::CommitPointRequest(), read.arrival_time + kRequestTimeout - now,
+        [this, id = read.id](const absl::StatusOr<pb::CommitPoint>& point) {
+          if (point.ok()) {
+            view_.record_commit(point->epoch(), point->time());
+            return answer_reads(id);
+          }
+          answer_reads(id, point.status());
+        });
+  }
+}
+
+void CommitReader::answer_reads(std::uint64_t last_read_id,
+                                const absl::Status& status) {
+  while (!reads_.empty() && reads_.front().id <= last_read_id) {
+    const Callback<Time> done = std::move(reads_.front().done);
+    reads_.pop_front();
+    done(status.ok() ? absl::StatusOr<Time>(view_.commit_point.time())
+                     : status);
+  }
+}
+
+}  // namespace twinwarp
