@@ -87,6 +87,9 @@ void ClusterMonitor::write_metrics(MetricWriter& writer) const {
                    "All segments on this node were written or verified within "
                    "this time.",
                    static_cast<double>(node.scrub_age) / kSecond);
+  writer.add_gauge("failure_timeout_seconds",
+                   "The setting, as lengthened by the delays of healthy nodes.",
+                   static_cast<double>(node.failure_timeout) / kSecond);
   writer.add_gauge("engine_memory_bytes",
                    "Saved states and queues of the live timeline.",
                    node.engine_memory_bytes);

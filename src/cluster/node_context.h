@@ -24,14 +24,14 @@ struct NodeContext {
   NodeIndex get_index() const { return self.index(); }
   const pb::Settings& get_settings() const { return genesis.settings(); }
   Duration get_failure_timeout() const {
-    return get_settings().failure_timeout() * backoff.get_factor();
+    return backoff.get_timeout(get_settings().failure_timeout());
   }
   // Heartbeats also sample the clocks, so a long timeout does not slow them.
   Duration get_heartbeat_interval() const {
-    return std::min<Duration>(get_settings().failure_timeout() / 5,
-                              100 * kMillisecond) *
-           backoff.get_factor();
+    return std::min(get_failure_timeout() / 5, 200 * kMillisecond);
   }
+  // For a call whose reply may wait for a disk or a queue.
+  Duration get_call_timeout() const { return 2 * get_failure_timeout(); }
   std::uint32_t get_voter_count() const {
     return twinwarp::get_voter_count(genesis.node_count());
   }

@@ -31,7 +31,7 @@ inline pb::Settings get_default_settings() {
   settings.set_lateness(kSecond);
   settings.set_max_hold(10 * kSecond);
   settings.set_max_ahead(60 * kSecond);
-  settings.set_failure_timeout(500 * kMillisecond);
+  settings.set_failure_timeout(300 * kMillisecond);
   settings.set_grace_period(5 * kSecond);
   settings.set_segment_duration(30 * kSecond);
   settings.set_round_interval(10 * kMillisecond);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/time.h"
 #include "cluster/timeouts.h"
@@ -11,6 +12,18 @@ namespace twinwarp {
 // suspicion costs a recovery, whose work would otherwise cause the next one.
 class TimeoutBackoff {
  public:
+  // `minimum` is settings.failure_timeout.
+  Duration get_timeout(Duration minimum) const {
+    const int exponent = std::clamp(attempt_count_ - kFreeAttemptCount,
+                                    is_recovering_ ? 1 : 0, kMaxExponent);
+    return std::max(
+        minimum << exponent,
+        std::min(healthy_delay_ * 5 / 2, minimum << (kMaxExponent - 1)));
+  }
+
+  // Recovery keeps nodes busier than the delays before it suggest.
+  void set_recovering(bool is_recovering) { is_recovering_ = is_recovering; }
+
   // A commit batch that starts at `commit_time` is written in a new epoch. One
   // instant can change so many objects that this looks like a failure.
   void record_attempt(Time commit_time) {
@@ -24,31 +37,35 @@ class TimeoutBackoff {
     attempt_count_ = 0;
   }
 
+  // On the coordinator: a node that had not failed took `delay` to respond.
+  void record_delay(Duration delay, Time now) {
+    healthy_delay_ = std::max(update_healthy_delay(now), delay);
+  }
+
   // On the coordinator: an epoch ended because of suspects that all respond.
-  void record_false_positive(Time now) {
+  // Repeated calls double `timeout`, the current failure timeout.
+  void record_false_positive(Duration timeout, Time now) {
     false_positive_count_ = now - false_positive_time_ < kFalsePositiveWindow
                                 ? false_positive_count_ + 1
                                 : 1;
     false_positive_time_ = now;
     if (false_positive_count_ > kFreeAttemptCount) {
-      base_exponent_ = std::min(base_exponent_ + 1, kMaxExponent - 1);
+      record_delay(timeout * 4 / 5, now);
     }
   }
 
-  // On the coordinator: returns the exponent that its directives distribute.
-  int update_base_exponent(Time now) {
-    if (base_exponent_ > 0 && now - false_positive_time_ > kDecayInterval) {
-      --base_exponent_;
-      false_positive_time_ = now;
-      false_positive_count_ = 0;
-    }
-    return base_exponent_;
+  // On the coordinator: returns the decaying maximum of the recorded delays,
+  // which its directives distribute.
+  Duration update_healthy_delay(Time now) {
+    healthy_delay_ = static_cast<Duration>(
+        static_cast<double>(healthy_delay_) *
+        std::exp2(static_cast<double>(update_time_ - now) / kDelayHalfLife));
+    update_time_ = now;
+    return healthy_delay_;
   }
-  void set_base_exponent(int exponent) { base_exponent_ = exponent; }
-
-  int get_factor() const {
-    return 1 << std::clamp(attempt_count_ - kFreeAttemptCount, base_exponent_,
-                           kMaxExponent);
+  void set_healthy_delay(Duration delay, Time now) {
+    healthy_delay_ = delay;
+    update_time_ = now;
   }
 
  private:
@@ -56,13 +73,15 @@ class TimeoutBackoff {
   static constexpr int kFreeAttemptCount = 2;
   static constexpr int kMaxExponent = 4;
   static constexpr Duration kFalsePositiveWindow = 5 * kSecond;
-  static constexpr Duration kDecayInterval = 20 * kSecond;
+  static constexpr Duration kDelayHalfLife = 20 * kSecond;
 
+  bool is_recovering_ = false;
   Time commit_time_ = kMinTime;
   int attempt_count_ = 0;
   Time false_positive_time_ = kInfinitePast;
   int false_positive_count_ = 0;
-  int base_exponent_ = 0;
+  Duration healthy_delay_ = 0;
+  Time update_time_ = kInfinitePast;
 };
 
 }  // namespace twinwarp

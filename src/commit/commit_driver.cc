@@ -231,8 +231,8 @@ void CommitDriver::start_wave() {
   directive.set_epoch(proposer_.get_ballot());
   directive.set_commit_time(commit_time_);
   directive.set_now(clock_.get_time());
-  directive.set_timeout_exponent(
-      context_.backoff.update_base_exponent(wave_start_time_));
+  directive.set_healthy_delay(
+      context_.backoff.update_healthy_delay(wave_start_time_));
   directive.set_source_version(proposer_.get_state().source_version());
   directive.set_is_history_complete(report_ &&
                                     report_->missing_segment_count() == 0);

@@ -58,7 +58,8 @@ void Coordinator::tick() {
     return;
   }
   if (const Time now = context_.get_running_time();
-      now >= next_supervision_time_) {
+      now >= next_supervision_time_ ||
+      membership_.has_suspects(configuration_.epoch())) {
     next_supervision_time_ = now + kSupervisionInterval;
     supervise_epoch();
   }
@@ -149,6 +150,9 @@ void Coordinator::declare_lost(NodeIndex node, Callback<pb::Empty> reply) {
 
 void Coordinator::handle_report(const pb::Report& report) {
   if (report.epoch() != configuration_.epoch() || has_ended()) return;
+  context_.backoff.record_delay(
+      std::min(report.max_delay(), context_.get_failure_timeout()),
+      context_.get_running_time());
   if (driver_) return driver_->handle_report(report);
   TWINWARP_CHECK(phase_ == Phase::kRecovering);
   if (report.problems().empty()) return activate_epoch();
@@ -284,8 +288,8 @@ void Coordinator::start_recovery() {
   directive.set_epoch(configuration_.epoch());
   directive.set_commit_time(proposer_.get_commit_time());
   directive.set_now(clock_.get_time());
-  directive.set_timeout_exponent(
-      context_.backoff.update_base_exponent(phase_start_time_));
+  directive.set_healthy_delay(
+      context_.backoff.update_healthy_delay(phase_start_time_));
   pb::Directive::Recover& recover = *directive.mutable_recover();
   *recover.mutable_previous() = previous;
   *recover.mutable_batch_counts() = proposer_.get_value().batch_counts();

@@ -55,7 +55,7 @@ void CoordinatorClient::start_call(Call call) {
 void CoordinatorClient::send_call(Call call) {
   const NodeIndex target = coordinator_;
   const Duration timeout = std::min(call.deadline - context_.get_running_time(),
-                                    context_.get_failure_timeout());
+                                    context_.get_call_timeout());
   call.send(target, timeout, [this, target, call](const absl::Status& status) {
     if (!absl::IsUnavailable(status)) return set_coordinator(target);
     record_failure(status);

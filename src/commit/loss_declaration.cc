@@ -13,7 +13,7 @@ namespace {
 
 void notify_voter(const NodeContext& context, NodeIndex voter, NodeIndex lost) {
   context.messenger.call_peer<pb::VoterReply>(
-      voter, Lane::kLive, pb::PollRequest(), context.get_failure_timeout(),
+      voter, Lane::kLive, pb::PollRequest(), context.get_call_timeout(),
       [&context, voter, lost](const absl::StatusOr<pb::VoterReply>& reply) {
         if (!reply.ok() || reply->is_voting()) return;
         pb::LostVoterNotice notice;

@@ -15,6 +15,7 @@ void merge_report(pb::Report& merged, pb::Report report) {
     merged.set_minimum_node(report.minimum_node());
   }
   merged.set_last_node(report.last_node());
+  merged.set_max_delay(std::max(merged.max_delay(), report.max_delay()));
   merged.mutable_primaries()->MergeFrom(report.primaries());
   merged.mutable_batch_counts()->MergeFrom(report.batch_counts());
   merged.set_in_flight_count(merged.in_flight_count() +

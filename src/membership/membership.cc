@@ -73,6 +73,7 @@ void Membership::start_health_check(const pb::Configuration& activated) {
 }
 
 void Membership::send_probes(bool is_blocked) {
+  if (check_start_time_) check_silent_nodes();
   for (const auto& [index, node] : nodes_) {
     if (check_start_time_ && !node.is_evicted && is_recent(node.report_time) &&
         !node.report.suspects().empty()) {
@@ -124,7 +125,7 @@ std::vector<pb::Member> Membership::finish_health_check(
     bool ignores_quarantine) {
   const Time start_time = check_start_time_.value_or(0);
   const Time now = context_.get_running_time();
-  if (is_false_positive()) context_.backoff.record_false_positive(now);
+  if (is_false_positive()) context_.backoff.record_false_positive(context_.get_failure_timeout(), now);
   record_link_failures();
   for (auto& [index, node] : nodes_) {
     const bool is_self = index == context_.get_index();
@@ -221,6 +222,7 @@ bool Membership::is_coordinator_cut_off() const {
 }
 
 bool Membership::has_suspects(std::uint64_t epoch) const {
+  if (suspected_epoch_ < epoch) return false;
   return std::any_of(nodes_.begin(), nodes_.end(), [epoch](const auto& entry) {
     const pb::FailureReport& report = entry.second.report;
     return report.epoch() == epoch && !report.suspects().empty();
@@ -242,6 +244,9 @@ void Membership::record_failure_report(NodeIndex sender,
   }
   node.report = report;
   node.report_time = now;
+  if (!report.suspects().empty()) {
+    suspected_epoch_ = std::max(suspected_epoch_, report.epoch());
+  }
   if (report.is_only_slow()) node.slow_time = now;
   if (report.is_degraded()) node.degraded_time = now;
 }
@@ -278,14 +283,34 @@ void Membership::adopt_configuration(const pb::Configuration& configuration) {
   }
 }
 
+Duration Membership::get_probe_backlog() const {
+  return static_cast<Duration>(checked_nodes_.size()) * 2 * kMillisecond;
+}
+
+// No probe could overtake the ping that such a node has left unanswered.
+void Membership::check_silent_nodes() {
+  const Time now = context_.get_running_time();
+  // The ping followed two heartbeat intervals of silence.
+  const Duration timeout = context_.get_failure_timeout() -
+                           2 * context_.get_heartbeat_interval() +
+                           get_probe_backlog();
+  for (const auto& [index, ping_time] : silences_.get_ping_times()) {
+    const auto node = nodes_.find(index);
+    if (node == nodes_.end() || node->second.is_evicted) continue;
+    checked_nodes_.insert(index);
+    if (now - ping_time >= timeout &&
+        node->second.probe_time < check_start_time_) {
+      node->second.probe_failure_time = now;
+    }
+  }
+}
+
 void Membership::send_probe(NodeIndex index) {
   nodes_[index].has_probe = true;
-  // Many probes at once, on new connections, take longer than one.
-  const Duration backlog =
-      static_cast<Duration>(checked_nodes_.size()) * 2 * kMillisecond;
+  const Duration backlog = get_probe_backlog();
   context_.messenger.call_peer<pb::ProbeReply>(
       index, Lane::kLive, pb::ProbeRequest(),
-      context_.get_failure_timeout() / 2 + backlog,
+      context_.get_failure_timeout() - context_.get_heartbeat_interval() + backlog,
       [this, index, backlog,
        follows_relayed_reply =
            std::exchange(nodes_[index].has_relayed_reply, false)](

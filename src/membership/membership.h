@@ -10,6 +10,7 @@
 #include "cluster/node_context.h"
 #include "membership/link_monitor.h"
 #include "membership/quarantine.h"
+#include "membership/silence_prober.h"
 
 namespace twinwarp {
 
@@ -87,6 +88,9 @@ class Membership {
   void record_failure_report(NodeIndex sender, const pb::FailureReport& report);
   void record_join(const pb::Member& member);
   void adopt_configuration(const pb::Configuration& configuration);
+  // Many probes at once, on new connections, take this much longer than one.
+  Duration get_probe_backlog() const;
+  void check_silent_nodes();
   void send_probe(NodeIndex index);
   void send_relayed_probes();
   bool is_recent(Time time) const;
@@ -120,8 +124,10 @@ class Membership {
   // When a node last answered its first probe of a health check.
   Time arrival_time_ = kInfinitePast;
   LinkMonitor links_;
+  SilenceProber silences_{context_};
   std::uint64_t relayed_probe_count_ = 0;
   std::uint64_t highest_epoch_ = 0;
+  std::uint64_t suspected_epoch_ = 0;
   std::uint64_t eviction_count_ = 0;
 };
 

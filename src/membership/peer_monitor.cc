@@ -14,6 +14,11 @@ void PeerMonitor::watch_peer(NodeIndex peer) {
       .first->second.is_probe = false;
 }
 
+void PeerMonitor::watch_neighbor(NodeIndex peer) {
+  watch_peer(peer);
+  if (peer != context_.get_index()) watches_.at(peer).is_neighbor = true;
+}
+
 void PeerMonitor::probe_links() {
   for (const NodeIndex peer : linked_peers_) {
     watches_.try_emplace(peer, Watch{.reply_time = context_.get_running_time(),
@@ -24,6 +29,8 @@ void PeerMonitor::probe_links() {
 void PeerMonitor::record_reply(NodeIndex peer) {
   if (const auto watch = watches_.find(peer); watch != watches_.end()) {
     watch->second.reply_time = context_.get_running_time();
+    watch->second.wait_start_time.reset();
+    watch->second.is_reported_silent = false;
   }
 }
 
@@ -38,18 +45,12 @@ void PeerMonitor::suspect_peer(NodeIndex peer) {
 
 void PeerMonitor::tick(bool has_disk_problem) {
   const Time now = context_.get_running_time();
-  for (auto& [peer, watch] : watches_) {
-    if (now - watch.reply_time > context_.get_failure_timeout()) {
-      suspect_peer(peer);
-    }
-    // A peer that is known to respond is pinged only to measure the delay.
-    if (now - std::max(watch.ping_time, watch.reply_time) >=
-            context_.get_heartbeat_interval() ||
-        now - watch.ping_time >= context_.get_failure_timeout()) {
-      watch.ping_time = now;
-      send_ping(peer);
-    }
-  }
+  constexpr Duration kMaxObservedGap = 25 * kMillisecond;
+  const Duration gap = context_.clock.get_monotonic_time() - tick_time_;
+  tick_time_ += gap;
+  observed_time_ += std::min(gap, kMaxObservedGap);
+  max_delay_ = std::max(max_delay_, gap);
+  for (auto& [peer, watch] : watches_) check_peer(peer, watch);
   const bool is_degraded =
       has_disk_problem || (is_slow() && !context_.has_unbounded_optimism);
   if ((suspects_.empty() && !is_degraded) || now < next_report_time_) return;
@@ -77,7 +78,7 @@ bool PeerMonitor::is_connected() const {
   std::size_t responsive_count = 0;
   for (const auto& [peer, watch] : watches_) {
     if (watch.has_newer_epoch) return false;
-    if (now - watch.reply_time <= context_.get_failure_timeout()) {
+    if (now - watch.reply_time <= context_.get_call_timeout()) {
       ++responsive_count;
     }
   }
@@ -85,9 +86,32 @@ bool PeerMonitor::is_connected() const {
   return responsive_count >= std::min<std::size_t>(2, watches_.size());
 }
 
+void PeerMonitor::check_peer(NodeIndex peer, Watch& watch) {
+  const Time now = context_.get_running_time();
+  const Duration heartbeat = context_.get_heartbeat_interval();
+  // A peer that is known to respond is pinged only to measure the delay.
+  if (now - std::max(watch.ping_time, watch.reply_time) >=
+          (watch.is_neighbor ? 1 : 2) * heartbeat ||
+      now - watch.ping_time >= context_.get_call_timeout()) {
+    watch.ping_time = now;
+    watch.wait_start_time = watch.wait_start_time.value_or(observed_time_);
+    send_ping(peer);
+  }
+  if (!watch.wait_start_time) return;
+  const Duration wait = observed_time_ - *watch.wait_start_time;
+  if (wait > context_.get_failure_timeout() - heartbeat) suspect_peer(peer);
+  if (wait < heartbeat || std::exchange(watch.is_reported_silent, true)) return;
+  pb::SilenceReport report;
+  report.set_node(peer);
+  report.set_incarnation(find_member(configuration_, peer)->incarnation());
+  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
+    context_.messenger.send_message(voter, report);
+  }
+}
+
 void PeerMonitor::send_ping(NodeIndex peer) {
   context_.messenger.call_peer<pb::PingReply>(
-      peer, Lane::kLive, pb::PingRequest(), context_.get_failure_timeout(),
+      peer, Lane::kLive, pb::PingRequest(), context_.get_call_timeout(),
       lifetime_.guard_callback(
           [this, peer, ping_time = context_.get_running_time()](
               const absl::StatusOr<pb::PingReply>& reply) {
@@ -103,7 +127,8 @@ void PeerMonitor::handle_ping_reply(NodeIndex peer, Time ping_time,
   const auto found = watches_.find(peer);
   if (found == watches_.end()) return;
   Watch& watch = found->second;
-  watch.reply_time = context_.get_running_time();
+  record_reply(peer);
+  max_delay_ = std::max(max_delay_, watch.reply_time - ping_time);
   watch.has_newer_epoch = reply.epoch() > configuration_.epoch();
   // The cap keeps one long delay from making this node look slow.
   const Duration sample =
@@ -113,7 +138,7 @@ void PeerMonitor::handle_ping_reply(NodeIndex peer, Time ping_time,
 }
 
 Duration PeerMonitor::get_slow_round_trip_time() const {
-  return context_.get_failure_timeout() / 12;
+  return context_.get_settings().failure_timeout() / 7;
 }
 
 // A node whose every round trip is slow is itself the likely cause.

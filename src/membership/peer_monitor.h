@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
+#include <utility>
 
 #include "base/lifetime.h"
 #include "cluster/control.pb.h"
@@ -21,6 +23,9 @@ class PeerMonitor {
 
   // Must precede the first message to `peer` whose loss would stall the epoch.
   void watch_peer(NodeIndex peer);
+  // The same for a neighbor in the tree. Waves are more frequent than appends,
+  // so it is pinged after a shorter silence.
+  void watch_neighbor(NodeIndex peer);
   // The same for a peer that others watch too. Only the link to it is this
   // node's concern, so it is pinged only after probe_links.
   void watch_link(NodeIndex peer) { linked_peers_.insert(peer); }
@@ -37,10 +42,17 @@ class PeerMonitor {
   // False if this node is cut off or has missed a newer epoch.
   bool is_connected() const;
 
+  // Returns the longest ping, or gap between ticks, since the last call.
+  Duration take_max_delay() { return std::exchange(max_delay_, 0); }
+
  private:
   struct Watch {
     Time reply_time = 0;
     Time ping_time = kInfinitePast;
+    // The observed time of the first ping since the last reply.
+    std::optional<Duration> wait_start_time;
+    bool is_reported_silent = false;
+    bool is_neighbor = false;
     // A moving average over the pings.
     Duration round_trip_time = 0;
     // It is watched only until it answers one ping.
@@ -48,6 +60,7 @@ class PeerMonitor {
     bool has_newer_epoch = false;
   };
 
+  void check_peer(NodeIndex peer, Watch& watch);
   void send_ping(NodeIndex peer);
   void handle_ping_reply(NodeIndex peer, Time ping_time,
                          const pb::PingReply& reply);
@@ -59,6 +72,12 @@ class PeerMonitor {
   std::map<NodeIndex, Watch> watches_;
   std::set<NodeIndex> linked_peers_;
   std::set<NodeIndex> suspects_;
+  // The monotonic time of the last tick.
+  Time tick_time_ = context_.clock.get_monotonic_time();
+  // Advances only while ticks are on time. A node whose own loop is late cannot
+  // tell whether its peers are.
+  Duration observed_time_ = 0;
+  Duration max_delay_ = 0;
   Time next_report_time_ = 0;
   std::uint32_t report_count_ = 0;
   Lifetime lifetime_;

@@ -121,7 +121,7 @@ absl::StatusOr<pb::SpeculativeReply> Epoch::read_state(
 void Epoch::tick() {
   monitor_.tick(is_disk_full(context_.storage.get_space()) ||
                 state_.replicas.get_write_delay() >
-                    context_.get_failure_timeout());
+                    context_.get_call_timeout());
   if (!active_) return;
   active_->admission.tick();
   active_->maintainer.tick(is_history_complete_);
@@ -145,9 +145,9 @@ void Epoch::abort_requests() {
 }
 
 void Epoch::watch_partners() {
-  monitor_.watch_peer(get_parent());
+  monitor_.watch_neighbor(get_parent());
   for (const NodeIndex child : tree_.get_position().children) {
-    monitor_.watch_peer(child);
+    monitor_.watch_neighbor(child);
   }
   for (const LpIndex lp :
        list_primary_lps(get_configuration(), context_.get_index())) {
@@ -229,6 +229,7 @@ void Epoch::report_wave(const Wave& wave) {
                                is_disk_full(context_.storage.get_space()));
   *report.mutable_flow() =
       active_->admission.create_flow_report(report.is_ingest_blocked());
+  report.set_max_delay(monitor_.take_max_delay());
   add_warnings(report);
   // The maximum keeps the reports in order.
   reported_time_ = std::max(reported_time_, gvt.minimum_time);

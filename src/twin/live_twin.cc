@@ -119,7 +119,7 @@ void LiveTwin::read_speculative_state(ObjectIndex object,
           Duration remaining_time, int, Callback<pb::SpeculativeReply> reply) {
         context_.messenger.call_peer(
             get_primary(state_.view.configuration, lp), Lane::kBulk, request,
-            std::min(context_.get_failure_timeout(), remaining_time),
+            std::min(context_.get_call_timeout(), remaining_time),
             std::move(reply));
       },
       [done = std::move(done)](absl::StatusOr<pb::SpeculativeReply> reply) {

@@ -26,6 +26,7 @@ Participant::Participant(const NodeContext& context, NodeState& state,
 }
 
 void Participant::tick() {
+  context_.backoff.set_recovering(!is_active());
   if (epoch_) epoch_->tick();
   const Time now = context_.get_running_time();
   const bool is_connected = epoch_ && epoch_->is_connected();
@@ -47,6 +48,7 @@ NodeStatistics Participant::get_statistics() const {
   NodeStatistics statistics = statistics_;
   statistics.unsealed_reading_count = state_.replicas.get_reading_count();
   statistics.commit_point = state_.view.commit_point.time();
+  statistics.failure_timeout = context_.get_failure_timeout();
   statistics.is_ready = state_.view.is_connected;
   return statistics;
 }
@@ -107,7 +109,7 @@ Epoch* Participant::find_epoch(std::uint64_t number) const {
 
 void Participant::handle_directive(pb::Directive& directive) {
   const Time cluster_time = directive.now();
-  const int timeout_exponent = directive.timeout_exponent();
+  const Duration healthy_delay = directive.healthy_delay();
   bool is_recent = false;
   if (directive.has_recover()) {
     if (!start_epoch(directive)) return;
@@ -127,7 +129,7 @@ void Participant::handle_directive(pb::Directive& directive) {
   directive_time_ = context_.get_running_time();
   if (epoch_->get_parent() != context_.get_index()) {
     state_.clock.set_time(cluster_time, is_recent);
-    context_.backoff.set_base_exponent(timeout_exponent);
+    context_.backoff.set_healthy_delay(healthy_delay, directive_time_);
   }
 }
 

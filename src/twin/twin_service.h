@@ -43,6 +43,7 @@ struct NodeStatistics {
   std::uint64_t damaged_segment_count = 0;
   std::uint64_t scrubbed_bytes = 0;
   Duration scrub_age = 0;
+  Duration failure_timeout = 0;
   std::size_t engine_memory_bytes = 0;
   // The last commit point announced to this node; a lower bound.
   Time commit_point = kMinTime;

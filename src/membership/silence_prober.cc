@@ -1,0 +1,35 @@
+#include "membership/silence_prober.h"
+
+#include "cluster/control.pb.h"
+
+namespace twinwarp {
+
+SilenceProber::SilenceProber(const NodeContext& context) : context_(context) {
+  context.messenger.register_receiver<pb::SilenceReport>(
+      [this](Peer, pb::SilenceReport& report) {
+        send_ping(report.node(), report.incarnation());
+      });
+}
+
+void SilenceProber::send_ping(NodeIndex node, std::uint64_t incarnation) {
+  // More silent nodes mean overload, which more pings would make worse.
+  constexpr std::size_t kMaxPingCount = 8;
+  const Time ping_time = context_.get_running_time();
+  if (ping_times_.size() == kMaxPingCount ||
+      !ping_times_.emplace(node, ping_time).second) {
+    return;
+  }
+  const Time silence_start_time =
+      ping_time - 2 * context_.get_heartbeat_interval();
+  context_.messenger.call_peer<pb::PingReply>(
+      node, Lane::kLive, pb::PingRequest(), context_.get_call_timeout(),
+      [=, this](const absl::StatusOr<pb::PingReply>& reply) {
+        ping_times_.erase(node);
+        if (!reply.ok() || reply->incarnation() != incarnation) return;
+        // If it was evicted meanwhile, an equal delay does not evict it again.
+        const Time now = context_.get_running_time();
+        context_.backoff.record_delay(now - silence_start_time, now);
+      });
+}
+
+}  // namespace twinwarp
