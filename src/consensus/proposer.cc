@@ -23,7 +23,7 @@ Proposer::Proposer(const NodeContext& context, ClockObserver on_clock_sample,
 void Proposer::tick() {
   if (has_failed_) return;
   if (context_.get_running_time() - phase_start_time_ >
-          context_.get_failure_timeout() &&
+          context_.get_call_timeout() &&
       (phase_ != Phase::kAccept ||
        get_responsive_voters().size() < context_.get_quorum_size())) {
     has_failed_ = true;
@@ -76,7 +76,10 @@ void Proposer::start_write(std::function<void()> done) {
 
 bool Proposer::needs_accept(const VoterLink& link) const {
   // A voter that refused or failed is retried only as a heartbeat.
-  if (link.granted_round != link.sent_round) return false;
+  if (!link.is_granting) return false;
+  // A write need not wait for the previous one, but a slow voter gets no queue.
+  constexpr std::uint32_t kMaxCallCount = 3;
+  if (link.call_count >= kMaxCallCount) return false;
   if (link.sent_round < write_round_) return true;
   // Reads are frequent, so they ask only a quorum unless that is slow.
   constexpr Duration kReadHedgeDelay = 10 * kMillisecond;
@@ -91,7 +94,7 @@ std::vector<NodeIndex> Proposer::get_responsive_voters() const {
   const Time now = context_.get_running_time();
   for (NodeIndex voter = 0; voter < voters_.size(); ++voter) {
     const VoterLink& link = voters_[voter];
-    if (link.grant && now - link.grant_time <= context_.get_failure_timeout() &&
+    if (link.grant && now - link.grant_time <= context_.get_call_timeout() &&
         is_reply_current(*link.grant, voter, crash_vector_)) {
       responsive.push_back(voter);
     }
@@ -107,7 +110,7 @@ void Proposer::request_grants(Phase phase, const Request& request) {
   voters_.assign(context_.get_voter_count(), {});
   for (NodeIndex voter = 0; voter < voters_.size(); ++voter) {
     context_.messenger.call_peer<pb::VoterReply>(
-        voter, Lane::kLive, request, context_.get_failure_timeout(),
+        voter, Lane::kLive, request, context_.get_call_timeout(),
         lifetime_.guard_callback(
             [this, phase, voter](absl::StatusOr<pb::VoterReply> reply) {
               if (phase == phase_ && !has_failed_) {
@@ -188,17 +191,19 @@ void Proposer::start_accept() {
 
 void Proposer::send_accept(NodeIndex voter) {
   VoterLink& link = voters_[voter];
-  if (link.has_call || has_failed_) return;
-  link.has_call = true;
+  if (has_failed_) return;
+  ++link.call_count;
   link.sent_round = round_;
   link.next_send_time =
       context_.get_running_time() + context_.get_heartbeat_interval();
   pb::AcceptRequest request;
   *request.mutable_value() = value_;
-  if (!link.has_state) *request.mutable_value()->mutable_state() = state_;
+  if (!std::exchange(link.has_state, true)) {
+    *request.mutable_value()->mutable_state() = state_;
+  }
   *request.mutable_crash_vector() = crash_vector_;
   context_.messenger.call_peer<pb::VoterReply>(
-      voter, Lane::kLive, request, context_.get_failure_timeout(),
+      voter, Lane::kLive, request, context_.get_call_timeout(),
       lifetime_.guard_callback(
           [this, voter, round = round_,
            request_time = context_.clock.get_monotonic_time()](
@@ -213,13 +218,14 @@ void Proposer::send_accept(NodeIndex voter) {
 void Proposer::handle_accept_reply(NodeIndex voter, std::uint64_t round,
                                    absl::StatusOr<pb::VoterReply> reply) {
   VoterLink& link = voters_[voter];
-  link.has_call = false;
+  --link.call_count;
+  link.is_granting = reply.ok() && reply->is_granted();
   if (!reply.ok() || has_failed_) return;
   const pb::VoterState& state = reply->voter();
   merge_crash_vector(crash_vector_, state.crash_vector());
-  link.has_state = get_order(state.value().state_version()) ==
-                   get_order(value_.state_version());
   if (!reply->is_granted()) {
+    link.has_state = get_order(state.value().state_version()) ==
+                     get_order(value_.state_version());
     has_failed_ = reply->is_voting() && state.promised_ballot() > ballot_;
     return;
   }

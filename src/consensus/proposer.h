@@ -57,8 +57,11 @@ class Proposer {
     std::optional<pb::VoterReply> grant;
     std::uint64_t granted_round = 0;
     Time grant_time = kInfinitePast;
+    // The newest state was sent. A voter that has missed it refuses.
     bool has_state = false;
-    bool has_call = false;
+    // Its last call to end was granted.
+    bool is_granting = true;
+    std::uint32_t call_count = 0;
     // It was among the first to grant the last round.
     bool is_in_quorum = true;
     std::uint64_t sent_round = 0;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <deque>
 #include <memory>
 
 #include "consensus/crash_vector.h"
@@ -26,12 +27,12 @@ class ProposerTest : public ::testing::Test {
           });
       messenger.register_service<pb::PrepareRequest, pb::VoterReply>(
           [this, voter](Peer, auto&, const auto& reply) {
-            pending_.at(voter) = reply;
+            prepares_.at(voter) = reply;
           });
       messenger.register_service<pb::AcceptRequest, pb::VoterReply>(
           [this, voter](Peer, pb::AcceptRequest& request, const auto& reply) {
             proposal_ = request.value();
-            pending_.at(voter) = reply;
+            accepts_.at(voter).push_back(reply);
           });
     }
   }
@@ -57,14 +58,20 @@ class ProposerTest : public ::testing::Test {
   void send_replies(const std::vector<NodeIndex>& voters) {
     cluster_.run_for(3 * kMillisecond);
     for (const NodeIndex voter : voters) {
-      std::exchange(pending_.at(voter), nullptr)(replies_.at(voter));
+      if (auto& accepts = accepts_.at(voter); !accepts.empty()) {
+        accepts.front()(replies_.at(voter));
+        accepts.pop_front();
+      } else {
+        std::exchange(prepares_.at(voter), nullptr)(replies_.at(voter));
+      }
     }
     cluster_.run_for(3 * kMillisecond);
   }
 
   ScriptedCluster cluster_;
   std::array<pb::VoterReply, 5> replies_;
-  std::array<Callback<pb::VoterReply>, 5> pending_;
+  std::array<Callback<pb::VoterReply>, 5> prepares_;
+  std::array<std::deque<Callback<pb::VoterReply>>, 5> accepts_;
   pb::RegisterValue proposal_;
   bool is_elected_ = false;
   std::unique_ptr<Proposer> proposer_;
@@ -109,6 +116,20 @@ TEST_F(ProposerTest, DiscardsTheGrantOfAVoterThatHasRestartedSince) {
   EXPECT_FALSE(is_chosen);
   send_replies({3});
   EXPECT_TRUE(is_chosen);
+}
+
+TEST_F(ProposerTest, SendsUpToThreeWritesWithoutWaiting) {
+  elect_proposer();
+  Time chosen_time = 0;
+  for (const Time time : {1, 2, 3, 4, 5}) {
+    proposer_->write_commit_time(time, {}, [&, time] { chosen_time = time; });
+  }
+  cluster_.run_for(3 * kMillisecond);
+  EXPECT_EQ(accepts_[1].size(), 3);
+  for (const Time expected_time : {1, 2, 3, 5}) {
+    send_replies({0, 1, 2});
+    EXPECT_EQ(chosen_time, expected_time);
+  }
 }
 
 TEST_F(ProposerTest, ConfirmsLeadershipOnlyWithNewRepliesFromAQuorum) {
