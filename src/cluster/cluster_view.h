@@ -50,7 +50,7 @@ struct ClusterView {
   // Of the last wave.
   std::optional<pb::FlowDirective> flow;
   std::string limiting_source;
-  // The monotonic time of the last directive of an activated epoch.
+  // The monotonic time at which this node last learned that a wave had ended.
   Time round_time = kInfinitePast;
   // This node takes part in an activated epoch, and its peers respond.
   bool is_connected = false;

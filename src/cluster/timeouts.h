@@ -30,14 +30,14 @@ inline constexpr Duration kRecoveryTimeout = 30 * kSecond;
 inline constexpr Duration kClientRetryDuration = 3 * kSecond;
 
 // A router retries a request at least twice in this time, for which the commit
-// point waits after a short interruption.
-inline constexpr Duration kShortReopenDuration = 200 * kMillisecond;
+// point keeps its lag after a short interruption.
+inline constexpr Duration kShortPacingDuration = 200 * kMillisecond;
 
 static_assert(kBlockedRetryInterval < kStatusTimeout &&
               kStatusTimeout < kRequestTimeout);
 static_assert(kRequestTimeout < kAppendTimeout);
 static_assert(2 * kRecoveryCallTimeout < kRecoveryTimeout);
-static_assert(2 * RetryPolicy().max_delay < kShortReopenDuration);
+static_assert(2 * RetryPolicy().max_delay < kShortPacingDuration);
 
 // A time that is older than any timeout.
 inline constexpr Time kInfinitePast = kMinTime / 2;

@@ -31,12 +31,14 @@ constexpr Duration kSlowNodeWindow = 3 * kSecond;
 
 CommitDriver::CommitDriver(const NodeContext& context, Proposer& proposer,
                            const ClusterClock& clock, SourceTable& sources,
-                           Time& reopen_end_time)
+                           Time& reopen_end_time, Time pacing_end_time)
     : context_(context),
       proposer_(proposer),
       clock_(clock),
       sources_(sources),
       reopen_end_time_(reopen_end_time),
+      pacing_end_time_(pacing_end_time),
+      pacing_offset_(proposer.get_commit_time() - context.get_running_time()),
       commit_time_(proposer.get_commit_time()),
       final_time_(commit_time_),
       close_time_(commit_time_) {}
@@ -186,7 +188,9 @@ std::string CommitDriver::describe_limit() const {
 }
 
 Time CommitDriver::get_clock_limit() const {
-  return clock_.get_time() - context_.get_settings().lateness();
+  const Time now = context_.get_running_time();
+  return std::min(clock_.get_time() - context_.get_settings().lateness(),
+                  now < pacing_end_time_ ? now + pacing_offset_ : kMaxTime);
 }
 
 Time CommitDriver::get_target_time() const {

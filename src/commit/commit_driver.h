@@ -24,9 +24,11 @@ class CommitDriver {
  public:
   // `proposer` must be destroyed together with the driver. No time is closed
   // before the running time `reopen_end_time`, which the driver may raise.
+  // Until `pacing_end_time` the commit point advances but does not catch up, so
+  // that the interruption does not count against `lateness`.
   CommitDriver(const NodeContext& context, Proposer& proposer,
                const ClusterClock& clock, SourceTable& sources,
-               Time& reopen_end_time);
+               Time& reopen_end_time, Time pacing_end_time);
 
   // Starts a wave if one is due. Cheap; called after anything that may matter.
   void advance_round();
@@ -71,9 +73,11 @@ class CommitDriver {
   Proposer& proposer_;
   const ClusterClock& clock_;
   SourceTable& sources_;
-  // Before this running time, writers that waited for the epoch, or for disk
-  // space, can still write.
+  // Before this running time, writers that waited for disk space can still write.
   Time& reopen_end_time_;
+  const Time pacing_end_time_;
+  // The first commit time minus the running time of the activation.
+  const Duration pacing_offset_;
 
   // The unanswered waves.
   std::deque<Wave> waves_;

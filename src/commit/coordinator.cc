@@ -330,24 +330,24 @@ void Coordinator::activate_epoch() {
                  format_time(proposer_.get_commit_time()));
     state_.blocking_cause = {};
     state_.recovery_timeout_count = 0;
-    state_.reopen_end_time =
-        std::max(state_.reopen_end_time,
-                 context_.get_running_time() + get_reopen_duration());
+    state_.pacing_end_time =
+        std::max(state_.pacing_end_time,
+                 context_.get_running_time() + get_pacing_duration());
     holds_.start_epoch();
     driver_.emplace(context_, proposer_, clock_, state_.sources,
-                    state_.reopen_end_time);
+                    state_.reopen_end_time, state_.pacing_end_time);
     driver_->advance_round();
   });
 }
 
-Duration Coordinator::get_reopen_duration() const {
+Duration Coordinator::get_pacing_duration() const {
   const pb::Settings& settings = context_.get_settings();
   // After a shorter interruption, such as a drain, the delayed requests still
   // wait in their nodes. After a longer one, clients may have to repeat them.
   const bool is_short =
       context_.clock.get_monotonic_time() - state_.view.round_time <
-      settings.failure_timeout();
-  return is_short ? std::min(settings.lateness(), kShortReopenDuration)
+      kShortPacingDuration;
+  return is_short ? std::min(settings.lateness(), kShortPacingDuration)
                   : settings.lateness();
 }
 

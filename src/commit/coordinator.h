@@ -65,8 +65,8 @@ class Coordinator {
   // `should_resign`: another control node may not have this problem.
   void block_epoch(BlockingCause cause, bool should_resign);
   void activate_epoch();
-  // How long the commit point waits for writers that the recovery delayed.
-  Duration get_reopen_duration() const;
+  // How long the commit point keeps its lag, for writers that were delayed.
+  Duration get_pacing_duration() const;
   void supervise_epoch();
   void supervise_commit();
   void request_set_aside() const;

@@ -37,8 +37,9 @@ struct CoordinatorState {
   int recovery_timeout_count = 0;
   // The last epoch in which every replica was seen to have all its history.
   std::uint64_t complete_epoch = 0;
-  // Until this running time, writers that had to wait can still write.
+  // See CommitDriver.
   Time reopen_end_time = kInfinitePast;
+  Time pacing_end_time = kInfinitePast;
 };
 
 }  // namespace twinwarp

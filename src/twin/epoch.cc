@@ -51,6 +51,7 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   // This shows that the parent has received another report.
   if (!active_ || waves_.front().number < wave.answered_number()) {
     monitor_.record_reply(get_parent());
+    state_.view.round_time = context_.clock.get_monotonic_time();
   }
   while (waves_.front().number < wave.answered_number()) waves_.pop_front();
   if (waves_.back().close_time == recover_.commit_time() &&
@@ -70,7 +71,6 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   if (wave.confirmed_number() > 0) {
     view.confirmed_wave = {get_number(), wave.confirmed_number()};
   }
-  view.round_time = context_.clock.get_monotonic_time();
   view.source_version = directive.source_version();
   state_.replicas.record_commit_time(directive.commit_time());
   context_.backoff.record_commit(directive.commit_time());

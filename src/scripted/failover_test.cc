@@ -1,0 +1,85 @@
+#include "scripted/cluster_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+class FailoverTest : public ClusterFixture {
+ protected:
+  void isolate_nodes(const std::vector<NodeIndex>& nodes) {
+    for (const NodeIndex node : nodes) {
+      get_cluster().get_network().cut_links(node, get_cluster().list_nodes());
+    }
+  }
+  // Delays all messages of `node`, as a suspension of its machine does.
+  void delay_node(NodeIndex node, Duration delay) {
+    isolate_nodes({node});
+    get_cluster().run_for(delay);
+    get_cluster().get_network().heal_links();
+    get_cluster().run_for(400 * kMillisecond);
+  }
+  // Runs for `duration`, and returns the highest lag that `node` sees.
+  Duration measure_max_lag(NodeIndex node, Duration duration) {
+    ScriptedCluster& cluster = get_cluster();
+    Duration max_lag = 0;
+    for (Duration elapsed = 0; elapsed < duration; elapsed += kMillisecond) {
+      cluster.run_for(kMillisecond);
+      max_lag = std::max(
+          max_lag, cluster.get_time() -
+                       cluster.get_service(node).get_statistics().commit_point);
+    }
+    return max_lag;
+  }
+  std::uint64_t get_epoch() {
+    return get_cluster().get_service(7).get_configuration().epoch();
+  }
+};
+
+TEST_F(FailoverTest, TwoSilentNodesAddLessThanHalfASecondOfLag) {
+  // Leaves, replicas of one LP, a parent and its child, and the coordinator with
+  // a child or with its successor.
+  for (const std::vector<NodeIndex>& nodes :
+       std::vector<std::vector<NodeIndex>>{
+           {5, 9}, {8, 9}, {3, 13}, {0, 13}, {0, 1}}) {
+    SCOPED_TRACE(::testing::PrintToString(nodes));
+    start_cluster({.node_count = 14});
+    const Duration healthy_lag = measure_max_lag(7, kSecond);
+    isolate_nodes(nodes);
+    EXPECT_LT(measure_max_lag(7, 3 * kSecond),
+              healthy_lag + 500 * kMillisecond);
+    EXPECT_EQ(list_members(7, pb::Member::EVICTED), nodes);
+    EXPECT_LT(measure_max_lag(7, kSecond), healthy_lag + 20 * kMillisecond);
+  }
+}
+
+TEST_F(FailoverTest, AFailoverDoesNotCountAgainstLateness) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  isolate_nodes({5});
+  cluster.run_for(1200 * kMillisecond);
+  EXPECT_TRUE(write_reading(7, 5, -1200 * kMillisecond));
+}
+
+TEST_F(FailoverTest, TheTimeoutFollowsTheDelaysOfHealthyNodes) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  const std::uint64_t epoch = get_epoch();
+  for (const Duration delay : {230, 400, 700}) {
+    delay_node(5, delay * kMillisecond);
+  }
+  EXPECT_EQ(get_epoch(), epoch);
+
+  cluster.run_for(2 * kMinute);
+  isolate_nodes({5});
+  cluster.run_for(500 * kMillisecond);
+  EXPECT_THAT(list_members(7, pb::Member::EVICTED), ::testing::ElementsAre(5));
+}
+
+TEST_F(FailoverTest, TheSameDelayDoesNotEvictTwice) {
+  start_cluster({.node_count = 8});
+  for (const NodeIndex node : {5, 6, 3}) {
+    delay_node(node, 500 * kMillisecond);
+    get_cluster().run_for(3 * kSecond);
+  }
+  EXPECT_EQ(read_status(7).eviction_count(), 1);
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
