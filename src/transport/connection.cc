@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <boost/asio/bind_executor.hpp>
 #include <boost/asio/connect.hpp>
-#include <boost/asio/post.hpp>
 #include <boost/endian/conversion.hpp>
 
 #include "base/check.h"
@@ -155,10 +154,7 @@ void Connection::send_frame(std::string_view frame) {
   pending_.append(reinterpret_cast<const char*>(&encoded_length), kLengthBytes)
       .append(frame);
   queued_byte_total_ += kLengthBytes + length;
-  if (std::exchange(is_write_scheduled_, true)) return;
-  asio::post(socket_.get_executor(), [self = shared_from_this()] {
-    if (!self->is_closed_) self->write_frames();
-  });
+  if (!is_write_scheduled_) write_frames();
 }
 
 void Connection::write_frames() {
