@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/compression.h"
 #include "commit/epoch_ends.h"
 #include "commit/settings_change.h"
 #include "commit/version_switch.h"
@@ -290,7 +291,7 @@ void Coordinator::start_recovery() {
   directive.set_now(clock_.get_time());
   directive.set_healthy_delay(
       context_.backoff.update_healthy_delay(phase_start_time_));
-  pb::Directive::Recover& recover = *directive.mutable_recover();
+  pb::Directive::Recover recover;
   *recover.mutable_previous() = previous;
   *recover.mutable_batch_counts() = proposer_.get_value().batch_counts();
   *recover.mutable_next() = configuration_;
@@ -298,6 +299,7 @@ void Coordinator::start_recovery() {
   for (const pb::LostNode& lost : proposer_.get_state().lost_nodes()) {
     recover.add_lost_nodes(lost.index());
   }
+  directive.set_compressed_recover(compress_bytes(recover.SerializeAsString()));
   context_.messenger.send_message(context_.get_index(), directive);
 }
 

@@ -25,7 +25,8 @@ Epoch::Active::Active(Epoch& epoch)
                  epoch.state_.scrubber) {}
 
 Epoch::Epoch(const NodeContext& context, NodeState& state,
-             pb::Directive recover, NodeStatistics& statistics)
+             pb::Directive recover, const pb::Directive& compressed,
+             NodeStatistics& statistics)
     : context_(context),
       state_(state),
       recover_(std::move(recover)),
@@ -36,7 +37,7 @@ Epoch::Epoch(const NodeContext& context, NodeState& state,
       recovery_client_(context, recover_, monitor_),
       waves_{{0, context.clock.get_monotonic_time(), recover_.commit_time()}} {
   watch_partners();
-  tree_.forward_directive(recover_);
+  tree_.forward_directive(compressed);
   start_recovery();
 }
 

@@ -23,9 +23,10 @@ namespace twinwarp {
 // It must be destroyed before a later epoch changes a replica.
 class Epoch {
  public:
-  // Forwards `recover` and starts the recovery. `statistics` accumulates.
+  // Forwards `compressed`, the wire form of `recover`, and starts the recovery.
+  // `statistics` accumulates.
   Epoch(const NodeContext& context, NodeState& state, pb::Directive recover,
-        NodeStatistics& statistics);
+        const pb::Directive& compressed, NodeStatistics& statistics);
 
   std::uint64_t get_number() const { return recover_.epoch(); }
   NodeIndex get_parent() const { return tree_.get_position().parent; }

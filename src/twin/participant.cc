@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/compression.h"
+
 namespace twinwarp {
 namespace {
 
@@ -111,7 +113,7 @@ void Participant::handle_directive(pb::Directive& directive) {
   const Time cluster_time = directive.now();
   const Duration healthy_delay = directive.healthy_delay();
   bool is_recent = false;
-  if (directive.has_recover()) {
+  if (directive.has_compressed_recover()) {
     if (!start_epoch(directive)) return;
   } else if (Epoch* epoch = find_epoch(directive.epoch())) {
     if (!epoch->is_next_wave(directive.wave())) return;
@@ -133,7 +135,10 @@ void Participant::handle_directive(pb::Directive& directive) {
   }
 }
 
-bool Participant::start_epoch(pb::Directive& directive) {
+bool Participant::start_epoch(const pb::Directive& compressed) {
+  pb::Directive directive = compressed;
+  *directive.mutable_recover() = parse_message<pb::Directive::Recover>(
+      decompress_bytes(compressed.compressed_recover()).value());
   const pb::Configuration& next = directive.recover().next();
   const pb::Member* self = find_member(next, context_.get_index());
   if (self == nullptr || self->incarnation() != context_.self.incarnation() ||
@@ -149,7 +154,7 @@ bool Participant::start_epoch(pb::Directive& directive) {
     }
   }
   epoch_ = std::make_unique<Epoch>(context_, state_, std::move(directive),
-                                   statistics_);
+                                   compressed, statistics_);
   return true;
 }
 

@@ -26,7 +26,7 @@ class Participant {
   // Returns null unless this node is in the epoch `number`.
   Epoch* find_epoch(std::uint64_t number) const;
   void handle_directive(pb::Directive& directive);
-  bool start_epoch(pb::Directive& directive);
+  bool start_epoch(const pb::Directive& compressed);
   void end_epoch();
   bool is_active() const { return epoch_ && epoch_->is_active(); }
   std::string describe_inactivity() const;
