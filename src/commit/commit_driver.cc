@@ -140,7 +140,7 @@ void CommitDriver::write_final_time(const pb::Report& report) {
                               [this, time = final_time_, wave = report.wave()] {
                                 TWINWARP_CHECK(time > commit_time_);
                                 commit_time_ = time;
-confirmed_wave_number_ = wave;
+                                confirmed_wave_number_ = wave;
                                 advance_round();
                               });
 }

@@ -73,7 +73,8 @@ class CommitDriver {
   Proposer& proposer_;
   const ClusterClock& clock_;
   SourceTable& sources_;
-  // Before this running time, writers that waited for disk space can still write.
+  // Before this running time, writers that waited for disk space can still
+  // write.
   Time& reopen_end_time_;
   const Time pacing_end_time_;
   // The first commit time minus the running time of the activation.

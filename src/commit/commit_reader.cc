@@ -75,7 +75,8 @@ void CommitReader::ask_voters(Round& round, std::size_t voter_count) {
     context_.messenger.call_peer<pb::BallotReply>(
         voter, Lane::kLive, pb::BallotRequest(), kRoundTimeout,
         round.lifetime.guard_callback(
-            [this, &round, voter](const absl::StatusOr<pb::BallotReply>& reply) {
+            [this, &round,
+             voter](const absl::StatusOr<pb::BallotReply>& reply) {
               handle_reply(round, voter, reply);
             }));
   }

@@ -125,7 +125,8 @@ std::vector<pb::Member> Membership::finish_health_check(
     bool ignores_quarantine) {
   const Time start_time = check_start_time_.value_or(0);
   const Time now = context_.get_running_time();
-  if (is_false_positive()) context_.backoff.record_false_positive(context_.get_failure_timeout(), now);
+  if (is_false_positive())
+    context_.backoff.record_false_positive(context_.get_failure_timeout(), now);
   record_link_failures();
   for (auto& [index, node] : nodes_) {
     const bool is_self = index == context_.get_index();
@@ -310,7 +311,8 @@ void Membership::send_probe(NodeIndex index) {
   const Duration backlog = get_probe_backlog();
   context_.messenger.call_peer<pb::ProbeReply>(
       index, Lane::kLive, pb::ProbeRequest(),
-      context_.get_failure_timeout() - context_.get_heartbeat_interval() + backlog,
+      context_.get_failure_timeout() - context_.get_heartbeat_interval() +
+          backlog,
       [this, index, backlog,
        follows_relayed_reply =
            std::exchange(nodes_[index].has_relayed_reply, false)](

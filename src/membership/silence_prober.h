@@ -6,9 +6,9 @@
 
 namespace twinwarp {
 
-// Pings the nodes that a peer has reported silent, while the epoch continues. If
-// it then ends, this control node already has its own observation of them, and
-// its health check need not wait for another timeout.
+// Pings the nodes that a peer has reported silent, while the epoch continues.
+// If it then ends, this control node already has its own observation of them,
+// and its health check need not wait for another timeout.
 class SilenceProber {
  public:
   explicit SilenceProber(const NodeContext& context);

@@ -35,8 +35,8 @@ class FailoverTest : public ClusterFixture {
 };
 
 TEST_F(FailoverTest, TwoSilentNodesAddLessThanHalfASecondOfLag) {
-  // Leaves, replicas of one LP, a parent and its child, and the coordinator with
-  // a child or with its successor.
+  // Leaves, replicas of one LP, a parent and its child, and the coordinator
+  // with a child or with its successor.
   for (const std::vector<NodeIndex>& nodes :
        std::vector<std::vector<NodeIndex>>{
            {5, 9}, {8, 9}, {3, 13}, {0, 13}, {0, 1}}) {
