@@ -5,11 +5,12 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/timeouts.h"
+
 namespace twinwarp {
 namespace {
 
 constexpr Duration kMaxStep = 5 * kSecond;
-constexpr Duration kSampleLifetime = 2 * kSecond;
 constexpr Duration kMaxRoundTripTime = kSecond;
 // Two samples of one clock that differ by more show that it stepped.
 constexpr Duration kDriftTolerance = 10 * kMillisecond;
@@ -53,7 +54,7 @@ void ClusterClock::record_sample(NodeIndex voter, Time wall_time,
 }
 
 void ClusterClock::follow_median(std::size_t quorum_size) {
-  const Time oldest_time = clock_.get_monotonic_time() - kSampleLifetime;
+  const Time oldest_time = clock_.get_monotonic_time() - kClockSampleLifetime;
   std::vector<Time> instants;
   for (auto& [voter, samples] : samples_) {
     while (!samples.empty() && samples.front().reply_time < oldest_time) {

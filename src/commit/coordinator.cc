@@ -18,6 +18,8 @@ namespace {
 
 constexpr Duration kSupervisionInterval = 20 * kMillisecond;
 constexpr int kMaxRecoveryTimeoutExponent = 8;
+// How long a planned move waits for the commit point to catch up.
+constexpr Duration kMaxCatchUpWait = 2 * kSecond;
 // A relieved coordinator resigns once its epoch has run this long.
 constexpr Duration kRelievedTenure = 3 * kSecond;
 
@@ -335,6 +337,7 @@ void Coordinator::activate_epoch() {
     state_.pacing_end_time =
         std::max(state_.pacing_end_time,
                  context_.get_running_time() + get_pacing_duration());
+    initial_commit_time_ = proposer_.get_commit_time();
     holds_.start_epoch();
     driver_.emplace(context_, proposer_, clock_, state_.sources,
                     state_.reopen_end_time, state_.pacing_end_time);
@@ -374,8 +377,30 @@ void Coordinator::supervise_epoch() {
                    membership_.is_coordinator_cut_off();
   has_ended_ = should_resign_ || is_retry_due || has_timed_out ||
                membership_.get_highest_epoch() > configuration_.epoch() ||
-               membership_.needs_new_epoch(configuration_, get_excluded_nodes(),
-                                           is_blocked);
+               supervise_membership(age);
+}
+
+bool Coordinator::supervise_membership(Duration phase_age) {
+  const std::set<NodeIndex> excluded = get_excluded_nodes();
+  // Only a new epoch drops the tails of a move that is no longer needed.
+  if (!membership_.needs_new_epoch(configuration_, excluded,
+                                   phase_ == Phase::kBlocked) &&
+      !move_) {
+    return false;
+  }
+  auto members = membership_.plan_members(configuration_, excluded);
+  if (!members || phase_ == Phase::kBlocked) return true;
+  // Consecutive moves must not add up their stalls.
+  if (!driver_ || !driver_->get_report() ||
+      (driver_->get_commit_time() - initial_commit_time_ < phase_age &&
+       phase_age < kMaxCatchUpWait)) {
+    return false;
+  }
+  if (!move_ || !move_->has_members(*members)) {
+    move_.emplace(context_, proposer_, *std::move(members),
+                  get_drained_nodes());
+  }
+  return move_->is_prepared();
 }
 
 void Coordinator::supervise_commit() {

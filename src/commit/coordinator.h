@@ -9,6 +9,7 @@
 #include "commit/commit_driver.h"
 #include "commit/coordinator_state.h"
 #include "commit/hold_manager.h"
+#include "commit/planned_move.h"
 #include "consensus/proposer.h"
 
 namespace twinwarp {
@@ -68,6 +69,8 @@ class Coordinator {
   // How long the commit point keeps its lag, for writers that were delayed.
   Duration get_pacing_duration() const;
   void supervise_epoch();
+  // Returns whether the epoch should end for a change of membership.
+  bool supervise_membership(Duration phase_age);
   void supervise_commit();
   void request_set_aside() const;
   std::set<NodeIndex> get_drained_nodes() const;
@@ -89,6 +92,9 @@ class Coordinator {
   Proposer proposer_;
   HoldManager holds_{context_, proposer_, clock_, state_.sources};
   std::optional<CommitDriver> driver_;
+  // The commit time at the activation.
+  Time initial_commit_time_ = 0;
+  std::optional<PlannedMove> move_;
 };
 
 }  // namespace twinwarp

@@ -191,6 +191,30 @@ bool Membership::needs_new_epoch(const pb::Configuration& current,
                      });
 }
 
+std::optional<std::vector<pb::Member>> Membership::plan_members(
+    const pb::Configuration& current,
+    const std::set<NodeIndex>& drained) const {
+  if (has_suspects(current.epoch())) return std::nullopt;
+  const std::set<NodeIndex> cut_off = choose_cut_off_nodes(false);
+  std::set<NodeIndex> joining;
+  for (const auto& [index, node] : nodes_) {
+    if (!cut_off.contains(index) && !can_join(node, false)) continue;
+    if (!node.is_evicted) return std::nullopt;
+    if (!cut_off.contains(index)) joining.insert(index);
+  }
+  std::vector<pb::Member> members;
+  for (const auto& [index, state] : choose_states(drained, joining)) {
+    if (state == pb::Member::RELIEVED &&
+        !list_replica_lps(current, index).empty()) {
+      return std::nullopt;
+    }
+    const Node& node = nodes_.at(index);
+    members.push_back(joining.contains(index) ? node.probed : node.member);
+    members.back().set_state(state);
+  }
+  return members;
+}
+
 void Membership::relieve_node(NodeIndex node) {
   const Time now = context_.get_running_time();
   Quarantine& relief = nodes_[node].relief;
@@ -545,13 +569,14 @@ std::size_t Membership::count_relieved() const {
 }
 
 std::map<NodeIndex, pb::Member::State> Membership::choose_states(
-    const std::set<NodeIndex>& drained) const {
+    const std::set<NodeIndex>& drained,
+    const std::set<NodeIndex>& joining) const {
   const Time now = context_.get_running_time();
   std::map<NodeIndex, pb::Member::State> states;
   std::uint32_t active_count = 0;
   for (const auto& [index, node] : nodes_) {
     pb::Member::State& state = states[index];
-    if (node.is_evicted) {
+    if (node.is_evicted && !joining.contains(index)) {
       state = pb::Member::EVICTED;
     } else if (drained.contains(index)) {
       state = pb::Member::DRAINED;

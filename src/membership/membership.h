@@ -40,6 +40,12 @@ class Membership {
                        const std::set<NodeIndex>& drained,
                        bool ignores_quarantine);
 
+  // Returns the members that the next epoch is expected to have, or nothing if
+  // a failure requires it to start at once.
+  std::optional<std::vector<pb::Member>> plan_members(
+      const pb::Configuration& current,
+      const std::set<NodeIndex>& drained) const;
+
   // Moves the LPs off `node` for a while, unless too few nodes would remain.
   void relieve_node(NodeIndex node);
 
@@ -112,7 +118,8 @@ class Membership {
   bool is_degraded(const Node& node) const;
   std::size_t count_relieved() const;
   std::map<NodeIndex, pb::Member::State> choose_states(
-      const std::set<NodeIndex>& drained) const;
+      const std::set<NodeIndex>& drained,
+      const std::set<NodeIndex>& joining = {}) const;
 
   const NodeContext& context_;
   std::map<NodeIndex, Node> nodes_;

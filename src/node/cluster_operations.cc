@@ -91,6 +91,13 @@ absl::Status wait_until_stable(const std::function<absl::Status()>& check,
       timeout + kStableDuration);
 }
 
+absl::StatusOr<Duration> fetch_lateness(HttpClient& client) {
+  TWINWARP_ASSIGN_OR_RETURN(const json status,
+                            client.request_json("GET", "/v1/status"));
+  return parse_duration(
+      status.at("settings").at("lateness").get<std::string>());
+}
+
 }  // namespace
 
 absl::Status retry_until_available(const std::function<absl::Status()>& attempt,
@@ -194,13 +201,17 @@ absl::Status initialize_cluster(const ClusterConfig& config, Duration timeout) {
 }
 
 absl::Status wait_for_commit_advance(HttpClient& client, Duration timeout) {
+  constexpr Duration kMaxAwaitedLateness = 2 * kSecond;
   json first_answer;
   absl::Status status = retry_until_available(
       [&]() -> absl::Status {
         TWINWARP_ASSIGN_OR_RETURN(const json answer,
                                   client.request_json("GET", "/v1/commit"));
         if (first_answer.is_null()) first_answer = answer.at("commit_point");
-        return answer.at("commit_point") != first_answer
+        if (answer.at("commit_point") != first_answer) return absl::OkStatus();
+        TWINWARP_ASSIGN_OR_RETURN(const Duration lateness,
+                                  fetch_lateness(client));
+        return lateness > kMaxAwaitedLateness
                    ? absl::OkStatus()
                    : absl::UnavailableError(
                          "the commit point does not advance");

@@ -30,6 +30,8 @@ absl::Status send_genesis(const ClusterConfig& config,
 // Creates a cluster on running, empty nodes, and waits until it commits.
 absl::Status initialize_cluster(const ClusterConfig& config, Duration timeout);
 
+// The commit point stands still for `lateness` after a start. If that is long,
+// waits only for an active epoch.
 absl::Status wait_for_commit_advance(HttpClient& client, Duration timeout);
 
 // Waits until one more node may be stopped: only drained nodes are evicted,

@@ -138,6 +138,13 @@ InstallationPlan LpRecovery::plan_installation(NodeIndex node) const {
     return std::pair(candidate != context_.get_index(),
                      !is_participant(plan_.next(), candidate));
   });
+  // Prefetched readings may be unacknowledged. They are part of the union only
+  // if the replica that they came from still has them.
+  plan.keeps_readings = std::ranges::any_of(candidates, [&](NodeIndex source) {
+    return fences_.at(source).reply.incarnation() ==
+           own.prefetch_source_incarnation();
+  });
+  if (own.is_valid() || plan.keeps_readings) plan.known_runs = own.runs();
   // One source for each distinct set of readings.
   std::set<std::uint64_t> digests;
   if (own.is_valid()) digests.insert(own.reading_digest());

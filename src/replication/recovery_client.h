@@ -12,6 +12,7 @@
 #include "membership/peer_monitor.h"
 #include "membership/placement.h"
 #include "replication/replication.pb.h"
+#include "replication/tail_pages.h"
 #include "rpc/retry.h"
 
 namespace twinwarp {
@@ -37,13 +38,8 @@ class RecoveryClient {
     return directive_.recover();
   }
 
-  // With get_page_size, this keeps the pages in flight far below the limit of
-  // the send queues, which is a share of memory_budget too.
   AsyncSemaphore& get_transfer_permits() { return transfer_permits_; }
-  std::uint32_t get_page_size() const {
-    return std::clamp<std::size_t>(context_.memory_budget_bytes >> 16, 16,
-                                   8192);
-  }
+  std::uint32_t get_page_size() const { return limits_.reading_count; }
 
   // Requires: `node` takes part in the epoch.
   ReplicaAddress get_address(NodeIndex node) const {
@@ -94,8 +90,6 @@ class RecoveryClient {
   }
 
  private:
-  static constexpr std::size_t kMaxTransferCount = 32;
-
   void set_target(LpIndex lp, std::uint64_t incarnation,
                   pb::RecoveryTarget& target) const {
     target.set_epoch(directive_.epoch());
@@ -125,7 +119,8 @@ class RecoveryClient {
   const NodeContext& context_;
   const pb::Directive& directive_;
   PeerMonitor& monitor_;
-  AsyncSemaphore transfer_permits_{kMaxTransferCount};
+  const PageLimits limits_{context_.memory_budget_bytes};
+  AsyncSemaphore transfer_permits_{limits_.transfer_count};
   Lifetime lifetime_;
 };
 

@@ -36,6 +36,7 @@ void ReplicaInstaller::fetch_page(const pb::ReadingKey& first_key,
   pb::TailRequest request;
   request.set_includes_history(includes_history);
   *request.mutable_first_key() = first_key;
+  *request.mutable_known_runs() = plan_.known_runs;
   request.set_max_reading_count(client_.get_page_size());
   client_.call_replica<pb::TailReply>(
       lp_, plan_.sources[source_index_], Lane::kBulk, std::move(request),
@@ -49,6 +50,7 @@ void ReplicaInstaller::install_page(pb::TailReply page) {
   pb::InstallRequest request;
   request.mutable_tail()->swap(*page.mutable_history());
   if (!request.tail().empty()) {
+    request.set_keeps_readings(plan_.keeps_readings);
     *request.mutable_epoch_ends() = client_.get_plan().next().epoch_ends();
   }
   request.mutable_readings()->Swap(page.mutable_readings());

@@ -17,6 +17,10 @@ struct InstallationPlan {
   std::vector<ReplicaAddress> sources;
   // The first source also provides the history through the commit time.
   bool needs_history = false;
+  // With needs_history: the node keeps the readings that it has prefetched.
+  bool keeps_readings = false;
+  // Readings that the node has, and that the sources need not send.
+  ReadingRuns known_runs;
 };
 
 // Installs one replica of an LP. Tails may be larger than any send queue, so it

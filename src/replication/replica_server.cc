@@ -22,6 +22,10 @@ ReplicaServer::ReplicaServer(const NodeContext& context, ReplicaStore& replicas,
       [this](Peer, pb::Append& append, Callback<pb::Empty> reply) {
         serve_append(append, std::move(reply));
       });
+  context.messenger.register_service<pb::PrefetchRequest, pb::Empty>(
+      [this](Peer, pb::PrefetchRequest& request, Callback<pb::Empty> reply) {
+        serve_prefetch(request, std::move(reply));
+      });
   register_recovery_service(&ReplicaServer::serve_fence);
   register_recovery_service(&ReplicaServer::serve_tail);
   register_recovery_service(&ReplicaServer::serve_install);
@@ -32,6 +36,7 @@ bool ReplicaServer::begin_epoch(std::uint64_t epoch) {
     on_fenced_();
     replicas_.record_epoch(epoch);
     page_counts_.clear();
+    prefetcher_.cancel_request();
   }
   return epoch == replicas_.get_epoch();
 }
@@ -82,6 +87,20 @@ void ReplicaServer::serve_append(pb::Append& append,
   replicas_.await_durable([reply = std::move(reply)] { reply(pb::Empty()); });
 }
 
+void ReplicaServer::serve_prefetch(pb::PrefetchRequest& request,
+                                   Callback<pb::Empty> reply) {
+  if (!begin_epoch(request.epoch())) {
+    return reply(get_epoch_error(request.epoch()));
+  }
+  if (absl::Status status =
+          context_.versions.record_switches(request.switches());
+      !status.ok()) {
+    return reply(std::move(status));
+  }
+  replicas_.assign_missing_ids();
+  prefetcher_.prefetch_tails(std::move(request), std::move(reply));
+}
+
 void ReplicaServer::serve_fence(pb::FenceRequest& request,
                                 Callback<pb::FenceReply> reply) {
   const pb::RecoveryTarget& target = request.target();
@@ -93,8 +112,11 @@ void ReplicaServer::serve_fence(pb::FenceRequest& request,
     result.set_is_valid(true);
     result.set_is_trusted(replica->is_trusted);
     result.set_has_log_gap(replica->has_log_gap);
-    result.set_reading_digest(hash_readings(
-        get_readings_after(replica->tail.readings, target.previous().time())));
+    result.set_reading_digest(summarize_readings(
+        get_readings_after(replica->tail.readings, target.previous().time()),
+        *result.mutable_runs()));
+  } else {
+    prefetcher_.describe_tail(target, result);
   }
   reply(result);
 }
@@ -114,19 +136,7 @@ void ReplicaServer::serve_tail(pb::TailRequest& request,
                                        .version = tail.version},
                                       request.target().previous().time()));
   }
-  const pb::ReadingKey& first = request.first_key();
-  auto reading = tail.readings.lower_bound(
-      Reading{first.time(), first.sensor(), first.sequence()});
-  for (std::uint32_t count = 0;
-       reading != tail.readings.end() && count < request.max_reading_count();
-       ++reading, ++count) {
-    append_reading(*reading, *result.mutable_readings());
-  }
-  if (reading != tail.readings.end()) {
-    result.mutable_next_key()->set_time(reading->time);
-    result.mutable_next_key()->set_sensor(reading->sensor);
-    result.mutable_next_key()->set_sequence(reading->sequence);
-  }
+  read_page(tail.readings, request, result);
   reply(std::move(result));
 }
 
@@ -156,7 +166,9 @@ void ReplicaServer::apply_page(pb::InstallRequest& request) {
         target.lp(),
         replicas_.find_epoch_end(target.lp(), request.epoch_ends()));
   }
+  prefetcher_.invalidate_tail(target.lp());
   pb::Reset reset;
+  reset.set_keeps_readings(request.keeps_readings());
   reset.set_lp(target.lp());
   reset.set_covered_time(target.previous().time());
   reset.mutable_tail()->swap(*request.mutable_tail());

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "replication/replica_store.h"
+#include "replication/tail_prefetcher.h"
 
 namespace twinwarp {
 
@@ -26,6 +27,7 @@ class ReplicaServer {
   void register_recovery_service(void (ReplicaServer::*serve)(Request&,
                                                               Callback<Reply>));
   void serve_append(pb::Append& append, Callback<pb::Empty> reply);
+  void serve_prefetch(pb::PrefetchRequest& request, Callback<pb::Empty> reply);
   void serve_fence(pb::FenceRequest& request, Callback<pb::FenceReply> reply);
   void serve_tail(pb::TailRequest& request, Callback<pb::TailReply> reply);
   void serve_install(pb::InstallRequest& request, Callback<pb::Empty> reply);
@@ -40,6 +42,7 @@ class ReplicaServer {
   std::uint64_t installed_epoch_ = 0;
   // The pages that the current epoch has installed for each LP.
   std::map<LpIndex, std::uint32_t> page_counts_;
+  TailPrefetcher prefetcher_{context_, replicas_};
 };
 
 }  // namespace twinwarp

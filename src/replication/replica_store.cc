@@ -192,10 +192,18 @@ void ReplicaStore::apply_reset(const pb::Reset& reset) {
   std::optional<Replica>& replica = replicas_[reset.lp()];
   if (!reset.tail().empty()) {
     absl::StatusOr<Segment> tail = decode_segment(reset.tail());
-    erase_replica(reset.lp());
+    std::optional<Replica> old = erase_replica(reset.lp());
     if (!tail.ok()) return;
+    std::uint64_t base_sequence = sequence_;
+    if (reset.keeps_readings()) {
+      if (!old) return;
+      base_sequence = old->base_sequence;
+      tail->readings = std::move(old->tail.readings);
+      tail->readings.erase_prefix(
+          find_reading_after(tail->readings, tail->checkpoint.snapshot.time));
+    }
     reading_count_ += tail->readings.size();
-    replica = {.tail = *std::move(tail), .base_sequence = sequence_};
+    replica = {.tail = *std::move(tail), .base_sequence = base_sequence};
     assign_missing_id(reset.lp());
   }
   if (!replica) return;
@@ -225,10 +233,10 @@ void ReplicaStore::assign_missing_id(LpIndex lp) {
   replica->has_id = true;
 }
 
-void ReplicaStore::erase_replica(LpIndex lp) {
+std::optional<Replica> ReplicaStore::erase_replica(LpIndex lp) {
   std::optional<Replica>& replica = replicas_[lp];
   if (replica) reading_count_ -= replica->tail.readings.size();
-  replica.reset();
+  return std::exchange(replica, std::nullopt);
 }
 
 void ReplicaStore::insert_readings(const pb::Readings& readings) {

@@ -116,7 +116,8 @@ class ReplicaStore {
   void apply_revocations(const pb::Append& append);
   void apply_reset(const pb::Reset& reset);
   void assign_missing_id(LpIndex lp);
-  void erase_replica(LpIndex lp);
+  // Returns the erased replica.
+  std::optional<Replica> erase_replica(LpIndex lp);
   void insert_readings(const pb::Readings& readings);
   bool should_log_tail(LpIndex lp) const;
   bool depends_on_unsynced_segment(const pb::LogRecord& record) const;

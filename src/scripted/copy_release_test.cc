@@ -63,6 +63,17 @@ TEST_F(CopyReleaseTest, AnEvictedReplicaSealsItsTailBeforeItIsReplaced) {
   expect_repaired_segment();
 }
 
+TEST_F(CopyReleaseTest, AnEvictedReplicaSealsItsTailBeforeItPrefetches) {
+  ScriptedCluster& cluster = persist_first_segment();
+  cluster.stop_nodes({2});
+  wait_until_replaced(2);
+  cluster.start_nodes({2});
+  cluster.run_for(10 * kSecond);
+  cluster.stop_nodes({0, 1});
+  expect_steady_progress(3);
+  EXPECT_EQ(count_readings(3, 0), 2);
+}
+
 TEST_F(CopyReleaseTest, AFormerReplicaSealsItsTailBeforeItIsDropped) {
   ScriptedCluster& cluster = persist_first_segment();
   cluster.stop_nodes({2});

@@ -79,6 +79,13 @@ TEST_F(RecoveryTest, TheStatusStopsNamingAControlNodeThatHasReturned) {
   EXPECT_THAT(read_status(5).holding_commit(), HasSubstr("nodes [2]"));
 }
 
+TEST_F(RecoveryTest, StartsWithALongFailureTimeout) {
+  ClusterOptions options;
+  options.settings.set_failure_timeout(10 * kSecond);
+  start_cluster(options);
+  expect_steady_progress(0);
+}
+
 TEST_F(RecoveryTest, RoundIntervalDoesNotLimitCatchingUp) {
   ClusterOptions options;
   options.settings.set_round_interval(500 * kMillisecond);

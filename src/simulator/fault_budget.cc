@@ -78,7 +78,6 @@ void FaultBudget::record_status(const pb::ClusterStatus& status,
     }
   }
   power_loss_time_.reset();
-  has_unrepaired_early_stop_ = false;
 }
 
 bool is_machine_repaired(const SimulatedCluster& cluster, NodeIndex node,

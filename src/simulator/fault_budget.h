@@ -36,18 +36,6 @@ class FaultBudget {
     return power_loss_time_.has_value();
   }
 
-  // Machines that stop before the others in a power loss count as faults if the
-  // cluster moves their LPs meanwhile. No further disk may then lose data until
-  // that power loss has ended.
-  void begin_early_stop() { ++early_stop_count_; }
-  void end_early_stop() {
-    --early_stop_count_;
-    has_unrepaired_early_stop_ = true;
-  }
-  bool may_lose_data() const {
-    return early_stop_count_ == 0 && !has_unrepaired_early_stop_;
-  }
-
  private:
   struct FaultyMachine {
     int active_fault_count = 0;
@@ -60,8 +48,6 @@ class FaultBudget {
   SimulatedCluster& cluster_;
   std::map<NodeIndex, FaultyMachine> faulty_machines_;
   std::optional<Time> power_loss_time_;
-  int early_stop_count_ = 0;
-  bool has_unrepaired_early_stop_ = false;
   bool is_polling_ = false;
 };
 

@@ -118,7 +118,6 @@ Duration FaultInjector::draw_fault_duration() {
 
 void FaultInjector::inject_fault(NodeIndex preferred_node) {
   const FaultType* const type = random_.draw_element(enabled_types_);
-  if (type->loses_data && !budget_.may_lose_data()) return;
   const NodeIndex node = type->makes_machine_faulty
                              ? budget_.begin_fault(preferred_node)
                              : preferred_node;

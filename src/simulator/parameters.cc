@@ -68,12 +68,8 @@ Parameters draw_parameters(std::uint32_t node_count, Random& random) {
     parameters.settings.set_retention(parameters.settings.segment_duration() +
                                       random.draw_uniform(1, 4) * kSecond);
   }
-  // With the small budget a tail is copied 16 readings at a time, so a drain
-  // stops the commit point for longer than P4 allows.
-  const bool has_small_budget =
-      random.draw_one_in(8) && parameters.profile != Profile::kDrains;
-  parameters.memory_budget_bytes = std::size_t{has_small_budget ? 1U : 512U}
-                                   << 20;
+  parameters.memory_budget_bytes =
+      random.draw_one_in(8) ? std::size_t{1} << 20 : std::size_t{512} << 20;
   NetworkOptions& network = parameters.network;
   network.max_latency =
       random.draw_log_uniform(100 * kMicrosecond, 4 * kMillisecond);

@@ -13,7 +13,8 @@ namespace twinwarp::simulator {
 enum class Profile : std::uint8_t {
   // No faults: nothing may be evicted, and the commit lag is bounded.
   kHealthy,
-  // Only drains, with the default settings: the commit lag is bounded.
+  // Only drains, which may overlap, with the default timing: the commit lag is
+  // bounded.
   kDrains,
   // Any fault, on at most two machines at a time.
   kFaultModel,

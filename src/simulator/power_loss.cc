@@ -12,8 +12,6 @@ namespace {
 
 // Longer than any simulation.
 constexpr Duration kStalledSyncDuration = 24 * kHour;
-// After this long, every node has counted the missing segments of an epoch.
-constexpr Duration kSettlingDuration = 50 * kMillisecond;
 
 class PowerLoss : public std::enable_shared_from_this<PowerLoss> {
  public:
@@ -52,7 +50,6 @@ class PowerLoss : public std::enable_shared_from_this<PowerLoss> {
         stop_machine(node);
       }
     }
-    if (has_early_stops()) context_.budget.begin_early_stop();
     // An old log looks valid only until the next commit. An old register does
     // the most harm once the other three voters have started an epoch.
     if (targets_register && random_.draw_one_in(2)) {
@@ -62,20 +59,13 @@ class PowerLoss : public std::enable_shared_from_this<PowerLoss> {
   }
 
   void schedule_cut(Duration delay) {
-    environment_.schedule_task(
-        std::max<Duration>(delay - kSettlingDuration, 0),
-        [this, self = shared_from_this()] {
-          settled_epoch_ = cluster_.find_newest_configuration().epoch();
-        });
     schedule_return(context_, delay,
                     [self = shared_from_this()] { self->cut_power(); });
   }
 
   void cut_power() {
     environment_.write_trace(TraceLevel::kFaults, "all machines lose power");
-    const bool may_lose_disks = old_disks_.empty() || is_history_complete();
     context_.budget.begin_power_loss();
-    if (has_early_stops()) context_.budget.end_early_stop();
     for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
       stop_machine(node);
     }
@@ -83,7 +73,6 @@ class PowerLoss : public std::enable_shared_from_this<PowerLoss> {
       get_disk(node).max_sync_duration -= kStalledSyncDuration;
     }
     for (const auto& [node, contents] : old_disks_) {
-      if (!may_lose_disks) break;
       environment_.write_trace(TraceLevel::kFaults, "node {} has an {} disk",
                                node, contents.empty() ? "empty" : "old");
       get_disk(node).durable_contents = contents;
@@ -140,10 +129,6 @@ class PowerLoss : public std::enable_shared_from_this<PowerLoss> {
     return cluster_.get_machine(node).get_disk();
   }
 
-  bool has_early_stops() const {
-    return !stopped_nodes_.empty() || !stalled_nodes_.empty();
-  }
-
   void choose_old_disk(NodeIndex preferred_node) {
     const NodeIndex node = context_.budget.begin_fault(preferred_node);
     if (old_disks_.contains(node)) return context_.budget.end_fault(node);
@@ -155,21 +140,6 @@ class PowerLoss : public std::enable_shared_from_this<PowerLoss> {
     } else if (choice != 0) {
       contents = get_disk(node).durable_contents;
     }
-  }
-
-  // The cluster may have moved LPs off the machines that stopped early. Until
-  // their history is copied those count as faults, and no more disks may fail.
-  bool is_history_complete() {
-    if (!has_early_stops()) return true;
-    for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
-      const TwinService* service = cluster_.get_machine(node).get_service();
-      if (service == nullptr || context_.budget.is_faulty(node)) continue;
-      const NodeStatistics statistics = service->get_statistics();
-      if (!statistics.is_ready || statistics.missing_segment_count > 0) {
-        return false;
-      }
-    }
-    return cluster_.find_newest_configuration().epoch() == settled_epoch_;
   }
 
   void stall_disk(NodeIndex node) {
@@ -219,7 +189,6 @@ class PowerLoss : public std::enable_shared_from_this<PowerLoss> {
   std::vector<NodeIndex> stalled_nodes_;
   std::set<NodeIndex> stopped_nodes_;
   std::set<NodeIndex> late_nodes_;
-  std::uint64_t settled_epoch_ = 0;
 };
 
 }  // namespace

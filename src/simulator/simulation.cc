@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <memory>
-#include <optional>
+#include <numeric>
+#include <set>
 #include <vector>
 
 #include "simulator/data_loss.h"
@@ -131,26 +132,40 @@ class Simulation {
   void run_with_drains() {
     begin_phase("drains");
     wait_for_commit(environment_.get_time());
-    for (int count = 0; count < 2; ++count) {
-      const NodeIndex node = cluster_.draw_node();
-      for (const bool is_drained : {true, false}) {
-        // As with `cluster drain`, a command ends before the next one starts.
-        const auto outcome = std::make_shared<std::optional<absl::Status>>();
-        cluster_.send_request<bool>(
-            cluster_.draw_node(), create_drain_request(node, is_drained),
-            [outcome](const absl::StatusOr<bool>& result) {
-              *outcome = result.status();
-            });
-        do {
-          if (detect_lag(random_.draw_uniform(kSecond / 2, 2 * kSecond))) {
-            report_stall("P4: a drain took the commit lag past 2s");
-          }
-        } while (!outcome->has_value());
-        if (!outcome->value().ok()) {
-          report_stall("a drain failed: " + outcome->value().ToString());
-        }
+    std::set<NodeIndex> drained_nodes;
+    std::set<NodeIndex> pending_nodes;
+    absl::Status outcome;
+    const auto run_with_bounded_lag = [&](Duration duration) {
+      if (detect_lag(duration)) {
+        report_stall("P4: a drain took the commit lag past 2s");
       }
+      if (!outcome.ok()) report_stall("a drain failed: " + outcome.ToString());
+    };
+    const auto toggle_drain = [&](NodeIndex node) {
+      const bool is_drained = drained_nodes.erase(node) == 0;
+      if (is_drained) drained_nodes.insert(node);
+      pending_nodes.insert(node);
+      cluster_.send_request<bool>(
+          cluster_.draw_node(), create_drain_request(node, is_drained),
+          [&, node](const absl::StatusOr<bool>& result) {
+            pending_nodes.erase(node);
+            outcome.Update(result.status());
+          });
+    };
+    // Three nodes must remain.
+    std::vector<NodeIndex> nodes(cluster_.get_node_count());
+    std::iota(nodes.begin(), nodes.end(), 0);
+    random_.shuffle_elements(nodes);
+    nodes.resize(std::min<std::size_t>(nodes.size() - 3, 4));
+    for (int count = 0; count < 8; ++count) {
+      const NodeIndex node = random_.draw_element(nodes);
+      if (!pending_nodes.contains(node)) toggle_drain(node);
+      run_with_bounded_lag(
+          random_.draw_log_uniform(50 * kMillisecond, 2 * kSecond));
     }
+    do {
+      run_with_bounded_lag(2 * kSecond);
+    } while (!pending_nodes.empty());
   }
 
   // Runs for `duration`, or until the lag exceeds P4's bound.

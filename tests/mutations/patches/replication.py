@@ -53,6 +53,31 @@ MUTATIONS = [
         "ORIGINAL || MUTANT",
     ),
     Mutation(
+        "ignore_prefetched_readings",
+        "replication/lp_recovery.cc",
+        "own.is_valid() || plan.keeps_readings",
+        "(ORIGINAL) && !MUTANT",
+    ),
+    Mutation(
+        "keep_readings_of_lost_prefetch_source",
+        "replication/lp_recovery.cc",
+        "  // One source for each distinct",
+        "if (MUTANT) plan.keeps_readings = own.prefetch_source_incarnation() != 0;"
+        " ORIGINAL",
+    ),
+    Mutation(
+        "prefetch_without_sealing",
+        "replication/tail_prefetcher.cc",
+        "replicas_.seal_segments(",
+        "if (!MUTANT) ORIGINAL",
+    ),
+    Mutation(
+        "move_before_commit_catches_up",
+        "commit/coordinator.cc",
+        "phase_age < kMaxCatchUpWait",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
         "seal_void_batches",
         "replication/replica_store.cc",
         "if (end.epoch() <= replica->synced_epoch) result = end;",

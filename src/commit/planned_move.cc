@@ -1,0 +1,54 @@
+#include "commit/planned_move.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+#include <utility>
+
+#include "cluster/control.pb.h"
+#include "membership/placement.h"
+
+namespace twinwarp {
+
+PlannedMove::PlannedMove(const NodeContext& context, const Proposer& proposer,
+                         std::vector<pb::Member> members,
+                         const std::set<NodeIndex>& drained_nodes)
+    : members_(std::move(members)) {
+  const pb::Configuration& current = proposer.get_state().configuration();
+  pb::Configuration next;
+  next.mutable_members()->Add(members_.begin(), members_.end());
+  place_lps(current, drained_nodes, context.model.lp_count,
+            context.get_replica_count(), next);
+  std::map<NodeIndex, pb::PrefetchRequest> requests;
+  for (LpIndex lp = 0; lp < context.model.lp_count; ++lp) {
+    // A backup has less work than the primary.
+    const NodeIndex source = *get_replicas(current, lp).rbegin();
+    for (const NodeIndex node : get_replicas(next, lp)) {
+      if (is_replica(current, lp, node)) continue;
+      pb::PrefetchRequest::Tail& tail = *requests[node].add_tails();
+      tail.set_lp(lp);
+      tail.set_source(source);
+      tail.set_source_incarnation(find_member(current, source)->incarnation());
+    }
+  }
+  pending_count_ = requests.size();
+  for (auto& [node, request] : requests) {
+    request.set_epoch(current.epoch());
+    request.set_commit_time(proposer.get_commit_time());
+    *request.mutable_epoch_ends() = current.epoch_ends();
+    *request.mutable_switches() = proposer.get_state().switches();
+    context.messenger.call_peer<pb::Empty>(
+        node, Lane::kLive, request, kRecoveryTimeout,
+        lifetime_.guard_callback(
+            [this](const absl::StatusOr<pb::Empty>&) { --pending_count_; }));
+  }
+}
+
+bool PlannedMove::has_members(const std::vector<pb::Member>& members) const {
+  const auto get_identity = [](const pb::Member& member) {
+    return std::tuple(member.index(), member.incarnation(), member.state());
+  };
+  return std::ranges::equal(members_, members, {}, get_identity, get_identity);
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,73 @@
+#include "replication/tail_pages.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "history/codec.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr std::ptrdiff_t kMinRunLength = 128;
+constexpr std::ptrdiff_t kMaxRunCount = 64;
+
+pb::ReadingKey pack_key(const Reading& reading) {
+  pb::ReadingKey key;
+  key.set_time(reading.time);
+  key.set_sensor(reading.sensor);
+  key.set_sequence(reading.sequence);
+  return key;
+}
+
+Reading unpack_key(const pb::ReadingKey& key) {
+  return {key.time(), key.sensor(), key.sequence()};
+}
+
+}  // namespace
+
+PageLimits::PageLimits(std::size_t memory_budget_bytes)
+    : reading_count(
+          std::clamp<std::size_t>(memory_budget_bytes >> 13, 128, 8192)),
+      transfer_count(std::clamp<std::size_t>(
+          (memory_budget_bytes >> 11) / reading_count, 4, 32)) {}
+
+std::uint64_t summarize_readings(ReadingRange readings, ReadingRuns& runs) {
+  std::ptrdiff_t remaining_count = std::distance(readings.first, readings.last);
+  const std::ptrdiff_t length =
+      std::max(kMinRunLength, remaining_count / kMaxRunCount);
+  std::uint64_t digest = 0;
+  for (; remaining_count >= length; remaining_count -= length) {
+    const auto end = std::next(readings.first, length);
+    pb::ReadingRun& run = *runs.Add();
+    *run.mutable_first_key() = pack_key(*readings.first);
+    run.set_length(length);
+    run.set_digest(hash_readings({readings.first, end}));
+    digest += run.digest();
+    readings.first = end;
+  }
+  return digest + hash_readings(readings);
+}
+
+void read_page(const ReadingSet& readings, const pb::TailRequest& request,
+               pb::TailReply& page) {
+  auto reading = readings.lower_bound(unpack_key(request.first_key()));
+  auto run = request.known_runs().begin();
+  std::uint32_t count = 0;
+  while (reading != readings.end() && count < request.max_reading_count()) {
+    if (run == request.known_runs().end() ||
+        ReadingOrder()(*reading, unpack_key(run->first_key()))) {
+      append_reading(*reading++, *page.mutable_readings());
+      ++count;
+      continue;
+    }
+    if (!ReadingOrder()(unpack_key(run->first_key()), *reading)) {
+      const auto end =
+          std::ranges::next(reading, run->length(), readings.end());
+      if (hash_readings({reading, end}) == run->digest()) reading = end;
+    }
+    ++run;
+  }
+  if (reading != readings.end()) *page.mutable_next_key() = pack_key(*reading);
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "history/reading_set.h"
+#include "replication/replication.pb.h"
+
+// The readings of a tail travel in pages, which omit the runs of readings that
+// the receiver has already.
+namespace twinwarp {
+
+using ReadingRuns = google::protobuf::RepeatedPtrField<pb::ReadingRun>;
+
+// Keeps the pages in flight far below the limit of the send queues, which is a
+// share of memory_budget too.
+struct PageLimits {
+  explicit PageLimits(std::size_t memory_budget_bytes);
+
+  std::uint32_t reading_count;
+  std::size_t transfer_count;
+};
+
+// Divides `readings` into a bounded number of runs and a short remainder, and
+// adds the runs to `runs`. Returns hash_readings(readings).
+std::uint64_t summarize_readings(ReadingRange readings, ReadingRuns& runs);
+
+// Sets page.readings and page.next_key.
+void read_page(const ReadingSet& readings, const pb::TailRequest& request,
+               pb::TailReply& page);
+
+}  // namespace twinwarp

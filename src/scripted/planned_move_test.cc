@@ -1,0 +1,106 @@
+#include "scripted/cluster_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+class PlannedMoveTest : public ClusterFixture {
+ protected:
+  static constexpr int kTailSize = 40000;
+  // Copying the tail takes 160 ms more, at 4 ms for each page.
+  static constexpr Duration kMaxStall = 150 * kMillisecond;
+
+  // LP 0 gets kTailSize readings that stay uncommitted for 30 s.
+  ScriptedCluster& start_with_large_tail() {
+    ScriptedCluster& cluster =
+        start_cluster({.node_count = 6, .memory_budget_bytes = 8 << 20});
+    Time time = cluster.get_time() + 30 * kSecond;
+    for (int count = 0; count < kTailSize / 1000; ++count) {
+      IngestBatch batch;
+      while (batch.readings.size() < 1000)
+        batch.readings.push_back({++time, 0});
+      EXPECT_TRUE(write_batch(0, batch).ok());
+    }
+    return cluster;
+  }
+
+  // Returns the longest time within `duration` without a new commit point.
+  Duration measure_stall(Duration duration) {
+    Duration longest_stall = 0;
+    for (const Time end = get_cluster().get_time() + duration;
+         get_cluster().get_time() < end; get_cluster().run_for(kMillisecond)) {
+      const Time time =
+          get_cluster().get_service(0).get_statistics().commit_point;
+      if (std::exchange(commit_time_, time) != time) {
+        advance_time_ = get_cluster().get_time();
+      }
+      longest_stall =
+          std::max(longest_stall, get_cluster().get_time() - advance_time_);
+    }
+    return longest_stall;
+  }
+
+  bool has_replica(NodeIndex node) {
+    return is_replica(get_cluster().get_service(4).get_configuration(), 0,
+                      node);
+  }
+
+ private:
+  Time commit_time_ = 0;
+  Time advance_time_ = 0;
+};
+
+TEST_F(PlannedMoveTest, ADrainCopiesTheTailWhileCommitContinues) {
+  ScriptedCluster& cluster = start_with_large_tail();
+  ASSERT_TRUE(set_drained(1, true).ok());
+  EXPECT_LT(measure_stall(3 * kSecond), kMaxStall);
+  ASSERT_TRUE(has_replica(3));
+
+  // Only the log of the new replica remains.
+  cluster.stop_nodes(cluster.list_nodes());
+  for (const NodeIndex node : {0, 2}) cluster.get_disk(node).image.clear();
+  cluster.start_nodes(cluster.list_nodes());
+  ASSERT_TRUE(wait_for_commit(3, 30 * kSecond));
+  EXPECT_EQ(count_readings(3, 0), kTailSize);
+}
+
+TEST_F(PlannedMoveTest, ANodeCopiesTheTailBeforeItRejoins) {
+  ScriptedCluster& cluster = start_with_large_tail();
+  cluster.stop_nodes({2});
+  ASSERT_TRUE(wait_for_commit(0, kSecond));
+  cluster.start_nodes({2});
+  EXPECT_LT(measure_stall(5 * kSecond), kMaxStall);
+  EXPECT_TRUE(has_replica(2));
+}
+
+TEST_F(PlannedMoveTest, OverlappingDrainsDoNotAddUpTheirStalls) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 12});
+  for (NodeIndex node = 6; node < 12; ++node) {
+    cluster.get_service(0).set_drained(node, true, [](const absl::Status&) {});
+    EXPECT_LT(measure_stall(150 * kMillisecond), kMaxStall);
+  }
+  EXPECT_LT(measure_stall(3 * kSecond), kMaxStall);
+  EXPECT_EQ(list_members(0, pb::Member::DRAINED).size(), 6);
+}
+
+TEST_F(PlannedMoveTest, APrefetchedReadingThatRecoveryDiscardsIsInNoCopy) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 6});
+  // Node 3 prefetches LP 0 from node 2, once that has the reading.
+  cluster.get_network().cut_lane(3, 2, Lane::kBulk);
+  ASSERT_TRUE(set_drained(1, true).ok());
+  cluster.run_for(100 * kMillisecond);
+  cluster.get_network().cut_lane(0, 1, Lane::kLive);
+  submit_batch(0, {.readings = {{cluster.get_time() + 10 * kSecond, 0}}});
+  cluster.run_for(20 * kMillisecond);
+  cluster.get_network().heal_links();
+  cluster.get_network().cut_lane(0, 1, Lane::kLive);
+  ASSERT_TRUE(cluster.run_until(100 * kMillisecond, [&] {
+    return cluster.get_service(3).get_statistics().unsealed_reading_count == 1;
+  }));
+  cluster.stop_nodes({0, 2});
+  ASSERT_TRUE(wait_for_commit(3));
+  ASSERT_TRUE(has_replica(3));
+  EXPECT_EQ(cluster.get_service(3).get_statistics().unsealed_reading_count, 0);
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
