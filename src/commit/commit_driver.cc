@@ -140,9 +140,26 @@ void CommitDriver::write_final_time(const pb::Report& report) {
                               [this, time = final_time_, wave = report.wave()] {
                                 TWINWARP_CHECK(time > commit_time_);
                                 commit_time_ = time;
+                                notify_commit_waiters();
                                 confirmed_wave_number_ = wave;
                                 advance_round();
                               });
+}
+
+void CommitDriver::announce_commit(NodeIndex node, Time time) {
+  commit_waiters_.emplace(time, node);
+  notify_commit_waiters();
+}
+
+void CommitDriver::notify_commit_waiters() {
+  pb::CommitPoint point;
+  point.set_epoch(proposer_.get_ballot());
+  point.set_time(commit_time_);
+  while (!commit_waiters_.empty() &&
+         commit_waiters_.begin()->first <= commit_time_) {
+    context_.messenger.send_message(commit_waiters_.begin()->second, point);
+    commit_waiters_.erase(commit_waiters_.begin());
+  }
 }
 
 void CommitDriver::notify_after_broadcast(std::function<void()> done) {

@@ -5,7 +5,9 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/control.pb.h"
@@ -39,6 +41,9 @@ class CommitDriver {
   // The report of the last wave.
   const std::optional<pb::Report>& get_report() const { return report_; }
 
+  // Sends `node` the commit point once that has reached `time`.
+  void announce_commit(NodeIndex node, Time time);
+
   // Calls `done` once every node has received a directive sent after this call.
   void notify_after_broadcast(std::function<void()> done);
 
@@ -66,6 +71,7 @@ class CommitDriver {
   void start_wave();
   void announce_losses(pb::Directive::Wave& wave);
   void control_flow(const pb::FlowReport& report);
+  void notify_commit_waiters();
   void write_final_time(const pb::Report& report);
   void record_delay(NodeIndex node, Time start_time);
 
@@ -98,6 +104,7 @@ class CommitDriver {
   Time close_time_;
   std::optional<pb::Report> report_;
   FlowController flow_;
+  std::set<std::pair<Time, NodeIndex>> commit_waiters_;
   // The close time of the first wave that named each lost source.
   std::map<std::string, Time> announced_losses_;
   std::vector<std::function<void()>> broadcast_waiters_;

@@ -50,8 +50,9 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
         coordinator_->declare_lost(request.node(), std::move(reply));
       });
   context.messenger.register_receiver<pb::AdmittedWatermark>(
-      [this](Peer, pb::AdmittedWatermark& watermark) {
-        if (coordinator_) coordinator_->handle_admitted_watermark(watermark);
+      [this](Peer peer, pb::AdmittedWatermark& watermark) {
+        if (coordinator_)
+          coordinator_->handle_admitted_watermark(peer.index, watermark);
       });
   context.messenger.register_receiver<pb::RootReport>(
       [this](Peer, pb::RootReport& root) {

@@ -174,10 +174,13 @@ void Coordinator::handle_report(const pb::Report& report) {
 }
 
 void Coordinator::handle_admitted_watermark(
-    const pb::AdmittedWatermark& watermark) {
+    NodeIndex sender, const pb::AdmittedWatermark& watermark) {
   if (watermark.epoch() != configuration_.epoch()) return;
   state_.sources.record_admitted_watermark(watermark.source(),
                                            watermark.time());
+  if (driver_ && watermark.has_awaited_time()) {
+    driver_->announce_commit(sender, watermark.awaited_time());
+  }
   handle_watermarks();
 }
 

@@ -44,7 +44,8 @@ class Coordinator {
   // These may be called at any time.
   void handle_report(const pb::Report& report);
   void handle_watermarks();
-  void handle_admitted_watermark(const pb::AdmittedWatermark& watermark);
+  void handle_admitted_watermark(NodeIndex sender,
+                                 const pb::AdmittedWatermark& watermark);
   bool is_elected() const { return phase_ != Phase::kElecting; }
   // These require is_elected().
   void declare_lost(NodeIndex node, Callback<pb::Empty> reply);

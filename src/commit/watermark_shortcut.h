@@ -16,7 +16,8 @@ class WatermarkShortcut {
 
   // Requires: the readings of `source` through `time` are durable, or were
   // decided by their primaries in the epoch of the view.
-  void send_watermark(const std::string& source, Time time) {
+  void send_watermark(const std::string& source, Time time,
+                      Time awaited_time = kMinTime) {
     // Bounds the coordinator's load at 2,500 packets a second.
     constexpr Duration kIntervalPerNode = 400 * kMicrosecond;
     // The commit point gains only if every source gets through.
@@ -30,6 +31,9 @@ class WatermarkShortcut {
     watermark.set_epoch(configuration.epoch());
     watermark.set_source(source);
     watermark.set_time(time);
+    if (awaited_time > view_.commit_point.time()) {
+      watermark.set_awaited_time(awaited_time);
+    }
     context_.messenger.send_message(configuration.coordinator(), watermark);
   }
 

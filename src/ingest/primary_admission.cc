@@ -135,7 +135,10 @@ void PrimaryAdmission::decide_request(const std::string& source,
   }
   // A report waits for the readings before its time, so they need not be
   // durable.
-  if (request.watermark) shortcut_.send_watermark(source, *request.watermark);
+  if (request.watermark) {
+    shortcut_.send_watermark(source, *request.watermark,
+                             request.latest_refused_time);
+  }
 
   request.awaited_count = lookups.size();
   if (is_decided(request)) store_resends(request);
@@ -164,8 +167,6 @@ void PrimaryAdmission::log_outages(const pb::Directive::Wave& wave) {
   const ReadingSet admitted = gate_sources_.create_outage_readings(
       {wave.lost_sources().begin(), wave.lost_sources().end()}, closed_time_,
       replicas_);
-  // The next commit batch follows them in the log, so they are durable before
-  // their time is committed.
   store_readings(admitted);
 }
 

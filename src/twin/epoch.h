@@ -45,7 +45,8 @@ class Epoch {
   void handle_batch(NodeIndex sender, const pb::EventBatch& batch);
   void handle_link_failure(NodeIndex peer) { monitor_.suspect_peer(peer); }
 
-  // Both require is_active().
+  // These require is_active().
+  void record_commit(Time time) { active_->admission.record_commit(time); }
   void admit_readings(const pb::AdmitRequest& request,
                       Callback<pb::AdmitReply> reply);
   absl::StatusOr<pb::SpeculativeReply> read_state(ObjectIndex object) const;

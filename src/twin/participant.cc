@@ -65,6 +65,12 @@ void Participant::register_handlers() {
           epoch->handle_report(peer.index, report);
         }
       });
+  messenger.register_receiver<pb::CommitPoint>(
+      [this](Peer, pb::CommitPoint& point) {
+        if (Epoch* epoch = find_epoch(point.epoch())) {
+          epoch->record_commit(point.time());
+        }
+      });
   messenger.register_receiver<pb::EventBatch>(
       [this](Peer peer, pb::EventBatch& batch) {
         if (Epoch* epoch = find_epoch(batch.epoch())) {
