@@ -10,14 +10,10 @@
 
 namespace twinwarp {
 
-// journal/storage-engine.md compares the levels.
-constexpr int kCompressionLevel = 3;
-
-std::string compress_bytes(std::string_view bytes) {
+std::string compress_bytes(std::string_view bytes, int level) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>
       context(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel,
-                         kCompressionLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
   std::string compressed(ZSTD_compressBound(bytes.size()), '\0');
   const std::size_t size =

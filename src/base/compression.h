@@ -8,8 +8,13 @@
 
 namespace twinwarp {
 
+// zstd levels. journal/storage-engine.md compares them.
+inline constexpr int kDefaultCompressionLevel = 3;
+inline constexpr int kFastCompressionLevel = -1;
+
 // Returns a zstd frame with a checksum.
-std::string compress_bytes(std::string_view bytes);
+std::string compress_bytes(std::string_view bytes,
+                           int level = kDefaultCompressionLevel);
 
 // Fails with kDataLoss if `compressed` is damaged.
 absl::StatusOr<std::string> decompress_bytes(std::string_view compressed);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <cstring>
 #include <optional>
 #include <string>
@@ -53,6 +54,39 @@ std::optional<Record> remove_trailer(std::string_view& bytes) {
       decode_record<Record>(bytes.substr(bytes.size() - sizeof(Record)));
   bytes.remove_suffix(sizeof(Record));
   return record;
+}
+
+// Returns the bytes of a contiguous range of records.
+template <typename Records>
+std::string_view get_array_bytes(const Records& records) {
+  static_assert(std::is_trivially_copyable_v<typename Records::value_type>);
+  return {reinterpret_cast<const char*>(records.data()),
+          records.size() * sizeof(typename Records::value_type)};
+}
+
+// The inverse of get_array_bytes.
+template <typename Record>
+std::vector<Record> decode_array(std::string_view bytes) {
+  static_assert(std::is_trivially_copyable_v<Record>);
+  std::vector<Record> records(bytes.size() / sizeof(Record));
+  bytes.copy(reinterpret_cast<char*>(records.data()),
+             records.size() * sizeof(Record));
+  return records;
+}
+
+// Appends `field` with a length prefix.
+inline void append_sized_bytes(std::string& bytes, std::string_view field) {
+  append_record(bytes, static_cast<std::uint32_t>(field.size()));
+  bytes.append(field);
+}
+
+// Removes a field of append_sized_bytes from the front of `bytes`.
+inline std::string_view consume_sized_bytes(std::string_view& bytes) {
+  const auto size = consume_record<std::uint32_t>(bytes);
+  TWINWARP_CHECK(bytes.size() >= size);
+  const std::string_view field = bytes.substr(0, size);
+  bytes.remove_prefix(size);
+  return field;
 }
 
 // Decodes the concatenation of `results`.

@@ -15,8 +15,14 @@ namespace twinwarp {
 // grow and shrink, events without effect and, rarely, handler failures.
 class ChaoticModel : public Model {
  public:
-  ChaoticModel(ObjectIndex object_count, std::uint64_t seed)
-      : object_count_(object_count), seed_(seed) {}
+  static constexpr Duration kClusterDelay = 8;
+
+  // With a `cluster_size` that divides `object_count`, most events stay among
+  // that many consecutive objects, or reach the next cluster after at least
+  // kClusterDelay.
+  ChaoticModel(ObjectIndex object_count, std::uint64_t seed,
+               ObjectIndex cluster_size = 0)
+      : object_count_(object_count), seed_(seed), cluster_size_(cluster_size) {}
 
   ObjectIndex get_object_count() const override { return object_count_; }
   ObjectIndex get_reading_receiver(SensorIndex sensor) const override {
@@ -90,14 +96,24 @@ class ChaoticModel : public Model {
   }
 
   void send_token(const Token& token, EventContext& context) const {
-    context.send_event((token.value >> 8) % object_count_,
-                       static_cast<Duration>((token.value >> 40) % 3),
+    ObjectIndex receiver = (token.value >> 8) % object_count_;
+    auto delay = static_cast<Duration>((token.value >> 40) % 3);
+    if (cluster_size_ > 0 && token.value % 9973 != 0) {
+      const bool leaves_cluster = token.value % 13 == 0;
+      const ObjectIndex cluster =
+          context.get_object() / cluster_size_ + (leaves_cluster ? 1 : 0);
+      receiver =
+          (cluster * cluster_size_ + receiver % cluster_size_) % object_count_;
+      if (leaves_cluster) delay += kClusterDelay;
+    }
+    context.send_event(receiver, delay,
                        Payload::encode(Token{token.value + context.get_time(),
                                              token.is_forwarded}));
   }
 
   ObjectIndex object_count_;
   std::uint64_t seed_;
+  ObjectIndex cluster_size_;
 };
 
 }  // namespace twinwarp

@@ -161,31 +161,39 @@ void KpiTotals::merge(const KpiTotals& other) {
   stations.insert(stations.end(), other.stations.begin(), other.stations.end());
 }
 
+void add_object_kpis(const PlantDefinition& definition, ObjectIndex index,
+                     std::string_view state, KpiTotals& totals) {
+  count_work_steps();
+  const StateView view(state);
+  const CurrentObject current(definition, index, view);
+  const ObjectDefinition& object = current.get_definition();
+  const ObjectCounters own = read_counters(object, view, totals.time);
+  add_object(definition, object, own, totals);
+  const auto& times = own.counters.activity_milliseconds;
+  if (is_station(object.type) && !object.is_device()) {
+    totals.stations.push_back(
+        {index, object.area, times[kWorking] + times[kDown] + times[kSetup]});
+  } else if (index >= definition.declared_object_count) {
+    totals.stations.push_back({index, object.area});
+  }
+}
+
+void add_event_kpis(const PlantDefinition& definition, const Event& event,
+                    KpiTotals& totals) {
+  if (const auto milliseconds = get_transit_milliseconds(event, totals.time)) {
+    add_object(definition, definition.objects[event.receiver],
+               {.counters = {.part_milliseconds = milliseconds}}, totals);
+  }
+}
+
 KpiTotals count_kpis(const PlantDefinition& definition,
                      const Snapshot& snapshot) {
   KpiTotals totals = {.time = snapshot.time};
   for (const ObjectState& state : snapshot.objects) {
-    count_work_steps();
-    const StateView view(state.bytes);
-    const CurrentObject current(definition, state.object, view);
-    const ObjectDefinition& object = current.get_definition();
-    const ObjectCounters own = read_counters(object, view, snapshot.time);
-    add_object(definition, object, own, totals);
-    const auto& times = own.counters.activity_milliseconds;
-    if (is_station(object.type) && !object.is_device()) {
-      totals.stations.push_back(
-          {state.object, object.area,
-           times[kWorking] + times[kDown] + times[kSetup]});
-    } else if (state.object >= definition.declared_object_count) {
-      totals.stations.push_back({state.object, object.area});
-    }
+    add_object_kpis(definition, state.object, state.bytes, totals);
   }
   for (const Event& event : snapshot.pending_events) {
-    if (const auto milliseconds =
-            get_transit_milliseconds(event, snapshot.time)) {
-      add_object(definition, definition.objects[event.receiver],
-                 {.counters = {.part_milliseconds = milliseconds}}, totals);
-    }
+    add_event_kpis(definition, event, totals);
   }
   return totals;
 }

@@ -64,6 +64,12 @@ struct KpiTotals {
   std::vector<ActiveTime> stations;
 };
 
+// These add the state of one object, or one pending event, at totals.time.
+void add_object_kpis(const PlantDefinition& definition, ObjectIndex index,
+                     std::string_view state, KpiTotals& totals);
+void add_event_kpis(const PlantDefinition& definition, const Event& event,
+                    KpiTotals& totals);
+
 KpiTotals count_kpis(const PlantDefinition& definition,
                      const Snapshot& snapshot);
 

@@ -9,7 +9,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <string>
+#include <string_view>
 #include <type_traits>
 
 #include "kernel/event_context.h"
@@ -208,7 +208,7 @@ class StateView {
   StateView(const std::byte* data, std::size_t size)
       : data_(data), size_(size) {}
   // `state` includes the kernel header.
-  explicit StateView(const std::string& state)
+  explicit StateView(std::string_view state)
       : StateView(
             reinterpret_cast<const std::byte*>(state.data()) + kStateHeaderSize,
             state.size() - kStateHeaderSize) {}

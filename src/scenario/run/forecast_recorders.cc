@@ -17,6 +17,11 @@ class ForecastRecorder : public KpiRecorder {
         checkpoint_times_(list_checkpoint_times(forecast)),
         checkpoints_(std::move(checkpoints)) {}
 
+  bool needs_snapshot(Time time) const override {
+    return KpiRecorder::needs_snapshot(time) ||
+           std::ranges::binary_search(checkpoint_times_, time);
+  }
+
   void record_sample(const Snapshot& snapshot) override {
     KpiRecorder::record_sample(snapshot);
     if (std::ranges::binary_search(checkpoint_times_, snapshot.time)) {

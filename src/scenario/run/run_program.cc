@@ -33,6 +33,17 @@ RunInputs::RunInputs(const SharedDefinition& definition,
   }
 }
 
+std::vector<Reading> RunInputs::list_changes() const {
+  std::vector<Reading> changes =
+      convert_request_changes(model.get_definition(), request).value();
+  // Watching a body changes no behavior, so the baseline does it too.
+  std::erase_if(changes, [&](const Reading& change) {
+    return is_baseline &&
+           plant::get_parameter(change.sensor) != plant::Parameter::kWatch;
+  });
+  return changes;
+}
+
 std::vector<Reading> RunInputs::list_readings(const Snapshot& start) const {
   if (start_time != request.fork_time()) return {};
   const plant::PlantDefinition& definition = model.get_definition();
@@ -41,13 +52,8 @@ std::vector<Reading> RunInputs::list_readings(const Snapshot& start) const {
 
   std::vector<Reading> readings =
       plant::create_fork_readings(definition, start);
-  const std::vector<Reading> changes =
-      convert_request_changes(definition, request).value();
-  for (const Reading& change : changes) {
-    // Watching a body changes no behavior, so the baseline does it too.
-    const bool applies = !is_baseline || plant::get_parameter(change.sensor) ==
-                                             plant::Parameter::kWatch;
-    if (applies && is_local[model.get_reading_receiver(change.sensor)]) {
+  for (const Reading& change : list_changes()) {
+    if (is_local[model.get_reading_receiver(change.sensor)]) {
       readings.push_back(change);
     }
   }
@@ -65,6 +71,13 @@ std::pair<Snapshot, std::vector<Reading>> RunProgram::load_start_state() {
   recorder->record_sample(snapshot);
   std::vector<Reading> readings = inputs->list_readings(snapshot);
   return {std::move(snapshot), std::move(readings)};
+}
+
+RunProgram create_kpi_program(const std::shared_ptr<const RunInputs>& inputs,
+                              Fork start_state) {
+  return {inputs, std::move(start_state),
+          std::make_shared<KpiRecorder>(inputs->model.share_definition(),
+                                        inputs->get_end_time())};
 }
 
 }  // namespace twinwarp

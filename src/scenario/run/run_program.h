@@ -23,6 +23,8 @@ struct RunInputs {
   RunInputs(const SharedDefinition& definition,
             const pb::RunSpecification& specification);
 
+  // Returns the changes of the request that this run applies.
+  std::vector<Reading> list_changes() const;
   // Returns the changes and the fork readings for the objects of `start`.
   std::vector<Reading> list_readings(const Snapshot& start) const;
 
@@ -47,5 +49,9 @@ struct RunProgram {
   Fork start_state;
   std::shared_ptr<RunRecorder> recorder;
 };
+
+// Returns a program with a KpiRecorder.
+RunProgram create_kpi_program(const std::shared_ptr<const RunInputs>& inputs,
+                              Fork start_state);
 
 }  // namespace twinwarp

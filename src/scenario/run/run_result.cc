@@ -51,7 +51,11 @@ KpiRecorder::KpiRecorder(SharedDefinition definition, Time end_time)
     : definition_(std::move(definition)), end_time_(end_time) {}
 
 void KpiRecorder::record_sample(const Snapshot& snapshot) {
-  plant::KpiTotals totals = plant::count_kpis(*definition_, snapshot);
+  record_totals(plant::count_kpis(*definition_, snapshot));
+  if (snapshot.time == end_time_) record_final_state(snapshot);
+}
+
+void KpiRecorder::record_totals(plant::KpiTotals totals) {
   std::vector<plant::ActiveTime> stations = std::exchange(totals.stations, {});
   std::sort(stations.begin(), stations.end(),
             [](const auto& left, const auto& right) {
@@ -65,7 +69,6 @@ void KpiRecorder::record_sample(const Snapshot& snapshot) {
   }
   result_.add_samples(plant::encode_kpi_totals(totals));
   previous_stations_ = std::move(stations);
-  if (snapshot.time == end_time_) record_final_state(snapshot);
 }
 
 void KpiRecorder::record_bottlenecks(const std::vector<plant::ActiveTime>& from,

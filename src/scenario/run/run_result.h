@@ -19,6 +19,10 @@ class RunRecorder {
   // Called for the start of the run and then for each sample time.
   virtual void record_sample(const Snapshot& snapshot) = 0;
 
+  // If this is false, record_totals may replace record_sample at `time`.
+  virtual bool needs_snapshot(Time /*time*/) const { return true; }
+  virtual void record_totals(plant::KpiTotals /*totals*/) {}
+
   // Requires: the last sample was recorded.
   virtual pb::RunResult take_result() = 0;
 };
@@ -29,6 +33,8 @@ class KpiRecorder : public RunRecorder {
   KpiRecorder(SharedDefinition definition, Time end_time);
 
   void record_sample(const Snapshot& snapshot) override;
+  bool needs_snapshot(Time time) const override { return time == end_time_; }
+  void record_totals(plant::KpiTotals totals) override;
   pb::RunResult take_result() override { return std::move(result_); }
 
  private:

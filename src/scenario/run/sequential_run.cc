@@ -1,108 +1,97 @@
 #include "scenario/run/sequential_run.h"
 
-#include <algorithm>
+#include <optional>
+#include <utility>
 
 #include "base/lifetime.h"
-#include "kernel/sequential_engine.h"
+#include "scenario/run/local_run.h"
 
 namespace twinwarp {
 namespace {
 
-constexpr std::uint64_t kSliceEventCount = 20'000;
-// Bounds the slice in which an idle plant resumes production.
-constexpr Duration kMaxStep = kMinute;
-
 struct SequentialCore {
   void run_slice() {
-    if (engine == nullptr) return create_engine();
-    const std::vector<Time>& sample_times = program.inputs->sample_times;
-    if (!run_toward(sample_times[sample_count])) return;
-    program.recorder->record_sample(engine->take_snapshot());
-    if (++sample_count == sample_times.size()) complete_result();
+    const bool is_complete = run->run_slice();
+    // The first slice loads the start state.
+    if (!start_time) start_time = clock.get_monotonic_time();
+    if (!is_complete) return;
+    pb::RunResult completed = run->take_result();
+    if (is_profiled) set_profile(completed);
+    result = completed.SerializeAsString();
+    if (is_recorded) recorded_baseline = run->take_baseline();
+    run.reset();
   }
 
-  void create_engine() {
-    auto [snapshot, readings] = program.load_start_state();
-    engine = std::make_unique<SequentialEngine>(program.inputs->model,
-                                                std::move(snapshot));
-    for (const Reading& reading : readings) engine->add_reading(reading);
-    start_time = clock.get_monotonic_time();
-  }
-
-  // Executes about kSliceEventCount events. Returns whether the engine has
-  // reached `end_time`.
-  bool run_toward(Time end_time) {
-    const std::uint64_t end_count =
-        engine->get_event_count() + kSliceEventCount;
-    while (engine->get_time() < end_time &&
-           engine->get_event_count() < end_count) {
-      const std::uint64_t start_count = engine->get_event_count();
-      engine->run_until(std::min(end_time, engine->get_time() + step));
-      const bool is_step_short =
-          engine->get_event_count() - start_count < kSliceEventCount / 4;
-      step = std::clamp(is_step_short ? step * 2 : step / 2, kMillisecond,
-                        kMaxStep);
-    }
-    return engine->get_time() >= end_time;
-  }
-
-  void complete_result() {
-    pb::RunResult completed = program.recorder->take_result();
-    completed.mutable_outcome()->set_event_count(engine->get_event_count());
-    complete_run_result(program.inputs->model.get_definition(), completed);
+  void set_profile(pb::RunResult& completed) const {
     pb::RunProfile& profile = *completed.mutable_profile();
-    profile.set_duration(clock.get_monotonic_time() - start_time);
-    profile.set_event_count(engine->get_event_count());
+    profile.set_duration(clock.get_monotonic_time() - *start_time);
+    profile.set_event_count(completed.outcome().event_count());
     pb::RunProfile::Worker& worker = *profile.add_workers();
     worker.set_node(node);
     worker.set_busy_duration(profile.duration());
-    result = completed.SerializeAsString();
-    engine.reset();
   }
 
-  RunProgram program;
+  std::unique_ptr<LocalRun> run;
   const Clock& clock;
   NodeIndex node = 0;
-  Time start_time = 0;
-  std::unique_ptr<SequentialEngine> engine;
-  Duration step = kSecond;
-  std::size_t sample_count = 0;
+  bool is_recorded = false;
+  bool is_profiled = false;
+  std::optional<Time> start_time;
   std::optional<std::string> result;
+  SharedBaseline recorded_baseline;
 };
 
 class SequentialRun : public RunDriver {
  public:
-  explicit SequentialRun(const RunEnvironment& environment)
-      : executor_(environment.context.executor),
+  SequentialRun(const RunEnvironment& environment, BaselineOptions options)
+      : context_(environment.context),
         done_(environment.done),
+        options_(std::move(options)),
         time_(environment.inputs->start_time) {
-    environment.load_program(
-        {}, [this, &context = environment.context](RunProgram program) {
-          core_ = std::make_shared<SequentialCore>(
-              SequentialCore{.program = std::move(program),
-                             .clock = context.clock,
-                             .node = context.twin.get_node_index()});
-          submit_slice();
-        });
+    if (options_.baseline == nullptr) {
+      environment.load_program(
+          {}, std::bind_front(&SequentialRun::start_program, this));
+      return;
+    }
+    start_program(create_kpi_program(environment.inputs, nullptr));
   }
 
-  ~SequentialRun() override { release_in_task(executor_, std::move(core_)); }
+  ~SequentialRun() override {
+    release_in_task(context_.executor, std::move(core_));
+  }
 
   Time get_time() const override { return time_; }
 
  private:
-  void submit_slice() {
-    const auto complete_slice = [this] {
-      if (core_->result) return done_(*std::move(core_->result));
-      time_ = core_->engine->get_time();
-      submit_slice();
-    };
-    executor_.submit_task({[core = core_] { core->run_slice(); },
-                           lifetime_.guard_callback(complete_slice)});
+  void start_program(RunProgram program) {
+    const bool is_recorded = options_.on_recorded != nullptr;
+    core_ = std::make_shared<SequentialCore>(SequentialCore{
+        .run = std::make_unique<LocalRun>(std::move(program), options_.baseline,
+                                          is_recorded),
+        .clock = context_.clock,
+        .node = context_.twin.get_node_index(),
+        .is_recorded = is_recorded,
+        .is_profiled = !is_recorded && options_.baseline == nullptr});
+    options_.baseline = nullptr;
+    submit_slice();
   }
 
-  Executor& executor_;
+  void submit_slice() {
+    const auto complete_slice = [this] {
+      if (core_->recorded_baseline != nullptr) {
+        options_.on_recorded(std::move(core_->recorded_baseline));
+      }
+      if (core_->result) return done_(*std::move(core_->result));
+      time_ = core_->run->get_time();
+      submit_slice();
+    };
+    context_.executor.submit_task({[core = core_] { core->run_slice(); },
+                                   lifetime_.guard_callback(complete_slice)});
+  }
+
+  const ScenarioContext& context_;
   const Callback<std::string> done_;
+  BaselineOptions options_;
   // Belongs to the executor while a task is in progress.
   std::shared_ptr<SequentialCore> core_;
   Time time_;
@@ -112,8 +101,8 @@ class SequentialRun : public RunDriver {
 }  // namespace
 
 std::unique_ptr<RunDriver> start_sequential_run(
-    const RunEnvironment& environment) {
-  return std::make_unique<SequentialRun>(environment);
+    const RunEnvironment& environment, BaselineOptions options) {
+  return std::make_unique<SequentialRun>(environment, std::move(options));
 }
 
 }  // namespace twinwarp

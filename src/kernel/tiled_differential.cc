@@ -1,0 +1,277 @@
+// The parts of TiledEngine that read and write a Recording.
+//
+// An inactive tile is not simulated: its outputs are the recorded inputs of
+// other tiles. If it has an active sender, a marker visits each of its recorded
+// inputs in key order. The first input that is missing, or that is not in the
+// recording, activates it: it is restored from its checkpoint and replayed up
+// to that key. See journal/differential-simulation.md.
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "kernel/tiled_implementation.h"
+
+namespace twinwarp {
+namespace {
+
+// Decompressing the state of an object takes as long as this many events.
+constexpr std::int64_t kEventsPerRestoredObject = 16;
+
+// Returns an event whose key follows exactly the keys at or before `time`.
+Event create_limit_after(Time time) {
+  return {.time = time + 1, .send_time = kMinTime};
+}
+
+bool is_earlier(const Event& left, const Event& right) {
+  return left.get_key() < right.get_key();
+}
+
+}  // namespace
+
+// Returns whether the event was sent before its sender became active, so that
+// the recording is what delivers it.
+bool TiledEngine::Implementation::is_delivered(
+    const Event& recorded_input) const {
+  return recorded_input.is_reading() ||
+         SendPosition(recorded_input.send_time, recorded_input.index) <
+             first_simulated_sends_[recorded_input.sender];
+}
+
+void TiledEngine::Implementation::begin_segment() {
+  ++segment_index_;
+  for (Tile& tile : tiles_) {
+    tile.receivers.clear();
+    tile.recorded_inputs = std::vector<Event>();
+    tile.next_input = 0;
+    tile.is_open = false;
+  }
+  for (TileIndex index = 0; index < tiles_.size(); ++index) {
+    bool needs_inputs = false;
+    for (const auto& sender :
+         TileRecord(get_segment().tiles[index]).list_senders()) {
+      Time activation_time = kMaxTime;
+      if (sender.tile != kExternalTile) {
+        tiles_[sender.tile].receivers.push_back(index);
+        activation_time = tiles_[sender.tile].activation_time;
+      }
+      needs_inputs |= headers_[index].is_active
+                          ? sender.earliest_send_time <= activation_time
+                          : activation_time != kMaxTime;
+    }
+    if (!needs_inputs) continue;
+    open_tile(index, create_limit_after(time_));
+    push_marker(index);
+  }
+}
+
+// Requires: the tile has received every recorded input before `limit`.
+void TiledEngine::Implementation::open_tile(TileIndex index,
+                                            const Event& limit) {
+  Tile& tile = tiles_[index];
+  if (std::exchange(tile.is_open, true)) return;
+  tile.recorded_inputs =
+      TileRecord(get_segment().tiles[index]).decompress_inputs();
+  tile.next_input =
+      std::ranges::lower_bound(tile.recorded_inputs, limit, is_earlier) -
+      tile.recorded_inputs.begin();
+  remaining_event_count_ -= std::ssize(tile.recorded_inputs);
+}
+
+void TiledEngine::Implementation::push_marker(TileIndex index) {
+  Tile& tile = tiles_[index];
+  ++tile.marker_number;
+  const bool is_active = headers_[index].is_active;
+  for (; tile.next_input < tile.recorded_inputs.size(); ++tile.next_input) {
+    Event marker = tile.recorded_inputs[tile.next_input];
+    if (marker.time > get_segment().end_time) return;
+    if (is_active && !is_delivered(marker)) continue;
+    // An equal simulated event must come first.
+    if (!is_active) ++marker.index;
+    marker.receiver |= kMarkerFlag;
+    marker.payload = Payload::encode(tile.marker_number);
+    return push_event(marker);
+  }
+}
+
+// Handles a marker, or an event for an inactive tile. Returns the event to
+// execute, or null.
+const Event* TiledEngine::Implementation::resolve_event(Event event) {
+  const TileIndex index = objects_[get_receiver(event)].tile;
+  Tile& tile = tiles_[index];
+  const bool is_marker = event.receiver >= kMarkerFlag;
+  if (is_marker &&
+      event.payload.decode<std::uint64_t>() != tile.marker_number) {
+    return nullptr;
+  }
+  open_tile(index, event);
+  const Event* const input = tile.next_input < tile.recorded_inputs.size()
+                                 ? &tile.recorded_inputs[tile.next_input]
+                                 : nullptr;
+  const bool is_active = headers_[index].is_active;
+  const bool is_received =
+      input != nullptr && (is_marker ? is_delivered(*input) : *input == event);
+  if (is_active || is_received) {
+    ++tile.next_input;
+    push_marker(index);
+    return is_active && is_received ? input : nullptr;
+  }
+  activate_tile(index,
+                input != nullptr ? std::min(*input, event, is_earlier) : event);
+  if (!is_marker) push_event(event);
+  return nullptr;
+}
+
+// Gives an open tile its recorded states and local events just before `limit`.
+void TiledEngine::Implementation::restore_tile(TileIndex index,
+                                               const Event& limit) {
+  Tile& tile = tiles_[index];
+  const bool is_at_end = limit.time > get_segment().end_time;
+  const Recording::Segment& segment =
+      recording_->segments[segment_index_ - (is_at_end ? 0 : 1)];
+  const TileRecord record(segment.tiles[index]);
+  std::string buffer;
+  const TileRecord::Checkpoint checkpoint =
+      record.decompress_checkpoint(buffer);
+  for (std::size_t position = 0; position < tile.objects.size(); ++position) {
+    load_state(tile.objects[position], checkpoint.states.at(position),
+               segment.end_time);
+  }
+  remaining_event_count_ -= kEventsPerRestoredObject * std::ssize(tile.objects);
+  headers_[index].event_count = record.get_totals().event_count;
+  headers_[index].is_active = true;
+  tile.reading_digest = record.get_totals().reading_digest;
+  tile.activation_time = limit.time;
+  for (const Event& event : checkpoint.local_events) {
+    replay_queue_.push_item(event, event.receiver);
+  }
+  replay_tile(
+      index,
+      std::span(tile.recorded_inputs).first(is_at_end ? 0 : tile.next_input),
+      limit);
+  for (const ObjectIndex object : tile.objects) {
+    first_simulated_sends_[object] = {objects_[object].last_time,
+                                      objects_[object].send_count};
+  }
+}
+
+// Executes `inputs` and the events of replay_queue_ before `limit`, and passes
+// the later ones to the tile's group.
+void TiledEngine::Implementation::replay_tile(TileIndex index,
+                                              std::span<const Event> inputs,
+                                              const Event& limit) {
+  InstantQueue instants;
+  const auto push_next_input = [&] {
+    if (inputs.empty()) return;
+    replay_queue_.push_item(inputs.front(), inputs.front().receiver);
+    inputs = inputs.subspan(1);
+  };
+  push_next_input();
+  while (const Event* event = pop_earliest(instants, replay_queue_, kMaxTime)) {
+    if (!is_earlier(*event, limit)) {
+      push_event(*event);
+      continue;
+    }
+    --remaining_event_count_;
+    invoke_event(*event, objects_[event->receiver]);
+    if (get_sender_tile(*event) != index) push_next_input();
+    for (const Event& output : context_.get_outputs()) {
+      if (objects_[output.receiver].tile != index) continue;
+      if (output.depth > 0 && !instants.is_full()) {
+        instants.push_event(output);
+      } else {
+        replay_queue_.push_item(output, output.receiver);
+      }
+    }
+  }
+}
+
+// Activates a tile at time_, and queues the recorded inputs that are pending.
+void TiledEngine::Implementation::detach_next_tile() {
+  const TileIndex index = detached_tile_count_++;
+  Tile& tile = tiles_[index];
+  if (!headers_[index].is_active) {
+    open_tile(index, create_limit_after(time_));
+    restore_tile(index, create_limit_after(time_));
+  }
+  const std::vector<Event> inputs = std::exchange(tile.recorded_inputs, {});
+  for (const Event& input :
+       std::span(inputs).subspan(std::exchange(tile.next_input, 0))) {
+    if (input.is_reading() ||
+        (input.send_time <= time_ && is_delivered(input))) {
+      add_event(input);
+    }
+  }
+  ++tile.marker_number;
+  if (detached_tile_count_ == tiles_.size()) recording_ = nullptr;
+}
+
+void TiledEngine::Implementation::activate_tile(TileIndex index, Event limit) {
+  restore_tile(index, limit);
+  push_marker(index);
+  for (const TileIndex receiver : tiles_[index].receivers) {
+    if (tiles_[receiver].is_open) continue;
+    const std::size_t group = headers_[receiver].group;
+    const Time group_time = group < group_index_ ? window_end_time_ : time_;
+    open_tile(receiver,
+              group == group_index_ ? limit : create_limit_after(group_time));
+    push_marker(receiver);
+  }
+}
+
+std::string TiledEngine::Implementation::encode_tile(TileIndex index,
+                                                     Time segment_start_time) {
+  Tile& tile = tiles_[index];
+  std::vector<Event>& inputs = tile.new_inputs;
+  std::erase_if(inputs, [&](const Event& input) {
+    return input.time <= segment_start_time;
+  });
+  std::ranges::sort(inputs, {}, &Event::get_key);
+  std::vector<TileRecord::Sender> senders;
+  for (const Event& input : inputs) {
+    const TileIndex sender_tile = get_sender_tile(input);
+    auto sender = std::ranges::lower_bound(senders, sender_tile, {},
+                                           &TileRecord::Sender::tile);
+    if (sender == senders.end() || sender->tile != sender_tile) {
+      sender = senders.insert(sender, {kMaxTime, sender_tile});
+    }
+    sender->earliest_send_time =
+        std::min(sender->earliest_send_time, input.send_time);
+  }
+  TileRecord::Checkpoint checkpoint = {
+      .local_events = std::exchange(tile.local_events, {})};
+  for (const ObjectIndex object : tile.objects) {
+    checkpoint.states.push_back(objects_[object].state.get_bytes());
+  }
+  std::string encoded = TileRecord::encode_tile(
+      {headers_[index].event_count, tile.reading_digest}, senders, checkpoint,
+      inputs);
+  std::erase_if(inputs,
+                [&](const Event& input) { return input.time <= time_; });
+  return encoded;
+}
+
+bool TiledEngine::record_segment(RecordingSink& sink,
+                                 std::size_t max_object_count) {
+  TWINWARP_CHECK(run_.is_recorded);
+  Implementation& engine = *implementation_;
+  if (engine.encoded_tile_count_ == 0) {
+    visit_pending_events([&](const Event& event) {
+      const TileIndex tile = engine.objects_[event.receiver].tile;
+      if (engine.get_sender_tile(event) != tile) return;
+      engine.tiles_[tile].local_events.push_back(event);
+    });
+  }
+  for (std::size_t object_count = 0;
+       engine.encoded_tile_count_ < engine.tiles_.size();) {
+    if (object_count > max_object_count) return false;
+    const TileIndex tile = engine.encoded_tile_count_++;
+    sink.add_tile(engine.encode_tile(tile, recorded_time_));
+    object_count += engine.tiles_[tile].objects.size();
+  }
+  sink.finish_segment(time_, engine.list_tile_groups());
+  engine.encoded_tile_count_ = 0;
+  recorded_time_ = time_;
+  return true;
+}
+
+}  // namespace twinwarp

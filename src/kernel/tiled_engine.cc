@@ -1,0 +1,389 @@
+#include "kernel/tiled_engine.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/check.h"
+#include "kernel/tiled_implementation.h"
+
+namespace twinwarp {
+namespace {
+
+// A larger group has a timing wheel, and prefetches for each event.
+constexpr std::size_t kMaxSmallGroupSize = 256;
+// The last restart puts all tiles into one group, which cannot fail.
+constexpr std::uint32_t kMaxRestartCount = 3;
+constexpr std::size_t kMinStateChunkSize = std::size_t{32} << 10;
+constexpr std::size_t kMaxStateChunkSize = std::size_t{2} << 20;
+
+Time get_start_time(const TiledRun& run) {
+  return run.recording != nullptr ? run.recording->segments.at(0).end_time
+                                  : run.start.time;
+}
+
+const Tiling& get_run_tiling(const TiledRun& run) {
+  return run.recording != nullptr ? run.recording->tiling : run.tiling;
+}
+
+std::vector<ObjectState> list_empty_states(ObjectIndex object_count) {
+  std::vector<ObjectState> states(object_count);
+  for (ObjectIndex object = 0; object < object_count; ++object) {
+    states[object].object = object;
+  }
+  return states;
+}
+
+}  // namespace
+
+TiledEngine::Implementation::Implementation(
+    const Model& model, const TiledRun& run,
+    std::span<const TileIndex> tile_groups)
+    : model_(model),
+      lookahead_(get_run_tiling(run).lookahead),
+      is_recorded_(run.is_recorded),
+      context_(model.get_object_count()),
+      objects_(model.get_object_count()),
+      prefetcher_(model, list_empty_states(model.get_object_count())),
+      headers_(tile_groups.size(), {.is_active = run.recording == nullptr}),
+      tile_sets_(tile_groups.size()),
+      time_(get_start_time(run)),
+      window_end_time_(time_),
+      recording_(run.recording) {
+  const Tiling& tiling = get_run_tiling(run);
+  TWINWARP_CHECK(tiling.object_tiles.size() == objects_.size());
+  TWINWARP_CHECK(lookahead_ > 0);
+  for (std::vector<ObjectIndex>& objects : tiling.list_tile_objects()) {
+    const TileIndex tile = tiles_.size();
+    for (const ObjectIndex object : objects) objects_[object].tile = tile;
+    tiles_.push_back({.objects = std::move(objects)});
+    merge_groups(tile, tile_groups[tile]);
+  }
+  assign_groups(true);
+  if (recording_ != nullptr) {
+    first_simulated_sends_.assign(objects_.size(), {kMaxTime, 0});
+  } else {
+    TWINWARP_CHECK(run.start.objects.size() == objects_.size());
+    tiles_.at(0).reading_digest = run.start.reading_digest;
+    for (const ObjectState& state : run.start.objects) {
+      load_state(state.object, state.bytes, time_);
+    }
+    for (const Event& event : run.start.pending_events) add_event(event);
+  }
+  for (const Reading& reading : run.readings) {
+    TWINWARP_CHECK(reading.time > time_);
+    reading_times_.push_back(reading.time);
+    add_event(
+        convert_to_event(reading, model.get_reading_receiver(reading.sensor)));
+  }
+  std::ranges::sort(reading_times_);
+}
+
+// `state` is the result of every event at or before `time`.
+void TiledEngine::Implementation::load_state(ObjectIndex object,
+                                             std::string_view state,
+                                             Time time) {
+  count_work_steps();
+  const std::size_t capacity =
+      (state.size() / kCacheLineSize + 1) * kCacheLineSize;
+  if (capacity > free_state_bytes_.size()) {
+    free_state_bytes_ = state_chunks_.emplace_back(
+        std::max(capacity, std::clamp(objects_.size() * kCacheLineSize,
+                                      kMinStateChunkSize, kMaxStateChunkSize)));
+  }
+  Object& target = objects_[object];
+  std::destroy_at(&target.state);
+  std::construct_at(&target.state, free_state_bytes_.first(capacity));
+  free_state_bytes_ = free_state_bytes_.subspan(capacity);
+  target.state.resize_bytes(state.size());
+  std::ranges::copy(state, target.state.get_data());
+  target.last_time = time;
+  target.send_count = std::numeric_limits<std::uint32_t>::max();
+}
+
+// Adds an event that no handler of this engine has sent.
+void TiledEngine::Implementation::add_event(const Event& event) {
+  const TileIndex tile = objects_[event.receiver].tile;
+  if (is_recorded_ && get_sender_tile(event) != tile) {
+    tiles_[tile].new_inputs.push_back(event);
+  }
+  push_event(event);
+}
+
+void TiledEngine::Implementation::push_event(const Event& event) {
+  const ObjectIndex receiver = get_receiver(event);
+  Group& group = groups_[headers_[objects_[receiver].tile].group];
+  if (group.queue != nullptr) {
+    group.queue->push_item(event, receiver);
+  } else if (&group == entered_group_ && event.time <= window_end_time_) {
+    window_queue_.push_item(event, receiver);
+  } else {
+    group.events.push_back(event);
+    group.earliest_time = std::min(group.earliest_time, event.time);
+  }
+}
+
+void TiledEngine::Implementation::send_across_tiles(const Event& event,
+                                                    TileIndex sender,
+                                                    TileIndex receiver) {
+  if (is_recorded_) tiles_[receiver].new_inputs.push_back(event);
+  if (event.time - event.send_time >= lookahead_) return;
+  const bool crosses_groups =
+      headers_[sender].group != headers_[receiver].group;
+  if (crosses_groups || is_single_group_) merge_groups(sender, receiver);
+  if (crosses_groups && event.time <= window_end_time_) {
+    has_causality_error_ = true;
+    remaining_event_count_ = 0;
+  }
+}
+
+void TiledEngine::Implementation::merge_groups(TileIndex first,
+                                               TileIndex second) {
+  if (tile_sets_.find_set(first) == tile_sets_.find_set(second)) return;
+  tile_sets_.union_set(first, second);
+  has_new_merges_ = true;
+}
+
+std::vector<TileIndex> TiledEngine::Implementation::list_tile_groups() {
+  std::vector<TileIndex> roots(tiles_.size());
+  for (TileIndex tile = 0; tile < tiles_.size(); ++tile) {
+    roots[tile] = tile_sets_.find_set(tile);
+  }
+  return roots;
+}
+
+void TiledEngine::Implementation::assign_groups(bool is_single_group) {
+  std::vector<Event> events;
+  visit_queued_events([&](const Event& event) { events.push_back(event); });
+  groups_.clear();
+  std::vector<std::optional<std::uint32_t>> root_groups(tiles_.size());
+  for (TileIndex tile = 0; tile < tiles_.size(); ++tile) {
+    auto& group = root_groups[is_single_group ? 0 : tile_sets_.find_set(tile)];
+    if (!group) {
+      group = groups_.size();
+      groups_.emplace_back();
+    }
+    headers_[tile].group = *group;
+    std::ranges::copy(tiles_[tile].objects,
+                      std::back_inserter(groups_[*group].objects));
+  }
+  for (Group& group : groups_) {
+    if (group.objects.size() <= kMaxSmallGroupSize) continue;
+    group.queue = std::make_unique<EventQueue<Event>>();
+    group.earliest_time = kMinTime;
+  }
+  for (const Event& event : events) push_event(event);
+  is_single_group_ = is_single_group;
+  has_new_merges_ = false;
+}
+
+void TiledEngine::Implementation::visit_queued_events(
+    const std::function<void(const Event&)>& visit) const {
+  for (const Group& group : groups_) {
+    count_work_steps(group.events.size() / 4);
+    for (const Event& event : group.events) visit(event);
+    if (group.queue == nullptr) continue;
+    for (const QueueEntry& entry : group.queue->list_entries()) {
+      count_work_steps();
+      visit(group.queue->get_item(entry));
+    }
+  }
+}
+
+void TiledEngine::Implementation::begin_window(Time end_time) {
+  if (recording_ != nullptr) {
+    if (time_ == get_segment().end_time) begin_segment();
+    end_time = std::min(end_time, get_segment().end_time);
+  }
+  window_end_time_ = time_ + std::min(lookahead_, end_time - time_);
+  // Readings are the usual cause of couplings that the tiling lacks. A single
+  // group discovers those without a restart.
+  const auto reading_time = std::ranges::upper_bound(reading_times_, time_);
+  const bool has_reading =
+      reading_time != reading_times_.end() && *reading_time <= window_end_time_;
+  if (has_reading != is_single_group_ || (has_new_merges_ && !has_reading)) {
+    assign_groups(has_reading);
+  }
+  group_index_ = 0;
+  remaining_event_count_ -= 1 + std::ssize(groups_) / 32;
+}
+
+void TiledEngine::Implementation::enter_group(Group& group) {
+  entered_group_ = &group;
+  group.earliest_time = kMaxTime;
+  std::erase_if(group.events, [&](const Event& event) {
+    if (event.time > window_end_time_) {
+      group.earliest_time = std::min(group.earliest_time, event.time);
+      return false;
+    }
+    window_queue_.push_item(event, get_receiver(event));
+    return true;
+  });
+}
+
+// Returns whether the group has reached the end of the window.
+template <typename Queue>
+bool TiledEngine::Implementation::run_group(Queue& queue) {
+  const Time end_time = window_end_time_;
+  while (remaining_event_count_ > 0) {
+    if constexpr (std::is_same_v<Queue, EventQueue<Event>>) {
+      if (instants_.is_empty()) {
+        prefetcher_.prefetch_events(queue, queue.find_first(), objects_.data());
+      }
+    }
+    const Event* event = pop_earliest(instants_, queue, end_time);
+    if (event == nullptr) return true;
+    --remaining_event_count_;
+    Object& object = objects_[get_receiver(*event)];
+    if (event->receiver >= kMarkerFlag || !headers_[object.tile].is_active)
+        [[unlikely]] {
+      event = resolve_event(*event);
+      if (event == nullptr) continue;
+    }
+    invoke_event(*event, object);
+    for (const Event& output : context_.get_outputs()) {
+      const TileIndex tile = objects_[output.receiver].tile;
+      if (tile != object.tile) send_across_tiles(output, object.tile, tile);
+      if (output.depth > 0 && !instants_.is_full()) {
+        instants_.push_event(output);
+      } else if (output.time <= end_time) {
+        queue.push_item(output, output.receiver);
+      } else {
+        push_event(output);
+      }
+    }
+  }
+  return false;
+}
+
+void TiledEngine::Implementation::continue_window() {
+  for (; group_index_ < groups_.size(); ++group_index_) {
+    Group& group = groups_[group_index_];
+    if (group.queue != nullptr) {
+      if (!run_group(*group.queue)) return;
+      continue;
+    }
+    if (entered_group_ == nullptr) {
+      if (group.earliest_time > window_end_time_) continue;
+      enter_group(group);
+    }
+    if (!run_group(window_queue_)) return;
+    entered_group_ = nullptr;
+  }
+  time_ = window_end_time_;
+}
+
+TiledEngine::TiledEngine(const Model& model, TiledRun run)
+    : model_(model),
+      run_(std::move(run)),
+      time_(get_start_time(run_)),
+      recorded_time_(run_.recording != nullptr
+                         ? run_.recording->segments.back().end_time
+                         : time_),
+      implementation_(std::make_unique<Implementation>(
+          model, run_, get_tiling().tile_groups)) {
+  TWINWARP_CHECK(!run_.is_recorded || run_.recording == nullptr ||
+                 run_.readings.empty());
+}
+
+TiledEngine::~TiledEngine() = default;
+
+bool TiledEngine::run_toward(Time end_time, std::uint64_t max_event_count) {
+  Implementation& engine = *implementation_;
+  engine.remaining_event_count_ = std::min<std::uint64_t>(
+      max_event_count, std::numeric_limits<std::int64_t>::max());
+  while (engine.remaining_event_count_ > 0) {
+    if (engine.time_ < engine.window_end_time_) {
+      engine.continue_window();
+      time_ = std::max(time_, engine.time_);
+    } else if (is_differential() &&
+               (engine.time_ == detach_time_ ||
+                (engine.time_ == run_.recording->segments.back().end_time &&
+                 engine.time_ < end_time))) {
+      engine.detach_next_tile();
+    } else if (engine.time_ < end_time) {
+      engine.begin_window(is_differential() ? std::min(end_time, detach_time_)
+                                            : end_time);
+    } else {
+      return true;
+    }
+  }
+  if (engine.has_causality_error_) restart_run();
+  return false;
+}
+
+void TiledEngine::restart_run() {
+  std::vector<TileIndex> tile_groups = implementation_->list_tile_groups();
+  if (++restart_count_ == kMaxRestartCount) std::ranges::fill(tile_groups, 0);
+  discarded_count_ = get_executed_count();
+  implementation_.reset();
+  implementation_ = std::make_unique<Implementation>(model_, run_, tile_groups);
+}
+
+void TiledEngine::leave_recording() {
+  detach_time_ = std::min(detach_time_, time_);
+}
+
+bool TiledEngine::is_differential() const {
+  return implementation_->recording_ != nullptr;
+}
+
+bool TiledEngine::is_active(TileIndex tile) const {
+  return implementation_->headers_[tile].is_active;
+}
+
+std::string_view TiledEngine::get_state(ObjectIndex object) const {
+  return implementation_->objects_[object].state.get_bytes();
+}
+
+void TiledEngine::visit_pending_events(
+    const std::function<void(const Event&)>& visit) const {
+  const Implementation& engine = *implementation_;
+  engine.visit_queued_events([&](const Event& event) {
+    if (event.receiver < Implementation::kMarkerFlag && !event.is_reading()) {
+      visit(event);
+    }
+  });
+  for (const Implementation::Tile& tile : engine.tiles_) {
+    for (const Event& input :
+         std::span(tile.recorded_inputs).subspan(tile.next_input)) {
+      if (input.send_time <= time_ && engine.is_delivered(input) &&
+          is_active(engine.get_sender_tile(input))) {
+        visit(input);
+      }
+    }
+  }
+}
+
+Snapshot TiledEngine::take_snapshot() const {
+  TWINWARP_CHECK(!is_differential());
+  const Implementation& engine = *implementation_;
+  Snapshot snapshot{.time = time_};
+  for (const Implementation::Tile& tile : engine.tiles_) {
+    snapshot.reading_digest += tile.reading_digest;
+  }
+  snapshot.objects.reserve(engine.objects_.size());
+  for (ObjectIndex object = 0; object < engine.objects_.size(); ++object) {
+    count_work_steps();
+    snapshot.objects.push_back({object, std::string(get_state(object))});
+  }
+  visit_pending_events(
+      [&](const Event& event) { snapshot.pending_events.push_back(event); });
+  return snapshot;
+}
+
+std::uint64_t TiledEngine::get_event_count() const {
+  TWINWARP_CHECK(!is_differential());
+  std::uint64_t count = 0;
+  for (const auto& header : implementation_->headers_) {
+    count += header.event_count;
+  }
+  return count;
+}
+
+std::uint64_t TiledEngine::get_executed_count() const {
+  return discarded_count_ + implementation_->executed_count_;
+}
+
+const Tiling& TiledEngine::get_tiling() const { return get_run_tiling(run_); }
+
+}  // namespace twinwarp

@@ -1,0 +1,75 @@
+#include "plant/model/plant_tiling.h"
+
+#include <vector>
+
+namespace twinwarp::plant {
+namespace {
+
+// See journal/cache-blocking.md.
+constexpr Duration kMinLookahead = 10 * kSecond;
+constexpr Duration kMaxLookahead = 10 * kMinute;
+
+// Lines usually end where the flow splits or merges.
+std::uint32_t get_cut_rank(const PlantDefinition& plant,
+                           const ObjectDefinition& sender, const Link& link) {
+  const ObjectDefinition& receiver = plant.objects[link.peer];
+  if (link.crosses_areas) return 3;
+  if (sender.lp != receiver.lp) return 2;
+  return sender.outputs.size() > 1 || receiver.inputs.size() > 1 ? 1 : 0;
+}
+
+// Any object that a carrier can reach may return it to its pool.
+void add_carrier_couplings(const PlantDefinition& plant,
+                           std::vector<ObjectCoupling>& couplings) {
+  std::vector<std::vector<ObjectIndex>> pool_holders(plant.pools.size());
+  for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
+    const ObjectIndex pool = plant.objects[index].pool;
+    if (pool != kNoObject &&
+        plant.objects[pool].type == ObjectType::kCarrierPool) {
+      pool_holders[plant.objects[pool].pool_index].push_back(index);
+    }
+  }
+  std::vector<ObjectIndex> last_pools(plant.objects.size(), kNoObject);
+  for (const ObjectIndex pool : plant.pools) {
+    const ObjectDefinition& lender = plant.objects[pool];
+    std::vector<ObjectIndex>& holders = pool_holders[lender.pool_index];
+    while (!holders.empty()) {
+      const ObjectIndex index = holders.back();
+      holders.pop_back();
+      if (std::exchange(last_pools[index], pool) == pool) continue;
+      const ObjectDefinition& object = plant.objects[index];
+      if (object.unloads_carrier || object.pool != kNoObject ||
+          object.outputs.empty() || object.type == ObjectType::kAssembly ||
+          object.type == ObjectType::kInspection) {
+        couplings.push_back({index, pool, lender.return_time, 4});
+      }
+      if (object.unloads_carrier) continue;
+      for (const Link& link : object.outputs) holders.push_back(link.peer);
+    }
+  }
+}
+
+}  // namespace
+
+Tiling create_plant_tiling(const PlantDefinition& plant) {
+  std::vector<ObjectCoupling> couplings;
+  for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
+    const ObjectDefinition& object = plant.objects[index];
+    if (object.is_device()) couplings.push_back({index, object.station});
+    if (object.pool != kNoObject) {
+      const ObjectDefinition& pool = plant.objects[object.pool];
+      couplings.push_back(
+          {index, object.pool,
+           pool.type == ObjectType::kAgvFleet ? pool.approach_time / 2 : 0, 2});
+    }
+    for (const Link& link : object.outputs) {
+      couplings.push_back(
+          {index, link.peer, link.delay, get_cut_rank(plant, object, link)});
+    }
+  }
+  add_carrier_couplings(plant, couplings);
+  return create_tiling(plant.objects.size(), std::move(couplings),
+                       kMinLookahead, kMaxLookahead);
+}
+
+}  // namespace twinwarp::plant

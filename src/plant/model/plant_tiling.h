@@ -1,0 +1,11 @@
+#pragma once
+
+#include "kernel/tiling.h"
+#include "plant/model/definition.h"
+
+namespace twinwarp::plant {
+
+// Returns tiles of about one line each, for runs in Mode::kForecast.
+Tiling create_plant_tiling(const PlantDefinition& plant);
+
+}  // namespace twinwarp::plant

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "kernel/tiled_engine.h"
+#include "scenario/run/baseline.h"
+#include "scenario/run/run_program.h"
+#include "scenario/run/tile_sampler.h"
+
+namespace twinwarp {
+
+// A run of the whole plant on the calling thread, in slices of a few
+// milliseconds.
+class LocalRun {
+ public:
+  // With a `baseline` of the same plant, fork time and seed, the run is
+  // differential and needs no program.start_state. With `is_recorded`, it
+  // creates a baseline or extends `baseline`, and must have no changes.
+  LocalRun(RunProgram program, SharedBaseline baseline, bool is_recorded);
+
+  // Returns whether the run is complete.
+  bool run_slice();
+
+  // These require one call of run_slice.
+  Time get_time() const { return engine_->get_time(); }
+  std::uint64_t get_executed_count() const {
+    return engine_->get_executed_count();
+  }
+
+  // These require a complete run, and the second also `is_recorded`.
+  pb::RunResult take_result();
+  SharedBaseline take_baseline() { return writer_->take_baseline(); }
+
+ private:
+  void create_engine();
+  // Returns whether the sample at the engine's time is complete.
+  bool continue_sample();
+  std::string_view find_baseline_sample() const;
+
+  RunProgram program_;
+  SharedBaseline baseline_;
+  bool is_recorded_;
+  std::unique_ptr<TiledEngine> engine_;
+  // The start time, then the sample times of the request.
+  std::vector<Time> sample_times_;
+  std::size_t sample_count_ = 0;
+  std::optional<TileSampler> sampler_;
+  std::optional<BaselineWriter> writer_;
+  // kMaxTime if no segment is left to record.
+  Time segment_end_time_ = kMaxTime;
+};
+
+}  // namespace twinwarp

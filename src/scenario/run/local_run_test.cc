@@ -1,0 +1,199 @@
+#include "scenario/run/local_run.h"
+
+#include <google/protobuf/util/message_differencer.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "plant/generator/generator.h"
+#include "plant/generator/ground_truth.h"
+#include "plant/model/random_plant.h"
+#include "plant/model/simulation.h"
+#include "scenario/request.h"
+#include "scenario/run/oracle_run.h"
+
+namespace twinwarp {
+namespace {
+
+using plant::kTestStartTime;
+
+// What-ifs from one live state, compared with SequentialEngine.
+class WhatIfCase {
+ public:
+  static constexpr Duration kLiveDuration = 5 * kMinute;
+
+  WhatIfCase(SharedDefinition definition, std::uint64_t seed,
+             const std::vector<Reading>& live_readings,
+             Duration sample_interval)
+      : definition_(std::move(definition)),
+        random_(seed),
+        sample_interval_(sample_interval) {
+    const plant::PlantModel model(definition_, seed, plant::Mode::kLive);
+    start_ = plant::simulate_plant(
+                 model, create_initial_snapshot(model, kTestStartTime),
+                 live_readings, kTestStartTime + kLiveDuration)
+                 .snapshot;
+    pb::ScenarioRequest& request = *unchanged_.mutable_request();
+    request.set_fork_time(start_.time);
+    request.set_seed(seed);
+    request.set_sample_interval(sample_interval);
+    for (const int sample_count : {3, 8}) {
+      request.set_horizon(sample_count * sample_interval);
+      baseline_ = verify_run(unchanged_, baseline_, true)->take_baseline();
+    }
+    auto copy = std::make_shared<Baseline>();
+    for (const Baseline::Piece& piece : baseline_->get_pieces()) {
+      EXPECT_TRUE(
+          copy->append_piece(std::make_shared<const std::string>(*piece)).ok());
+    }
+    baseline_ = std::move(copy);
+  }
+
+  void verify_random_what_if() {
+    pb::RunSpecification specification = unchanged_;
+    specification.set_is_baseline(draw_below(6) == 0);
+    pb::ScenarioRequest& request = *specification.mutable_request();
+    if (draw_below(2) == 0) {
+      request.set_horizon((1 + draw_below(20)) * sample_interval_ / 2);
+      request.set_sample_interval((2 + draw_below(3)) * sample_interval_ / 2);
+    }
+    do {
+      request.set_changes(draw_changes().dump());
+    } while (!convert_request_changes(*definition_, request).ok());
+    SCOPED_TRACE(specification.ShortDebugString());
+    full_event_count +=
+        verify_run(specification, nullptr, false)->get_executed_count();
+    differential_event_count +=
+        verify_run(specification, baseline_, false)->get_executed_count();
+  }
+
+  std::uint64_t full_event_count = 0;
+  std::uint64_t differential_event_count = 0;
+  int departure_count = 0;
+
+ private:
+  using Json = nlohmann::json;
+
+  std::uint32_t draw_below(std::size_t limit) { return random_() % limit; }
+
+  Json draw_change() {
+    const plant::ObjectDefinition& object =
+        definition_->objects[draw_below(definition_->declared_object_count)];
+    const Json choices = {
+        {{"object", object.name}, {"stop_for", "90s"}},
+        {{"object", object.name}, {"set", {{"cycle_time", "*1.5"}}}},
+        {{"object", object.name}, {"set", {{"capacity", "+2"}}}},
+        {{"object", object.name}, {"set", {{"count", "-1"}}}},
+        {{"object", object.name}, {"remove", true}},
+        {{"area", definition_->areas[object.area]}, {"stop_for", "1m"}},
+        {{"object", "spare-1"},
+         {"insert",
+          {{"type", "buffer"}, {"from", object.name}, {"capacity", 2}}}}};
+    Json change = choices[draw_below(choices.size())];
+    change["after"] = format_duration(draw_below(3) * sample_interval_ * 2 / 3);
+    return change;
+  }
+
+  Json draw_changes() {
+    Json changes = Json::array({draw_change()});
+    if (draw_below(3) == 0) changes.push_back(draw_change());
+    const auto parts = plant::list_parts(*definition_, start_);
+    if (!parts.empty() && draw_below(2) == 0) {
+      changes.push_back({{"watch", parts.back().id}});
+    }
+    return changes;
+  }
+
+  RunProgram create_program(const pb::RunSpecification& specification) const {
+    return create_kpi_program(
+        std::make_shared<RunInputs>(definition_, specification),
+        compress_fork(start_));
+  }
+
+  std::unique_ptr<LocalRun> verify_run(
+      const pb::RunSpecification& specification, const SharedBaseline& baseline,
+      bool is_recorded) {
+    auto run = std::make_unique<LocalRun>(create_program(specification),
+                                          baseline, is_recorded);
+    while (!run->run_slice()) {
+    }
+    const pb::RunResult actual = run->take_result();
+    std::string differences;
+    google::protobuf::util::MessageDifferencer differencer;
+    differencer.ReportDifferencesToString(&differences);
+    EXPECT_TRUE(
+        differencer.Compare(run_oracle(create_program(specification)), actual))
+        << differences.substr(0, 1000);
+    departure_count += actual.outcome().departures_size();
+    return run;
+  }
+
+  SharedDefinition definition_;
+  std::mt19937_64 random_;
+  Duration sample_interval_;
+  Snapshot start_;
+  pb::RunSpecification unchanged_;
+  SharedBaseline baseline_;
+};
+
+TEST(LocalRunTest, RandomPlantsMatchSequentialEngine) {
+  int departure_count = 0;
+  for (std::uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    plant::RandomPlant random_plant(seed);
+    const SharedDefinition definition = random_plant.draw_definition();
+    WhatIfCase what_ifs(definition, seed,
+                        random_plant.draw_readings(*definition, seed % 3 * 20,
+                                                   WhatIfCase::kLiveDuration),
+                        kMinute);
+    for (int count = 0; count < 3; ++count) what_ifs.verify_random_what_if();
+    departure_count += what_ifs.departure_count;
+  }
+  EXPECT_GT(departure_count, 10);
+}
+
+TEST(LocalRunTest, GeneratedPlantsMatchSequentialEngineWithFewerEvents) {
+  for (std::uint64_t seed = 1; seed <= 4 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    const SharedDefinition definition =
+        plant::parse_plant(
+            plant::generate_plant(
+                {.object_count = 1000,
+                 .lp_count = 8,
+                 .seed = seed,
+                 .line_coupling = seed % 2 == 0
+                                      ? plant::LineCoupling::kTransfer
+                                      : plant::LineCoupling::kConveyor,
+                 .reader_share = seed % 4 < 2 ? 0.1 : 0,
+                 .has_line_counters = seed % 4 < 2})
+                .value())
+            .value();
+    WhatIfCase what_ifs(
+        definition, seed,
+        plant::GroundTruth(definition, seed + 1, kTestStartTime)
+            .run_until(kTestStartTime + WhatIfCase::kLiveDuration),
+        2 * kMinute);
+    for (int count = 0; count < 6; ++count) what_ifs.verify_random_what_if();
+    EXPECT_LT(what_ifs.differential_event_count, what_ifs.full_event_count);
+  }
+}
+
+TEST(LocalRunTest, ExamplePlantMatchesSequentialEngine) {
+  WhatIfCase what_ifs(
+      plant::parse_plant(plant::read_example("car-plant")).value(), 1, {},
+      15 * kMinute);
+  for (int count = 0; count < 5; ++count) what_ifs.verify_random_what_if();
+}
+
+TEST(BaselineTest, RejectsATruncatedPiece) {
+  BaselineWriter writer(Tiling{.object_tiles = {0, 0}});
+  std::string piece = *writer.take_baseline()->get_pieces().at(0);
+  piece.pop_back();
+
+  EXPECT_TRUE(absl::IsDataLoss(
+      Baseline().append_piece(std::make_shared<const std::string>(piece))));
+}
+
+}  // namespace
+}  // namespace twinwarp
