@@ -19,7 +19,7 @@ struct alignas(kCacheLineSize) ObjectTimeline {
                            std::vector<ExecutionRecord*>& undone) {
     RecordLink* link = &latest;
     for (; should_undo(*link); link = &link->record->previous) {
-      undo_changes(*link->record, state);
+      if (link->record->change_size > 0) undo_changes(*link->record, state);
       undone.push_back(link->record);
     }
     return *link;
@@ -28,7 +28,7 @@ struct alignas(kCacheLineSize) ObjectTimeline {
   // The inverse of rewind_state.
   void restore_state(std::vector<ExecutionRecord*>& undone) {
     for (; !undone.empty(); undone.pop_back()) {
-      redo_changes(*undone.back(), state);
+      if (undone.back()->change_size > 0) redo_changes(*undone.back(), state);
     }
   }
 

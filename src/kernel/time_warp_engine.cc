@@ -64,8 +64,13 @@ std::uint32_t TimeWarpEngine::Implementation::get_local_index(
 
 void TimeWarpEngine::Implementation::add_external_event(const Event& event) {
   TWINWARP_CHECK(event.time > committed_time_);
-  queue_.push_item({event, next_serial_++ | kExternalSerialFlag},
-                   get_local_index(event.receiver));
+  const std::uint32_t index = get_local_index(event.receiver);
+  // Most readings are stragglers, which the Prefetcher does not see.
+  const std::uint32_t earlier_index = std::exchange(
+      recent_receivers_[next_serial_ % recent_receivers_.size()], index);
+  __builtin_prefetch(&objects_[index]);
+  __builtin_prefetch(objects_[earlier_index].state.get_data());
+  queue_.push_item({event, next_serial_++ | kExternalSerialFlag}, index);
 }
 
 [[gnu::always_inline]] inline void

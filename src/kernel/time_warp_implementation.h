@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -93,6 +94,8 @@ class TimeWarpEngine::Implementation {
   // Includes the uncommitted readings.
   std::uint64_t reading_digest_;
   std::uint64_t next_serial_ = 0;
+  // Of the last external events, whose states have yet to be prefetched.
+  std::array<std::uint32_t, 8> recent_receivers_{};
   TimeWarpStatistics statistics_;
 
   // Never iterated, because its order differs between processes.
