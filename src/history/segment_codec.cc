@@ -14,8 +14,8 @@ namespace {
 
 // journal/sealing.md has the time and the compression ratio of a part.
 constexpr std::size_t kPartReadingCount = 2048;
-constexpr std::size_t kPartBytes = 128 << 10;
-constexpr std::size_t kReservedBytesPerReading = 16;
+constexpr std::size_t kPartBytes = 64 << 10;
+constexpr std::size_t kReservedBytesPerReading = 24;
 
 std::size_t get_entry_bytes(const StateChange& change) {
   return sizeof(change) + change.state.bytes.size();

@@ -47,10 +47,10 @@ SegmentStore::SegmentStore(Storage& storage) : storage_(storage) {
 void SegmentStore::store_segment(SegmentId id, std::string encoded,
                                  std::function<void()> on_durable) {
   WriteBatch batch;
-  batch.put(get_segment_key(id), encoded);
+  unsynced_[id] = std::make_shared<const std::string>(std::move(encoded));
+  batch.put(get_segment_key(id), unsynced_[id]);
   indexes_[id.lp].add(id.index);
   write_indexes(id.lp, batch);
-  unsynced_[id] = std::move(encoded);
   storage_.write(std::move(batch),
                  [this, id, on_durable = std::move(on_durable)] {
                    unsynced_.erase(id);
@@ -75,7 +75,7 @@ void SegmentStore::await_durable(std::function<void()> done) {
 
 std::optional<std::string> SegmentStore::read_encoded_segment(SegmentId id) {
   if (const auto found = unsynced_.find(id); found != unsynced_.end()) {
-    return found->second;
+    return *found->second;
   }
   std::optional<std::string> encoded = storage_.read(get_segment_key(id));
   if (!encoded) {

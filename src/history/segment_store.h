@@ -91,7 +91,7 @@ class SegmentStore {
   // No set is empty.
   std::map<LpIndex, SegmentIndexSet> indexes_;
   // Segments that Storage::read may not observe yet.
-  std::map<SegmentId, std::string> unsynced_;
+  std::map<SegmentId, std::shared_ptr<const std::string>> unsynced_;
   // Most recently used first.
   std::list<CacheEntry> cache_;
   std::size_t cached_size_ = 0;

@@ -85,7 +85,7 @@ void SeriesRegistry::store_claims(pb::SeriesClaims claims,
     for (const WriteBatch::Operation& operation : batch.operations) {
       const auto pending = pending_values_.find(operation.key);
       if (pending != pending_values_.end() &&
-          pending->second == operation.argument)
+          pending->second == *operation.argument)
         pending_values_.erase(pending);
     }
     reply(claims);

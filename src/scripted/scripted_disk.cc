@@ -26,12 +26,12 @@ void ScriptedDisk::sync_writes() {
     for (WriteBatch::Operation& operation : batch.operations) {
       using Type = WriteBatch::Operation::Type;
       if (operation.type == Type::kPut) {
-        image[operation.key] = std::move(operation.argument);
+        image[operation.key] = *operation.argument;
       } else if (operation.type == Type::kErase) {
         image.erase(operation.key);
       } else {
         image.erase(image.lower_bound(operation.key),
-                    image.lower_bound(operation.argument));
+                    image.lower_bound(*operation.argument));
       }
     }
     if (on_durable) on_durable();

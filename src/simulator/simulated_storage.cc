@@ -20,15 +20,15 @@ void apply_batch(WriteBatch batch, DiskContents& contents) {
       case WriteBatch::Operation::Type::kPut:
         contents.insert_or_assign(
             std::move(operation.key),
-            std::make_shared<const std::string>(std::move(operation.argument)));
+            std::make_shared<const std::string>(*operation.argument));
         break;
       case WriteBatch::Operation::Type::kErase:
         contents.erase(operation.key);
         break;
       case WriteBatch::Operation::Type::kEraseRange:
-        TWINWARP_CHECK(operation.key <= operation.argument);
+        TWINWARP_CHECK(operation.key <= *operation.argument);
         contents.erase(contents.lower_bound(operation.key),
-                       contents.lower_bound(operation.argument));
+                       contents.lower_bound(*operation.argument));
         break;
     }
   }
@@ -105,7 +105,7 @@ void SimulatedStorage::write(WriteBatch batch,
   if (cached_contents_) apply_batch(batch, *cached_contents_);
   for (const WriteBatch::Operation& operation : batch.operations) {
     if (!disk_.records_writes) break;
-    disk_.written_values.push_back(operation.argument);
+    disk_.written_values.push_back(*operation.argument);
   }
   const auto position = batch.may_overtake_segments ? find_overtakable_writes()
                                                     : unsynced_writes_.end();

@@ -24,7 +24,7 @@ absl::Status Database::write(const WriteBatch& batch) {
   std::vector<OperationView> operations;
   operations.reserve(batch.operations.size());
   for (const auto& [type, key, argument] : batch.operations) {
-    operations.push_back({type, key, argument});
+    operations.push_back({type, key, *argument});
   }
   return write(operations);
 }

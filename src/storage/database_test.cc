@@ -40,12 +40,12 @@ class DatabaseTest : public DiskStorageFixture {
     ASSERT_TRUE(database->write(batch).ok());
     for (const auto& [type, key, argument] : batch.operations) {
       if (type == WriteBatch::Operation::Type::kPut) {
-        expected[key] = argument;
+        expected[key] = *argument;
       } else if (type == WriteBatch::Operation::Type::kErase) {
         expected.erase(key);
       } else {
         expected.erase(expected.lower_bound(key),
-                       expected.lower_bound(argument));
+                       expected.lower_bound(*argument));
       }
     }
   }

@@ -248,7 +248,7 @@ class Format2Test : public DiskDamageTest {
     for (const WriteBatch& batch : batches) {
       rocksdb::WriteBatch converted;
       for (const auto& [type, key, value] : batch.operations)
-        converted.Put(key, value);
+        converted.Put(key, *value);
       ASSERT_TRUE(database->Write({}, &converted).ok());
     }
   }
@@ -410,7 +410,7 @@ class EarlierLayoutTest : public DiskDamageTest {
         const bool is_segment = key.starts_with(kSegmentPrefix);
         converted.Put(handles[is_segment ? 1 : 0],
                       is_segment ? encode_key(kSegmentPrefix, {index, 7}) : key,
-                      value);
+                      *value);
       }
       database->Write({}, &converted);
       if (index == 150) database->Flush({}, handles);

@@ -148,8 +148,8 @@ absl::Status DiskStorage::write_segments(
       if (!key.starts_with(kSegmentPrefix)) continue;
       TWINWARP_CHECK(type != WriteBatch::Operation::Type::kErase);
       TWINWARP_RETURN_IF_ERROR(type == WriteBatch::Operation::Type::kPut
-                                   ? segments_.write_segment(key, argument)
-                                   : segments_.erase_segments(key, argument));
+                                   ? segments_.write_segment(key, *argument)
+                                   : segments_.erase_segments(key, *argument));
     }
   }
   return segments_.sync_segments();
@@ -176,7 +176,7 @@ absl::Status DiskStorage::write_records(
     bool changes_mirror = false;
     for (const auto& [type, key, argument] : batch.operations) {
       if (key.starts_with(kSegmentPrefix)) continue;
-      operations.push_back({type, key, argument});
+      operations.push_back({type, key, *argument});
       changes_mirror |= key.starts_with(kMirroredPrefix);
     }
     if (changes_mirror) {

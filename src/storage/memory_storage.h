@@ -48,11 +48,11 @@ class MemoryStorage : public Storage {
   void apply_batch(const WriteBatch& batch) {
     for (const auto& [type, key, argument] : batch.operations) {
       if (type == WriteBatch::Operation::Type::kPut) {
-        entries[key] = argument;
+        entries[key] = *argument;
       } else if (type == WriteBatch::Operation::Type::kErase) {
         entries.erase(key);
       } else {
-        entries.erase(entries.lower_bound(key), entries.lower_bound(argument));
+        entries.erase(entries.lower_bound(key), entries.lower_bound(*argument));
       }
     }
   }

@@ -113,17 +113,20 @@ absl::Status SegmentFile::append_segment(std::uint64_t index,
   const RecordHeader header = {
       load_structure<decltype(RecordHeader::magic)>(kMagic), index,
       segment.size(), compute_checksum(index, segment)};
-  std::string record(view_bytes(header));
-  record.append(segment);
   TWINWARP_ASSIGN_OR_RETURN(const FileDescriptor file,
                             open_file(path_, O_WRONLY | O_CREAT));
+  const auto write_record = [&](std::uint64_t offset) {
+    TWINWARP_RETURN_IF_ERROR(
+        write_range(file, path_, offset, view_bytes(header)));
+    return write_range(file, path_, offset + sizeof(header), segment);
+  };
   std::uint64_t offset = std::max(kBlockSize, reader_.get_size());
-  if (!write_range(file, path_, offset, record).ok()) {
+  if (!write_record(offset).ok()) {
     // Extending the last block reads it first, and it may be unreadable.
     offset = round_up_to_block(offset);
-    TWINWARP_RETURN_IF_ERROR(write_range(file, path_, offset, record));
+    TWINWARP_RETURN_IF_ERROR(write_record(offset));
   }
-  get_slot(index) = {offset, record.size()};
+  get_slot(index) = {offset, sizeof(header) + segment.size()};
   return write_table();
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -19,20 +20,24 @@ struct WriteBatch {
     enum class Type { kPut, kErase, kEraseRange };
     Type type;
     std::string key;
-    // The value for kPut; the exclusive end key for kEraseRange.
-    std::string argument;
+    // The value for kPut; the exclusive end key for kEraseRange. Not null.
+    std::shared_ptr<const std::string> argument;
   };
 
   void put(std::string key, std::string value) {
+    put(std::move(key), std::make_shared<const std::string>(std::move(value)));
+  }
+  void put(std::string key, std::shared_ptr<const std::string> value) {
     operations.push_back(
         {Operation::Type::kPut, std::move(key), std::move(value)});
   }
   void erase(std::string key) {
-    operations.push_back({Operation::Type::kErase, std::move(key), {}});
+    operations.push_back({Operation::Type::kErase, std::move(key),
+                          std::make_shared<const std::string>()});
   }
   void erase_range(std::string begin, std::string end) {
-    operations.push_back(
-        {Operation::Type::kEraseRange, std::move(begin), std::move(end)});
+    operations.push_back({Operation::Type::kEraseRange, std::move(begin),
+                          std::make_shared<const std::string>(std::move(end))});
   }
 
   bool changes_segments() const;
