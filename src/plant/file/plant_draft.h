@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "plant/file/field_reader.h"
+#include "plant/file/file_section.h"
 
 namespace twinwarp::plant {
 
@@ -28,14 +29,15 @@ struct PlantDraft {
   // Reports a mistake in `field` of `object`, with its value from the file.
   void add_object_error(ObjectIndex object, std::string_view field,
                         std::string reason) {
-    FieldReader(elements[object],
+    FieldReader(object_section.parse_entry(object),
                 {"objects", object, plant.objects[object].name}, errors)
         .add_error(field, std::move(reason));
   }
 
   PlantDefinition plant;
   std::vector<ObjectDraft> objects;
-  std::vector<JsonElement> elements;
+  FileSection object_section;
+  FileSection sensor_section;
   std::vector<PlantError> errors;
   std::uint16_t default_calendar = kNoIndex;
   std::optional<std::uint32_t> lp_count;

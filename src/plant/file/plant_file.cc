@@ -9,7 +9,6 @@
 namespace twinwarp::plant {
 namespace {
 
-constexpr std::size_t kMaxNestingDepth = 32;
 constexpr std::size_t kMaxReportedErrorCount = 20;
 constexpr std::uint32_t kDefaultSpareCount = 16;
 constexpr std::uint32_t kMaxSpareCount = 10000;
@@ -31,22 +30,14 @@ std::string describe_syntax_error(std::string_view text,
   return simdjson::error_message(code);
 }
 
-// The JSON elements of the result are no longer valid.
-PlantDraft build_draft(std::string_view text) {
-  if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
+// Throws simdjson::simdjson_error for invalid JSON.
+PlantDraft read_draft(std::string_view text) {
   PlantDraft draft;
+  const std::string rest =
+      extract_sections(text, draft.object_section, draft.sensor_section);
   simdjson::dom::parser parser;
-  JsonElement root;
-  simdjson::error_code code = parser.allocate(text.size(), kMaxNestingDepth);
-  if (code == simdjson::SUCCESS) {
-    code = parser.parse(text.data(), text.size()).get(root);
-  }
-  if (code != simdjson::SUCCESS) {
-    draft.errors.push_back(
-        {.reason = "is not valid JSON: " + describe_syntax_error(text, code)});
-    return draft;
-  }
-  FieldReader file(root, {}, draft.errors);
+  FieldReader file(parse_json_text(rest, kMaxNestingDepth, parser), {},
+                   draft.errors);
   if (file.require_field("format")) {
     double format = 0;
     if (file.read_element("format")->get(format) != simdjson::SUCCESS ||
@@ -77,6 +68,24 @@ void mark_remote_devices(ObjectDefinitions& objects) {
     ObjectDefinition& station = objects[object.station];
     station.has_remote_devices |=
         object.lp != station.lp || object.area != station.area;
+  }
+}
+
+PlantDraft build_draft(std::string_view text) {
+  if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
+  try {
+    PlantDraft draft = read_draft(text);
+    // A syntax error between two entries can look like a wrong entry.
+    if (!draft.errors.empty() && !nlohmann::json::accept(text)) {
+      throw simdjson::simdjson_error(simdjson::TAPE_ERROR);
+    }
+    return draft;
+  } catch (const simdjson::simdjson_error& error) {
+    PlantDraft draft;
+    draft.errors.push_back(
+        {.reason = "is not valid JSON: " +
+                   describe_syntax_error(text, error.error())});
+    return draft;
   }
 }
 

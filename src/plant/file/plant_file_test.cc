@@ -134,5 +134,22 @@ TEST(PlantFileTest, MutatedFileIsRefusedOrConservesParts) {
   EXPECT_GT(valid_count, 50);
 }
 
+TEST(PlantFileTest, ReportsASyntaxErrorInOrBetweenEntries) {
+  const std::string source =
+      R"({"name": "a", "type": "source", "next": ["b"]})";
+  const std::string sink = R"({"name": "b", "type": "sink"})";
+  for (const std::string& entries :
+       {source + sink, source + ",," + sink, source + "," + sink + ",",
+        source + ",tru," + sink, source + R"(,"key": 1},)" + sink}) {
+    const auto errors =
+        validate_plant(R"({"format": 1, "objects": [)" + entries + "]}");
+
+    ASSERT_EQ(errors.size(), 1) << entries;
+    EXPECT_TRUE(errors[0].reason.starts_with(
+        "is not valid JSON: parse error at line 1"))
+        << errors[0].reason;
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

@@ -59,7 +59,8 @@ void read_attribute(FieldReader& file, std::string_view field,
 class ObjectReader {
  public:
   ObjectReader(PlantDraft& draft, ObjectIndex index)
-      : reader_(draft.elements[index], {"objects", index}, draft.errors),
+      : reader_(draft.object_section.parse_entry(index), {"objects", index},
+                draft.errors),
         plant_(draft.plant),
         object_(draft.plant.objects[index]),
         parameters_(object_.parameters),
@@ -354,8 +355,9 @@ void read_objects(FieldReader& file, PlantDraft& draft) {
   PlantDefinition& plant = draft.plant;
   read_attribute(file, "variants", plant.variants, plant.variant_weights);
   read_attribute(file, "colors", plant.colors, plant.color_weights);
-  draft.elements = file.read_array("objects");
-  const std::size_t object_count = draft.elements.size();
+  // Checks the type of the field.
+  file.read_array("objects");
+  const std::size_t object_count = draft.object_section.entries.size();
   if (object_count == 0 || object_count > kMaxObjectCount) {
     return file.add_error(
         "objects", fmt::format("must list 1 to {} objects", kMaxObjectCount));
@@ -366,7 +368,7 @@ void read_objects(FieldReader& file, PlantDraft& draft) {
   for (ObjectIndex index = 0; index < object_count; ++index) {
     std::string_view name;
     // read_object reports a missing name.
-    std::ignore = draft.elements[index]["name"].get(name);
+    std::ignore = draft.object_section.parse_entry(index)["name"].get(name);
     plant.object_names.append_name(name);
   }
   absl::flat_hash_map<std::string, AreaIndex> area_indexes;

@@ -132,10 +132,13 @@ void read_analog_fields(FieldReader& reader, SensorDefinition& sensor,
 }
 
 void read_sensors(FieldReader& file, PlantDraft& draft) {
-  const std::vector<JsonElement> elements = file.read_array("sensors");
-  draft.plant.sensors.reserve(elements.size());
-  for (std::size_t index = 0; index < elements.size(); ++index) {
-    FieldReader reader(elements[index], {"sensors", index}, draft.errors);
+  // Checks the type of the field.
+  file.read_array("sensors");
+  FileSection& section = draft.sensor_section;
+  draft.plant.sensors.reserve(section.entries.size());
+  for (std::size_t index = 0; index < section.entries.size(); ++index) {
+    FieldReader reader(section.parse_entry(index), {"sensors", index},
+                       draft.errors);
     read_sensor(reader, draft.plant);
   }
 }
