@@ -36,18 +36,20 @@ bool ReplicaStore::advance_sealing(LpIndex lp, const pb::CommitPoint& commit) {
   return false;
 }
 
-// Logging a tail before its segments are durable would make the log wait.
+// Logging a tail before its segments are durable would make the log wait. In
+// a catch-up it must, because the next segment is always complete by then.
 bool ReplicaStore::has_sealing_step(LpIndex lp,
                                     const pb::CommitPoint& commit) const {
   return has_complete_segment(lp, commit) ||
-         (should_log_tail(lp) && !segments_.has_unsynced_segment(lp));
+         (should_log_tail(lp) && (!segments_.has_unsynced_segment(lp) ||
+                                  find_replica(lp)->sealed_segment_count > 1));
 }
 
 // Logging the tail again lets the log be truncated. While a long backlog is
 // committed, doing so for every segment would take quadratic time.
 bool ReplicaStore::should_log_tail(LpIndex lp) const {
   const Replica* replica = find_replica(lp);
-  return replica != nullptr && replica->sealed_reading_count > 0 &&
+  return replica != nullptr && replica->sealed_segment_count > 0 &&
          replica->sealed_reading_count >= replica->tail.readings.size();
 }
 

@@ -13,6 +13,7 @@ namespace twinwarp {
 namespace {
 
 constexpr int kTruncationsPerSegment = 2;
+constexpr std::size_t kTruncationBytes = 4 << 20;
 
 }  // namespace
 
@@ -128,7 +129,7 @@ void ReplicaStore::log_all_tails() {
 
 void ReplicaStore::log_tail(LpIndex lp) {
   Replica& replica = *replicas_[lp];
-  replica.sealed_reading_count = 0;
+  replica.sealed_reading_count = replica.sealed_segment_count = 0;
   replica.base_sequence = sequence_;
   pb::Reset& reset = *record_.add_entries()->mutable_reset();
   reset.set_lp(lp);
@@ -148,6 +149,7 @@ void ReplicaStore::flush_log() {
   WriteBatch batch{.may_overtake_segments =
                        !depends_on_unsynced_segment(record_)};
   batch.put(encode_key(kLogPrefix, {sequence_}), record_.SerializeAsString());
+  untruncated_bytes_ += record_.GetCachedSize();
   truncate_log(batch);
   ++sequence_;
   record_.clear_entries();
@@ -250,7 +252,9 @@ void ReplicaStore::insert_readings(const pb::Readings& readings) {
 
 void ReplicaStore::truncate_log(WriteBatch& batch) {
   const Time now = context_.get_running_time();
-  if (now < next_truncation_time_) return;
+  if (now < next_truncation_time_ && untruncated_bytes_ < kTruncationBytes)
+    return;
+  untruncated_bytes_ = 0;
   next_truncation_time_ =
       now + context_.get_settings().segment_duration() / kTruncationsPerSegment;
   std::uint64_t needed = sequence_;

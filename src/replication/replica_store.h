@@ -42,8 +42,9 @@ struct Replica {
   bool has_log_gap = false;
   // The first log record that is needed to rebuild the tail.
   std::uint64_t base_sequence = 0;
-  // The number of readings sealed since that record.
+  // The numbers of readings and segments sealed since that record.
   std::size_t sealed_reading_count = 0;
+  std::size_t sealed_segment_count = 0;
   // Present while segment `id` is being sealed.
   std::optional<SegmentSealer> sealer;
 };
@@ -138,6 +139,8 @@ class ReplicaStore {
   std::deque<Time> write_start_times_;
   std::uint64_t first_sequence_ = 0;
   Time next_truncation_time_ = 0;
+  // Written since the last attempt to truncate.
+  std::size_t untruncated_bytes_ = 0;
 };
 
 }  // namespace twinwarp
