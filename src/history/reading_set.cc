@@ -36,7 +36,7 @@ ReadingSet::const_iterator ReadingSet::lower_bound(const Reading& key) const {
       chunks_, [&](const Chunk& chunk) { return is_before(chunk.back()); });
   if (chunk_index == chunks_.size()) return end();
   const Chunk& chunk = chunks_[chunk_index];
-  return {&chunk, find_partition_index(chunk, is_before)};
+  return {&chunk, find_partition_index(chunk.get_readings(), is_before)};
 }
 
 ReadingSet::const_iterator ReadingSet::upper_bound(const Reading& key) const {
@@ -66,10 +66,10 @@ std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
     if (chunks_.empty()) {
       chunks_.emplace_back();
     } else if (chunks_.back().size() >= kChunkFillCount) {
-      chunks_.emplace_back().reserve(kChunkCapacity);
+      chunks_.emplace_back().modify_readings().reserve(kChunkCapacity);
     }
     Chunk& chunk = chunks_.back();
-    chunk.push_back(reading);
+    chunk.modify_readings().push_back(reading);
     return {{&chunk, chunk.size() - 1}, true};
   }
   auto chunk = chunks_.begin() + (next.chunk_ - chunks_.data());
@@ -77,9 +77,11 @@ std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
   if (chunk->size() == kChunkCapacity) {
     constexpr std::size_t kSplitIndex = kChunkCapacity / 2;
     Chunk upper_half;
-    upper_half.reserve(kChunkCapacity);
-    upper_half.assign(chunk->begin() + kSplitIndex, chunk->end());
-    chunk->resize(kSplitIndex);
+    std::vector<Reading>& lower_half = chunk->modify_readings();
+    upper_half.modify_readings().reserve(kChunkCapacity);
+    upper_half.modify_readings().assign(lower_half.begin() + kSplitIndex,
+                                        lower_half.end());
+    lower_half.resize(kSplitIndex);
     chunk = chunks_.insert(chunk + 1, std::move(upper_half));
     if (index < kSplitIndex) {
       --chunk;
@@ -87,7 +89,8 @@ std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
       index -= kSplitIndex;
     }
   }
-  chunk->insert(chunk->begin() + index, reading);
+  std::vector<Reading>& readings = chunk->modify_readings();
+  readings.insert(readings.begin() + index, reading);
   return {{&*chunk, index}, true};
 }
 
@@ -95,8 +98,9 @@ std::size_t ReadingSet::erase(const Reading& key) {
   const const_iterator found = find(key);
   if (found == end()) return 0;
   const auto chunk = chunks_.begin() + (found.chunk_ - chunks_.data());
-  chunk->erase(chunk->begin() + found.index_);
-  if (chunk->empty()) chunks_.erase(chunk);
+  std::vector<Reading>& readings = chunk->modify_readings();
+  readings.erase(readings.begin() + found.index_);
+  if (readings.empty()) chunks_.erase(chunk);
   --size_;
   return 1;
 }
@@ -105,9 +109,26 @@ void ReadingSet::erase_prefix(const_iterator last) {
   const auto last_chunk = chunks_.begin() + (last.chunk_ - chunks_.data());
   size_ -= count_before(last);
   if (last.index_ > 0) {
-    last_chunk->erase(last_chunk->begin(), last_chunk->begin() + last.index_);
+    std::vector<Reading>& readings = last_chunk->modify_readings();
+    readings.erase(readings.begin(), readings.begin() + last.index_);
   }
   chunks_.erase(chunks_.begin(), last_chunk);
+}
+
+ReadingSet::PackedSize ReadingSet::pack_through(Time time,
+                                                std::size_t& chunk_allowance) {
+  PackedSize total;
+  for (Chunk& chunk : chunks_) {
+    if (chunk.back().time > time) break;
+    if (!chunk.is_packed()) {
+      if (chunk_allowance == 0) continue;
+      --chunk_allowance;
+      chunk.pack_in_place();
+    }
+    total.reading_count += chunk.size();
+    total.byte_count += chunk.get_packed_bytes();
+  }
+  return total;
 }
 
 ReadingSet::const_iterator find_reading_after(const ReadingSet& readings,

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "kernel/reading.h"
+#include "history/reading_chunk.h"
 
 namespace twinwarp {
 
@@ -14,7 +14,7 @@ namespace twinwarp {
 // starts at the newest reading. Every modification invalidates all iterators.
 class ReadingSet {
   // Never empty.
-  using Chunk = std::vector<Reading>;
+  using Chunk = ReadingChunk;
 
  public:
   // NOLINTNEXTLINE(readability-identifier-naming): a standard member type.
@@ -30,7 +30,7 @@ class ReadingSet {
     const_iterator(const Chunk* chunk, std::size_t index)
         : chunk_(chunk), index_(index) {}
 
-    const Reading& operator*() const { return (*chunk_)[index_]; }
+    const Reading& operator*() const { return chunk_->get_readings()[index_]; }
     const Reading* operator->() const { return &**this; }
     const_iterator& operator++() {
       if (++index_ == chunk_->size()) *this = {chunk_ + 1, 0};
@@ -91,6 +91,14 @@ class ReadingSet {
   std::size_t erase(const Reading& key);
   // Erases [begin(), last).
   void erase_prefix(const_iterator last);
+
+  struct PackedSize {
+    std::size_t reading_count = 0;
+    std::size_t byte_count = 0;
+  };
+  // Packs the chunks that end by `time`, and subtracts their number from
+  // `chunk_allowance` until that is 0. Returns the size of all packed ones.
+  PackedSize pack_through(Time time, std::size_t& chunk_allowance);
 
  private:
   std::vector<Chunk> chunks_;

@@ -30,6 +30,13 @@ TEST(ReadingSetTest, MatchesAnOrderedSet) {
                   std::distance(expected.begin(), expected.upper_bound(key)));
         ASSERT_EQ(actual.erase(key), expected.erase(key));
       }
+      if (time % 100 == 99) {
+        std::size_t chunk_allowance = 1000;
+        const auto packed = actual.pack_through(time, chunk_allowance);
+        ASSERT_EQ(packed.reading_count, expected.size());
+        ASSERT_LT(packed.byte_count, expected.size() * sizeof(Reading) / 2);
+        ASSERT_TRUE(std::ranges::equal(ReadingSet(actual), expected));
+      }
       if (random() % 1500 == 0) {
         ASSERT_TRUE(std::ranges::equal(actual, expected));
         actual.erase_prefix(actual.lower_bound(key));

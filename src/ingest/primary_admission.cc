@@ -11,12 +11,6 @@
 #include "replication/disk_health.h"
 
 namespace twinwarp {
-namespace {
-
-// A Reading and its share of the unused capacity of a ReadingSet.
-constexpr std::size_t kBytesPerReading = 64;
-
-}  // namespace
 
 PrimaryAdmission::PrimaryAdmission(
     const NodeContext& context, const ClusterView& view,
@@ -32,7 +26,6 @@ PrimaryAdmission::PrimaryAdmission(
       gate_sources_(gate_sources),
       on_admitted_(std::move(on_admitted)),
       resend_planner_(*context.model.model),
-      memory_(memory),
       queue_(memory, kClientRetryDuration) {
   // This epoch admits readings before the uncommitted resends of the last one.
   for (const LpIndex lp :
@@ -76,7 +69,6 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                           : absl::ResourceExhaustedError(describe_flow_limit(
                                 view_.flow ? view_.flow->limit() : limit)));
       };
-  update_memory_usage();
   queue_.add_request(std::move(queued), context_.get_running_time());
   schedule_admission();
 }
@@ -231,7 +223,6 @@ void PrimaryAdmission::abort_requests() {
 
 void PrimaryAdmission::tick() {
   const Time now = context_.get_running_time();
-  update_memory_usage();
   queue_.refuse_requests(now - kMaxQueueDuration, now);
   fail_requests(now - kRequestTimeout);
 }
@@ -253,11 +244,6 @@ pb::FlowReport PrimaryAdmission::create_flow_report(bool is_disk_full) const {
   if (report.has_limit())
     report.mutable_limit()->set_node(context_.get_index());
   return report;
-}
-
-void PrimaryAdmission::update_memory_usage() {
-  memory_.set_usage(MemoryConsumer::kTails,
-                    replicas_.get_reading_count() * kBytesPerReading);
 }
 
 bool PrimaryAdmission::is_too_far_ahead(const Reading& reading) const {

@@ -83,7 +83,6 @@ class PrimaryAdmission {
   void finish_if_decided(RequestId id);
   // Fails the requests that started before the running time `start_time`.
   void fail_requests(Time start_time);
-  void update_memory_usage();
   void schedule_admission();
   void decide_request(const std::string& source, Request pending);
   bool is_too_far_ahead(const Reading& reading) const;
@@ -105,7 +104,6 @@ class PrimaryAdmission {
   GateSources& gate_sources_;
   const std::function<void(const Reading&)> on_admitted_;
   ResendPlanner resend_planner_;
-  MemoryAccount& memory_;
   AdmissionQueue queue_;
   WatermarkShortcut shortcut_{context_, view_};
   bool is_admission_scheduled_ = false;

@@ -90,6 +90,14 @@ class ReplicaStore {
   void extend_replica(pb::Reset reset);
   void drop_replica(LpIndex lp);
 
+  // See ReadingSet::pack_through. Empty without a replica of `lp`.
+  ReadingSet::PackedSize pack_committed_readings(LpIndex lp,
+                                                 std::size_t& chunk_allowance) {
+    if (!replicas_[lp]) return {};
+    return replicas_[lp]->tail.readings.pack_through(get_commit_time(),
+                                                     chunk_allowance);
+  }
+
   // Whether seal_segments would seal any.
   bool has_complete_segment(LpIndex lp, const pb::CommitPoint& commit) const;
   // Whether advance_sealing has anything to seal or to log.

@@ -85,6 +85,24 @@ TEST_F(FlowTest, ARefusedWriterWithoutAHoldIsNotLateWhenItRetries) {
   EXPECT_TRUE(wait_for_commit(0));
 }
 
+TEST_F(FlowTest, CommittedReadingsArePackedAndStayReadable) {
+  constexpr int kReadingCount = 30000;
+  ScriptedCluster& cluster = start_cluster({.memory_budget_bytes = 1 << 20});
+  const IngestBatch batch = create_burst(cluster.get_time(), kReadingCount);
+  ASSERT_TRUE(write_batch(0, batch).ok());
+  cluster.run_for(100 * kMillisecond);
+  EXPECT_TRUE(cluster.get_service(1).get_memory_account().is_exhausted());
+  ASSERT_TRUE(wait_for_commit(0, kSecond));
+  EXPECT_TRUE(cluster.get_service(1).get_memory_account().has_room());
+  EXPECT_EQ(cluster.get_service(1).get_statistics().unsealed_reading_count,
+            kReadingCount);
+  EXPECT_THAT(write_batch(0, batch).value().admissions,
+              testing::Each(Admission::kDuplicate));
+  EXPECT_EQ(list_readings(0, 0), batch.readings);
+  ASSERT_TRUE(wait_for_commit(0, kMinute));
+  EXPECT_EQ(list_readings(0, 0), batch.readings);
+}
+
 TEST_F(FlowTest, ABacklogIsAdmittedOldestFirstAndNamedInStatus) {
   ScriptedCluster& cluster = start_cluster();
   const Time watermark = send_heartbeat();

@@ -40,6 +40,7 @@ LiveTwin::LiveTwin(const NodeContext& context)
 void LiveTwin::tick() {
   participant_.tick();
   router_.tick();
+  tail_memory_.tick();
   state_.gate_sources.tick();
   state_.queries.tick();
   coordinator_.tick();

@@ -1,0 +1,29 @@
+#include "history/reading_chunk.h"
+
+#include "base/check.h"
+#include "history/codec.h"
+
+namespace twinwarp {
+
+void ReadingChunk::pack_in_place() {
+  TWINWARP_CHECK(!packed_ && !readings_.empty());
+  thread_local pb::Readings columns;
+  columns.Clear();
+  for (const Reading& reading : readings_) append_reading(reading, columns);
+  packed_ = std::make_unique<Packed>(
+      Packed{readings_.size(), readings_.back(), columns.SerializeAsString()});
+  readings_ = std::vector<Reading>();
+}
+
+std::vector<Reading> ReadingChunk::decode_readings() const {
+  thread_local pb::Readings columns;
+  TWINWARP_CHECK(columns.ParseFromString(packed_->columns));
+  return unpack_readings(columns);
+}
+
+void ReadingChunk::unpack_in_place() const {
+  readings_ = decode_readings();
+  packed_.reset();
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "kernel/reading.h"
+
+namespace twinwarp {
+
+// A sorted array of readings, which can be packed to about a third of its size.
+// Reading a packed chunk unpacks it, so only one thread may do that. A copy is
+// never packed.
+class ReadingChunk {
+ public:
+  ReadingChunk() = default;
+  ReadingChunk(const ReadingChunk& other)
+      : readings_(other.packed_ ? other.decode_readings() : other.readings_) {}
+  ReadingChunk& operator=(const ReadingChunk& other) {
+    return *this = ReadingChunk(other);
+  }
+  ReadingChunk(ReadingChunk&&) = default;
+  ReadingChunk& operator=(ReadingChunk&&) = default;
+
+  const std::vector<Reading>& get_readings() const {
+    if (packed_) [[unlikely]]
+      unpack_in_place();
+    return readings_;
+  }
+  std::vector<Reading>& modify_readings() {
+    get_readings();
+    return readings_;
+  }
+
+  // These do not unpack.
+  std::size_t size() const {
+    return packed_ ? packed_->reading_count : readings_.size();
+  }
+  const Reading& back() const {
+    return packed_ ? packed_->last_reading : readings_.back();
+  }
+  bool is_packed() const { return packed_ != nullptr; }
+  // Requires: is_packed().
+  std::size_t get_packed_bytes() const {
+    return sizeof(Packed) + packed_->columns.size();
+  }
+
+  // Requires: not empty, and not packed.
+  void pack_in_place();
+
+ private:
+  struct Packed {
+    std::size_t reading_count = 0;
+    Reading last_reading;
+    // A serialized pb::Readings.
+    std::string columns;
+  };
+
+  std::vector<Reading> decode_readings() const;
+  void unpack_in_place() const;
+
+  // Empty while packed.
+  mutable std::vector<Reading> readings_;
+  mutable std::unique_ptr<Packed> packed_;
+};
+
+}  // namespace twinwarp
