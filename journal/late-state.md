@@ -46,3 +46,29 @@ a commit stall at that instant leaves a window of the margin's length.
 A sender whose readings of one sensor are out of order across requests would get an old value
 stored as current. So the default is on only with `max_disorder`, which already requires
 requests in order.
+
+## Second design: the primary decides
+
+Everything above assumed that a sender's requests arrive in order. With one node paused for 7 s,
+Telegraf's request `fault=true` timed out there and was repeated elsewhere; `fault=false` followed.
+The node resumed, found its line late and repeated it: true, false, true, and the station stayed
+down. Neither the sender nor the node that took the request can know what is stored. The sensor's
+primary can, so all three implementations (C++ writer, Python writer, line protocol) were replaced
+by `ResendPlanner`, and a resend takes no further request.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where the original time is | A field of `Reading`: 56 instead of 48 bytes for every reading. A table beside the tail: must be recovered, sealed and backed up too. | In the 22 bytes of `Value` that only strings use. No string is ever resent. |
+| Whether digests include it | Then a replay of an export would depend on a fifth field. | No |
+| Its time | The current time, as the writers did: the source's next readings precede it, and each needs a correction. | 1 ns after the closed time |
+| Its sequence | 0 collides with a measurement at that time, and that is no accident: a derived watermark is a round timestamp minus 1 ns. | From 0xff000000 |
+| When it is stored | At once: if the epoch then ends, the retry is admitted at its own time and the resend remains. At 60 late readings/s and 20 ms for a round, that is about once in each failover. | When the refusal is final |
+
+One case remains in which an older value is stored after a newer one: a new epoch reopens the time
+before a stored resend, or a measurement has exactly its time. The primary then appends the newer
+value at the same instant, in the same write, so no query sees the old one. I took the second case
+for theory until the bridge's test produced it, with a null 1 ns after the late reading.
+
+The same search stores quality that recovers. Telegraf sends good, bad and good with one timestamp,
+and the third was a duplicate of the first. Values with one timestamp can only be ordered by arrival,
+so a node that was suspended for over 1.5 s answers line protocol with 503.

@@ -4,6 +4,13 @@
 #include "history/codec.h"
 
 namespace twinwarp {
+namespace {
+
+thread_local std::size_t cache_fill_count = 0;
+
+}  // namespace
+
+std::size_t ReadingChunk::get_cache_fill_count() { return cache_fill_count; }
 
 void ReadingChunk::pack_in_place() {
   TWINWARP_CHECK(!packed_ && !readings_.empty());
@@ -21,9 +28,9 @@ std::vector<Reading> ReadingChunk::decode_readings() const {
   return unpack_readings(columns);
 }
 
-void ReadingChunk::unpack_in_place() const {
+void ReadingChunk::fill_cache() const {
   readings_ = decode_readings();
-  packed_.reset();
+  ++cache_fill_count;
 }
 
 }  // namespace twinwarp

@@ -10,8 +10,8 @@
 namespace twinwarp {
 
 // A sorted array of readings, which can be packed to about a third of its size.
-// Reading a packed chunk unpacks it, so only one thread may do that. A copy is
-// never packed.
+// Reading a packed chunk caches the decoded array, so only one thread may do
+// that. A copy is never packed.
 class ReadingChunk {
  public:
   ReadingChunk() = default;
@@ -24,16 +24,17 @@ class ReadingChunk {
   ReadingChunk& operator=(ReadingChunk&&) = default;
 
   const std::vector<Reading>& get_readings() const {
-    if (packed_) [[unlikely]]
-      unpack_in_place();
+    if (readings_.empty() && packed_) [[unlikely]]
+      fill_cache();
     return readings_;
   }
   std::vector<Reading>& modify_readings() {
     get_readings();
+    packed_.reset();
     return readings_;
   }
 
-  // These do not unpack.
+  // These do not decode.
   std::size_t size() const {
     return packed_ ? packed_->reading_count : readings_.size();
   }
@@ -48,6 +49,11 @@ class ReadingChunk {
 
   // Requires: not empty, and not packed.
   void pack_in_place();
+  void drop_cache() {
+    if (!readings_.empty() && packed_) readings_ = std::vector<Reading>();
+  }
+  // How many caches this thread has filled so far.
+  static std::size_t get_cache_fill_count();
 
  private:
   struct Packed {
@@ -58,9 +64,9 @@ class ReadingChunk {
   };
 
   std::vector<Reading> decode_readings() const;
-  void unpack_in_place() const;
+  void fill_cache() const;
 
-  // Empty while packed.
+  // While packed, this is the cache and may be empty.
   mutable std::vector<Reading> readings_;
   mutable std::unique_ptr<Packed> packed_;
 };

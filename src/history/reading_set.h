@@ -99,6 +99,9 @@ class ReadingSet {
   // Packs the chunks that end by `time`, and subtracts their number from
   // `chunk_allowance` until that is 0. Returns the size of all packed ones.
   PackedSize pack_through(Time time, std::size_t& chunk_allowance);
+  void drop_caches() {
+    for (Chunk& chunk : chunks_) chunk.drop_cache();
+  }
 
  private:
   std::vector<Chunk> chunks_;

@@ -39,8 +39,7 @@ SensorHistory search_history(const Reading& candidate, const Segment& tail) {
     return false;
   };
   if (!search_readings(tail.readings)) {
-    search_readings(std::ranges::equal_range(
-        tail.checkpoint.last_readings, candidate.sensor, {}, &Reading::sensor));
+    search_readings(tail.checkpoint.last_readings);
   }
   return history;
 }

@@ -17,11 +17,14 @@ class TailMemory {
   void tick();
 
  private:
+  void limit_caches();
+
   ReplicaStore& replicas_;
   MemoryAccount& memory_;
   // What packing saved in each LP at its last visit, and their sum.
   std::vector<std::size_t> saved_bytes_;
   std::size_t total_saved_bytes_ = 0;
+  std::size_t dropped_fill_count_ = 0;
   LpIndex next_lp_ = 0;
 };
 

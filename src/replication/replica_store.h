@@ -90,12 +90,9 @@ class ReplicaStore {
   void extend_replica(pb::Reset reset);
   void drop_replica(LpIndex lp);
 
-  // See ReadingSet::pack_through. Empty without a replica of `lp`.
-  ReadingSet::PackedSize pack_committed_readings(LpIndex lp,
-                                                 std::size_t& chunk_allowance) {
-    if (!replicas_[lp]) return {};
-    return replicas_[lp]->tail.readings.pack_through(get_commit_time(),
-                                                     chunk_allowance);
+  // For changes of their representation only. Null without a replica of `lp`.
+  ReadingSet* find_tail_readings(LpIndex lp) {
+    return replicas_[lp] ? &replicas_[lp]->tail.readings : nullptr;
   }
 
   // Whether seal_segments would seal any.

@@ -55,7 +55,7 @@ TEST_F(FlowTest, AWatermarkAdvancesOverTheDecidedPrefixOfAWaitingRequest) {
       cluster.get_service(4).check_flow("silent", cluster.get_time()).ok());
 }
 
-TEST_F(FlowTest, ASourceWhoseReplyIsWithheldKeepsItsHold) {
+TEST_F(FlowTest, ASourceWhoseRequestsStayUndecidedKeepsItsHold) {
   ScriptedCluster& cluster = start_without_memory();
   Time slow_watermark = send_heartbeat("slow");
   send_heartbeat();

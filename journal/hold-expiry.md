@@ -1,0 +1,52 @@
+# When a hold ends
+
+## Problem
+
+Tests with real processes made correct sources lose their holds or readings in five ways.
+
+| Case | Effect | Cause |
+|---|---|---|
+| One late reading while the engine is 20 s behind | 186 timely readings refused | The reply waits for the commit, and the source for the reply. The coordinator saw silence. |
+| Telegraf with two of three nodes down | `too_late` | Its lag varies between 0 and 8 s. The rule demanded that it shrink. |
+| `max_disorder` 800 ms, heartbeats, then readings 700 ms old | Five nulls in history | The derived watermark fell, and advanced in real time, like a clock that stepped back. |
+| A heartbeat waits 5 s in a paused node | `too_late` | It counted at the time of processing. |
+| All clocks step by 120 s | Readings refused, status healthy | A derived watermark is capped by the cluster's time, so it could not confirm the step. |
+
+The coordinator had one number for each source, and inferred from it the source's progress, its clock
+and whether it was trying. A `SourceReport` now has one field for each.
+
+## Waiting
+
+| Option | Flaw |
+|---|---|
+| Extend all holds while the cluster is slow (the earlier rule for memory) | Misses the withheld reply, and lets a dead source hold for as long as the load lasts |
+| Each request reports its duration when it ends | With `max_hold` 2 s, the hold ends during a request of 2.8 s |
+| A slow request restarts `max_hold` | A source with a stuck watermark and one slow request in 10 s stops the plant for good |
+| **An undecided request reports every 100 ms, and the source's timeout pauses** | Requests under 100 ms earn nothing |
+
+That gap is closed by excusing lag, but not silence, while the flow controller has a limit. The feed
+needs that too: its gateways share one buffer, so one that never waits falls behind with the others.
+
+## The age of a request
+
+| Option | Flaw |
+|---|---|
+| The socket's receive time | A suspended machine's kernel is suspended too, and the simulator has no sockets |
+| A heartbeat vouches only for the time of the previous one | Doubles the lag, and two delayed heartbeats vouch for each other |
+| No watermark for a second after a suspension | A machine with a CPU quota is suspended for 100 ms routinely |
+| **Date it at the start of the suspension, for as long again, up to 1 s** | Does not see a delay in the network |
+
+A heartbeat without a timestamp cannot be made safe against the network. Explicit watermarks and
+Telegraf's heartbeat line have no such limit.
+
+## Status and gates
+
+Lost sources are in the register, at most 1,000, since each write sends the whole list. The lowest
+watermark is now kept in an ordered set; it was a scan at each report. 10,000 names that each send one
+request cost the coordinator 23 s of CPU time in 35 s, and end no epoch.
+
+A lost hold is logged for the gates of its source, and only the primary's memory knew those. The
+register is too small for them, and a source name beside each reading in the log would cost every
+reading. So the primary sends changes to the replicas within 250 ms, each stores them, and every node
+repeats what it knows at each epoch. A gate whose source changed in the last 250 ms before a crash is
+known again with its next reading.
