@@ -12,8 +12,16 @@ namespace {
 // A limit that works removes its own cause, so it outlasts that by this long.
 constexpr Duration kReleaseDelay = 3 * kSecond;
 constexpr Duration kMinAdmissionWindow = 250 * kMillisecond;
+// The window has this many seconds of work, so the nodes stay busy while the
+// lowest source waits out its Retry-After.
+constexpr int kWindowSeconds = 2;
+// A window that followed the current advance would shrink with each stall, and
+// so cause the next.
+constexpr Duration kPeakDecayDuration = 20 * kSecond;
+// The end of a hold or of an outage can advance it by any amount.
+constexpr Duration kMaxAdvance = 10 * kSecond;
 // How far the simulation may be behind its input before admission waits for it.
-constexpr Duration kMaxSimulationBacklog = 2 * kSecond;
+constexpr Duration kMaxSimulationBacklog = 250 * kMillisecond;
 
 }  // namespace
 
@@ -53,15 +61,15 @@ void FlowController::record_report(const pb::FlowReport& report,
   Time admission_horizon = kMaxTime;
   Time queue_horizon = kMaxTime;
   if (progress.lowest_watermark) {
-    // About a second of work, at whatever rate the sources produce readings.
+    const Duration advance =
+        measure_advance(*progress.lowest_watermark, running_time);
     const Duration window =
-        std::max(kMinAdmissionWindow,
-                 measure_advance(*progress.lowest_watermark, running_time));
+        std::max(kMinAdmissionWindow, kWindowSeconds * advance);
     const Time simulation_limit = progress.commit_time + kMaxSimulationBacklog;
     admission_horizon = window + (progress.target_time > simulation_limit
                                       ? simulation_limit
                                       : *progress.lowest_watermark);
-    queue_horizon = admission_horizon + 2 * window;
+    queue_horizon = admission_horizon + window;
   }
   if (!directive_) return;
   directive_->set_admission_horizon(admission_horizon);
@@ -69,11 +77,20 @@ void FlowController::record_report(const pb::FlowReport& report,
 }
 
 Duration FlowController::measure_advance(Time watermark, Time running_time) {
+  if (!samples_.empty()) {
+    const Duration elapsed =
+        std::min(running_time - samples_.back().first, kPeakDecayDuration);
+    peak_advance_ -=
+        peak_advance_ / (kPeakDecayDuration / std::max<Duration>(elapsed, 1));
+  }
   samples_.emplace_back(running_time, watermark);
   while (samples_.size() > 2 && samples_[1].first <= running_time - kSecond) {
     samples_.pop_front();
   }
-  return watermark - samples_.front().second;
+  peak_advance_ =
+      std::max(peak_advance_,
+               std::min(watermark - samples_.front().second, kMaxAdvance));
+  return peak_advance_;
 }
 
 }  // namespace twinwarp

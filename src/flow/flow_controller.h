@@ -40,7 +40,7 @@ class FlowController {
   Time get_close_limit() const { return close_limit_; }
 
  private:
-  // Returns how far the lowest watermark has advanced in the last second.
+  // Returns the recent peak of the lowest watermark's advance in one second.
   Duration measure_advance(Time watermark, Time running_time);
 
   std::optional<pb::FlowDirective> directive_;
@@ -48,6 +48,7 @@ class FlowController {
   Time close_limit_ = kMaxTime;
   // The running time and the lowest watermark, oldest first.
   std::deque<std::pair<Time, Time>> samples_;
+  Duration peak_advance_ = 0;
 };
 
 }  // namespace twinwarp
