@@ -163,7 +163,7 @@ Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
       section.follows_counter |= object.has_completion_sensor;
       if (object.type == ObjectType::kSource) {
         section.follows_source_reader |= has_gate(object);
-        section.is_between_gates &= has_gate(object);
+        section.is_counted &= has_gate(object);
       } else if (!has_gate(object)) {
         section.capacity += object.parameters.capacity;
         section.has_level_sensor |=
@@ -174,6 +174,8 @@ Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
       }
     }
   }
+  section.is_between_gates &= section.is_counted;
+  section.is_counted &= !has_split;
   section.follows_source_reader &= !has_split;
   return section;
 }
@@ -196,6 +198,9 @@ void find_gate_dependents(PlantDefinition& plant) {
   }
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
     ObjectDefinition& object = objects[index];
+    if (object.type == ObjectType::kSink && plant.has_body_id_sensors) {
+      object.section = measure_section(plant, index);
+    }
     if (object.has_completion_sensor) {
       add_line(objects, index);
       object.follows_slow_station = has_slow_neighbor(objects, index, true);

@@ -188,6 +188,8 @@ struct Section {
   bool is_between_gates = false;
   // Whether a count sensor can withdraw a surplus from it.
   bool has_level_sensor = false;
+  // Whether gates have counted every part that arrives.
+  bool is_counted = true;
 };
 
 // Most objects have one input and one output.

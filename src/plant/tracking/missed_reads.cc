@@ -12,6 +12,8 @@ constexpr std::int64_t kMinAgeInOrder = 5;
 // scrap that no sensor has reported.
 constexpr std::int64_t kMinAgeOutOfOrder = 30;
 constexpr std::size_t kMaxUnreportedScrapCount = 8;
+// Time for another reader to claim a body that rework has taken there.
+constexpr std::int64_t kMinAgeWithReworkExit = 120;
 constexpr std::int64_t kMaxAge = 400;
 constexpr std::size_t kMaxRecordCount = 32;
 constexpr std::size_t kMaxSectionLength = 1000;
@@ -43,7 +45,8 @@ void record_overtaking(Step& step, PartId id) {
     std::uint32_t& count = step.upsert_record<SequenceRecord>().duplicate_count;
     if (count > 0) --count;
 
-    return forget_overtaking(step, id);
+    forget_overtaking(step, id);
+    return;
   }
 
   const std::int64_t sighting_count = count_sightings(step);
@@ -57,15 +60,19 @@ void record_overtaking(Step& step, PartId id) {
   }
 }
 
-void forget_overtaking(Step& step, PartId id) {
+bool forget_overtaking(Step& step, PartId id) {
   if (const auto* record =
           step.get_view().find_record_by_id<OvertakenRecord>(id)) {
     step.erase_record(record);
+    return true;
   }
+  return false;
 }
 
 void count_possible_duplicate(Step& step) {
-  if (is_order_fixed(step)) return;
+  if (step.get_view().find_record<SequenceRecord>() == nullptr ||
+      is_order_fixed(step))
+    return;
   std::uint32_t& count = step.upsert_record<SequenceRecord>().duplicate_count;
   if (count < kMaxRecordCount) ++count;
 }
@@ -97,14 +104,15 @@ bool is_presumed_missed(const Step& step, const PartId& id) {
   const auto* const record = state.find_record_by_id<OvertakenRecord>(id);
   // A counter here pulls the unread bodies through by itself. Where bodies can
   // bypass the reader, an overtaken one may have done so.
-  if (record == nullptr || !step.get_object().is_unavoidable_reader ||
+  if (record == nullptr || !step.get_object().is_main_flow_reader ||
       !is_real_id(step.get_plant(), id) || is_surplus_part(step, id) ||
       find_closed_gate(state, kCompletionGate) != nullptr) {
     return false;
   }
   const std::int64_t sighting_count = count_sightings(step);
   const std::int64_t age = sighting_count - record->sighting_count;
-  if (age < kMinAgeOutOfOrder)
+  if (age < (step.get_object().is_unavoidable_reader ? kMinAgeOutOfOrder
+                                                     : kMinAgeWithReworkExit))
     return age >= kMinAgeInOrder && is_order_fixed(step);
   std::size_t old_count = 0;
   state.visit_records<OvertakenRecord>(

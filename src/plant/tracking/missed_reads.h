@@ -13,10 +13,11 @@ bool is_order_fixed(const Step& step);
 
 // This reader has given `id` to another part in exchange for a sighted one.
 void record_overtaking(Step& step, PartId id);
-void forget_overtaking(Step& step, PartId id);
+// Returns whether `id` had been overtaken.
+bool forget_overtaking(Step& step, PartId id);
 
-// This reader adopts a body that it had renamed. If bodies can change their
-// order, the unknown ID may still have been an error, in another part's ID.
+// This reader has adopted a body or guessed its ID. If bodies can change their
+// order, the model may have that body further upstream, under another ID.
 void count_possible_duplicate(Step& step);
 
 // Whether the part `id`, which a sighted body is overtaking, does not exist: no

@@ -101,10 +101,17 @@ class ShipmentRecorder final : public PlantModel {
         static_cast<SightingStage>(message.link) == SightingStage::kRecalled) {
       EXPECT_EQ(shipment_counts.erase(message.part.id.format_text()), 1);
     }
+    if (!event.is_reading() && message.kind == MessageKind::kRecall &&
+        !message.flag) {
+      unidentified_count +=
+          get_definition().objects[event.receiver].section.is_counted;
+    }
     PlantModel::handle_event(event, context);
   }
 
   mutable std::map<std::string, int> shipment_counts;
+  // Shipments that a gate has counted, and whose ID was revoked.
+  mutable std::size_t unidentified_count = 0;
 };
 
 // The jobs that have ended, from the hand-offs instead of the gate's account.
@@ -170,7 +177,8 @@ class PropertyRun {
     }
     // Each body counts as one job, however often it has returned.
     if (plant_.has_body_id_sensors) {
-      ASSERT_EQ(job_count, model_.shipment_counts.size());
+      ASSERT_EQ(job_count,
+                model_.shipment_counts.size() + model_.unidentified_count);
     }
   }
 

@@ -154,8 +154,6 @@ void handle_failed_search(Step& step, SearchKind kind) {
     handle_failed_pull(step);
   } else if (kind == SearchKind::kName) {
     if (has_sighting(step)) {
-      if (modify_sighting(step).stage == SightingStage::kUnread)
-        count_possible_duplicate(step);
       SightingStage& stage = modify_sighting(step).stage;
       stage = stage == SightingStage::kUnknown && is_in_sequence(step)
                   ? SightingStage::kMisread
@@ -361,7 +359,7 @@ bool identify_part(Step& step, const SightingRecord& sighting,
       record_discrepancy(step, Discrepancy::kExchanged, sighting.id);
       break;
     case SightingStage::kRecalled:
-      // The model shipped the wrong body.
+      // A reused tag, or else the model shipped the wrong body.
       rename_part(step, position, sighting.id, std::nullopt);
       step.send_message(sighting.holder, 0,
                         {.kind = MessageKind::kRecall,
@@ -372,7 +370,8 @@ bool identify_part(Step& step, const SightingRecord& sighting,
     default:
       break;
   }
-  forget_overtaking(step, passed_id);
+  // That this part, which others have overtaken, is the body is only a guess.
+  if (forget_overtaking(step, passed_id)) count_possible_duplicate(step);
   confirm_sighting(step, passed_id);
   return true;
 }
@@ -386,6 +385,7 @@ bool fetch_part(Step& step, const SightingRecord& sighting) {
       if (sighting.id == kFailedReadId)
         modify_sighting(step).id = create_next_id(step);
       enter_part(step, modify_sighting(step).id);
+      count_possible_duplicate(step);
       return true;
     }
     if (sighting.needs_relocation &&
@@ -427,9 +427,7 @@ bool is_additional_part(Step& step, SightingStage stage) {
            step.get_object().is_unavoidable_reader;
   }
   return stage == SightingStage::kRecalled &&
-         (step.get_object().is_in_side_branch ||
-          (is_in_sequence(step) &&
-           state.find_record<OvertakenRecord>() == nullptr));
+         (step.get_object().is_in_side_branch || is_in_sequence(step));
 }
 
 // Whether this reader has adopted a body, and is so close to a source that its
@@ -569,7 +567,9 @@ void handle_tracking_message(Step& step, const Event& event,
     case MessageKind::kRecall:
       if (message.flag)
         return report_departure(step, message.part.id, Fate::kShipped);
-      ++step.upsert_record<RecallRecord>().count;
+      // If a gate has counted the shipment, only its ID was a guess.
+      if (!step.get_object().section.is_counted)
+        ++step.upsert_record<RecallRecord>().count;
       return;
 
     case MessageKind::kGateStatus:
