@@ -124,14 +124,17 @@ bool has_gate(const ObjectDefinition& object) {
 }
 
 // Returns whether every path from `start` to a sink passes a gate.
-bool precedes_gates(const ObjectDefinitions& objects, ObjectIndex start) {
+bool precedes_gates(const ObjectDefinitions& objects, ObjectIndex start,
+                    bool needs_reader) {
   std::vector<ObjectIndex> queue = {start};
   absl::flat_hash_set<ObjectIndex> visited = {start};
   for (std::size_t next = 0; next < queue.size(); ++next) {
     const Links& outputs = objects[queue[next]].outputs;
     if (outputs.empty() || queue.size() > kMaxSectionSize) return false;
     for (const Link& link : outputs) {
-      if (!has_gate(objects[link.peer]) && visited.insert(link.peer).second) {
+      const ObjectDefinition& peer = objects[link.peer];
+      if (!(needs_reader ? peer.has_body_id_sensor : has_gate(peer)) &&
+          visited.insert(link.peer).second) {
         queue.push_back(link.peer);
       }
     }
@@ -141,7 +144,8 @@ bool precedes_gates(const ObjectDefinitions& objects, ObjectIndex start) {
 
 Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
   const ObjectDefinitions& objects = plant.objects;
-  Section section = {.is_between_gates = precedes_gates(objects, end)};
+  Section section = {.is_between_gates = precedes_gates(objects, end, false),
+                     .precedes_readers = precedes_gates(objects, end, true)};
   bool has_split = false;
   // Each object with the travel time from its entry to `end`.
   std::vector<std::pair<ObjectIndex, Duration>> queue = {{end, 0}};

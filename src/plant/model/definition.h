@@ -190,6 +190,8 @@ struct Section {
   bool has_level_sensor = false;
   // Whether gates have counted every part that arrives.
   bool is_counted = true;
+  // Whether every path from the object to a sink passes a reader.
+  bool precedes_readers = false;
 };
 
 // Most objects have one input and one output.

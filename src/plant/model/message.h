@@ -69,7 +69,7 @@ enum class MessageKind : std::uint8_t {
   // To the holder of `part`: send its identity, or with `flag` the whole part.
   kClaim,
   // The reply. With `flag`, it has the part and its previous object. `link` is
-  // the `flag` of the claim.
+  // a ClaimOutcome.
   kClaimReply,
   // To a transfer, without delay: `part` has entered it.
   kAnnouncement,
@@ -85,7 +85,7 @@ enum class MessageKind : std::uint8_t {
   // See PacingMessage.
   kPacing,
   // To a sink; see RecallRecord. With `flag`, `part` counts as shipped in place
-  // of the recalled body.
+  // of the recalled body, or with `number` units as one more job.
   kRecall,
 
   // To the object itself; see ResumptionMessage.

@@ -116,6 +116,16 @@ Duration get_max_skipped_time(const Step& step) {
               : cycle_time + travel_time / 3);
 }
 
+bool is_counter_ahead_of_ids(const Step& step) {
+  const ObjectDefinition& object = step.get_object();
+  const auto gate = step.get_view().copy_record<GateRecord>(kCompletionGate);
+  return object.section.precedes_readers && !object.has_body_id_sensor &&
+         gate.get_debt() < 0 &&
+         gate.written_off_count > -object.section.capacity &&
+         step.get_view().get_core().part_count > 0 &&
+         is_real_id(step.get_plant(), step.get_slot(0).part.id);
+}
+
 void enter_part(Step& step, PartId id) {
   Part part = create_part(step, id);
   const bool is_source = step.get_object().type == ObjectType::kSource;
@@ -130,6 +140,20 @@ void enter_part(Step& step, PartId id) {
   if (is_source) {
     step.modify_slot(step.get_core().part_count - 1).stage = Stage::kFinished;
   }
+}
+
+void correct_shipments(Step& step, const Message& message) {
+  if (!message.flag) {
+    // If a gate has counted the shipment, only its ID was a guess.
+    if (!step.get_object().section.is_counted)
+      ++step.upsert_record<RecallRecord>().count;
+    return;
+  }
+  auto& totals = step.upsert_record<TotalsRecord>();
+  totals.entered_units += message.number;
+  totals.shipped_units += message.number;
+  totals.shipped_count += message.number > 0 ? 1 : 0;
+  report_departure(step, message.part.id, Fate::kShipped);
 }
 
 void apply_occupancy(Step& step, SensorIndex sensor, const Value& value) {

@@ -15,8 +15,15 @@ bool is_content_undetermined(const Step& step, GateKind kind);
 // this gate.
 Duration get_max_skipped_time(const Step& step);
 
+// Whether this counter, whose finished part finds no space before the next
+// gate, has more likely let it pass early than that part has vanished.
+bool is_counter_ahead_of_ids(const Step& step);
+
 // Appends a new part, which is adopted unless this object is a source.
 void enter_part(Step& step, PartId id);
+
+// Handles kRecall.
+void correct_shipments(Step& step, const Message& message);
 
 // Handles the reading of a presence or count sensor.
 void apply_occupancy(Step& step, SensorIndex sensor, const Value& value);

@@ -55,7 +55,12 @@ void update_location(Step& step, const Event& event, const Message& message) {
         .location = message.number;
     return;
   }
-  if (entry != nullptr) step.erase_record(entry);
+  if (entry != nullptr) {
+    step.erase_record(entry);
+  } else if (const auto* const departure =
+                 step.get_view().find_record_by_id<DepartureRecord>(id)) {
+    step.erase_record(departure);
+  }
   const auto fate = static_cast<Fate>(message.link);
   if (has_departure_record(step.get_plant(), id)) {
     append_departure(step, {id, event.time, event.sender, fate});
@@ -344,6 +349,7 @@ void handle_claim_message(Step& step, const Event& event,
   }
   // A locked object may have offered the claimed identity to another.
   std::optional<Slot> slot;
+  ClaimOutcome outcome = message.flag ? kRelocated : kExchanged;
   if (!step.get_core().has_tracking_flag(kIsLocked)) {
     if (message.flag) {
       slot = take_part(step, message.part.id);
@@ -352,13 +358,14 @@ void handle_claim_message(Step& step, const Event& event,
       const auto position = find_position(step.get_view(), offer->id);
       if (slot && slot->part.unit_count > 0 && position && message.link != 0) {
         withdraw_part(step, *position);
+        outcome = kExchangedAndWithdrawn;
       }
     }
   }
   Message reply = create_part_message(step, MessageKind::kClaimReply,
                                       slot.value_or(Slot{}));
   reply.flag = slot.has_value();
-  reply.link = message.flag;
+  reply.link = outcome;
   step.send_message(event.sender, 0, reply);
 }
 

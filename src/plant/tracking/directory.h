@@ -63,6 +63,12 @@ void rename_part(Step& step, std::uint32_t position, PartId id,
 // Returns whether there is one.
 bool name_anonymous_part(Step& step, PartId id);
 
+enum ClaimOutcome : std::uint8_t {
+  kExchanged,
+  kRelocated,
+  kExchangedAndWithdrawn
+};
+
 // Asks `holder` to exchange the identity `id` for that of the part at
 // `position`, or without a position to send the whole part. With
 // `is_surplus`, the holder withdraws its part after the exchange.

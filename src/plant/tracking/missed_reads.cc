@@ -40,10 +40,18 @@ bool is_order_fixed(const Step& step) {
   return false;
 }
 
-void record_overtaking(Step& step, PartId id) {
-  if (is_surplus_part(step, id)) {
-    std::uint32_t& count = step.upsert_record<SequenceRecord>().duplicate_count;
-    if (count > 0) --count;
+void record_overtaking(Step& step, PartId id, std::uint32_t withdrawn_units) {
+  if (withdrawn_units > 0) {
+    auto& sequence = step.upsert_record<SequenceRecord>();
+    if (sequence.duplicate_count > 0) {
+      --sequence.duplicate_count;
+    } else if (sequence.sink != kNoObject && is_real_id(step.get_plant(), id)) {
+      step.send_message(sequence.sink, 0,
+                        {.kind = MessageKind::kRecall,
+                         .flag = true,
+                         .number = withdrawn_units,
+                         .part = {.id = id}});
+    }
 
     forget_overtaking(step, id);
     return;
@@ -91,9 +99,10 @@ bool is_surplus_part(const Step& step, const PartId& id) {
   }
   const auto* const record = state.find_record_by_id<OvertakenRecord>(id);
   const GateRecord* const counter = find_closed_gate(state, kCompletionGate);
+  const auto sequence = state.copy_record<SequenceRecord>();
   const bool has_not_passed =
       (counter != nullptr && counter->sampling_interval == 0) ||
-      state.copy_record<SequenceRecord>().duplicate_count > 0;
+      sequence.duplicate_count > 0 || sequence.sink != kNoObject;
   return record != nullptr && (is_anonymous || has_not_passed) &&
          count_sightings(step) - record->sighting_count >=
              (is_order_fixed(step) ? kMinAgeInOrder : kMinAgeOutOfOrder);

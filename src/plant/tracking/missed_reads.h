@@ -12,7 +12,8 @@ namespace twinwarp::plant {
 bool is_order_fixed(const Step& step);
 
 // This reader has given `id` to another part in exchange for a sighted one.
-void record_overtaking(Step& step, PartId id);
+// `withdrawn_units` is not 0 if its holder has withdrawn that part.
+void record_overtaking(Step& step, PartId id, std::uint32_t withdrawn_units);
 // Returns whether `id` had been overtaken.
 bool forget_overtaking(Step& step, PartId id);
 

@@ -123,10 +123,13 @@ void discard_sighting(Step& step) {
 
 // No modeled part can be the body of the oldest sighting.
 void mark_adoptable(Step& step) {
-  SightingRecord& sighting = modify_sighting(step);
-  if (sighting.stage == SightingStage::kRecalled) {
-    step.send_message(sighting.holder, 0, {.kind = MessageKind::kRecall});
+  if (modify_sighting(step).stage == SightingStage::kRecalled) {
+    const ObjectIndex sink = modify_sighting(step).holder;
+    step.send_message(sink, 0, {.kind = MessageKind::kRecall});
+    if (!step.get_plant().objects[sink].section.is_counted)
+      step.upsert_record<SequenceRecord>().sink = sink;
   }
+  SightingRecord& sighting = modify_sighting(step);
   sighting.stage = sighting.stage == SightingStage::kMisread
                        ? SightingStage::kUnread
                        : SightingStage::kAdoptable;
@@ -221,6 +224,12 @@ void apply_search_result(Step& step, const SearchResult& result) {
   }
   if (result.next_level >= Level::kSideBranch && await_other_sensors(step))
     return;
+  if (result.kind == SearchKind::kPush && result.next_level >= Level::kGate &&
+      is_counter_ahead_of_ids(step)) {
+    discard_evidence(step, kCompletionGate);
+    record_discrepancy(step, Discrepancy::kEarlyCompletion);
+    return reset_attempt(step);
+  }
   modify_attempt(step).level = result.next_level;
 }
 
@@ -317,7 +326,7 @@ bool request_claim(Step& step, std::optional<std::uint32_t> position) {
 
 void handle_claim_reply(Step& step, const Message& reply) {
   step.set_tracking_flag(kIsLocked, false);
-  const bool is_relocation = reply.link != 0;
+  const bool is_relocation = reply.link == kRelocated;
   const std::optional<PartId> passed_id = complete_exchange(step, reply);
   if (!reply.flag) {
     if (modify_attempt(step).failure_count < kQuickAttemptCount) {
@@ -332,7 +341,9 @@ void handle_claim_reply(Step& step, const Message& reply) {
                       .previous_object = reply.number});
   } else if (passed_id) {
     record_discrepancy(step, Discrepancy::kExchanged, reply.part.id);
-    record_overtaking(step, *passed_id);
+    record_overtaking(
+        step, *passed_id,
+        reply.link == kExchangedAndWithdrawn ? reply.part.unit_count : 0);
     if (has_sighting(step) &&
         step.get_view().find_record_by_id<PassageRecord>(*passed_id)) {
       confirm_sighting(step, *passed_id);
@@ -371,7 +382,10 @@ bool identify_part(Step& step, const SightingRecord& sighting,
       break;
   }
   // That this part, which others have overtaken, is the body is only a guess.
-  if (forget_overtaking(step, passed_id)) count_possible_duplicate(step);
+  if (forget_overtaking(step, passed_id) &&
+      step.get_view().copy_record<SequenceRecord>().sink == kNoObject) {
+    count_possible_duplicate(step);
+  }
   confirm_sighting(step, passed_id);
   return true;
 }
@@ -385,7 +399,11 @@ bool fetch_part(Step& step, const SightingRecord& sighting) {
       if (sighting.id == kFailedReadId)
         modify_sighting(step).id = create_next_id(step);
       enter_part(step, modify_sighting(step).id);
-      count_possible_duplicate(step);
+      if (sighting.holder == kNoObject ||
+          sighting.holder !=
+              step.get_view().copy_record<SequenceRecord>().sink) {
+        count_possible_duplicate(step);
+      }
       return true;
     }
     if (sighting.needs_relocation &&
@@ -565,13 +583,7 @@ void handle_tracking_message(Step& step, const Event& event,
     case MessageKind::kWithdrawal:
       return handle_withdrawal(step, message);
     case MessageKind::kRecall:
-      if (message.flag)
-        return report_departure(step, message.part.id, Fate::kShipped);
-      // If a gate has counted the shipment, only its ID was a guess.
-      if (!step.get_object().section.is_counted)
-        ++step.upsert_record<RecallRecord>().count;
-      return;
-
+      return correct_shipments(step, message);
     case MessageKind::kGateStatus:
       return update_gate_dependent(step, event.sender, message);
     default:

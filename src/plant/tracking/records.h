@@ -97,6 +97,10 @@ struct SequenceRecord {
   std::uint32_t absent_id_count = 0;
   // Bodies adopted after an unknown ID that may have been another part's.
   std::uint32_t duplicate_count = 0;
+  // A sink without a gate from which a body has returned here. Conversely, a
+  // body that the model has sent here may have gone there.
+  ObjectIndex sink = kNoObject;
+  std::uint32_t reserved = 0;
 };
 
 // On a sink: bodies that it shipped and that a reader has seen since. As many
