@@ -40,7 +40,7 @@ WIP_ERROR = Metric("wip_error", "WIP error, %", 0)
 # Units beyond what verdicts have reported. The twin's file has no `scrap_rate`.
 FALSE_SCRAP = Metric("false_scrap", "False scrap", 0)
 # Of the jobs in FORECAST_TIME after all sensors have ended with bad quality. It
-# includes the plant's deviations from its file, which are about 4%.
+# has a sign, and includes the plant's deviations from its file.
 FORECAST_ERROR = Metric("forecast_error", "Forecast error, %", 0)
 
 SENSOR_SETS = (
@@ -88,7 +88,7 @@ def score_samples(
     def compute_job_error(first: int, last: int) -> float:
         expected = pairs[last][0].job_count - pairs[first][0].job_count
         counts = [pairs[x][1]["kpis"]["plant"]["job_count"] for x in (first, last)]
-        return float(100 * abs((counts[1] - counts[0]) / expected - 1))
+        return float(100 * ((counts[1] - counts[0]) / expected - 1))
 
     areas = {member.name: member.area for member in truth.body_objects}
     wip_errors, area_shares = [], []
@@ -104,7 +104,7 @@ def score_samples(
     units_per_body = 1 + sum(len(x.components) for x in truth.stations)
     reported_scrap = has_verdicts * scrap_count * units_per_body
     return {
-        OUTPUT_ERROR: compute_job_error(begin, end),
+        OUTPUT_ERROR: abs(compute_job_error(begin, end)),
         WIP_ERROR: 100 * statistics.mean(wip_errors),
         FALSE_SCRAP: max(pairs[end][1]["parts"]["scrapped"] - reported_scrap, 0),
         AREA_SHARE: 100 * statistics.mean(area_shares),

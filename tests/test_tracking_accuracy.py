@@ -8,6 +8,7 @@ import sys
 import pytest
 
 import tracking_accuracy as accuracy
+import tracking_convergence as convergence
 from ground_truth.objects import Deviations
 from ground_truth.readings import Sampling, list_readings
 from ground_truth.simulation import GroundTruth
@@ -164,3 +165,15 @@ def test_sensors_locate_the_bodies(results, sensor_set, metric, min_share):
 
 def test_no_set_of_sensors_is_worse_than_a_subset(results):
     assert accuracy.list_subset_regressions(PLANT, results) == []
+
+
+def test_twin_converges_on_a_running_plant_with_sensor_faults():
+    cases = [
+        convergence.Case(sensor_set, situation=situation)
+        for situation in ("running_start", "empty_start", "misread_ids", "all")
+        for sensor_set in convergence.SENSOR_SETS
+    ]
+    results = convergence.score_cases(PLANT, cases, [7], hours=28, process_count=2)
+    for case, (scores,) in results.items():
+        for metric, target in case.get_targets().items():
+            assert scores[metric] <= target, f"{case}: {metric.name}"

@@ -15,7 +15,7 @@
 #include "http/limits.h"
 #include "http/request_parsing.h"
 #include "ingest/disorder_watermark.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

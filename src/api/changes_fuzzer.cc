@@ -3,7 +3,7 @@
 #include "api/test_plant.h"
 #include "http/request_parsing.h"
 #include "plant/model/changes.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/ascii.h"
-#include "plant/tracking/records.h"
+#include "plant/model/tracking_records.h"
 
 namespace twinwarp {
 namespace {

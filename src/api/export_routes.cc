@@ -9,7 +9,7 @@
 #include "client/reading_json.h"
 #include "history/codec.h"
 #include "http/request_parsing.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

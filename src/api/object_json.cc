@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

@@ -206,8 +206,8 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     body_["departure"] = {
         {"time", format_time(departure.time)},
         {"object", context_.plant.objects[departure.object].name},
-        {"fate",
-         plant::kFateNames.at(static_cast<std::size_t>(departure.fate))}};
+        {"fate", plant::kDepartureReasonNames.at(
+                     static_cast<std::size_t>(departure.reason))}};
     body_["last_seen"] = format_time(departure.time - 1);
     query_location({.time = departure.time - 1}, {},
                    &PartTracer::append_location);

@@ -4,7 +4,7 @@
 #include "api/readings_parser.h"
 #include "api/test_plant.h"
 #include "client/reading_json.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

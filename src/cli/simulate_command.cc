@@ -17,8 +17,8 @@
 #include "plant/kpi/kpi.h"
 #include "plant/kpi/parts.h"
 #include "plant/model/changes.h"
+#include "plant/model/sensors.h"
 #include "plant/model/simulation.h"
-#include "plant/tracking/sensors.h"
 
 namespace twinwarp {
 namespace {

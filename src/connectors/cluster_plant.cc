@@ -8,7 +8,7 @@
 #include "client/cluster_fetch.h"
 #include "formats/raw_value.h"
 #include "plant/model/names.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

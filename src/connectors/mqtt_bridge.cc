@@ -12,7 +12,7 @@
 #include "connectors/arrival_log.h"
 #include "connectors/cluster_plant.h"
 #include "connectors/subscription_filter.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

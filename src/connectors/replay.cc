@@ -11,7 +11,7 @@
 #include "model/live_plant.h"
 #include "plant/file/plant_file.h"
 #include "plant/model/plant_model.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

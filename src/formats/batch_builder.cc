@@ -6,7 +6,7 @@
 #include <array>
 
 #include "formats/field_names.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 

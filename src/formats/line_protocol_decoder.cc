@@ -10,7 +10,7 @@
 #include "base/status.h"
 #include "formats/line_protocol.h"
 #include "formats/parse_number.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

@@ -15,7 +15,7 @@
 #include "formats/field_names.h"
 #include "formats/parse_number.h"
 #include "formats/quality.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

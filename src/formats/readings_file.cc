@@ -9,7 +9,7 @@
 #include "client/reading_json.h"
 #include "formats/csv_readers.h"
 #include "formats/reading_collector.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

@@ -14,7 +14,7 @@
 #include "loadgen/commit_lag_sampler.h"
 #include "plant/file/plant_file.h"
 #include "plant/kpi/kpi.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

@@ -1,7 +1,7 @@
 # The event handler is one translation unit, so that its steps are inlined. See
 # journal/plant-handler-speed.md.
 set_source_files_properties(
-  model/availability.cc model/flow.cc model/jobs.cc model/plant_model.cc
+  model/availability.cc model/flow.cc model/jobs.cc handler/plant_model.cc
   model/routing.cc
   PROPERTIES UNITY_GROUP handler)
 

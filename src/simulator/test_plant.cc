@@ -3,8 +3,8 @@
 #include "model/live_plant.h"
 #include "plant/file/plant_file.h"
 #include "plant/kpi/parts.h"
-#include "plant/tracking/sensor_values.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensor_values.h"
+#include "plant/model/sensors.h"
 #include "simulator/test_model.h"
 
 namespace twinwarp::simulator {

@@ -9,7 +9,7 @@
 #include "model/version1/records.h"
 #include "plant/model/held_parts.h"
 #include "plant/model/step.h"
-#include "plant/tracking/records.h"
+#include "plant/model/tracking_records.h"
 
 namespace twinwarp::version1 {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "plant/file/plant_draft.h"
 #include "plant/model/names.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp::plant {
 namespace {

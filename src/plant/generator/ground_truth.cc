@@ -8,7 +8,7 @@
 #include "plant/model/message.h"
 #include "plant/model/plant_model.h"
 #include "plant/model/records.h"
-#include "plant/tracking/sensor_values.h"
+#include "plant/model/sensor_values.h"
 
 namespace twinwarp::plant {
 namespace {

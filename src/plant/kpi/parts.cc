@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "plant/model/held_parts.h"
+#include "plant/tracking/directory.h"
 
 namespace twinwarp::plant {
 
@@ -128,7 +129,8 @@ DepartureLookup find_departure(const PlantDefinition& definition,
   if (record == nullptr) {
     return {.eviction_time = home.copy_record<EvictionRecord>().time};
   }
-  return {.time = record->time, .object = record->object, .fate = record->fate};
+  return {
+      .time = record->time, .object = record->object, .reason = record->reason};
 }
 
 std::vector<Departure> list_departures(const PlantDefinition&,

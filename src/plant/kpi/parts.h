@@ -9,7 +9,7 @@
 
 #include "kernel/snapshot.h"
 #include "plant/model/definition.h"
-#include "plant/tracking/records.h"
+#include "plant/model/tracking_records.h"
 
 namespace twinwarp::plant {
 
@@ -87,7 +87,7 @@ struct DepartureLookup {
   // If the ID left at or before this time, the state at this time tells when.
   Time eviction_time = kMinTime;
   ObjectIndex object = 0;
-  Fate fate = Fate::kShipped;
+  DepartureReason reason = DepartureReason::kShipped;
 };
 
 // Requires: `snapshot` holds the home object of `id`.

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "plant/tracking/gates.h"
-#include "plant/tracking/statuses.h"
+#include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -358,7 +358,7 @@ struct PlantDefinition {
   // The objects of the plant file, followed by the spares.
   ObjectDefinitions objects;
   ObjectIndex declared_object_count = 0;
-  // The declared sensors. See plant/tracking/sensors.h for the implicit ones.
+  // The declared sensors. See plant/model/sensors.h for the implicit ones.
   std::vector<SensorDefinition> sensors;
   // Not empty: an object without an area is in the area "plant".
   std::vector<std::string> areas;

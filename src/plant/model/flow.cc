@@ -7,13 +7,7 @@
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
 #include "plant/model/routing.h"
-#include "plant/tracking/contents.h"
-#include "plant/tracking/corrections.h"
-#include "plant/tracking/directory.h"
-#include "plant/tracking/gates.h"
-#include "plant/tracking/reconciliation.h"
-#include "plant/tracking/search.h"
-#include "plant/tracking/statuses.h"
+#include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -7,7 +7,7 @@
 #include "plant/kpi/parts.h"
 #include "plant/model/message.h"
 #include "plant/model/records.h"
-#include "plant/tracking/directory.h"
+#include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
 

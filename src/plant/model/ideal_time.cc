@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "plant/model/availability.h"
-#include "plant/tracking/records.h"
+#include "plant/model/tracking_records.h"
 
 namespace twinwarp::plant {
 namespace {

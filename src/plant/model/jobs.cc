@@ -5,11 +5,7 @@
 #include "absl/container/inlined_vector.h"
 #include "plant/model/availability.h"
 #include "plant/model/loans.h"
-#include "plant/tracking/corrections.h"
-#include "plant/tracking/directory.h"
-#include "plant/tracking/discrepancies.h"
-#include "plant/tracking/gates.h"
-#include "plant/tracking/statuses.h"
+#include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -34,27 +30,27 @@ std::uint8_t draw_attribute(Step& step, Purpose purpose,
 }
 
 // Forgets a part that no longer exists on its own.
-void discard_part(Step& step, Part part, Fate fate) {
+void discard_part(Step& step, Part part, DepartureReason reason) {
   return_carrier(step, part);
-  if (has_directory(step)) report_departure(step, part.id, fate);
+  if (has_directory(step)) report_departure(step, part.id, reason);
   if (const auto* watch =
           step.get_view().find_record_by_id<WatchRecord>(part.id)) {
     step.modify_record(watch).departure_time = step.get_time();
   }
 }
 
-void retire_part(Step& step, const Part& part, Fate fate) {
-  const bool is_shipped = fate == Fate::kShipped;
+void retire_part(Step& step, const Part& part, DepartureReason reason) {
+  const bool is_shipped = reason == DepartureReason::kShipped;
   if (is_shipped && step.get_view().copy_record<RecallRecord>().count > 0) {
     --step.upsert_record<RecallRecord>().count;
     step.upsert_record<WithdrawalRecord>().unit_count += part.unit_count;
-    return discard_part(step, part, fate);
+    return discard_part(step, part, reason);
   }
   auto& totals = step.upsert_record<TotalsRecord>();
   (is_shipped ? totals.shipped_units : totals.scrapped_units) +=
       part.unit_count;
   ++(is_shipped ? totals.shipped_count : totals.scrapped_count);
-  discard_part(step, part, fate);
+  discard_part(step, part, reason);
 }
 
 // Joins the component of `input` to the part at position 0. Returns false if
@@ -73,7 +69,7 @@ bool join_component(Step& step, std::uint32_t input) {
   part.unit_count = unit_count;
   part.needs_rework |= component.needs_rework;
   step.erase_record(record);
-  discard_part(step, component, Fate::kJoined);
+  discard_part(step, component, DepartureReason::kJoined);
   return true;
 }
 
@@ -259,7 +255,7 @@ void discard_source_part(Step& step) {
   }
   const PartId id = step.remove_slot(0).part.id;
   if (has_directory(step) && is_real_id(step.get_plant(), id)) {
-    report_departure(step, id, Fate::kRenamed);
+    report_departure(step, id, DepartureReason::kRenamed);
   }
 }
 
@@ -371,8 +367,9 @@ Slot end_stay(Step& step, std::uint32_t position) {
 bool retire_first_part(Step& step) {
   const bool is_scrap = step.get_slot(0).verdict == Verdict::kScrap;
   if (!is_scrap && step.get_object().type != ObjectType::kSink) return false;
-  retire_part(step, end_stay(step, 0).part,
-              is_scrap ? Fate::kScrapped : Fate::kShipped);
+  retire_part(
+      step, end_stay(step, 0).part,
+      is_scrap ? DepartureReason::kScrapped : DepartureReason::kShipped);
   return true;
 }
 
@@ -386,7 +383,7 @@ void withdraw_part(Step& step, std::uint32_t position) {
   Slot slot = step.remove_slot(position);
   if (slot.vehicle != kNoIndex) return_vehicle(step, slot);
   step.upsert_record<WithdrawalRecord>().unit_count += slot.part.unit_count;
-  discard_part(step, slot.part, Fate::kWithdrawn);
+  discard_part(step, slot.part, DepartureReason::kWithdrawn);
 }
 
 }  // namespace twinwarp::plant

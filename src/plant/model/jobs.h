@@ -3,7 +3,7 @@
 // What happens to a part between its arrival at an object and its departure.
 
 #include "plant/model/step.h"
-#include "plant/tracking/records.h"
+#include "plant/model/tracking_records.h"
 
 namespace twinwarp::plant {
 

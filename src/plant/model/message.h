@@ -45,7 +45,7 @@ enum class MessageKind : std::uint8_t {
   kPosition,
 
   // To the home object of the ID of `part`; see plant/tracking/directory.h.
-  // It is at `number`. If that is kNoObject, `link` is its Fate.
+  // It is at `number`. If that is kNoObject, `link` is its DepartureReason.
   kLocationUpdate,
   // The sender has sighted it. With `flag`, a body that has shipped returns.
   kLookup,

@@ -5,8 +5,7 @@
 #include "plant/model/availability.h"
 #include "plant/model/ideal_time.h"
 #include "plant/model/structure.h"
-#include "plant/tracking/discrepancies.h"
-#include "plant/tracking/gates.h"
+#include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -9,8 +9,8 @@
 #include "absl/status/statusor.h"
 #include "kernel/reading.h"
 #include "plant/model/part_id.h"
+#include "plant/model/sensors.h"
 #include "plant/model/structure_values.h"
-#include "plant/tracking/sensors.h"
 
 namespace twinwarp::plant {
 

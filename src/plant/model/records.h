@@ -3,7 +3,7 @@
 // The optional parts of an object's state. Each has a key, which is 0 unless
 // the comment says otherwise, and a size that is a multiple of 8. The values of
 // kKind are part of the stored format: 10, 14 and 15 are those of model
-// version 1. See also plant/tracking/records.h.
+// version 1. See also plant/model/tracking_records.h.
 
 #include <array>
 #include <cstdint>

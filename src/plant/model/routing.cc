@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "plant/tracking/gates.h"
+#include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {

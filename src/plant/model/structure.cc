@@ -3,8 +3,7 @@
 #include "plant/model/availability.h"
 #include "plant/model/ideal_time.h"
 #include "plant/model/jobs.h"
-#include "plant/tracking/discrepancies.h"
-#include "plant/tracking/gates.h"
+#include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -11,7 +11,7 @@
 #include "base/status.h"
 #include "plant/file/plant_draft.h"
 #include "plant/model/names.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -20,7 +20,7 @@
 #include "plant/kpi/state_json.h"
 #include "plant/model/changes.h"
 #include "plant/model/plant_model.h"
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp::plant {
 

@@ -144,8 +144,8 @@ void enter_part(Step& step, PartId id) {
 
 void correct_shipments(Step& step, const Message& message) {
   if (!message.flag) {
-    // If a gate has counted the shipment, only its ID was a guess.
-    if (!step.get_object().section.is_counted)
+    // If a gate has counted a sighted body's shipment, only its ID was a guess.
+    if (message.part.id == PartId{} || !step.get_object().section.is_counted)
       ++step.upsert_record<RecallRecord>().count;
     return;
   }
@@ -153,7 +153,7 @@ void correct_shipments(Step& step, const Message& message) {
   totals.entered_units += message.number;
   totals.shipped_units += message.number;
   totals.shipped_count += message.number > 0 ? 1 : 0;
-  report_departure(step, message.part.id, Fate::kShipped);
+  report_departure(step, message.part.id, DepartureReason::kShipped);
 }
 
 void apply_occupancy(Step& step, SensorIndex sensor, const Value& value) {

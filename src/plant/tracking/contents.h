@@ -4,7 +4,8 @@
 // an estimate, which evidence corrects in both directions.
 
 #include "plant/model/step.h"
-#include "plant/tracking/records.h"
+#include "plant/model/tracking_hooks.h"
+#include "plant/model/tracking_records.h"
 
 namespace twinwarp::plant {
 
@@ -31,8 +32,5 @@ void handle_debounce_timer(Step& step, SensorIndex sensor);
 
 // Serves the MissingPartsRecord. Returns false while a sender has a credit.
 bool enter_missing_parts(Step& step);
-// Whether a count sensor reports more parts than this object has. Only a search
-// then takes one out.
-bool is_below_reported_level(const Step& step);
 
 }  // namespace twinwarp::plant

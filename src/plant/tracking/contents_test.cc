@@ -242,5 +242,28 @@ TEST(ContentsTest, RepaintedBodyReturnsAndCountsAsOneJob) {
   EXPECT_EQ(totals.present, 0);
 }
 
+// No sensor tells which bodies fail, so the model samples other ones.
+TEST(ContentsTest, WronglySampledReworkLosesNoJob) {
+  Json check = create_station("check", 20 * kSecond);
+  check.update({{"type", "inspection"},
+                {"rework", "repair"},
+                {"rework_rate", 0.1},
+                {"next", "out"}});
+  Json repair = create_belt("repair", 40, 10 * kMinute);
+  repair["next"] = "bank";
+  TestPlant twin(
+      format_series({create_belt("bank", 20, 10 * kSecond), check, repair},
+                    create_gates({"in", "check"}, {})));
+  for (int index = 1; index <= 1000; ++index) {
+    const std::string id = PaintLine::read_exactly("in", index);
+    const Duration time = index * kMinute + 10 * kSecond;
+    twin.add_reading(index * kMinute, "in.body_id", id);
+    twin.add_reading(time, "check.body_id", id);
+    if (index % 10 == 5)
+      twin.add_reading(time + 630 * kSecond, "check.body_id", id);
+  }
+  EXPECT_NEAR(twin.run_until(18 * kHour).get_totals().shipped, 1000, 10);
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

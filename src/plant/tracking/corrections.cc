@@ -5,9 +5,9 @@
 #include "plant/model/availability.h"
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
+#include "plant/model/sensor_values.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/gates.h"
-#include "plant/tracking/sensor_values.h"
 #include "plant/tracking/signals.h"
 
 namespace twinwarp::plant {

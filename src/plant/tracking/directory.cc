@@ -21,10 +21,11 @@ const ObjectDefinition* find_origin(const PlantDefinition& plant,
              : nullptr;
 }
 
-void send_update(Step& step, PartId id, ObjectIndex location, Fate fate) {
+void send_update(Step& step, PartId id, ObjectIndex location,
+                 DepartureReason reason) {
   step.send_message(get_home_object(step.get_plant(), id), 0,
                     {.kind = MessageKind::kLocationUpdate,
-                     .link = static_cast<std::uint16_t>(fate),
+                     .link = static_cast<std::uint16_t>(reason),
                      .number = location,
                      .part = {.id = id}});
 }
@@ -61,22 +62,22 @@ void update_location(Step& step, const Event& event, const Message& message) {
                  step.get_view().find_record_by_id<DepartureRecord>(id)) {
     step.erase_record(departure);
   }
-  const auto fate = static_cast<Fate>(message.link);
+  const auto reason = static_cast<DepartureReason>(message.link);
   if (has_departure_record(step.get_plant(), id)) {
-    append_departure(step, {id, event.time, event.sender, fate});
+    append_departure(step, {id, event.time, event.sender, reason});
   }
 }
 
 SightingStage classify_departure(const DepartureRecord& departure,
                                  ObjectIndex reader, bool can_recall) {
-  switch (departure.fate) {
-    case Fate::kShipped:
+  switch (departure.reason) {
+    case DepartureReason::kShipped:
       return can_recall ? SightingStage::kRecalled : SightingStage::kShipped;
-    case Fate::kJoined:
+    case DepartureReason::kJoined:
       return SightingStage::kShipped;
-    case Fate::kScrapped:
+    case DepartureReason::kScrapped:
       return SightingStage::kScrapped;
-    case Fate::kRenamed:
+    case DepartureReason::kRenamed:
       // What `reader` took for an error in this ID was another body.
       return departure.object == reader ? SightingStage::kUnread
                                         : SightingStage::kUnknown;
@@ -174,22 +175,23 @@ std::optional<Slot> take_part(Step& step, const PartId& id) {
 }
 
 void replace_id(Step& step, const Slot& slot, PartId id,
-                std::optional<Fate> fate) {
+                std::optional<DepartureReason> reason) {
   const PartId former_id = slot.part.id;
   replace_identity(step, former_id,
                    {.id = id,
                     .arrival_time = step.get_time(),
                     .variant = slot.part.variant,
                     .color = slot.part.color});
-  if (fate) report_departure(step, former_id, *fate);
+  if (reason) report_departure(step, former_id, *reason);
 }
 
 // Totals only rise, so the sink withdraws a later part in its stead.
 void recall_shipped_part(Step& step, const PartId& id) {
   const auto* const departure =
       step.get_view().find_record_by_id<DepartureRecord>(id);
-  if (departure == nullptr || departure->fate != Fate::kShipped) return;
-  step.modify_record(departure).fate = Fate::kWithdrawn;
+  if (departure == nullptr || departure->reason != DepartureReason::kShipped)
+    return;
+  step.modify_record(departure).reason = DepartureReason::kWithdrawn;
   step.send_message(departure->object, 0, {.kind = MessageKind::kRecall});
 }
 
@@ -224,19 +226,19 @@ void register_initial_part(Step& step, const PartId& id) {
 }
 
 void report_location(Step& step, PartId id) {
-  send_update(step, id, step.get_index(), Fate{});
+  send_update(step, id, step.get_index(), DepartureReason{});
 }
 
-void report_departure(Step& step, PartId id, Fate fate) {
-  send_update(step, id, kNoObject, fate);
+void report_departure(Step& step, PartId id, DepartureReason reason) {
+  send_update(step, id, kNoObject, reason);
 }
 
 void cancel_reservation(Step& step, const SightingRecord& sighting) {
   if (has_reserved_id(sighting.stage)) {
     report_departure(step, sighting.id,
                      sighting.stage == SightingStage::kRecalled
-                         ? Fate::kShipped
-                         : Fate::kRenamed);
+                         ? DepartureReason::kShipped
+                         : DepartureReason::kRenamed);
   }
 }
 
@@ -295,8 +297,8 @@ void apply_announcement(Step& step, Slot& arrival) {
 }
 
 void rename_part(Step& step, std::uint32_t position, PartId id,
-                 std::optional<Fate> fate) {
-  replace_id(step, Slot(step.get_slot(position)), id, fate);
+                 std::optional<DepartureReason> reason) {
+  replace_id(step, Slot(step.get_slot(position)), id, reason);
 }
 
 bool name_anonymous_part(Step& step, PartId id) {
@@ -304,7 +306,7 @@ bool name_anonymous_part(Step& step, PartId id) {
   for (std::uint32_t position = 0; position < step.get_core().part_count;
        ++position) {
     if (is_real_id(plant, step.get_slot(position).part.id)) continue;
-    rename_part(step, position, id, Fate::kRenamed);
+    rename_part(step, position, id, DepartureReason::kRenamed);
     return true;
   }
   const auto* const record = step.get_view().search_records<InTransitRecord>(
@@ -314,7 +316,7 @@ bool name_anonymous_part(Step& step, PartId id) {
   if (record == nullptr) return false;
   Slot slot;
   assign_identity(slot, record->identity);
-  replace_id(step, slot, id, Fate::kRenamed);
+  replace_id(step, slot, id, DepartureReason::kRenamed);
   return true;
 }
 

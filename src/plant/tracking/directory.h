@@ -9,7 +9,8 @@
 #include <optional>
 
 #include "plant/model/step.h"
-#include "plant/tracking/records.h"
+#include "plant/model/tracking_hooks.h"
+#include "plant/model/tracking_records.h"
 
 namespace twinwarp::plant {
 
@@ -17,24 +18,12 @@ namespace twinwarp::plant {
 // here on, apart from those that it reads.
 inline constexpr std::uint64_t kUnreadSerialOffset = 1000000000;
 
-inline bool has_directory(const Step& step) {
-  return step.is_live() && step.get_plant().has_body_id_sensors;
-}
-
 ObjectIndex get_home_object(const PlantDefinition& plant, const PartId& id);
 
-// Whether only a reading can give `id` to a part.
-bool is_real_id(const PlantDefinition& plant, const PartId& id);
 // Whether the home object of `id` keeps a DepartureRecord. A source without a
 // reader numbers its parts consecutively, which tells when they existed.
 bool has_departure_record(const PlantDefinition& plant, const PartId& id);
 
-// The home of an initial part is the object that starts with it.
-void register_initial_part(Step& step, const PartId& id);
-// These require has_directory. The part is at this object, or has left the
-// plant from it.
-void report_location(Step& step, PartId id);
-void report_departure(Step& step, PartId id, Fate fate);
 // Frees the ID of a sighting that no part will get.
 void cancel_reservation(Step& step, const SightingRecord& sighting);
 
@@ -52,13 +41,11 @@ bool holds_part(const StateView& state, const PartId& id);
 
 // Handles kAnnouncement.
 void announce_part(Step& step, const Event& event, const Message& message);
-// Gives `arrival` the identity that it got in transit.
-void apply_announcement(Step& step, Slot& arrival);
 
 // Gives `id`, which is reserved, to the part at `position`. The former ID has
-// `fate`; without one, the caller has its departure reported.
+// `reason`; without one, the caller has its departure reported.
 void rename_part(Step& step, std::uint32_t position, PartId id,
-                 std::optional<Fate> fate);
+                 std::optional<DepartureReason> reason);
 // Gives `id`, which is reserved, to the next part here that has no real ID.
 // Returns whether there is one.
 bool name_anonymous_part(Step& step, PartId id);
@@ -80,25 +67,5 @@ void handle_claim_message(Step& step, const Event& event,
 // Handles the kClaimReply to an offer. Returns the ID that was given away, if
 // the holder has accepted it.
 std::optional<PartId> complete_exchange(Step& step, const Message& reply);
-
-inline void assign_identity(Slot& slot, const Identity& identity) {
-  slot.part.id = identity.id;
-  slot.part.variant = identity.variant;
-  slot.part.color = identity.color;
-  slot.part.is_adopted = identity.is_adopted;
-  slot.arrival_time = identity.arrival_time;
-  slot.previous_object = identity.previous_object;
-}
-
-// Returns the record of the part that `arrival` is as its sender knew it.
-inline const InTransitRecord* find_announcement(const StateView& state,
-                                                const Slot& arrival) {
-  if (!state.get_core().has_tracking_flag(kHasAnnouncedParts)) return nullptr;
-  return state.search_records<InTransitRecord>(
-      [&](std::uint32_t, const InTransitRecord& record) {
-        return record.sent_id == arrival.part.id &&
-               record.send_time == arrival.arrival_time;
-      });
-}
 
 }  // namespace twinwarp::plant

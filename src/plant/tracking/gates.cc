@@ -4,10 +4,10 @@
 
 #include "plant/model/availability.h"
 #include "plant/model/jobs.h"
+#include "plant/model/sensor_values.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/discrepancies.h"
 #include "plant/tracking/pacing.h"
-#include "plant/tracking/sensor_values.h"
 #include "plant/tracking/signals.h"
 
 namespace twinwarp::plant {

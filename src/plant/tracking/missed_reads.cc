@@ -53,7 +53,7 @@ void record_overtaking(Step& step, PartId id, std::uint32_t withdrawn_units) {
                          .part = {.id = id}});
     }
 
-    forget_overtaking(step, id);
+    erase_overtaken_record(step, id);
     return;
   }
 
@@ -68,7 +68,7 @@ void record_overtaking(Step& step, PartId id, std::uint32_t withdrawn_units) {
   }
 }
 
-bool forget_overtaking(Step& step, PartId id) {
+bool erase_overtaken_record(Step& step, PartId id) {
   if (const auto* record =
           step.get_view().find_record_by_id<OvertakenRecord>(id)) {
     step.erase_record(record);

@@ -15,7 +15,7 @@ bool is_order_fixed(const Step& step);
 // `withdrawn_units` is not 0 if its holder has withdrawn that part.
 void record_overtaking(Step& step, PartId id, std::uint32_t withdrawn_units);
 // Returns whether `id` had been overtaken.
-bool forget_overtaking(Step& step, PartId id);
+bool erase_overtaken_record(Step& step, PartId id);
 
 // This reader has adopted a body or guessed its ID. If bodies can change their
 // order, the model may have that body further upstream, under another ID.

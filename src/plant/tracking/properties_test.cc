@@ -93,7 +93,8 @@ class ShipmentRecorder final : public PlantModel {
     const auto message = event.payload.decode<Message>();
     if (!event.is_reading() && message.kind == MessageKind::kLocationUpdate &&
         message.number == kNoObject &&
-        static_cast<Fate>(message.link) == Fate::kShipped) {
+        static_cast<DepartureReason>(message.link) ==
+            DepartureReason::kShipped) {
       ++shipment_counts[message.part.id.format_text()];
     }
     // Only a reader that has sighted the ID revokes its shipment.
@@ -102,7 +103,7 @@ class ShipmentRecorder final : public PlantModel {
       EXPECT_EQ(shipment_counts.erase(message.part.id.format_text()), 1);
     }
     if (!event.is_reading() && message.kind == MessageKind::kRecall &&
-        !message.flag) {
+        !message.flag && message.part.id != PartId{}) {
       unidentified_count +=
           get_definition().objects[event.receiver].section.is_counted;
     }

@@ -5,6 +5,7 @@
 
 #include "plant/model/flow.h"
 #include "plant/model/jobs.h"
+#include "plant/model/sensor_values.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/discrepancies.h"
@@ -12,7 +13,6 @@
 #include "plant/tracking/missed_reads.h"
 #include "plant/tracking/pacing.h"
 #include "plant/tracking/search.h"
-#include "plant/tracking/sensor_values.h"
 #include "plant/tracking/statuses.h"
 
 namespace twinwarp::plant {
@@ -43,7 +43,7 @@ AttemptRecord& modify_attempt(Step& step) {
 
 void reset_attempt(Step& step) {
   AttemptRecord& attempt = modify_attempt(step);
-  attempt = {.charged_until = attempt.charged_until,
+  attempt = {.rate_limit_time = attempt.rate_limit_time,
              .serial_number = attempt.serial_number};
 }
 
@@ -65,7 +65,7 @@ void schedule_retry(Step& step) {
 bool is_retry_pending(Step& step) {
   const auto attempt = step.get_view().copy_record<AttemptRecord>();
   return attempt.retry_time > step.get_time() ||
-         attempt.charged_until > step.get_time() + kMaxBurstTime;
+         attempt.rate_limit_time > step.get_time() + kMaxBurstTime;
 }
 
 // Returns the number of jobs that have been reported and have not ended.
@@ -110,7 +110,7 @@ std::optional<std::uint32_t> find_unsighted_part(Step& step) {
 }
 
 void confirm_sighting(Step& step, PartId passed_id) {
-  forget_overtaking(step, modify_sighting(step).id);
+  erase_overtaken_record(step, modify_sighting(step).id);
   confirm_passage(step, passed_id);
   reset_attempt(step);
 }
@@ -125,7 +125,9 @@ void discard_sighting(Step& step) {
 void mark_adoptable(Step& step) {
   if (modify_sighting(step).stage == SightingStage::kRecalled) {
     const ObjectIndex sink = modify_sighting(step).holder;
-    step.send_message(sink, 0, {.kind = MessageKind::kRecall});
+    step.send_message(sink, 0,
+                      {.kind = MessageKind::kRecall,
+                       .part = {.id = modify_sighting(step).id}});
     if (!step.get_plant().objects[sink].section.is_counted)
       step.upsert_record<SequenceRecord>().sink = sink;
   }
@@ -238,9 +240,9 @@ void handle_search_result(Step& step, const SearchResult& result) {
   if (result.crossing_count == 0) return;
   const Time now = step.get_time();
   AttemptRecord& attempt = modify_attempt(step);
-  attempt.charged_until = std::max(attempt.charged_until, now) +
-                          result.crossing_count * kCrossingTime;
-  const Time resume_time = attempt.charged_until - kMaxBurstTime;
+  attempt.rate_limit_time = std::max(attempt.rate_limit_time, now) +
+                            result.crossing_count * kCrossingTime;
+  const Time resume_time = attempt.rate_limit_time - kMaxBurstTime;
   if (resume_time <= now) return;
   step.send_message(step.get_index(), resume_time - now,
                     {.kind = MessageKind::kTrackingTimer});
@@ -362,11 +364,11 @@ bool identify_part(Step& step, const SightingRecord& sighting,
     case SightingStage::kUnknown:
     case SightingStage::kMisread:
     case SightingStage::kUnread:
-      rename_part(step, position, sighting.id, Fate::kRenamed);
+      rename_part(step, position, sighting.id, DepartureReason::kRenamed);
       break;
     case SightingStage::kScrapped:
       // The model scrapped the wrong body, or one too early.
-      rename_part(step, position, sighting.id, Fate::kScrapped);
+      rename_part(step, position, sighting.id, DepartureReason::kScrapped);
       record_discrepancy(step, Discrepancy::kExchanged, sighting.id);
       break;
     case SightingStage::kRecalled:
@@ -382,7 +384,7 @@ bool identify_part(Step& step, const SightingRecord& sighting,
       break;
   }
   // That this part, which others have overtaken, is the body is only a guess.
-  if (forget_overtaking(step, passed_id) &&
+  if (erase_overtaken_record(step, passed_id) &&
       step.get_view().copy_record<SequenceRecord>().sink == kNoObject) {
     count_possible_duplicate(step);
   }
@@ -501,7 +503,7 @@ bool serve_sighting(Step& step) {
   if (position && sighting.stage != SightingStage::kAdoptable) {
     const PartId id = step.get_slot(*position).part.id;
     if (is_presumed_missed(step, id)) {
-      forget_overtaking(step, id);
+      erase_overtaken_record(step, id);
       write_off_passage(step, id);
       return true;
     }

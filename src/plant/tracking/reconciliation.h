@@ -4,12 +4,9 @@
 // evidence.
 
 #include "plant/model/step.h"
+#include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
-
-// Does what is possible now. Returns false if the object is locked. Requires:
-// the object has the flag kIsTracked.
-bool reconcile_evidence(Step& step);
 
 // Handles the messages from kLookupReply on.
 void handle_tracking_message(Step& step, const Event& event,

@@ -9,7 +9,8 @@
 // lock is inconclusive, and its origin repeats it a few nanoseconds later.
 
 #include "plant/model/step.h"
-#include "plant/tracking/records.h"
+#include "plant/model/tracking_hooks.h"
+#include "plant/model/tracking_records.h"
 
 namespace twinwarp::plant {
 
@@ -63,10 +64,6 @@ std::optional<SearchResult> handle_search_message(Step& step,
 
 // Whether one more part fits, besides those that have a credit to come here.
 bool has_free_slot(Step& step);
-
-// Whether a push has found a slot here in this instant. The credit that it
-// got must not be revoked before the part has used it.
-bool has_served_push(const Step& step);
 
 // Event::depth is limited, so a long series of moves continues 1 ns later.
 inline Duration get_search_delay(const Step& step) {

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "plant/tracking/records.h"
+#include "plant/model/tracking_records.h"
 
 namespace twinwarp::plant {
 

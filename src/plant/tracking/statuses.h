@@ -4,6 +4,7 @@
 // that nothing passed, not why.
 
 #include "plant/model/availability.h"
+#include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
 
@@ -21,17 +22,5 @@ struct SilenceProbe {
 };
 
 void handle_silence_probe(Step& step, SilenceProbe probe);
-
-// Corrects the model's `outlook` for a tracked object.
-Outlook revise_outlook(Step& step, Outlook outlook);
-
-// Whether the object is stopped, and only by `running` sensors.
-bool is_only_not_running(const Step& step);
-// Whether it also has a closed completion gate. It then admits a part, because
-// it is down only if it has one.
-bool is_idle_gate(const Step& step);
-
-// Called before evidence ends a job outside the calendar.
-void count_overtime_job(Step& step);
 
 }  // namespace twinwarp::plant

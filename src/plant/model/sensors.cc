@@ -1,10 +1,10 @@
-#include "plant/tracking/sensors.h"
+#include "plant/model/sensors.h"
 
 #include <fmt/format.h>
 
 #include "plant/model/names.h"
 #include "plant/model/parameters.h"
-#include "plant/tracking/sensor_values.h"
+#include "plant/model/sensor_values.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -1,4 +1,4 @@
-#include "plant/tracking/sensor_values.h"
+#include "plant/model/sensor_values.h"
 
 #include <cmath>
 #include <string>

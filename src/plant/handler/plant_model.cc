@@ -8,13 +8,13 @@
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
 #include "plant/model/overrides.h"
+#include "plant/model/sensors.h"
 #include "plant/model/structure.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/corrections.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/reconciliation.h"
 #include "plant/tracking/resumption.h"
-#include "plant/tracking/sensors.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -370,7 +370,7 @@ struct AttemptRecord {
   // No search or claim starts before this time.
   Time retry_time = kMinTime;
   // The end of the time that the searches so far are charged with.
-  Time charged_until = kMinTime;
+  Time rate_limit_time = kMinTime;
   // The time of the first failure, if failure_count > 0.
   Time first_failure_time = 0;
   std::uint32_t failure_count = 0;
@@ -424,7 +424,7 @@ struct OfferRecord {
   Identity identity;
 };
 
-enum class Fate : std::uint32_t {
+enum class DepartureReason : std::uint32_t {
   kShipped,
   kScrapped,
   kUnaccounted,
@@ -434,7 +434,7 @@ enum class Fate : std::uint32_t {
   kRenamed,
   kWithdrawn,
 };
-inline constexpr std::array<std::string_view, 6> kFateNames = {
+inline constexpr std::array<std::string_view, 6> kDepartureReasonNames = {
     "shipped", "scrapped", "unaccounted", "joined", "renamed", "withdrawn"};
 
 // On the home object of an ID that has left the plant. The oldest is first.
@@ -444,7 +444,7 @@ struct DepartureRecord {
   PartId id;
   Time time = 0;
   ObjectIndex object = 0;
-  Fate fate = Fate::kShipped;
+  DepartureReason reason = DepartureReason::kShipped;
 };
 
 // The time of the last DepartureRecord that this object has erased. Its state
