@@ -37,7 +37,7 @@ FINAL_VALUES = {"fault": "0", "running": "1"}
 OUTPUT_ERROR = Metric("output_error", "Output error, %", 0)
 # The mean over the samples.
 WIP_ERROR = Metric("wip_error", "WIP error, %", 0)
-# Units beyond what verdicts have reported. The twin's file has no `scrap_rate`.
+# Beyond what verdicts have reported. The twin's file has no `scrap_rate`.
 FALSE_SCRAP = Metric("false_scrap", "False scrap", 0)
 # Of the jobs in FORECAST_TIME after all sensors have ended with bad quality. It
 # has a sign, and includes the plant's deviations from its file.
@@ -102,11 +102,14 @@ def score_samples(
         area_shares += [bodies.get(x) == areas[y] for x, y in sample.locations.items()]
     scrap_count = pairs[end][0].scrap_count - samples[0].scrap_count
     units_per_body = 1 + sum(len(x.components) for x in truth.stations)
-    reported_scrap = has_verdicts * scrap_count * units_per_body
+    false_scrap = pairs[end][1]["parts"]["scrapped"]
+    if has_verdicts:
+        # A body may carry a component of the next one.
+        false_scrap = max(round(false_scrap / units_per_body) - scrap_count, 0)
     return {
         OUTPUT_ERROR: abs(compute_job_error(begin, end)),
         WIP_ERROR: 100 * statistics.mean(wip_errors),
-        FALSE_SCRAP: max(pairs[end][1]["parts"]["scrapped"] - reported_scrap, 0),
+        FALSE_SCRAP: false_scrap,
         AREA_SHARE: 100 * statistics.mean(area_shares),
         FORECAST_ERROR: compute_job_error(end, -1),
         VIOLATION_COUNT: sum(

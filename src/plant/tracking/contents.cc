@@ -14,6 +14,8 @@ namespace {
 constexpr std::int64_t kLevelTolerance = 1;
 // After the first level, a difference must outlast this many arrivals.
 constexpr std::uint64_t kLevelArrivalCount = 20;
+// A smaller section cannot hide a queue.
+constexpr std::int64_t kMinQueueCapacity = 4;
 
 // Adds or withdraws parts without a real ID. Slots for which the sender has
 // credits are filled once it has returned those.
@@ -119,8 +121,11 @@ Duration get_max_skipped_time(const Step& step) {
 bool is_counter_ahead_of_ids(const Step& step) {
   const ObjectDefinition& object = step.get_object();
   const auto gate = step.get_view().copy_record<GateRecord>(kCompletionGate);
-  return object.section.precedes_readers && !object.has_body_id_sensor &&
-         gate.get_debt() < 0 &&
+  // The burst of a rare sample overfills a section by itself.
+  return gate.sampling_interval == 0 &&
+         object.section.capacity >= kMinQueueCapacity &&
+         object.section.is_counted && object.section.precedes_readers &&
+         !object.has_body_id_sensor && gate.get_debt() < 0 &&
          gate.written_off_count > -object.section.capacity &&
          step.get_view().get_core().part_count > 0 &&
          is_real_id(step.get_plant(), step.get_slot(0).part.id);
