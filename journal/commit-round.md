@@ -34,3 +34,5 @@ straggler that crossed nodes. C is now bounded only by the sources and by T + 5 
 **Where it ended.** Three other sets of 80 machines gave a p99 of 244 to 348 ms with later builds, with or
 without planners, so the set of machines matters more than our last changes. The 250 ms target is missed. The
 gateways could give 5 ms more, since 0.08% of a permitted 0.2% was refused, but that is not the cluster's gain.
+
+The round was later replaced: see [commit-trace](commit-trace.md) and [write-ahead-commit](write-ahead-commit.md).
