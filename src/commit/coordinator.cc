@@ -52,7 +52,7 @@ void Coordinator::tick() {
     // Each clock needs two samples, which are a heartbeat apart.
     const bool awaits_clock = !clock_.is_synchronized() &&
                               context_.get_running_time() - phase_start_time_ <
-                                  2 * context_.get_failure_timeout();
+                                  2 * context_.get_call_timeout();
     if (membership_.is_coordinator_cut_off()) {
       has_ended_ = should_resign_ = true;
     } else if (!awaits_clock && membership_.is_health_check_finished()) {

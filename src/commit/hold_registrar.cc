@@ -83,7 +83,7 @@ void HoldRegistrar::send_request() {
   }
   const auto call_parent = [this](const auto& message) {
     context_.messenger.call_peer<pb::HoldReply>(
-        view_.parent, Lane::kLive, message, 2 * context_.get_failure_timeout(),
+        view_.parent, Lane::kLive, message, 2 * context_.get_call_timeout(),
         [this, id = request_id_](const absl::StatusOr<pb::HoldReply>& reply) {
           if (id == request_id_) finish_request(reply);
         });

@@ -27,7 +27,7 @@ struct QueryContext {
     return header.is_point_query() ? point_scheduler : plant_scheduler;
   }
   // A child that sends no page for this long counts as failed.
-  Duration get_page_timeout() const { return 2 * node.get_failure_timeout(); }
+  Duration get_page_timeout() const { return 2 * node.get_call_timeout(); }
 
   const NodeContext& node;
   const ClusterView& view;

@@ -85,7 +85,7 @@ class RecoveryClient {
         context_.messenger,
         context_.list_routes(node,
                              directive_.epoch() / context_.get_voter_count()),
-        request, 2 * context_.get_failure_timeout(),
+        request, 2 * context_.get_call_timeout(),
         defer_callback(std::move(done)));
   }
 
