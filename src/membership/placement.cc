@@ -4,6 +4,8 @@
 #include <map>
 #include <utility>
 
+#include "cluster/settings.h"
+
 namespace twinwarp {
 namespace {
 
@@ -39,14 +41,28 @@ std::vector<NodeIndex> assign_homes(const pb::Configuration& previous,
 
 // In breadth-first order.
 std::vector<NodeIndex> list_tree_nodes(const pb::Configuration& configuration) {
+  const auto& members = configuration.members();
+  const int voter_count = static_cast<int>(get_voter_count(members.size()));
   std::vector<NodeIndex> order = {configuration.coordinator()};
+  // The last leaf fills each gap. Closing it by a shift would give most nodes
+  // new neighbors, to which they would have to connect during the recovery.
+  for (int high = members.size() - 1, low = voter_count; low <= high; --high) {
+    int index = high;
+    while (members[index].state() != pb::Member::ACTIVE && low < high) {
+      index = low++;
+    }
+    if (members[index].state() == pb::Member::ACTIVE) {
+      order.push_back(members[index].index());
+    }
+  }
   // Control nodes, which have other work, and nodes that may be slow or about
   // to leave come last, as leaves.
   for (const auto state :
        {pb::Member::ACTIVE, pb::Member::RELIEVED, pb::Member::DRAINED}) {
-    for (int index = configuration.members_size() - 1; index >= 0; --index) {
-      const pb::Member& member = configuration.members(index);
-      if (member.state() == state && member.index() != order.front()) {
+    for (int index = members.size() - 1; index >= 0; --index) {
+      const pb::Member& member = members[index];
+      if (member.state() == state && member.index() != order.front() &&
+          (index < voter_count || state != pb::Member::ACTIVE)) {
         order.push_back(member.index());
       }
     }

@@ -79,5 +79,16 @@ TEST(PlacementTest, TreeReachesEachParticipantOnce) {
   EXPECT_FALSE(reached.contains(17));
 }
 
+TEST(PlacementTest, AnEvictionChangesOnlyTheTreeAroundTheNode) {
+  const pb::Configuration healthy = create_configuration(250);
+  const pb::Configuration degraded = create_configuration(250, {}, {100, 248});
+  for (NodeIndex node = 7; node < 250; ++node) {
+    if (!is_participant(degraded, node)) continue;
+    const NodeIndex parent = find_tree_position(healthy, node).parent;
+    EXPECT_EQ(find_tree_position(degraded, node).parent,
+              parent == 248 ? 5 : parent);
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp
