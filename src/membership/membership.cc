@@ -308,17 +308,12 @@ void Membership::adopt_configuration(const pb::Configuration& configuration) {
   }
 }
 
-Duration Membership::get_probe_backlog() const {
-  return static_cast<Duration>(checked_nodes_.size()) * 2 * kMillisecond;
-}
-
 // No probe could overtake the ping that such a node has left unanswered.
 void Membership::check_silent_nodes() {
   const Time now = context_.get_running_time();
   // The ping followed two heartbeat intervals of silence.
-  const Duration timeout = context_.get_failure_timeout() -
-                           2 * context_.get_heartbeat_interval() +
-                           get_probe_backlog();
+  const Duration timeout =
+      context_.get_failure_timeout() - 2 * context_.get_heartbeat_interval();
   for (const auto& [index, ping_time] : silences_.get_ping_times()) {
     const auto node = nodes_.find(index);
     if (node == nodes_.end() || node->second.is_evicted) continue;
@@ -332,7 +327,9 @@ void Membership::check_silent_nodes() {
 
 void Membership::send_probe(NodeIndex index) {
   nodes_[index].has_probe = true;
-  const Duration backlog = get_probe_backlog();
+  // Many probes at once, on new connections, take longer than one.
+  const Duration backlog =
+      static_cast<Duration>(checked_nodes_.size()) * 2 * kMillisecond;
   context_.messenger.call_peer<pb::ProbeReply>(
       index, Lane::kLive, pb::ProbeRequest(),
       context_.get_failure_timeout() - context_.get_heartbeat_interval() +

@@ -94,8 +94,6 @@ class Membership {
   void record_failure_report(NodeIndex sender, const pb::FailureReport& report);
   void record_join(const pb::Member& member);
   void adopt_configuration(const pb::Configuration& configuration);
-  // Many probes at once, on new connections, take this much longer than one.
-  Duration get_probe_backlog() const;
   void check_silent_nodes();
   void send_probe(NodeIndex index);
   void send_relayed_probes();
