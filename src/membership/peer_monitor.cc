@@ -94,13 +94,18 @@ void PeerMonitor::check_peer(NodeIndex peer, Watch& watch) {
           (watch.is_neighbor ? 1 : 2) * heartbeat ||
       now - watch.ping_time >= context_.get_call_timeout()) {
     watch.ping_time = now;
-    watch.wait_start_time = watch.wait_start_time.value_or(observed_time_);
+    // Only a neighbor was expected to send anything before this ping.
+    const Duration silence =
+        watch.is_neighbor ? std::min(now - watch.reply_time, heartbeat) : 0;
+    watch.wait_start_time =
+        watch.wait_start_time.value_or(observed_time_ - silence);
     send_ping(peer);
   }
   if (!watch.wait_start_time) return;
   const Duration wait = observed_time_ - *watch.wait_start_time;
-  if (wait > context_.get_failure_timeout() - heartbeat) suspect_peer(peer);
-  if (wait < heartbeat || std::exchange(watch.is_reported_silent, true)) return;
+  if (wait > context_.get_failure_timeout()) suspect_peer(peer);
+  if (wait < 2 * heartbeat || std::exchange(watch.is_reported_silent, true))
+    return;
   pb::SilenceReport report;
   report.set_node(peer);
   report.set_incarnation(find_member(configuration_, peer)->incarnation());

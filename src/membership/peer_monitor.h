@@ -49,7 +49,7 @@ class PeerMonitor {
   struct Watch {
     Time reply_time = 0;
     Time ping_time = kInfinitePast;
-    // The observed time of the first ping since the last reply.
+    // The observed time since which a reply is due; set by the first ping.
     std::optional<Duration> wait_start_time;
     bool is_reported_silent = false;
     bool is_neighbor = false;
