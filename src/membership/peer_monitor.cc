@@ -51,6 +51,10 @@ void PeerMonitor::tick(bool has_disk_problem) {
   observed_time_ += std::min(gap, kMaxObservedGap);
   max_delay_ = std::max(max_delay_, gap);
   for (auto& [peer, watch] : watches_) check_peer(peer, watch);
+  // Not at once, because the handshakes would delay this epoch's recovery.
+  if (observed_time_ > kSecond && !std::exchange(has_connected_, true)) {
+    connect_to_successors();
+  }
   const bool is_degraded =
       has_disk_problem || (is_slow() && !context_.has_unbounded_optimism);
   if ((suspects_.empty() && !is_degraded) || now < next_report_time_) return;
@@ -84,6 +88,18 @@ bool PeerMonitor::is_connected() const {
   }
   // One responsive peer may be cut off together with this node.
   return responsive_count >= std::min<std::size_t>(2, watches_.size());
+}
+
+// They are this node's replicas after any two failures, so the recovery need
+// not wait for their TLS handshakes.
+void PeerMonitor::connect_to_successors() const {
+  for (const NodeIndex node :
+       list_successors(configuration_, context_.get_index(),
+                       context_.get_replica_count() + 1)) {
+    for (const Lane lane : {Lane::kLive, Lane::kBulk}) {
+      context_.messenger.send_message(node, pb::Empty(), lane);
+    }
+  }
 }
 
 void PeerMonitor::check_peer(NodeIndex peer, Watch& watch) {

@@ -142,6 +142,19 @@ void place_lps(const pb::Configuration& previous,
   }
 }
 
+std::vector<NodeIndex> list_successors(const pb::Configuration& configuration,
+                                       NodeIndex node, std::size_t count) {
+  std::vector<NodeIndex> nodes;
+  for (const pb::Member& member : configuration.members()) {
+    if (member.state() == pb::Member::ACTIVE && member.index() != node) {
+      nodes.push_back(member.index());
+    }
+  }
+  std::ranges::rotate(nodes, std::ranges::lower_bound(nodes, node));
+  nodes.resize(std::min(nodes.size(), count));
+  return nodes;
+}
+
 TreePosition find_tree_position(const pb::Configuration& configuration,
                                 NodeIndex node) {
   const std::vector<NodeIndex> order = list_tree_nodes(configuration);
