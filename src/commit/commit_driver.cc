@@ -78,6 +78,9 @@ Duration CommitDriver::get_wave_interval(Time target) const {
   } else if (announced_time_ < commit_time_) {
     interval = settings.round_interval();
   }
+  if (context_.get_running_time() < confirmation_end_time_) {
+    interval = std::min(interval, 2 * settings.round_interval());
+  }
   // Spreads kMaxWaveCount waves over the time that a slow one takes.
   const Duration backoff =
       waves_.empty() ? 0 : (round_start_time_ - waves_.front().start_time) / 3;
@@ -113,6 +116,9 @@ void CommitDriver::handle_report(const pb::Report& report) {
     final_time_ = final_time;
     failed_wave_count_ = 0;
     write_final_time(report);
+  } else if (now < confirmation_end_time_) {
+    proposer_.confirm_leadership(
+        [this, number = report.wave()] { confirmed_wave_number_ = number; });
   }
   advance_round();
 }
@@ -164,6 +170,11 @@ void CommitDriver::notify_commit_waiters() {
 
 void CommitDriver::notify_after_broadcast(std::function<void()> done) {
   broadcast_waiters_.push_back(std::move(done));
+}
+
+void CommitDriver::confirm_waves(Duration duration) {
+  confirmation_end_time_ =
+      std::max(confirmation_end_time_, context_.get_running_time() + duration);
 }
 
 std::optional<NodeIndex> CommitDriver::take_slow_node() {

@@ -47,6 +47,10 @@ class CommitDriver {
   // Calls `done` once every node has received a directive sent after this call.
   void notify_after_broadcast(std::function<void()> done);
 
+  // For `duration`, reads wait for waves, which are therefore frequent and are
+  // confirmed by a quorum even if they commit nothing.
+  void confirm_waves(Duration duration);
+
   // Returns a node that has kept the commit point from catching up, once.
   std::optional<NodeIndex> take_slow_node();
 
@@ -89,8 +93,9 @@ class CommitDriver {
   // The unanswered waves.
   std::deque<Wave> waves_;
   std::uint64_t wave_number_ = 0;
-  // The wave whose report led to commit_time_.
+  // The last wave after whose report a quorum has confirmed the ballot.
   std::uint64_t confirmed_wave_number_ = 0;
+  Time confirmation_end_time_ = kInfinitePast;
   Time wave_start_time_ = kInfinitePast;
   // The same without the waves that only repeat an earlier one.
   Time round_start_time_ = kInfinitePast;

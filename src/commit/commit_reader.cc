@@ -14,13 +14,21 @@ constexpr Duration kMaxHedgeDelay = 10 * kMillisecond;
 // Leaves most of kRequestTimeout for the search of another coordinator.
 constexpr Duration kRoundTimeout = kRequestTimeout / 10;
 // A read that no wave has confirmed within this time starts a round.
-constexpr Duration kWaveTimeout = 100 * kMillisecond;
+constexpr Duration kWaveTimeout = 250 * kMillisecond;
+// The reads within this time count as one. A client that reads in a loop is
+// limited by its own round trips, and would lose the most by waiting for waves.
+constexpr Duration kCountInterval = 10 * kMillisecond;
 
 }  // namespace
 
 void CommitReader::read_commit_point(Callback<Time> done) {
-  reads_.push_back({++last_read_id_, context_.get_running_time(),
-                    view_.received_wave, std::move(done)});
+  const Time now = context_.get_running_time();
+  if (now >= next_count_time_) {
+    next_count_time_ = now + kCountInterval;
+    request_.set_read_count(request_.read_count() + 1);
+  }
+  reads_.push_back(
+      {++last_read_id_, now, view_.received_wave, std::move(done)});
 }
 
 void CommitReader::start_epoch() {
@@ -61,6 +69,7 @@ void CommitReader::advance_reads() {
     round.last_read_id = last_attempted_id_ = last_read_id_;
     round.start_time = now;
     ask_voters(round, context_.get_quorum_size());
+    request_.Clear();
   }
 }
 
@@ -73,7 +82,7 @@ void CommitReader::ask_voters(Round& round, std::size_t voter_count) {
   for (; round.asked_count < voter_count; ++round.asked_count) {
     const NodeIndex voter = voters_[round.asked_count];
     context_.messenger.call_peer<pb::BallotReply>(
-        voter, Lane::kLive, pb::BallotRequest(), kRoundTimeout,
+        voter, Lane::kLive, request_, kRoundTimeout,
         round.lifetime.guard_callback(
             [this, &round,
              voter](const absl::StatusOr<pb::BallotReply>& reply) {

@@ -76,6 +76,9 @@ class CommitReader {
   std::optional<Round> round_;
   // The coordinator, and then the other voters in the order of preference.
   std::vector<NodeIndex> voters_;
+  // For the next round.
+  pb::BallotRequest request_;
+  Time next_count_time_ = kInfinitePast;
   // A moving average.
   Duration round_duration_ = 5 * kMillisecond;
   // Until this running time, reads wait for the waves.

@@ -10,8 +10,9 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
                          ClusterClock& clock)
     : context_(context), voter_(context), state_(context, view, clock) {
   context.messenger.register_service<pb::BallotRequest, pb::BallotReply>(
-      [this](Peer peer, auto&, const Callback<pb::BallotReply>& reply) {
-        reply(create_ballot_reply(peer.index));
+      [this](Peer peer, pb::BallotRequest& request,
+             const Callback<pb::BallotReply>& reply) {
+        reply(create_ballot_reply(peer.index, request.read_count()));
       });
   register_coordinator_service<pb::CommitPointRequest, pb::CommitPoint>(
       [this](const auto&, auto reply) {
@@ -94,14 +95,15 @@ bool ControlNode::is_coordinating() const {
          !coordinator_->has_ended();
 }
 
-pb::BallotReply ControlNode::create_ballot_reply(NodeIndex reader) {
+pb::BallotReply ControlNode::create_ballot_reply(NodeIndex reader,
+                                                 std::uint32_t read_count) {
   pb::BallotReply reply;
   reply.set_is_voting(voter_.is_voting());
   reply.set_promised_ballot(voter_.get_promised_ballot());
   if (!is_coordinating()) return reply;
   *reply.mutable_commit_point() = coordinator_->get_commit_point();
-  reply.set_busy_duration(read_meter_.record_request(
-      reader, context_.get_running_time(), reply.commit_point().time()));
+  reply.set_busy_duration(read_meter_.record_reads(reader, read_count));
+  coordinator_->confirm_waves(reply.busy_duration());
   return reply;
 }
 

@@ -23,7 +23,8 @@ class ControlNode {
   template <typename Request, typename Reply, typename Serve>
   void register_coordinator_service(Serve serve);
   bool is_coordinating() const;
-  pb::BallotReply create_ballot_reply(NodeIndex reader);
+  pb::BallotReply create_ballot_reply(NodeIndex reader,
+                                      std::uint32_t read_count);
   absl::Status get_role_error() const;
   void end_epoch();
   bool is_election_due() const;
@@ -32,7 +33,7 @@ class ControlNode {
   Voter voter_;
   CoordinatorState state_;
   std::unique_ptr<Coordinator> coordinator_;
-  ReadMeter read_meter_;
+  ReadMeter read_meter_{context_};
   Time next_election_time_ = 0;
 };
 

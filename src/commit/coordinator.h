@@ -34,6 +34,7 @@ class Coordinator {
   pb::CommitPoint get_commit_point() const;
   // Replies once a quorum has confirmed that there is no later epoch.
   void confirm_commit_point(Callback<pb::CommitPoint> reply);
+  void confirm_waves(Duration duration) { driver_->confirm_waves(duration); }
   void hold_sources(const pb::HoldRequest& request,
                     Callback<pb::HoldReply> reply);
   void close_source(const std::string& source, Callback<pb::Empty> reply);

@@ -1,12 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
-#include <set>
-#include <utility>
 
-#include "cluster/timeouts.h"
-#include "transport/network.h"
+#include "cluster/node_context.h"
 
 namespace twinwarp {
 
@@ -14,35 +12,33 @@ namespace twinwarp {
 // the waves, because their packets would delay the commit point itself.
 class ReadMeter {
  public:
-  // Counts a request of `node`, at the running time `now`. Returns how long the
-  // reads of `node` should wait for the waves; 0 if they should not.
-  Duration record_request(NodeIndex node, Time now, Time commit_time) {
-    if (now - window_start_time_ >= kWindow) {
-      window_start_time_ = now;
-      requests_.clear();
-      commit_times_.clear();
-    }
-    // A client that reads in a loop is limited by its own round trips, and
-    // would lose the most by waiting. So a node counts once for each commit.
-    requests_.emplace(node, commit_time);
-    commit_times_.insert(commit_time);
-    return requests_.size() > kMaxRequestCount &&
-                   commit_times_.size() >= kMinCommitCount
-               ? kBusyDuration
-               : 0;
+  explicit ReadMeter(const NodeContext& context) : context_(context) {}
+
+  // Counts a BallotRequest of `node`. Returns how long the reads of `node`
+  // should wait for the waves; 0 if they should not.
+  Duration record_reads(NodeIndex node, std::uint32_t read_count) {
+    const Time now = context_.get_running_time();
+    rate_ = read_count +
+            rate_ * std::exp(static_cast<double>(update_time_ - now) / kSecond);
+    update_time_ = now;
+    const bool has_frequent_waves =
+        context_.get_settings().lateness() < kSecond / 2;
+    if (rate_ < (has_frequent_waves ? kMaxRate : 2 * kMaxRate)) return 0;
+    // The nodes ask again one after another.
+    const Duration node_count = context_.genesis.node_count();
+    const Duration period = std::max(kSecond, node_count * kPeriodPerNode);
+    return period / 2 + period * node / node_count;
   }
 
  private:
-  static constexpr Duration kWindow = 100 * kMillisecond;
-  static constexpr Duration kBusyDuration = 2 * kSecond;
-  // In one window.
-  static constexpr std::size_t kMaxRequestCount = 55;
-  // With fewer commits in a window, waiting for one would take too long.
-  static constexpr std::size_t kMinCommitCount = 4;
+  // Reads per second.
+  static constexpr double kMaxRate = 550;
+  static constexpr Duration kPeriodPerNode = 12 * kMillisecond;
 
-  Time window_start_time_ = kInfinitePast;
-  std::set<std::pair<NodeIndex, Time>> requests_;
-  std::set<Time> commit_times_;
+  const NodeContext& context_;
+  // An exponential average with a time constant of one second.
+  double rate_ = 0;
+  Time update_time_ = kInfinitePast;
 };
 
 }  // namespace twinwarp

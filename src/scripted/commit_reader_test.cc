@@ -132,7 +132,7 @@ TEST_F(CommitReaderTest, WaitsForALaterWaveWhileTheCoordinatorIsBusy) {
   // No wave confirms this one.
   view_.received_wave = {kEpoch, 9};
   const Future<Time> unconfirmed = start_read();
-  cluster_.run_for(150 * kMillisecond);
+  cluster_.run_for(300 * kMillisecond);
   send_replies({0, 1, 2});
   EXPECT_EQ(get_answer(unconfirmed), 80);
 }
@@ -169,13 +169,24 @@ TEST_F(CommitReadTest, TakesOneRoundTrip) {
   EXPECT_EQ(max_latency_, 3 * kMillisecond);
 }
 
+TEST_F(CommitReadTest, WavesAnswerReadsWhileASourceHoldsTheCommitPoint) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 24});
+  const Time watermark = cluster.get_time();
+  ASSERT_TRUE(
+      write_batch(6, {.source = "gateway", .watermark = watermark}).ok());
+  read_on_all_nodes(200);
+  EXPECT_EQ(newest_time_, watermark);
+  EXPECT_GT(max_latency_, 10 * kMillisecond);
+  EXPECT_LT(max_latency_, 60 * kMillisecond);
+}
+
 TEST_F(CommitReadTest, WavesAnswerNoReadWithoutAQuorum) {
   ClusterOptions options{.node_count = 16};
   options.settings.set_lateness(0);
   ScriptedCluster& cluster = start_cluster(options);
   ASSERT_TRUE(set_drained(0, true).ok());
   cluster.run_for(3 * kSecond);
-  read_on_all_nodes(30);
+  read_on_all_nodes(100);
   ASSERT_GT(max_latency_, 10 * kMillisecond);
   ASSERT_LT(max_latency_, 50 * kMillisecond);
 
