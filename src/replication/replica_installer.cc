@@ -33,6 +33,7 @@ void ReplicaInstaller::start_source() {
 
 void ReplicaInstaller::fetch_page(const pb::ReadingKey& first_key,
                                   bool includes_history) {
+  ++pending_count_;
   pb::TailRequest request;
   request.set_includes_history(includes_history);
   *request.mutable_first_key() = first_key;
@@ -41,8 +42,13 @@ void ReplicaInstaller::fetch_page(const pb::ReadingKey& first_key,
   client_.call_replica<pb::TailReply>(
       lp_, plan_.sources[source_index_], Lane::kBulk, std::move(request),
       [this](absl::StatusOr<pb::TailReply> page) {
-        if (!page.ok()) return finish_transfer(page.status());
-        install_page(*std::move(page));
+        if (page.ok()) {
+          install_page(*std::move(page));
+        } else {
+          fetch_status_ = page.status();
+          --pending_count_;
+        }
+        advance_transfer();
       });
 }
 
@@ -59,12 +65,24 @@ void ReplicaInstaller::install_page(pb::TailReply page) {
                            source_index_ + 1 == plan_.sources.size());
   client_.call_replica<pb::Empty>(
       lp_, client_.get_address(plan_.node), Lane::kBulk, std::move(request),
-      [this, page = std::move(page)](const absl::StatusOr<pb::Empty>& reply) {
+      [this](const absl::StatusOr<pb::Empty>& reply) {
         TWINWARP_CHECK(reply.ok());
-        if (page.has_next_key()) return fetch_page(page.next_key(), false);
-        if (++source_index_ < plan_.sources.size()) return start_source();
-        finish_transfer(absl::OkStatus());
+        --pending_count_;
+        advance_transfer();
       });
+  if (page.has_next_key()) next_key_ = page.next_key();
+}
+
+void ReplicaInstaller::advance_transfer() {
+  constexpr std::uint32_t kMaxPendingCount = 2;
+  if (next_key_ && pending_count_ < kMaxPendingCount) {
+    fetch_page(*std::exchange(next_key_, std::nullopt), false);
+  }
+  if (pending_count_ > 0) return;
+  if (fetch_status_.ok() && ++source_index_ < plan_.sources.size()) {
+    return start_source();
+  }
+  finish_transfer(fetch_status_);
 }
 
 void ReplicaInstaller::finish_transfer(const absl::Status& status) {

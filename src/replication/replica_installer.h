@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,7 +25,7 @@ struct InstallationPlan {
 };
 
 // Installs one replica of an LP. Tails may be larger than any send queue, so it
-// copies them in pages, one at a time.
+// copies them in pages, and fetches each while the previous one is installed.
 class ReplicaInstaller {
  public:
   // `client` must be destroyed together with the installer. `done` receives an
@@ -36,6 +37,7 @@ class ReplicaInstaller {
   void start_source();
   void fetch_page(const pb::ReadingKey& first_key, bool includes_history);
   void install_page(pb::TailReply page);
+  void advance_transfer();
   void finish_transfer(const absl::Status& status);
 
   RecoveryClient& client_;
@@ -44,6 +46,11 @@ class ReplicaInstaller {
   const StatusCallback done_;
   std::size_t source_index_ = 0;
   std::uint32_t page_count_ = 0;
+  // The pages that are being fetched or installed.
+  std::uint32_t pending_count_ = 0;
+  // Of the source's next page, until that is requested.
+  std::optional<pb::ReadingKey> next_key_;
+  absl::Status fetch_status_;
 };
 
 }  // namespace twinwarp

@@ -144,7 +144,9 @@ void ReplicaServer::serve_install(pb::InstallRequest& request,
                                   Callback<pb::Empty> reply) {
   // A repeated page may arrive after later ones, or after the first append.
   std::uint32_t& page_count = page_counts_[request.target().lp()];
-  TWINWARP_CHECK(request.page_index() <= page_count);
+  if (request.page_index() > page_count) {
+    return reply(absl::UnavailableError("an earlier page was lost"));
+  }
   if (request.page_index() == page_count) {
     ++page_count;
     apply_page(request);
