@@ -125,6 +125,16 @@ class ReplicaDurabilityTest : public testing::Test {
     }
   }
 
+  // Appends `segment_count` segments to LP 0, and runs all steps that follow.
+  void seal_in_steps(int segment_count) {
+    for (int step = 0; step < segment_count * kSecond / kStep; ++step)
+      node.append_step(0);
+    pb::CommitPoint commit;
+    commit.set_time(node.replicas->find_replica(0)->covered_time);
+    while (node.replicas->advance_sealing(0, commit)) {
+    }
+  }
+
   std::mt19937 random{1};
   ReplicaNode node{1};
   std::map<LpIndex, std::set<std::string>> past_states;
@@ -160,6 +170,22 @@ TEST_F(ReplicaDurabilityTest, LostRecordsLeaveEachReplicaInOneOfItsPastStates) {
                 restarted.describe_replica(lp));
     }
   }
+}
+
+TEST_F(ReplicaDurabilityTest, ATailIsLoggedAgainOnceItsSegmentIsDurable) {
+  seal_in_steps(1);
+  EXPECT_EQ(node.replicas->find_replica(0)->base_sequence, 0);
+  node.sync_log();
+
+  seal_in_steps(0);
+
+  EXPECT_GT(node.replicas->find_replica(0)->base_sequence, 0);
+}
+
+TEST_F(ReplicaDurabilityTest, ACatchUpLogsATailWithoutWaitingForItsSegments) {
+  seal_in_steps(2);
+
+  EXPECT_GT(node.replicas->find_replica(0)->base_sequence, 0);
 }
 
 TEST_F(ReplicaDurabilityTest, ARunningNodeRewritesItsTailsWhenDamageIsFound) {

@@ -79,6 +79,7 @@ void ReplicaStore::store_first_segment(Replica& replica) {
   // An empty segment counts too, so that the log is always truncated in the
   // end.
   replica.sealed_reading_count += sealed_count + 1;
+  ++replica.sealed_segment_count;
   migrate_checkpoint(replica);
 }
 
