@@ -1,5 +1,7 @@
 # How one what-if runs on many machines
 
+The rule for the step that this entry describes was later replaced; see [round-pacing.md](round-pacing.md).
+
 **Problem.** One 8 h run of the reference plant is 87 million events, 23 s on one machine under the live
 feed. The target is 2 s on 80 one-core machines. The first version (tag `baseline`) was ordinary asynchronous
 Time Warp: direct batches after every 2,000 events, GVT waves back to back over a tree, and a 4 minute window
