@@ -13,7 +13,7 @@ constexpr Duration kOrdinaryDelay = 3 * kMillisecond;
 constexpr double kTargetDelayShare = 0.003;
 constexpr double kDutyChangePerDelaySecond = 5;
 // The most idle time that counts toward later pauses.
-constexpr Duration kMaxIdleCredit = 10 * kMillisecond;
+constexpr Duration kMaxIdleCredit = 30 * kMillisecond;
 // Applies after a task that was starved, and so did not use its time.
 constexpr Duration kMaxPause = 40 * kMillisecond;
 

@@ -35,7 +35,7 @@ TEST(PauseScheduleTest, BusyThreadRunsForItsDuty) {
     now = std::max(now, schedule.get_resume_time()) + 3 * kMillisecond;
     schedule.record_task(now - 3 * kMillisecond, now, 0.75);
   }
-  EXPECT_NEAR(static_cast<double>(now), 5 * kSecond, 20 * kMillisecond);
+  EXPECT_NEAR(static_cast<double>(now), 5 * kSecond, 40 * kMillisecond);
 }
 
 TEST(PauseScheduleTest, WaitingThreadNeedsNoPause) {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <atomic>
 
 #include "base/record_codec.h"
 
@@ -46,11 +45,6 @@ struct DistributedWorker::Core {
     if (has_reached_horizon) prepare_exchange();
   }
 
-  void run_exchange_slice() {
-    commit_before_gvt();
-    run_events();
-  }
-
   void run_events() {
     for (std::size_t count = 0; count < kWorkerSliceEventCount;
          count += kTimedEventStride) {
@@ -60,7 +54,6 @@ struct DistributedWorker::Core {
       if (has_reached_horizon) return;
       program->record_event_duration(engine->get_last_receiver(),
                                      clock.get_monotonic_time() - start_time);
-      if (is_interrupted) return;
     }
   }
 
@@ -84,11 +77,14 @@ struct DistributedWorker::Core {
                   statistics.rolled_back_count - previous.rolled_back_count};
   }
 
+  bool is_sample_due() const {
+    return sample_count < plan.sample_times.size() &&
+           plan.sample_times[sample_count] < gvt;
+  }
+
   void commit_before_gvt() {
-    const std::vector<Time>& times = plan.sample_times;
-    for (; sample_count < times.size() && times[sample_count] < gvt;
-         ++sample_count) {
-      committed_time = times[sample_count];
+    for (; is_sample_due(); ++sample_count) {
+      committed_time = plan.sample_times[sample_count];
       engine->commit_through(committed_time, nullptr);
       program->record_sample(*engine);
     }
@@ -116,8 +112,6 @@ struct DistributedWorker::Core {
   Time horizon = 0;
   bool is_round_new = false;
   bool has_reached_horizon = false;
-  // Set by the protocol thread to end the task in progress early.
-  std::atomic<bool> is_interrupted = false;
   // Each thread frees only the batches that it allocated. Otherwise the
   // protocol thread could wait for an allocator lock that a preempted executor
   // thread holds.
@@ -189,16 +183,14 @@ void DistributedWorker::start_round() {
   core_->horizon = pacer_.get_horizon();
   core_->received_batches = exchange_.take_batches();
   core_->is_round_new = true;
-  core_->is_interrupted = false;
   phase_ = Phase::kExecuting;
   submit_slice();
 }
 
 void DistributedWorker::submit_slice() {
   has_task_ = true;
-  const auto run_slice = phase_ == Phase::kExecuting
-                             ? &Core::run_round_slice
-                             : &Core::run_exchange_slice;
+  const auto run_slice = phase_ == Phase::kExecuting ? &Core::run_round_slice
+                                                     : &Core::commit_before_gvt;
   executor_.submit_task(
       {std::bind_front(run_slice, core_),
        lifetime_.guard_callback([this,
@@ -223,17 +215,13 @@ void DistributedWorker::complete_slice() {
   report.max_busy_duration = timing_.busy_duration - previous.busy_duration;
   exchange_.start_exchange(core_->outgoing_batches, report);
   phase_ = Phase::kExchanging;
-  if (timing_.round_count > 0) {
-    core_->horizon = pacer_.get_next_horizon();
-    submit_slice();
-  }
+  if (core_->is_sample_due()) submit_slice();
   advance_exchange();
 }
 
 void DistributedWorker::advance_exchange() {
   if (!exchange_.advance_exchange()) return;
   phase_ = Phase::kExchanged;
-  core_->is_interrupted = true;
   if (!has_task_) complete_round();
 }
 

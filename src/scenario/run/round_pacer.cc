@@ -49,11 +49,6 @@ void RoundPacer::record_round(const RoundReport& report) {
                  horizon_, end_time_);
 }
 
-Time RoundPacer::get_next_horizon() const {
-  if (!options_.executes_ahead) return horizon_;
-  return std::min(end_time_, horizon_ + static_cast<Duration>(gvt_advance_));
-}
-
 void RoundPacer::update_window(const RoundReport& report) {
   update_average(round_duration_, report.get_round_duration());
   update_average(busy_duration_, report.max_busy_duration);

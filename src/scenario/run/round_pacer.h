@@ -14,10 +14,6 @@ struct PacingOptions {
   // An exchange counts as at least this long. One that execution hides still
   // takes CPU time from the protocol thread.
   Duration min_exchange_duration = 200 * kMicrosecond;
-  // Whether a worker executes past the horizon during an exchange. That saves
-  // 7% on 25 workers, but it is off because it undoes more events and gains
-  // nothing on 48. See journal/round-pacing.md.
-  bool executes_ahead = false;
 };
 
 // Derives GVT and the horizon of the next round from the reports of all
@@ -33,9 +29,6 @@ class RoundPacer {
   Time get_gvt() const { return gvt_; }
   // A worker starts its exchange once it has no event at or before this time.
   Time get_horizon() const { return horizon_; }
-  // The expected horizon of the next round. A worker executes toward it while
-  // it waits for the exchange.
-  Time get_next_horizon() const;
 
  private:
   void update_window(const RoundReport& report);

@@ -23,7 +23,7 @@ TEST(RoundPacerTest, HorizonNeverDecreasesAndCoversGvt) {
                         .max_rolled_back_count = random() % 100'000});
     ASSERT_GE(pacer.get_horizon(), previous_horizon);
     ASSERT_GE(pacer.get_horizon(), std::min(pacer.get_gvt(), kEndTime));
-    ASSERT_LE(pacer.get_next_horizon(), kEndTime);
+    ASSERT_LE(pacer.get_horizon(), kEndTime);
   }
 }
 
