@@ -28,6 +28,10 @@ Verdict take_reported_verdict(Step& step);
 
 // Defined in plant/tracking/directory.cc.
 
+// The IDs that a source with a reader generates itself have serial numbers from
+// here on, apart from those that it reads.
+inline constexpr std::uint64_t kUnreadSerialOffset = 1000000000;
+
 inline bool has_directory(const Step& step) {
   return step.is_live() && step.get_plant().has_body_id_sensors;
 }

@@ -14,10 +14,6 @@
 
 namespace twinwarp::plant {
 
-// The IDs that a source with a reader generates itself have serial numbers from
-// here on, apart from those that it reads.
-inline constexpr std::uint64_t kUnreadSerialOffset = 1000000000;
-
 ObjectIndex get_home_object(const PlantDefinition& plant, const PartId& id);
 
 // Whether the home object of `id` keeps a DepartureRecord. A source without a
