@@ -21,7 +21,11 @@ constexpr std::size_t kBytesPerExportedReading = 64;
 // For one segment, whose result the protocol thread serializes in one step.
 constexpr std::size_t kMaxSegmentReadingCount = 20'000;
 constexpr Duration kMaxWindowLength = 30 * kSecond;
-constexpr std::size_t kChunkReadingCount = 4096;
+// After a complete window with fewer readings, the next has the maximal length.
+constexpr std::size_t kMinWindowReadingCount = 4096;
+constexpr std::size_t kChunkReadingCount = 1024;
+// An estimate for encrypting and sending one line.
+constexpr Duration kLineTransferDuration = kMicrosecond / 2;
 constexpr int kMaxAttemptCount = 10;
 constexpr Duration kRetryDelay = 200 * kMillisecond;
 
@@ -155,6 +159,8 @@ class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
     const auto chunk = std::span(readings_).subspan(
         offset_, std::min(kChunkReadingCount, readings_.size() - offset_));
     offset_ += chunk.size();
+    context_.service.get_query_service().get_plant_scheduler().charge_time(
+        std::ssize(chunk) * kLineTransferDuration);
     context_.query_worker.run_task(
         [self = shared_from_this(), chunk] {
           return format_lines(self->context_.plant, chunk);
@@ -225,7 +231,7 @@ class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
     window_length_ = std::min(
         kMaxWindowLength,
         window.end_time == get_window_end() &&
-                window.readings.size() < kChunkReadingCount
+                window.readings.size() < kMinWindowReadingCount
             ? kMaxWindowLength
             : std::max(length + length / 4 + kMillisecond, window_length_ / 4));
     remaining_.from = window.end_time;

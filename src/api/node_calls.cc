@@ -1,7 +1,11 @@
 #include "api/node_calls.h"
 
+#include <algorithm>
+#include <memory>
 #include <numeric>
 #include <utility>
+
+#include "rpc/reduction.h"
 
 namespace twinwarp {
 namespace {
@@ -39,18 +43,26 @@ void ReachabilityProbe::find_unreachable_nodes(
   }
   callbacks_.push_back(std::move(done));
   if (callbacks_.size() > 1) return;
-  call_all_nodes<pb::Empty>(
-      service_, pb::ReachabilityRequest(), kProbeTimeout,
-      std::bind_front(&ReachabilityProbe::finish_probe, this));
+  const auto unreachable =
+      std::make_shared<Reduction<Nodes>>([](Nodes& total, const Nodes& part) {
+        total.insert(total.end(), part.begin(), part.end());
+      });
+  Nodes peers = list_cluster_nodes(service_);
+  std::erase(peers, service_.get_node_index());
+  unreachable->await_parts(
+      peers.size(), std::bind_front(&ReachabilityProbe::finish_probe, this));
+  for (const NodeIndex peer : peers) {
+    service_.get_messenger().call_peer<pb::Empty>(
+        peer, Lane::kBulk, pb::ReachabilityRequest(), kProbeTimeout,
+        [unreachable, peer](const absl::StatusOr<pb::Empty>& reply) {
+          unreachable->add_part(reply.ok() ? Nodes() : Nodes{peer});
+        });
+  }
 }
 
-void ReachabilityProbe::finish_probe(const NodeReplies<pb::Empty>& replies) {
-  unreachable_nodes_.clear();
-  for (const auto& [node, reply] : replies) {
-    if (!reply && node != service_.get_node_index()) {
-      unreachable_nodes_.push_back(node);
-    }
-  }
+void ReachabilityProbe::finish_probe(Nodes unreachable_nodes) {
+  unreachable_nodes_ = std::move(unreachable_nodes);
+  std::ranges::sort(unreachable_nodes_);
   expiry_time_ = clock_.get_monotonic_time() + kProbeReuseDuration;
   for (const auto& done : std::exchange(callbacks_, {})) {
     done(unreachable_nodes_);

@@ -15,7 +15,7 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kMaxRetentionMargin = kMinute;
-constexpr Duration kMemoryRefusalDelay = 500 * kMillisecond;
+constexpr Duration kReservationRetryInterval = 200 * kMillisecond;
 // The results of a query take at most about this much memory for each object.
 constexpr std::size_t kResultBytesPerObject = 16;
 
@@ -171,12 +171,13 @@ void query_plant(ApiContext& context, std::shared_ptr<RequestControl> client,
 }
 
 void reserve_query_memory(ApiContext& context, std::size_t bytes,
-                          Callback<Quota::Reservation> done) {
+                          Callback<Quota::Reservation> done, Duration timeout) {
   auto reservation = context.service.get_query_service().reserve_memory(bytes);
-  if (reservation.ok()) return done(std::move(reservation));
+  if (reservation.ok() || timeout <= 0) return done(std::move(reservation));
   context.workers.run_after(
-      kMemoryRefusalDelay,
-      std::bind_front(std::move(done), reservation.status()));
+      kReservationRetryInterval,
+      std::bind_front(reserve_query_memory, std::ref(context), bytes,
+                      std::move(done), timeout - kReservationRetryInterval));
 }
 
 void write_query_metrics(ApiContext& context, MetricWriter& writer) {

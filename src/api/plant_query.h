@@ -93,10 +93,11 @@ void query_plant(ApiContext& context, std::shared_ptr<RequestControl> client,
                  const TimeSelection& selection, PlantQuery query,
                  Callback<PlantAnswer> done);
 
-// Calls `done` with a reservation or an overload error. The error is delayed,
-// which bounds the request rate of clients that ignore Retry-After.
+// Calls `done` with a reservation, or after `timeout` with an overload error.
+// The wait also bounds the request rate of clients that ignore Retry-After.
 void reserve_query_memory(ApiContext& context, std::size_t bytes,
-                          Callback<Quota::Reservation> done);
+                          Callback<Quota::Reservation> done,
+                          Duration timeout = 2 * kSecond);
 
 void write_query_metrics(ApiContext& context, MetricWriter& writer);
 

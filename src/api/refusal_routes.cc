@@ -13,22 +13,23 @@ using nlohmann::json;
 
 constexpr std::uint64_t kDefaultRefusalCount = 100;
 constexpr std::uint64_t kMaxRefusalCount = 500;
-constexpr Duration kCallTimeout = kSecond;
 
-using RefusalLogs = NodeReplies<pb::RefusalLogReply>;
-
-json merge_logs(const RefusalLogs& logs, std::size_t limit) {
+// `logs` has one result for each of `nodes`.
+json merge_logs(const std::vector<NodeIndex>& nodes, const HistoryResult& logs,
+                std::size_t limit) {
   std::map<std::string, std::map<std::string, std::uint64_t>> counts;
   std::vector<json> refusals;
   std::vector<NodeIndex> missing_nodes;
   // The text of times sorts as they do.
   json complete_since;
-  for (const auto& [node, reply] : logs) {
-    if (!reply) {
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const NodeIndex node = nodes[index];
+    const std::string& text = logs.at(index).at(0);
+    if (text.empty()) {
       missing_nodes.push_back(node);
       continue;
     }
-    json log = json::parse(reply->json());
+    json log = json::parse(text);
     complete_since = std::max(complete_since, log["start_time"]);
     for (const auto& source : log["counts"].items()) {
       for (const auto& code : source.value().items()) {
@@ -60,32 +61,38 @@ absl::Status get_refusals(ApiContext& context, HttpRequest& request,
   pb::RefusalLogRequest query;
   query.set_source(std::string(request.find_query("source").value_or("")));
   query.set_limit(limit);
-  call_all_nodes<pb::RefusalLogReply>(
-      context.service, query, kCallTimeout,
-      [&context, responder, limit](RefusalLogs logs) {
-        context.workers.respond_from_worker(
-            responder, [logs = std::move(logs), limit] {
-              return create_json_response(merge_logs(logs, limit));
-            });
-      });
+  const std::vector<NodeIndex> nodes = list_cluster_nodes(context.service);
+  // As a point query, it also answers during a flood of whole-plant queries.
+  context.service.get_query_service().run_query(
+      {.function = "refusals",
+       .argument = query.SerializeAsString(),
+       .is_point_query = true,
+       .client = responder.get_client(),
+       .nodes = nodes},
+      responder.on_result<HistoryResult>(
+          [&context, responder, nodes, limit](HistoryResult logs) {
+            context.query_worker.respond_from_worker(
+                responder, [nodes, logs = std::move(logs), limit] {
+                  return create_json_response(merge_logs(nodes, logs, limit));
+                });
+          }));
   return absl::OkStatus();
 }
 
 }  // namespace
 
 void add_refusal_routes(ApiContext& context) {
-  context.service.get_messenger()
-      .register_service<pb::RefusalLogRequest, pb::RefusalLogReply>(
-          [&context, start_time = context.clock.get_wall_time()](
-              Peer, pb::RefusalLogRequest& query,
-              const Callback<pb::RefusalLogReply>& reply) {
-            json log = context.admission.get_refusal_log().export_log(
-                query.source(), query.limit());
-            log["start_time"] = format_time(start_time);
-            pb::RefusalLogReply result;
-            result.set_json(serialize_json(log));
-            reply(std::move(result));
-          });
+  const auto export_log =
+      [&context,
+       start_time = context.clock.get_wall_time()](std::string_view argument) {
+        const auto query = parse_message<pb::RefusalLogRequest>(argument);
+        json log = context.admission.get_refusal_log().export_log(
+            query.source(), query.limit());
+        log["start_time"] = format_time(start_time);
+        return serialize_json(log);
+      };
+  context.service.register_history_function("refusals",
+                                            {.map_node = export_log});
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/refusals",
                             .role = Role::kRead,

@@ -4,6 +4,7 @@
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <thread>
@@ -49,11 +50,18 @@ class HttpServerTest : public testing::Test, public RequestDispatcher {
 
   void dispatch_request(HttpRequest& request,
                         std::function<void(HttpResponse)> deliver) override {
+    if (request.path == "/until-cancelled" && !request.is_cancelled()) {
+      return asio::post(io_context_, [this, request, deliver]() mutable {
+        dispatch_request(request, deliver);
+      });
+    }
     const Responder responder(std::move(deliver));
     if (request.path == "/dropped") return;
     HttpResponse response{.body = request.body};
     if (request.path == "/stream") {
       response = {.body = "a", .chunk_source = create_chunk_source("")};
+    } else if (request.path == "/cancelled") {
+      response.body = request.is_cancelled() ? "true" : "false";
     } else if (request.path == "/aborted") {
       response.chunk_source = create_chunk_source(absl::UnavailableError("x"));
     }
@@ -129,6 +137,12 @@ TEST_F(HttpServerTest, OmitsTheBodyForHead) {
 
 TEST_F(HttpServerTest, DroppedResponderAnswers503) {
   EXPECT_EQ(create_client().send_request("GET", "/dropped")->status, 503);
+}
+
+TEST_F(HttpServerTest, RequestIsCancelledOnceItsClientCloses) {
+  EXPECT_EQ(create_client().send_request("GET", "/cancelled")->body, "false");
+  EXPECT_THAT(exchange_text("GET /until-cancelled HTTP/1.1\r\n\r\n"),
+              StartsWith("HTTP/1.1 200"));
 }
 
 TEST_F(HttpServerTest, ClientDetectsAnAbortedStream) {

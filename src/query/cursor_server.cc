@@ -25,7 +25,7 @@ void CursorServer::tick() {
   const Time now = context_.node.get_running_time();
   if (now < next_heartbeat_time_) return;
   const Duration interval =
-      std::min(context_.get_page_timeout() / 4, kRequestTimeout / 10);
+      std::min(context_.node.get_call_timeout() / 4, kRequestTimeout / 10);
   next_heartbeat_time_ = now + interval;
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto entry = next++;

@@ -10,6 +10,7 @@
 
 #include "flow/request_control.h"
 #include "history/segment_scan.h"
+#include "transport/network.h"
 
 namespace twinwarp {
 
@@ -27,6 +28,8 @@ struct HistoryQuery {
   bool is_point_query = false;
   // Null for the cluster's own queries, which a backlog only delays.
   std::shared_ptr<RequestControl> client;
+  // Replaces the interval and `lps` for a function with `map_node`.
+  std::vector<NodeIndex> nodes;
 };
 
 // For each LP in query order, the results of its segments in time order. An
@@ -68,6 +71,9 @@ struct HistoryFunction {
   // Keeps the last result for each LP, for a function that many nodes query
   // with the same arguments.
   bool caches_results = false;
+  // If set, the function reads no history. It has one result for each node,
+  // which is empty if the node did not answer.
+  std::function<std::string(std::string_view argument)> map_node;
 };
 
 using StateFunction =

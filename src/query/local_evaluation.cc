@@ -24,6 +24,10 @@ LocalEvaluation::LocalEvaluation(QueryContext& context,
 void LocalEvaluation::start_next_item() {
   if (has_item_ || is_complete()) return;
   has_item_ = true;
+  if (const auto& map_node = function_.definition.map_node) {
+    return job_->post_step(
+        [this, &map_node] { finish_item(map_node(header_.argument())); });
+  }
   item_ = create_item();
   post_step();
 }

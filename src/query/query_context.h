@@ -26,16 +26,15 @@ struct QueryContext {
   QueryScheduler& get_scheduler(const pb::QueryHeader& header) {
     return header.is_point_query() ? point_scheduler : plant_scheduler;
   }
-  // A child that sends no page for this long counts as failed.
-  Duration get_page_timeout() const { return 2 * node.get_call_timeout(); }
 
   const NodeContext& node;
   const ClusterView& view;
   SegmentStore& segments;
   ReplicaStore& replicas;
   SegmentLoader& loader;
-  QueryScheduler point_scheduler{node.tasks, WorkClass::kPointQuery};
-  QueryScheduler plant_scheduler{node.tasks, WorkClass::kPlantQuery};
+  QueryShareController share;
+  QueryScheduler point_scheduler{node.tasks, WorkClass::kPointQuery, share};
+  QueryScheduler plant_scheduler{node.tasks, WorkClass::kPlantQuery, share};
   std::map<std::string, RegisteredFunction> functions;
   std::uint64_t last_cursor = 0;
   // Of the unsent pages and the cached results.

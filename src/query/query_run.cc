@@ -36,7 +36,8 @@ QueryRun::QueryRun(QueryContext& context, HistoryQuery query,
       progress_time_(arrival_time_),
       retries_(kQueryRetryPolicy) {
   TWINWARP_CHECK(context.functions.contains(query_.function));
-  TWINWARP_CHECK(query_.to <= context.view.commit_point.time());
+  TWINWARP_CHECK(!query_.nodes.empty() ||
+                 query_.to <= context.view.commit_point.time());
   if (query_.client && !query_.client->start_time) {
     query_.client->start_time = arrival_time_;
   }
@@ -52,6 +53,15 @@ QueryRun::QueryRun(QueryContext& context, HistoryQuery query,
 void QueryRun::start_query() {
   header_.set_newest_version(get_newest_version(context_.node.genesis));
   header_.set_start_time(context_.view.commit_point.time());
+  if (query_.nodes.empty()) {
+    add_segment_items();
+  } else {
+    items_.resize(query_.nodes.size());
+  }
+  start_attempt();
+}
+
+void QueryRun::add_segment_items() {
   const SegmentLayout layout = context_.node.get_layout();
   const std::size_t lp_count =
       query_.lps.empty() ? context_.node.model.lp_count : query_.lps.size();
@@ -64,7 +74,6 @@ void QueryRun::start_query() {
       items_.push_back({id});
     }
   }
-  start_attempt();
 }
 
 void QueryRun::check_deadline_and_client() {
@@ -95,7 +104,7 @@ void QueryRun::start_attempt() {
   std::map<NodeIndex, pb::QueryAssignment> by_node;
   for (std::uint32_t position = 0; position < items_.size(); ++position) {
     if (items_[position].is_resolved) continue;
-    pb::QueryAssignment& assignment = by_node[select_replica(position)];
+    pb::QueryAssignment& assignment = by_node[select_node(position)];
     assignment.add_positions(position);
     assignment.add_lps(items_[position].id.lp);
     assignment.add_segment_indexes(items_[position].id.index);
@@ -103,7 +112,9 @@ void QueryRun::start_attempt() {
   QueryAssignments assignments;
   for (auto& [node, assignment] : by_node) {
     assignment.set_node(node);
-    assignment.set_failure_count(get_count(node_failure_counts_, node));
+    assignment.set_failure_count(
+        get_count(node_failure_counts_, node) +
+        (is_participant(context_.view.configuration, node) ? 0 : 1));
     assignments.Add(std::move(assignment));
   }
   *header_.mutable_commit() = context_.view.commit_point;
@@ -112,7 +123,8 @@ void QueryRun::start_attempt() {
   cursor_->start_evaluation(std::move(assignments));
 }
 
-NodeIndex QueryRun::select_replica(std::uint32_t position) const {
+NodeIndex QueryRun::select_node(std::uint32_t position) const {
+  if (!query_.nodes.empty()) return query_.nodes[position];
   return std::ranges::min(
       get_replicas(context_.view.configuration, items_[position].id.lp), {},
       [&](NodeIndex node) {
@@ -134,17 +146,17 @@ void QueryRun::read_page() {
     }
     resolved_count_ += result.item_count();
   }
-  if (resolved_count_ == items_.size()) {
-    if (query_.client && !query_.is_point_query) {
-      query_.client->is_admitted = true;
-    }
-    return finish_query(take_result());
-  }
   for (const pb::QueryPage::Failure& failure : page.failures()) {
     record_failure(failure);
     if (failure.is_overload() && is_sheddable()) {
       return finish_query(last_error_);
     }
+  }
+  if (resolved_count_ == items_.size()) {
+    if (query_.client && !query_.is_point_query) {
+      query_.client->is_admitted = true;
+    }
+    return finish_query(take_result());
   }
   if (!page.is_last()) return;
   TWINWARP_CHECK(!last_error_.ok());
@@ -163,6 +175,14 @@ void QueryRun::record_failure(const pb::QueryPage::Failure& failure) {
     ++item_failure_counts_[{position, failure.node()}];
   }
   if (failure.positions().empty()) ++node_failure_counts_[failure.node()];
+  if (const auto node = std::ranges::find(query_.nodes, failure.node());
+      node != query_.nodes.end()) {
+    Item& item = items_[node - query_.nodes.begin()];
+    if (!std::exchange(item.is_resolved, true)) {
+      item.result.emplace();
+      ++resolved_count_;
+    }
+  }
   last_error_ = failure.is_overload()
                     ? create_overload_error(failure.message())
                     : absl::UnavailableError(failure.message());

@@ -19,7 +19,7 @@ inline constexpr Duration kMaxQueryDuration = kMinute;
 // the items without a result again, in a tree that avoids the failed nodes.
 class QueryRun {
  public:
-  // `done` may destroy this object. Requires: query.to is committed.
+  // `done` may destroy this object.
   QueryRun(QueryContext& context, HistoryQuery query,
            Callback<HistoryResult> done);
 
@@ -37,8 +37,9 @@ class QueryRun {
     std::optional<std::string> result;
   };
 
+  void add_segment_items();
   void start_attempt();
-  NodeIndex select_replica(std::uint32_t position) const;
+  NodeIndex select_node(std::uint32_t position) const;
   void read_page();
   void record_failure(const pb::QueryPage::Failure& failure);
   HistoryResult take_result();

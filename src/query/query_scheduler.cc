@@ -8,10 +8,14 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kMaxBacklogDuration = kSecond;
-// Fewer jobs are no backlog, however large the plant is.
+// One query of a large plant can take seconds, so fewer jobs than this may have
+// a longer backlog.
 constexpr std::size_t kMinBacklogJobCount = 8;
+constexpr Duration kMaxShortQueueDuration = 20 * kSecond;
 // A longer step was preempted, or waited for the disk.
 constexpr Duration kMaxChargedStepDuration = 5 * kMillisecond;
+// Keeps one long task of a worker from timing out the other queries.
+constexpr Duration kMaxQueryPause = kSecond;
 constexpr int kAveragedItemCount = 256;
 
 }  // namespace
@@ -57,8 +61,7 @@ void QueryScheduler::post_step(std::function<void()> step) {
 
 void QueryScheduler::charge_time(Duration duration) {
   refill_budget();
-  // The bound keeps one long task of a worker from timing out other queries.
-  budget_ = std::max(budget_ - duration, -kQueryBurstDuration);
+  budget_ = std::max(budget_ - duration, -convert_to_budget(kMaxQueryPause));
   charged_duration_ += duration;
 }
 
@@ -67,11 +70,13 @@ bool QueryScheduler::is_full() const {
 }
 
 bool QueryScheduler::has_backlog() const {
-  if (get_job_count() < kMinBacklogJobCount) return false;
-  const Duration estimate = static_cast<Duration>(pending_item_count_) *
-                            item_duration_ * 100 / kQuerySharePercent;
+  if (arrival_times_.empty()) return false;
+  const Duration estimate = convert_to_elapsed(
+      static_cast<Duration>(pending_item_count_) * item_duration_);
   const Duration age = tasks_.get_running_time() - arrival_times_.front();
-  return std::max(estimate, age) > kMaxBacklogDuration;
+  return std::max(estimate, age) > (get_job_count() < kMinBacklogJobCount
+                                        ? kMaxShortQueueDuration
+                                        : kMaxBacklogDuration);
 }
 
 void QueryScheduler::add_step(Priority priority, std::function<void()> step) {
@@ -87,7 +92,7 @@ void QueryScheduler::schedule_next_step() {
   if (budget_ >= 0) {
     return tasks_.post_task(work_class_, [this] { run_next_step(); });
   }
-  tasks_.schedule_timer(-budget_ * 100 / kQuerySharePercent,
+  tasks_.schedule_timer(convert_to_elapsed(-budget_),
                         [this] { schedule_next_step(); });
 }
 
@@ -102,11 +107,20 @@ void QueryScheduler::run_next_step() {
   schedule_next_step();
 }
 
+Duration QueryScheduler::convert_to_budget(Duration elapsed) const {
+  return static_cast<Duration>(static_cast<double>(elapsed) *
+                               share_.get_share());
+}
+
+Duration QueryScheduler::convert_to_elapsed(Duration budget) const {
+  return static_cast<Duration>(static_cast<double>(budget) /
+                               share_.get_share());
+}
+
 void QueryScheduler::refill_budget() {
   const Time now = tasks_.get_running_time();
   const Duration elapsed = now - std::exchange(refill_time_, now);
-  budget_ = std::min(kQueryBurstDuration,
-                     budget_ + elapsed * kQuerySharePercent / 100);
+  budget_ = std::min(kQueryBurstDuration, budget_ + convert_to_budget(elapsed));
 }
 
 }  // namespace twinwarp

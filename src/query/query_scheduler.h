@@ -8,14 +8,12 @@
 #include <utility>
 
 #include "base/task_queue.h"
+#include "query/query_share.h"
 
 namespace twinwarp {
 
-// Of the time of one core, for each work class. journal/query-flow-control.md
-// has the commit lag and the goodput for other shares.
-inline constexpr int kQuerySharePercent = 30;
 // What a class that has been idle may use at once.
-inline constexpr Duration kQueryBurstDuration = 200 * kMillisecond;
+inline constexpr Duration kQueryBurstDuration = 40 * kMillisecond;
 inline constexpr std::size_t kMaxQueryJobCount = 1024;
 
 // Runs the steps of one work class's queries on a node, within its share of
@@ -46,9 +44,11 @@ class QueryScheduler {
     const std::list<Time>::iterator arrival_time_;
   };
 
-  QueryScheduler(TaskQueue& tasks, WorkClass work_class)
+  QueryScheduler(TaskQueue& tasks, WorkClass work_class,
+                 const QueryShareController& share)
       : tasks_(tasks),
         work_class_(work_class),
+        share_(share),
         refill_time_(tasks.get_running_time()) {}
 
   // Queues a step that belongs to no Job, ahead of all whole-plant jobs.
@@ -68,9 +68,13 @@ class QueryScheduler {
   void schedule_next_step();
   void run_next_step();
   void refill_budget();
+  // Convert between elapsed time and this class's share of it.
+  Duration convert_to_budget(Duration elapsed) const;
+  Duration convert_to_elapsed(Duration budget) const;
 
   TaskQueue& tasks_;
   const WorkClass work_class_;
+  const QueryShareController& share_;
   std::map<Priority, std::function<void()>> steps_;
   // Of the jobs, in ascending order.
   std::list<Time> arrival_times_;

@@ -46,20 +46,23 @@ class QuerySchedulerTest : public ::testing::Test, public Clock {
 };
 
 TEST_F(QuerySchedulerTest, RunsABurstAndThenItsShare) {
-  QueryScheduler scheduler(get_tasks(), WorkClass::kPlantQuery);
+  const QueryShareController share;
+  QueryScheduler scheduler(get_tasks(), WorkClass::kPlantQuery, share);
   QueryScheduler::Job job(scheduler, 0, 100'000);
   post_steps(job, 'a', 100'000);
   run_for(kQueryBurstDuration);
   EXPECT_EQ(get_trace().size(), kQueryBurstDuration / kMillisecond);
 
-  run_for(kSecond);
+  run_for(2 * kSecond);
   const std::size_t initial_count = get_trace().size();
   run_for(10 * kSecond);
-  EXPECT_NEAR(get_trace().size() - initial_count, 100 * kQuerySharePercent, 5);
+  EXPECT_NEAR(get_trace().size() - initial_count, 10'000 * share.get_share(),
+              5);
 }
 
 TEST_F(QuerySchedulerTest, CompletesTheOldestPlantQueryFirst) {
-  QueryScheduler scheduler(get_tasks(), WorkClass::kPlantQuery);
+  const QueryShareController share;
+  QueryScheduler scheduler(get_tasks(), WorkClass::kPlantQuery, share);
   QueryScheduler::Job newer(scheduler, 2, 3);
   QueryScheduler::Job older(scheduler, 1, 3);
   post_steps(newer, 'n', 3);
@@ -69,7 +72,8 @@ TEST_F(QuerySchedulerTest, CompletesTheOldestPlantQueryFirst) {
 }
 
 TEST_F(QuerySchedulerTest, InterleavesPointQueries) {
-  QueryScheduler scheduler(get_tasks(), WorkClass::kPointQuery);
+  const QueryShareController share;
+  QueryScheduler scheduler(get_tasks(), WorkClass::kPointQuery, share);
   QueryScheduler::Job hot(scheduler, 1, 4);
   QueryScheduler::Job cold(scheduler, 2, 2);
   post_steps(hot, 'h', 4);
@@ -79,7 +83,8 @@ TEST_F(QuerySchedulerTest, InterleavesPointQueries) {
 }
 
 TEST_F(QuerySchedulerTest, DestroyedJobsLeaveNoBacklogAndNoStep) {
-  QueryScheduler scheduler(get_tasks(), WorkClass::kPlantQuery);
+  const QueryShareController share;
+  QueryScheduler scheduler(get_tasks(), WorkClass::kPlantQuery, share);
   std::deque<QueryScheduler::Job> jobs;
   for (int index = 0; index < 10; ++index) {
     post_steps(jobs.emplace_back(scheduler, index, 500), 'a', 500);

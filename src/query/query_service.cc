@@ -46,6 +46,16 @@ void QueryService::run_query(HistoryQuery query, Callback<HistoryResult> done) {
   start_waiting_query();
 }
 
+void QueryService::post_point_step(StatusCallback step) {
+  if (context_.point_scheduler.is_full()) {
+    return step(create_overload_error(
+        fmt::format("node {} has a backlog of {} queries",
+                    context_.node.get_index(), kMaxQueryJobCount)));
+  }
+  context_.point_scheduler.post_step(
+      std::bind_front(std::move(step), absl::OkStatus()));
+}
+
 absl::StatusOr<Quota::Reservation> QueryService::reserve_memory(
     std::size_t bytes) {
   const std::size_t used_bytes = result_bytes_.get_used_amount();
@@ -61,12 +71,14 @@ absl::StatusOr<Quota::Reservation> QueryService::reserve_memory(
       get_max_result_bytes(memory_)));
 }
 
-void QueryService::tick() {
+void QueryService::tick(Duration tick_interval) {
+  const Time now = context_.node.get_running_time();
+  context_.share.record_tick_delay(now - std::exchange(tick_time_, now) -
+                                   tick_interval);
   memory_.set_usage(MemoryConsumer::kQueries,
                     result_bytes_.get_used_amount() + context_.buffered_bytes);
   cursors_.tick();
-  if (const Time now = context_.node.get_running_time();
-      now >= next_check_time_) {
+  if (now >= next_check_time_) {
     next_check_time_ = now + kDeadlineCheckInterval;
     // A run's callback may add and erase runs.
     for (auto run = runs_.begin(); run != runs_.end();) {

@@ -31,8 +31,13 @@ class QueryService {
     context_.functions[std::move(name)] = {std::move(function)};
   }
 
-  // Requires: query.to is committed, and this node knows a placement.
+  // Unless query.nodes is set, requires that query.to is committed and that
+  // this node knows a placement.
   void run_query(HistoryQuery query, Callback<HistoryResult> done);
+
+  // Calls `step` within the share of point queries, or at once with an overload
+  // error.
+  void post_point_step(StatusCallback step);
 
   // Reserves memory for the results of queries. Fails with an overload error.
   absl::StatusOr<Quota::Reservation> reserve_memory(std::size_t bytes);
@@ -40,7 +45,8 @@ class QueryService {
   QueryScheduler& get_point_scheduler() { return context_.point_scheduler; }
   QueryScheduler& get_plant_scheduler() { return context_.plant_scheduler; }
 
-  void tick();
+  // Is due `tick_interval` after its last call.
+  void tick(Duration tick_interval);
 
  private:
   void erase_run(std::uint64_t id, const absl::Status& status);
@@ -57,6 +63,7 @@ class QueryService {
   std::size_t running_count_ = 0;
   Time next_start_time_ = 0;
   Time next_check_time_ = 0;
+  Time tick_time_ = context_.node.get_running_time();
 };
 
 }  // namespace twinwarp

@@ -111,7 +111,8 @@ template <typename Request>
 void SubtreeCursor::call_child(std::size_t index, const Request& request) {
   children_[index].has_pending_call = true;
   context_.node.messenger.call_peer<pb::QueryPage>(
-      children_[index].node, Lane::kBulk, request, context_.get_page_timeout(),
+      children_[index].node, Lane::kBulk, request,
+      context_.node.get_call_timeout(),
       lifetime_.guard_callback(
           [this, index](absl::StatusOr<pb::QueryPage> page) {
             receive_page(children_[index], std::move(page));

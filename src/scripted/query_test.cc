@@ -59,7 +59,8 @@ class QueryTest : public ClusterFixture {
     scheduler.charge_time(kQueryBurstDuration);
     for (; duration > 0; duration -= kInterval) {
       scheduler.post_step([&scheduler] {
-        scheduler.charge_time(kInterval * kQuerySharePercent / 100);
+        scheduler.charge_time(
+            static_cast<Duration>(kInterval * kMaxQueryShare));
       });
     }
   }
@@ -96,6 +97,28 @@ TEST_F(QueryTest, CountsEachLpOnceIfAnInnerNodeStopsBetweenPages) {
   ASSERT_FALSE(future->has_value());
   get_cluster().stop_nodes({kInnerNode});
   expect_all_objects(future);
+}
+
+TEST_F(QueryTest, NodeFunctionLacksOnlyTheStoppedInnerNode) {
+  HistoryResult expected;
+  for (const NodeIndex node : get_cluster().list_nodes()) {
+    get_cluster().get_service(node).register_history_function(
+        "index", {.map_node = [node](std::string_view) {
+          return std::to_string(node);
+        }});
+    expected.push_back({node == kInnerNode ? "" : std::to_string(node)});
+  }
+  get_cluster().stop_nodes({kInnerNode});
+  const auto future =
+      start_future<HistoryResult>([&](Callback<HistoryResult> done) {
+        get_cluster()
+            .get_service(kQueryRoot)
+            .get_query_service()
+            .run_query(
+                {.function = "index", .nodes = get_cluster().list_nodes()},
+                std::move(done));
+      });
+  EXPECT_EQ(get_cluster().wait_for_result(future).value(), expected);
 }
 
 TEST_F(QueryTest, StreamsLargeResultsInPages) {

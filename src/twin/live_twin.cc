@@ -8,6 +8,7 @@
 #include "commit/loss_declaration.h"
 #include "history/codec.h"
 #include "rpc/retry.h"
+#include "twin/twin_node.h"
 
 namespace twinwarp {
 
@@ -42,7 +43,7 @@ void LiveTwin::tick() {
   router_.tick();
   tail_memory_.tick();
   state_.gate_sources.tick();
-  state_.queries.tick();
+  state_.queries.tick(TwinNode::kTickInterval);
   coordinator_.tick();
   operator_client_.tick();
   if (control_node_) control_node_->tick();

@@ -90,10 +90,14 @@ void Participant::register_handlers() {
   messenger.register_service<pb::SpeculativeRequest, pb::SpeculativeReply>(
       [this](Peer, pb::SpeculativeRequest& request,
              const Callback<pb::SpeculativeReply>& reply) {
-        if (!is_active()) {
-          return reply(absl::UnavailableError(describe_inactivity()));
-        }
-        reply(epoch_->read_state(request.object()));
+        state_.queries.post_point_step([this, object = request.object(),
+                                        reply](const absl::Status& status) {
+          if (!status.ok()) return reply(status);
+          if (!is_active()) {
+            return reply(absl::UnavailableError(describe_inactivity()));
+          }
+          reply(epoch_->read_state(object));
+        });
       });
   messenger.register_service<pb::PingRequest, pb::PingReply>(
       [this](Peer, pb::PingRequest&, const Callback<pb::PingReply>& reply) {
