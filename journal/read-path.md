@@ -97,5 +97,6 @@ VINs still use the doubling search; an exact answer for them needs a stored inde
 | Each node that served a status scanned all LPs for failed objects every 10 s | Only the coordinator scanned; now the count travels with each commit round |
 | `/v1/routing` built JSON for all nodes and LPs on the protocol thread for each poll | Serialized once for each epoch |
 
-Whole-plant reads and `/v1/refusals` still contact every node from the one that was
-asked. A reduction over the commit tree would avoid those connections, and is not built.
+Whole-plant reads and `/v1/refusals` contacted every node from the one that was asked,
+until the [query tree](query-tree.md). With [flow control](query-flow-control.md),
+`restores_only` became a `SegmentSelection`, and an export's window half a million readings.
