@@ -32,8 +32,10 @@ class Flood:
     endpoints: Endpoints
     paths: list[str]
     client_count: int
-    # In seconds: the length of the flood, and the least between a client's requests.
+    # In seconds: the length of the flood, the time over which its clients connect,
+    # and the least between two requests of a client.
     duration: float
+    ramp: float
     interval: float = 1e-3
 
 
@@ -64,7 +66,7 @@ def run_clients(flood: Flood, process_index: int) -> list[Outcome]:
         for index in range(process_index, flood.client_count, PROCESS_COUNT):
             client = Client(flood.endpoints, index)
             step = partial(send_query, client, client.node, random.Random(index))
-            delay = flood.interval * index / flood.client_count
+            delay = max(flood.ramp, flood.interval) * index / flood.client_count
             workers.start_periodic(step, flood.interval, delay)
         time.sleep(flood.duration)
     return outcomes
@@ -84,7 +86,7 @@ def create_flood(
     client = Client(endpoints)
     end = client.get_commit_point()
     times = range(end - int(options.warm_up - 2) * SECOND, end, 701 * MILLISECOND)
-    flood = Flood(endpoints, [], int(count or 200), options.duration)
+    flood = Flood(endpoints, [], int(count or 200), options.duration, options.ramp)
     if workload == "none":
         flood.client_count = 0
     elif workload == "summary":
@@ -158,6 +160,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--feed-options", default="", help="for `twinwarp feed`")
     parser.add_argument("--warm-up", type=float, default=60, help="in seconds")
     parser.add_argument("--duration", type=float, default=30, help="of a phase, in s")
+    parser.add_argument(
+        "--ramp", type=float, default=0, help="clients connect over this many seconds"
+    )
     parser.add_argument("--point-rate", type=int, default=2000, help="queries/s")
     parser.add_argument(
         "--phases",
