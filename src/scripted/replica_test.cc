@@ -88,6 +88,14 @@ class ReplicaTest : public ::testing::Test {
   std::uint64_t committed_batch_count_ = 0;
 };
 
+TEST_F(ReplicaTest, APageAfterALostOneMustBeRepeated) {
+  EXPECT_TRUE(absl::IsUnavailable(install_page(6, 5, {.index = 1})));
+  EXPECT_FALSE(append_batch(6, kStartTime + 1).ok());
+  EXPECT_TRUE(install_page(6, 5, {.is_last = false}).ok());
+  EXPECT_TRUE(install_page(6, 5, {.index = 1}).ok());
+  EXPECT_TRUE(fence_replica(7, 6)->is_valid());
+}
+
 TEST_F(ReplicaTest, RefusesAppendsOfAFencedEpoch) {
   EXPECT_TRUE(append_batch(5, kStartTime + 1).ok());
   EXPECT_TRUE(fence_replica(6, 5).ok());

@@ -15,4 +15,10 @@ MUTATIONS = [
         "Duration get_heartbeat_interval() const {",
         "ORIGINAL if (MUTANT) return get_failure_timeout() / 5;",
     ),
+    Mutation(
+        "ignore_delays_of_healthy_nodes",
+        "cluster/timeout_backoff.h",
+        "healthy_delay_ * 5 / 2",
+        "MUTANT ? 0 : ORIGINAL",
+    ),
 ]

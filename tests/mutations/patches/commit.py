@@ -46,6 +46,12 @@ MUTATIONS = [
         "(MUTANT ? reads_.front().wave <= view_.confirmed_wave : ORIGINAL)",
     ),
     Mutation(
+        "catch_up_before_delayed_writers",
+        "commit/commit_driver.cc",
+        "now < pacing_end_time_",
+        "!MUTANT && ORIGINAL",
+    ),
+    Mutation(
         "confirm_wave_without_quorum",
         "commit/commit_driver.cc",
         "wave.set_confirmed_number(",
