@@ -46,7 +46,7 @@ void Proposer::write_commit_time(Time commit_time,
   value_.mutable_batch_counts()->Assign(batch_counts.begin(),
                                         batch_counts.end());
   value_.mutable_version()->set_sequence(value_.version().sequence() + 1);
-  start_write(std::move(done));
+  confirm_leadership(std::move(done));
 }
 
 void Proposer::write_state(absl::FunctionRef<void(pb::ControlState&)> modify,
@@ -59,7 +59,7 @@ void Proposer::write_state(absl::FunctionRef<void(pb::ControlState&)> modify,
   value_.mutable_version()->set_sequence(value_.version().sequence() + 1);
   *value_.mutable_state_version() = value_.version();
   for (VoterLink& link : voters_) link.has_state = false;
-  start_write(std::move(done));
+  confirm_leadership(std::move(done));
 }
 
 void Proposer::confirm_leadership(std::function<void()> done) {
@@ -69,24 +69,19 @@ void Proposer::confirm_leadership(std::function<void()> done) {
   }
 }
 
-void Proposer::start_write(std::function<void()> done) {
-  write_round_ = round_ + 1;
-  confirm_leadership(std::move(done));
-}
-
 bool Proposer::needs_accept(const VoterLink& link) const {
   // A voter that refused or failed is retried only as a heartbeat.
   if (!link.is_granting) return false;
   // A write need not wait for the previous one, but a slow voter gets no queue.
   constexpr std::uint32_t kMaxCallCount = 3;
   if (link.call_count >= kMaxCallCount) return false;
-  if (link.sent_round < write_round_) return true;
-  // Reads are frequent, so they ask only a quorum unless that is slow.
-  constexpr Duration kReadHedgeDelay = 10 * kMillisecond;
+  if (!link.has_state) return true;
+  // Rounds are frequent, so they ask only a quorum unless that is slow.
+  constexpr Duration kHedgeDelay = 10 * kMillisecond;
   return link.sent_round < round_ && !waiters_.empty() &&
          (link.is_in_quorum ||
           context_.get_running_time() - waiters_.front().start_time >=
-              kReadHedgeDelay);
+              kHedgeDelay);
 }
 
 std::vector<NodeIndex> Proposer::get_responsive_voters() const {

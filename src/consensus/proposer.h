@@ -80,7 +80,6 @@ class Proposer {
   std::uint32_t count_grants(std::uint64_t round) const;
   void start_prepare();
   void start_accept();
-  void start_write(std::function<void()> done);
   bool needs_accept(const VoterLink& link) const;
   void send_accept(NodeIndex voter);
   void handle_accept_reply(NodeIndex voter, std::uint64_t round,
@@ -101,7 +100,6 @@ class Proposer {
   pb::ControlState state_;
   // Counts writes and confirmations.
   std::uint64_t round_ = 0;
-  std::uint64_t write_round_ = 0;
   std::vector<VoterLink> voters_;
   std::deque<Waiter> waiters_;
   Lifetime lifetime_;
