@@ -105,14 +105,17 @@ std::size_t ReadingSet::erase(const Reading& key) {
   return 1;
 }
 
-void ReadingSet::erase_prefix(const_iterator last) {
+std::vector<ReadingChunk> ReadingSet::erase_prefix(const_iterator last) {
   const auto last_chunk = chunks_.begin() + (last.chunk_ - chunks_.data());
   size_ -= count_before(last);
   if (last.index_ > 0) {
     std::vector<Reading>& readings = last_chunk->modify_readings();
     readings.erase(readings.begin(), readings.begin() + last.index_);
   }
+  std::vector<Chunk> erased(std::make_move_iterator(chunks_.begin()),
+                            std::make_move_iterator(last_chunk));
   chunks_.erase(chunks_.begin(), last_chunk);
+  return erased;
 }
 
 ReadingSet::PackedSize ReadingSet::pack_through(Time time,

@@ -89,8 +89,9 @@ class ReadingSet {
   }
   void clear() { chunks_.clear(); }
   std::size_t erase(const Reading& key);
-  // Erases [begin(), last).
-  void erase_prefix(const_iterator last);
+  // Erases [begin(), last). Returns the whole chunks in it, since freeing
+  // thousands takes milliseconds.
+  std::vector<ReadingChunk> erase_prefix(const_iterator last);
 
   struct PackedSize {
     std::size_t reading_count = 0;

@@ -25,7 +25,7 @@ bool SegmentSealer::seal_part(const Segment& tail) {
   return true;
 }
 
-std::string SegmentSealer::finish_sealing(Segment& tail) {
+SegmentSealer::Result SegmentSealer::finish_sealing(Segment& tail) {
   const Time end_time = encoder_.get_end_time();
   const ReadingRange remaining = encoder_.get_remaining_readings(tail);
   apply_readings(remaining);
@@ -34,8 +34,7 @@ std::string SegmentSealer::finish_sealing(Segment& tail) {
                       restore_pending_events(tail, end_time), reading_digest_},
                      std::move(last_readings_)};
   erase_batches(tail, [end_time](Time time) { return time <= end_time; });
-  tail.readings.erase_prefix(remaining.last);
-  return encoded;
+  return {std::move(encoded), tail.readings.erase_prefix(remaining.last)};
 }
 
 void SegmentSealer::apply_readings(ReadingRange readings) {

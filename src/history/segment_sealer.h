@@ -18,9 +18,14 @@ class SegmentSealer {
 
   // Returns false, and does nothing, if only finish_sealing remains.
   bool seal_part(const Segment& tail);
-  // Moves the checkpoint of `tail` to `end_time`, and returns the encoded
-  // segment. Must be the last call.
-  std::string finish_sealing(Segment& tail);
+
+  struct Result {
+    std::string encoded;
+    // See ReadingSet::erase_prefix.
+    std::vector<ReadingChunk> erased_chunks;
+  };
+  // Moves the checkpoint of `tail` to `end_time`. Must be the last call.
+  Result finish_sealing(Segment& tail);
 
  private:
   void apply_readings(ReadingRange readings);

@@ -259,7 +259,7 @@ TEST(SegmentTest, SealingInStepsKeepsEveryStateWhileTheTailChanges) {
     erase_batches(tail,
                   [&](Time time) { return time > kEndTime - step_count; });
   }
-  const std::string encoded = sealer.finish_sealing(tail);
+  const std::string encoded = sealer.finish_sealing(tail).encoded;
 
   EXPECT_GE(step_count, 7);
   const Segment sealed = decode_segment(encoded).value();

@@ -5,6 +5,19 @@
 #include "replication/replica_store.h"
 
 namespace twinwarp {
+namespace {
+
+void free_in_steps(std::vector<ReadingChunk> chunks, TaskQueue& tasks) {
+  constexpr std::size_t kStepChunkCount = 256;
+  if (chunks.size() <= kStepChunkCount) return;
+  tasks.post_task(WorkClass::kReadings,
+                  [chunks = std::move(chunks), &tasks]() mutable {
+                    chunks.resize(chunks.size() - kStepChunkCount);
+                    free_in_steps(std::move(chunks), tasks);
+                  });
+}
+
+}  // namespace
 
 bool ReplicaStore::has_complete_segment(LpIndex lp,
                                         const pb::CommitPoint& commit) const {
@@ -68,7 +81,9 @@ void ReplicaStore::store_first_segment(Replica& replica) {
   TWINWARP_CHECK(replica.sealer.has_value());
   Segment& tail = replica.tail;
   const std::size_t initial_count = tail.readings.size();
-  segments_.store_segment(replica.id, replica.sealer->finish_sealing(tail), {});
+  auto [encoded, erased_chunks] = replica.sealer->finish_sealing(tail);
+  segments_.store_segment(replica.id, std::move(encoded), {});
+  free_in_steps(std::move(erased_chunks), context_.tasks);
   replica.sealer.reset();
   replica.final_change_count = replica.final_event_count = 0;
   ++replica.id.index;
