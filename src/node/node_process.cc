@@ -124,7 +124,11 @@ class NodeProcess {
       task_timer_.skip_interval();
       while (!is_stopping_ && failure.ok() &&
              !incarnation_->is_declared_lost()) {
-        if (!has_work) io_context_.run_one();
+        static const bool yields = getenv("YIELD");
+        if (!has_work)
+          io_context_.run_one();
+        else if (yields)
+          sched_yield();
         const Time deadline = task_timer_.finish_task() + kHandlerTimeSlice;
         while (failure.ok() && io_context_.poll_one() != 0 &&
                task_timer_.finish_task() < deadline) {
