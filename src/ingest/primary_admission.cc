@@ -73,27 +73,13 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
   schedule_admission();
 }
 
-// Requests that arrive during an append wait for it, and then share their
-// packets and syncs (group commit).
 void PrimaryAdmission::schedule_admission() {
-  static const Duration kMaxGroupDelay =
-      atoi(getenv("GROUP") ? getenv("GROUP") : "0") * kMillisecond;
-  if (queue_.is_empty() || is_admission_scheduled_) return;
-  const Time now = context_.get_running_time();
-  if (unsynced_request_count_ > 0 && now < group_start_time_ + kMaxGroupDelay)
-    return;
-  group_start_time_ = now;
-  post_admission();
-}
-
-void PrimaryAdmission::post_admission() {
-  is_admission_scheduled_ = true;
+  if (queue_.is_empty() || std::exchange(is_admission_scheduled_, true)) return;
   context_.tasks.post_task(
       WorkClass::kReadings, lifetime_.guard_callback([this] {
-        is_admission_scheduled_ =
-            queue_.admit_next_request(context_.get_running_time()) &&
-            !queue_.is_empty();
-        if (is_admission_scheduled_) post_admission();
+        is_admission_scheduled_ = false;
+        if (queue_.admit_next_request(context_.get_running_time()))
+          schedule_admission();
       }));
 }
 
@@ -151,10 +137,8 @@ void PrimaryAdmission::decide_request(const std::string& source,
   for (auto& [segment, entries] : lookups) {
     search_segment(id, segment, std::move(entries));
   }
-  ++unsynced_request_count_;
   writer_.await_durable(lifetime_.guard_callback(
       [this, count = request.admissions.size()](const absl::Status&) {
-        --unsynced_request_count_;
         queue_.release_readings(count);
         schedule_admission();
       }));

@@ -84,7 +84,6 @@ class PrimaryAdmission {
   // Fails the requests that started before the running time `start_time`.
   void fail_requests(Time start_time);
   void schedule_admission();
-  void post_admission();
   void decide_request(const std::string& source, Request pending);
   bool is_too_far_ahead(const Reading& reading) const;
   absl::Status check_request(const std::vector<Reading>& readings) const;
@@ -108,8 +107,6 @@ class PrimaryAdmission {
   AdmissionQueue queue_;
   WatermarkShortcut shortcut_{context_, view_};
   bool is_admission_scheduled_ = false;
-  std::size_t unsynced_request_count_ = 0;
-  Time group_start_time_ = 0;
   bool has_ended_ = false;
   Time closed_time_ = kMinTime;
   Time commit_time_ = kMinTime;

@@ -124,11 +124,7 @@ class NodeProcess {
       task_timer_.skip_interval();
       while (!is_stopping_ && failure.ok() &&
              !incarnation_->is_declared_lost()) {
-        static const bool yields = getenv("YIELD");
-        if (!has_work)
-          io_context_.run_one();
-        else if (yields)
-          sched_yield();
+        if (!has_work) io_context_.run_one();
         const Time deadline = task_timer_.finish_task() + kHandlerTimeSlice;
         while (failure.ok() && io_context_.poll_one() != 0 &&
                task_timer_.finish_task() < deadline) {

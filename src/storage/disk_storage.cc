@@ -158,12 +158,7 @@ absl::Status DiskStorage::write_segments(
 void DiskStorage::run_log_writer() {
   pthread_setname_np(pthread_self(), "log-writer");
   for (absl::Status status; status.ok();) {
-    static const auto gap =
-        std::chrono::milliseconds(atoi(getenv("GAP") ? getenv("GAP") : "0"));
-    static std::chrono::steady_clock::time_point next;
-    std::this_thread::sleep_until(next);
     const std::vector<QueuedBatch> batches = take_batches(log_queue_);
-    next = std::chrono::steady_clock::now() + gap;
     if (batches.empty()) return;
     status = write_records(batches);
     std::vector<std::uint64_t> ids;
