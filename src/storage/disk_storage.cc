@@ -7,8 +7,10 @@
 #include <chrono>
 
 #include "base/check.h"
+#include "base/system_clock.h"
 #include "storage/conversion/conversion.h"
 #include "storage/key_mirror.h"
+#include "storage/sync_pacer.h"
 
 namespace twinwarp {
 namespace {
@@ -157,15 +159,31 @@ absl::Status DiskStorage::write_segments(
 
 void DiskStorage::run_log_writer() {
   pthread_setname_np(pthread_self(), "log-writer");
+  const SystemClock clock;
+  const auto get_cpu_time =
+      [core_count = std::max(1U, std::thread::hardware_concurrency())] {
+        return std::clock() * (kSecond / CLOCKS_PER_SEC) / core_count;
+      };
+  SyncPacer pacer(clock.get_monotonic_time(), get_cpu_time());
   for (absl::Status status; status.ok();) {
     const std::vector<QueuedBatch> batches = take_batches(log_queue_);
     if (batches.empty()) return;
+    const Time start_time = clock.get_monotonic_time();
     status = write_records(batches);
+    std::size_t byte_count = 0;
     std::vector<std::uint64_t> ids;
     ids.reserve(batches.size());
-    for (const auto& [id, batch] : batches) ids.push_back(id);
+    for (const auto& [id, batch] : batches) {
+      ids.push_back(id);
+      for (const auto& [type, key, argument] : batch.operations) {
+        if (key.starts_with(kLogPrefix)) byte_count += argument->size();
+      }
+    }
     post_(lifetime_.guard_callback(
         [this, ids = std::move(ids), status] { finish_writes(ids, status); }));
+    std::this_thread::sleep_for(std::chrono::nanoseconds(
+        pacer.record_sync(start_time, byte_count, get_cpu_time) -
+        clock.get_monotonic_time()));
   }
 }
 
