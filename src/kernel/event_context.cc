@@ -20,6 +20,12 @@ void EventContext::fail_object(std::uint32_t code) {
   std::memcpy(state_->get_data(), &code, sizeof(code));
 }
 
+void EventContext::grow_outputs() {
+  const std::size_t output_count = outputs_.size();
+  outputs_.resize(2 * output_count + 1);
+  next_output_ = &outputs_[output_count];
+}
+
 void EventContext::throw_out_of_range() {
   throw std::out_of_range("state access exceeds get_state_size()");
 }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <type_traits>
 #include <vector>
@@ -33,6 +34,8 @@ class EventContext {
   // `log` is null in an engine that never undoes an event.
   explicit EventContext(ObjectIndex object_count, ExecutionLog* log = nullptr)
       : object_count_(object_count), log_(log) {}
+  EventContext(const EventContext&) = delete;
+  EventContext& operator=(const EventContext&) = delete;
 
   Time get_time() const { return time_; }
   ObjectIndex get_object() const { return object_; }
@@ -92,8 +95,11 @@ class EventContext {
         [[unlikely]] {
       return fail_object(kZeroDelayFailure);
     }
-    outputs_.emplace_back() = {time,          time_,    depth,  object_,
-                               send_count_++, receiver, payload};
+    if (next_output_ == std::to_address(outputs_.end())) [[unlikely]] {
+      grow_outputs();
+    }
+    *next_output_++ = {time,          time_,    depth,  object_,
+                       send_count_++, receiver, payload};
   }
 
   // Marks this object failed, as an ordinary state change. A failed object
@@ -110,14 +116,17 @@ class EventContext {
     time_ = event.time;
     depth_ = event.depth;
     send_count_ = send_count;
-    outputs_.clear();
+    next_output_ = outputs_.data();
   }
   std::uint32_t get_send_count() const { return send_count_; }
   // The events sent since begin_event.
-  std::span<const Event> get_outputs() const { return outputs_; }
+  std::span<const Event> get_outputs() const {
+    return {outputs_.data(), next_output_};
+  }
 
  private:
   [[noreturn]] static void throw_out_of_range();
+  void grow_outputs();
 
   template <typename Field>
   Field* locate_fields(std::size_t offset, std::size_t count) const {
@@ -137,7 +146,10 @@ class EventContext {
   std::uint32_t send_count_ = 0;
   ObjectIndex object_count_;
   ExecutionLog* log_;
+  // Filled up to next_output_. In a large handler, GCC compiles emplace_back to
+  // a slow `rep stos`.
   std::vector<Event> outputs_;
+  Event* next_output_ = nullptr;
 };
 
 }  // namespace twinwarp

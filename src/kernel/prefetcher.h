@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string_view>
 
 #include "kernel/event_queue.h"
 #include "kernel/huge_page_vector.h"
@@ -52,7 +53,25 @@ class Prefetcher {
     }
   }
 
+  // For a caller that steps through `indexes` and will access them all.
+  template <typename Object>
+  [[gnu::always_inline]] void prefetch_first_object(
+      std::span<const std::uint32_t> indexes, const Object* objects) const {
+    if (indexes.size() > kNeighborDistance) {
+      __builtin_prefetch(&objects[indexes[kNeighborDistance]]);
+    }
+    const std::string_view state =
+        objects[indexes[0]].state.get_bytes().substr(0, kMaxWholeStateSize);
+    for (std::size_t offset = 0; offset < state.size();
+         offset += kCacheLineSize) {
+      __builtin_prefetch(&state[offset]);
+    }
+    if (hints_.empty()) return;
+    prefetch_bytes<AccessHint::kConstantsSize>(hints_[indexes[0]].constants);
+  }
+
  private:
+  static constexpr std::size_t kMaxWholeStateSize = 16 * kCacheLineSize;
   // In events of the sorted run.
   static constexpr std::size_t kEventDistance = 12;
   static constexpr std::size_t kReceiverDistance = 5;

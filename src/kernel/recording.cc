@@ -1,5 +1,7 @@
 #include "kernel/recording.h"
 
+#include <utility>
+
 #include "base/compression.h"
 #include "base/cooperative_yield.h"
 #include "base/record_codec.h"
@@ -21,8 +23,14 @@ std::string TileRecord::encode_tile(const Totals& totals,
   append_sized_bytes(encoded, get_array_bytes(senders));
   append_sized_bytes(encoded,
                      compress_bytes(checkpoint_bytes, kFastCompressionLevel));
+  // Differences of times compress better.
+  std::vector<Event> deltas(inputs.begin(), inputs.end());
+  for (Time previous_time = 0; Event & event : deltas) {
+    event.send_time = event.time - event.send_time;
+    event.time -= std::exchange(previous_time, event.time);
+  }
   return encoded +
-         compress_bytes(get_array_bytes(inputs), kFastCompressionLevel);
+         compress_bytes(get_array_bytes(deltas), kFastCompressionLevel);
 }
 
 TileRecord::TileRecord(std::string_view encoded)
@@ -48,7 +56,12 @@ TileRecord::Checkpoint TileRecord::decompress_checkpoint(
 }
 
 std::vector<Event> TileRecord::decompress_inputs() const {
-  return decode_array<Event>(decompress_bytes(inputs_).value());
+  auto inputs = decode_array<Event>(decompress_bytes(inputs_).value());
+  for (Time previous_time = 0; Event & event : inputs) {
+    previous_time = event.time += previous_time;
+    event.send_time = event.time - event.send_time;
+  }
+  return inputs;
 }
 
 }  // namespace twinwarp

@@ -22,9 +22,11 @@ Event create_limit_after(Time time) {
   return {.time = time + 1, .send_time = kMinTime};
 }
 
-bool is_earlier(const Event& left, const Event& right) {
-  return left.get_key() < right.get_key();
-}
+struct KeyOrder {
+  bool operator()(const Event& left, const Event& right) const {
+    return left.get_key() < right.get_key();
+  }
+};
 
 }  // namespace
 
@@ -72,7 +74,7 @@ void TiledEngine::Implementation::open_tile(TileIndex index,
   tile.recorded_inputs =
       TileRecord(get_segment().tiles[index]).decompress_inputs();
   tile.next_input =
-      std::ranges::lower_bound(tile.recorded_inputs, limit, is_earlier) -
+      std::ranges::lower_bound(tile.recorded_inputs, limit, KeyOrder()) -
       tile.recorded_inputs.begin();
   remaining_event_count_ -= std::ssize(tile.recorded_inputs);
 }
@@ -116,7 +118,7 @@ const Event* TiledEngine::Implementation::resolve_event(Event event) {
     return is_active && is_received ? input : nullptr;
   }
   activate_tile(index,
-                input != nullptr ? std::min(*input, event, is_earlier) : event);
+                input != nullptr ? std::min(*input, event, KeyOrder()) : event);
   if (!is_marker) push_event(event);
   return nullptr;
 }
@@ -167,7 +169,7 @@ void TiledEngine::Implementation::replay_tile(TileIndex index,
   };
   push_next_input();
   while (const Event* event = pop_earliest(instants, replay_queue_, kMaxTime)) {
-    if (!is_earlier(*event, limit)) {
+    if (event->get_key() >= limit.get_key()) {
       push_event(*event);
       continue;
     }
@@ -225,7 +227,7 @@ std::string TiledEngine::Implementation::encode_tile(TileIndex index,
   std::erase_if(inputs, [&](const Event& input) {
     return input.time <= segment_start_time;
   });
-  std::ranges::sort(inputs, {}, &Event::get_key);
+  std::ranges::sort(inputs, KeyOrder());
   std::vector<TileRecord::Sender> senders;
   for (const Event& input : inputs) {
     const TileIndex sender_tile = get_sender_tile(input);

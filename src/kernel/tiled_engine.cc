@@ -40,6 +40,7 @@ TiledEngine::Implementation::Implementation(
     std::span<const TileIndex> tile_groups)
     : model_(model),
       lookahead_(get_run_tiling(run).lookahead),
+      object_tiles_(get_run_tiling(run).object_tiles),
       is_recorded_(run.is_recorded),
       context_(model.get_object_count()),
       objects_(model.get_object_count()),
@@ -111,7 +112,7 @@ void TiledEngine::Implementation::add_event(const Event& event) {
 
 void TiledEngine::Implementation::push_event(const Event& event) {
   const ObjectIndex receiver = get_receiver(event);
-  Group& group = groups_[headers_[objects_[receiver].tile].group];
+  Group& group = groups_[headers_[object_tiles_[receiver]].group];
   if (group.queue != nullptr) {
     group.queue->push_item(event, receiver);
   } else if (&group == entered_group_ && event.time <= window_end_time_) {
@@ -209,6 +210,15 @@ void TiledEngine::Implementation::begin_window(Time end_time) {
 
 void TiledEngine::Implementation::enter_group(Group& group) {
   entered_group_ = &group;
+  upcoming_objects_ = {};
+  if (&group != &groups_.back()) {
+    const Group& next = groups_[group_index_ + 1];
+    if (next.queue == nullptr && next.earliest_time <= window_end_time_) {
+      upcoming_objects_ = next.objects;
+      __builtin_prefetch(next.objects.data());
+      for (const Event& event : next.events) __builtin_prefetch(&event);
+    }
+  }
   group.earliest_time = kMaxTime;
   std::erase_if(group.events, [&](const Event& event) {
     if (event.time > window_end_time_) {
@@ -229,6 +239,9 @@ bool TiledEngine::Implementation::run_group(Queue& queue) {
       if (instants_.is_empty()) {
         prefetcher_.prefetch_events(queue, queue.find_first(), objects_.data());
       }
+    } else if (instants_.is_empty() && !upcoming_objects_.empty()) {
+      prefetcher_.prefetch_first_object(upcoming_objects_, objects_.data());
+      upcoming_objects_ = upcoming_objects_.subspan(1);
     }
     const Event* event = pop_earliest(instants_, queue, end_time);
     if (event == nullptr) return true;
@@ -241,7 +254,7 @@ bool TiledEngine::Implementation::run_group(Queue& queue) {
     }
     invoke_event(*event, object);
     for (const Event& output : context_.get_outputs()) {
-      const TileIndex tile = objects_[output.receiver].tile;
+      const TileIndex tile = object_tiles_[output.receiver];
       if (tile != object.tile) send_across_tiles(output, object.tile, tile);
       if (output.depth > 0 && !instants_.is_full()) {
         instants_.push_event(output);

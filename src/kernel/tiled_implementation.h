@@ -72,7 +72,7 @@ class TiledEngine::Implementation {
     return event.receiver & ~kMarkerFlag;
   }
   TileIndex get_sender_tile(const Event& event) const {
-    return event.is_reading() ? kExternalTile : objects_[event.sender].tile;
+    return event.is_reading() ? kExternalTile : object_tiles_[event.sender];
   }
 
   // Leaves the outputs in context_.
@@ -125,6 +125,7 @@ class TiledEngine::Implementation {
 
   const Model& model_;
   const Duration lookahead_;
+  const std::span<const TileIndex> object_tiles_;
   const bool is_recorded_;
   EventContext context_;
   std::vector<HugePageVector<char>> state_chunks_;
@@ -150,6 +151,8 @@ class TiledEngine::Implementation {
   std::size_t group_index_ = 0;
   // The small group whose events within the window are in window_queue_.
   const Group* entered_group_ = nullptr;
+  // The objects of the next group that have not been prefetched yet.
+  std::span<const ObjectIndex> upcoming_objects_;
   WindowQueue window_queue_;
   InstantQueue instants_;
   std::int64_t remaining_event_count_ = 0;

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "kernel/event.h"
@@ -24,18 +25,30 @@ class WindowQueue {
     const std::uint32_t slot = free_slots_.back();
     free_slots_.pop_back();
     pool_[slot] = event;
-    heap_.push_back({event.time, slot, object});
-    std::push_heap(heap_.begin(), heap_.end(), HeapOrder{pool_.data()});
+    const QueueEntry entry = {event.time, slot, object};
+    const HeapOrder is_later{pool_.data()};
+    if (is_heap_ || entries_.size() - head_ == kMaxSortedCount) [[unlikely]] {
+      return push_to_heap(entry);
+    }
+    QueueEntry* position = &entries_.emplace_back();
+    for (const QueueEntry* const first = &entries_[head_];
+         position != first && is_later(position[-1], entry); --position) {
+      *position = position[-1];
+    }
+    *position = entry;
   }
 
   const QueueEntry* find_first() const {
-    return heap_.empty() ? nullptr : heap_.data();
+    return entries_.empty() ? nullptr : &entries_[head_];
   }
 
   [[gnu::always_inline]] const Event& pop_first(const QueueEntry* first) {
     const std::uint32_t slot = first->slot;
-    std::pop_heap(heap_.begin(), heap_.end(), HeapOrder{pool_.data()});
-    heap_.pop_back();
+    if (is_heap_) [[unlikely]] {
+      pop_from_heap();
+    } else if (++head_ == entries_.size() || head_ == kMaxHead) {
+      erase_popped_entries();
+    }
     free_slots_.push_back(slot);
     return pool_[slot];
   }
@@ -56,9 +69,34 @@ class WindowQueue {
     const Event* pool;
   };
 
+  static constexpr std::size_t kMaxSortedCount = 64;
+  static constexpr std::size_t kMaxHead = 256;
+
+  void erase_popped_entries() {
+    entries_.erase(entries_.begin(),
+                   entries_.begin() + std::exchange(head_, 0));
+  }
+
+  [[gnu::noinline]] void push_to_heap(QueueEntry entry) {
+    erase_popped_entries();
+    is_heap_ = true;
+    entries_.push_back(entry);
+    std::ranges::push_heap(entries_, HeapOrder{pool_.data()});
+  }
+
+  [[gnu::noinline]] void pop_from_heap() {
+    std::ranges::pop_heap(entries_, HeapOrder{pool_.data()});
+    entries_.pop_back();
+    is_heap_ = !entries_.empty();
+  }
+
   HugePageVector<Event> pool_;
   std::vector<std::uint32_t> free_slots_;
-  std::vector<QueueEntry> heap_;
+  // Sorted from head_ on. That is also a valid binary heap, which it becomes
+  // when it exceeds kMaxSortedCount.
+  std::vector<QueueEntry> entries_;
+  std::size_t head_ = 0;
+  bool is_heap_ = false;
 };
 
 // A sorted ring of the zero-delay events of one instant. They arrive nearly in

@@ -153,7 +153,11 @@ std::vector<std::vector<ObjectIndex>> find_deadlocks(
   // One wait for each object, chosen independently of the order of `waits`.
   std::vector<Wait> chosen(object_count, {.target = kNoObject});
   for (const Wait& wait : waits) {
-    if (wait.target < chosen[wait.object].target) chosen[wait.object] = wait;
+    Wait& best = chosen[wait.object];
+    if (std::pair(wait.target, wait.reason) <
+        std::pair(best.target, best.reason)) {
+      best = wait;
+    }
   }
   std::vector<std::vector<ObjectIndex>> cycles;
   std::vector<bool> is_visited(object_count);

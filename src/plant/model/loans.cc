@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bitset>
-#include <optional>
 
 #include "plant/model/jobs.h"
 
@@ -41,17 +40,47 @@ void decrement_loan_count(Step& step) {
   if (count > 0) --count;
 }
 
-std::optional<std::uint16_t> find_idle_vehicle(const Step& step) {
-  std::bitset<kMaxVehicleCount> is_busy;
-  step.get_view().visit_records<VehicleRecord>(
-      [&](std::uint32_t vehicle, const VehicleRecord& record) {
-        is_busy[vehicle] = record.route != kNoObject || record.is_charging != 0;
+struct PoolScan {
+  // The oldest request, or null.
+  const BorrowerRecord* request = nullptr;
+  // The lowest idle vehicle, which may be beyond the size of the fleet.
+  std::uint32_t idle_vehicle = kNoIndex;
+  // Null if that vehicle has never been lent.
+  const VehicleRecord* idle_record = nullptr;
+};
+
+// Vehicles get their records in ascending order, except under speculation.
+std::uint32_t find_unrecorded_vehicle(const StateView& state) {
+  std::bitset<kMaxVehicleCount + 1> has_record;
+  state.visit_records<VehicleRecord>(
+      [&](std::uint32_t vehicle, const VehicleRecord&) {
+        has_record[vehicle] = true;
       });
-  const std::uint32_t vehicle_count = step.get_parameters().capacity;
-  for (std::uint32_t vehicle = 0; vehicle < vehicle_count; ++vehicle) {
-    if (!is_busy[vehicle]) return vehicle;
-  }
-  return std::nullopt;
+  std::uint32_t vehicle = 0;
+  while (has_record[vehicle]) ++vehicle;
+  return vehicle;
+}
+
+PoolScan scan_pool(const StateView& state) {
+  PoolScan scan;
+  std::uint32_t record_count = 0;
+  std::uint32_t end_vehicle = 0;
+  scan.request = state.scan_records<VehicleRecord, BorrowerRecord>(
+      [&](std::uint32_t vehicle, const VehicleRecord& record) {
+        ++record_count;
+        end_vehicle = std::max(end_vehicle, vehicle + 1);
+        if (vehicle < scan.idle_vehicle && record.route == kNoObject &&
+            record.is_charging == 0) {
+          scan.idle_vehicle = vehicle;
+          scan.idle_record = &record;
+        }
+      });
+  const std::uint32_t unrecorded_vehicle = record_count == end_vehicle
+                                               ? end_vehicle
+                                               : find_unrecorded_vehicle(state);
+  return unrecorded_vehicle < scan.idle_vehicle
+             ? PoolScan{scan.request, unrecorded_vehicle}
+             : scan;
 }
 
 void receive_return(Step& step, const LoanMessage& message) {
@@ -129,29 +158,35 @@ void handle_loan_message(Step& step, const Event& event) {
 
 void serve_borrowers(Step& step) {
   const ObjectDefinition& pool = step.get_object();
-  while (const auto* const request =
-             step.get_view().find_record<BorrowerRecord>()) {
-    if (step.get_view().copy_record<LoanRecord>().count >=
-        step.get_parameters().capacity) {
+  const bool is_fleet = pool.type == ObjectType::kAgvFleet;
+  const std::uint32_t capacity = step.get_parameters().capacity;
+  while (step.get_view().copy_record<LoanRecord>().count < capacity) {
+    const PoolScan scan =
+        is_fleet ? scan_pool(step.get_view())
+                 : PoolScan{step.get_view().find_record<BorrowerRecord>()};
+    if (scan.request == nullptr ||
+        (is_fleet && scan.idle_vehicle >= capacity)) {
       return;
     }
-    const std::optional<std::uint16_t> vehicle =
-        pool.type == ObjectType::kAgvFleet ? find_idle_vehicle(step) : kNoIndex;
-    if (!vehicle) return;
-    const auto borrower = static_cast<ObjectIndex>(request->object);
-    step.erase_record(request);
-    ++step.upsert_record<LoanRecord>().count;
-    Duration delay = 0;
-    if (*vehicle != kNoIndex) {
-      auto& record = step.upsert_record<VehicleRecord>(*vehicle);
-      record.route = borrower;
-      delay =
-          pool.approach_time -
-          std::min(pool.approach_time / 2, step.get_time() - record.idle_since);
+    const auto borrower = static_cast<ObjectIndex>(scan.request->object);
+    const auto vehicle = static_cast<std::uint16_t>(scan.idle_vehicle);
+    Time idle_since = 0;
+    if (scan.idle_record != nullptr) {
+      idle_since = scan.idle_record->idle_since;
+      step.modify_record(scan.idle_record).route = borrower;
     }
+    step.erase_record(scan.request);
+    ++step.upsert_record<LoanRecord>().count;
+    if (is_fleet && scan.idle_record == nullptr) {
+      step.append_record(VehicleRecord{.route = borrower}, vehicle);
+    }
+    const Duration delay =
+        is_fleet ? pool.approach_time - std::min(pool.approach_time / 2,
+                                                 step.get_time() - idle_since)
+                 : 0;
     step.send_message(
         borrower, delay,
-        LoanMessage{.kind = MessageKind::kLend, .vehicle = *vehicle});
+        LoanMessage{.kind = MessageKind::kLend, .vehicle = vehicle});
   }
 }
 

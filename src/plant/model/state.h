@@ -244,6 +244,29 @@ class StateView {
     return nullptr;
   }
 
+  // Calls visit(key, record) for each record of type Frequent, and returns the
+  // first of type Record, or null. The constant stride makes it several times
+  // faster than search_records on long runs of Frequent.
+  template <typename Frequent, typename Record, typename Visitor>
+  const Record* scan_records(Visitor visit) const {
+    const Record* first = nullptr;
+    for (std::size_t offset = get_core().get_records_offset();
+         offset < size_;) {
+      const auto& header = get_field<RecordHeader>(offset);
+      offset += sizeof(RecordHeader);
+      if (header.kind == Frequent::kKind) [[likely]] {
+        visit(header.key, get_field<Frequent>(offset));
+        offset += sizeof(Frequent);
+        continue;
+      }
+      if (header.kind == Record::kKind && first == nullptr) {
+        first = &get_field<Record>(offset);
+      }
+      offset += header.size;
+    }
+    return first;
+  }
+
   template <typename Record>
   const Record* find_record(std::uint32_t key = 0) const {
     return search_records<Record>(

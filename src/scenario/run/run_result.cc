@@ -57,10 +57,9 @@ void KpiRecorder::record_sample(const Snapshot& snapshot) {
 
 void KpiRecorder::record_totals(plant::KpiTotals totals) {
   std::vector<plant::ActiveTime> stations = std::exchange(totals.stations, {});
-  std::sort(stations.begin(), stations.end(),
-            [](const auto& left, const auto& right) {
-              return left.object < right.object;
-            });
+  if (!std::ranges::is_sorted(stations, {}, &plant::ActiveTime::object)) {
+    std::ranges::sort(stations, {}, &plant::ActiveTime::object);
+  }
   if (result_.samples().empty()) {
     first_stations_ = stations;
     result_.add_intervals();
@@ -75,12 +74,15 @@ void KpiRecorder::record_bottlenecks(const std::vector<plant::ActiveTime>& from,
                                      const std::vector<plant::ActiveTime>& to,
                                      pb::RunResult::Interval& interval) const {
   pb::Bottleneck candidate;
+  pb::Bottleneck* longest = nullptr;
   for (std::size_t index = 0; index < to.size(); ++index) {
+    if (index == 0 || to[index].area != to[index - 1].area) {
+      longest = &(*interval.mutable_area_bottlenecks())[to[index].area];
+    }
     candidate.set_object(to[index].object);
     candidate.set_milliseconds(to[index].milliseconds -
                                from[index].milliseconds);
-    update_longest_active(
-        candidate, (*interval.mutable_area_bottlenecks())[to[index].area]);
+    update_longest_active(candidate, *longest);
   }
 }
 
@@ -118,18 +120,8 @@ pb::RunResult merge_run_results(std::vector<pb::RunResult> parts) {
 
 void complete_run_result(const plant::PlantDefinition& definition,
                          pb::RunResult& result) {
-  std::vector<plant::Wait> waits;
-  std::string_view encoded = result.waits();
-  while (const auto wait = remove_trailer<plant::Wait>(encoded)) {
-    waits.push_back(*wait);
-  }
+  const auto waits = decode_array<plant::Wait>(result.waits());
   result.clear_waits();
-  // The order in which workers were merged must not affect the cycles.
-  std::sort(waits.begin(), waits.end(),
-            [](const plant::Wait& left, const plant::Wait& right) {
-              return std::tie(left.object, left.target, left.reason) <
-                     std::tie(right.object, right.target, right.reason);
-            });
   if (waits.empty()) return;
   auto cycles = plant::find_deadlocks(definition, waits);
   cycles.resize(std::min(cycles.size(), kMaxReportedDeadlockCount));
