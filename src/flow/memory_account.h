@@ -38,11 +38,16 @@ class MemoryAccount {
   // Whether work that can wait may take `bytes` more. The last quarter of the
   // budget is for the work that advances the commit point and so frees memory.
   bool has_room(std::size_t bytes = 0) const {
-    return get_used_bytes() + bytes <= budget_bytes_ / 4 * 3;
+    return get_used_bytes() + bytes <= get_room_limit();
+  }
+  // The most `bytes` for which has_room holds, or 0.
+  std::size_t get_room_bytes() const {
+    return has_room() ? get_room_limit() - get_used_bytes() : 0;
   }
   bool is_exhausted() const { return get_used_bytes() > budget_bytes_; }
 
  private:
+  std::size_t get_room_limit() const { return budget_bytes_ / 4 * 3; }
   std::size_t get_used_bytes() const {
     return std::reduce(usages_.begin(), usages_.end());
   }

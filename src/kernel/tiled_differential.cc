@@ -252,6 +252,13 @@ std::string TiledEngine::Implementation::encode_tile(TileIndex index,
   return encoded;
 }
 
+void TiledEngine::cancel_recording() {
+  run_.is_recorded = implementation_->is_recorded_ = false;
+  for (Implementation::Tile& tile : implementation_->tiles_) {
+    tile.new_inputs = std::vector<Event>();
+  }
+}
+
 bool TiledEngine::record_segment(RecordingSink& sink,
                                  std::size_t max_object_count) {
   TWINWARP_CHECK(run_.is_recorded);

@@ -49,6 +49,9 @@ class TiledEngine {
   // advance. The first segment of a recording ends at its start.
   bool record_segment(RecordingSink& sink, std::size_t max_object_count);
 
+  // Resets TiledRun::is_recorded. May be called at any time.
+  void cancel_recording();
+
   // Makes the next run_toward activate every tile at get_time(), which also
   // happens when a run passes the end of its recording.
   void leave_recording();

@@ -126,7 +126,7 @@ class TiledEngine::Implementation {
   const Model& model_;
   const Duration lookahead_;
   const std::span<const TileIndex> object_tiles_;
-  const bool is_recorded_;
+  bool is_recorded_;
   EventContext context_;
   std::vector<HugePageVector<char>> state_chunks_;
   std::span<char> free_state_bytes_;

@@ -24,6 +24,9 @@ using SharedDefinition = std::shared_ptr<const plant::PlantDefinition>;
 using ForecastFunction = std::function<std::string(const Snapshot& snapshot,
                                                    std::string_view argument)>;
 
+// The memory of a run: states, queues and one snapshot.
+inline constexpr std::size_t kRunBytesPerObject = 1200;
+
 // What the components of one ScenarioService share.
 struct ScenarioContext {
   Time get_monotonic_time() const { return clock.get_monotonic_time(); }

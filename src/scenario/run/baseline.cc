@@ -4,6 +4,9 @@
 
 #include "base/record_codec.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 namespace twinwarp {
 namespace {
 
@@ -30,6 +33,8 @@ struct BaselineEntryHeader {
 absl::Status Baseline::append_piece(Piece piece) {
   std::string_view remaining = *piece;
   size_bytes_ += piece->size();
+  prefix_hashes_.push_back(XXH3_64bits_withSeed(piece->data(), piece->size(),
+                                                prefix_hashes_.back()));
   pieces_.push_back(std::move(piece));
   while (!remaining.empty()) {
     if (remaining.size() < sizeof(BaselineEntryHeader) ||
@@ -98,6 +103,7 @@ void BaselineWriter::add_entry(std::uint32_t kind, Time time,
                 BaselineEntryHeader{
                     kind, static_cast<std::uint32_t>(bytes.size()), time});
   piece_.append(bytes);
+  added_bytes_ += sizeof(BaselineEntryHeader) + bytes.size();
 }
 
 void BaselineWriter::finish_piece() {

@@ -10,6 +10,7 @@
 
 #include "absl/status/status.h"
 #include "kernel/recording.h"
+#include "plant/model/plant_model.h"
 
 namespace twinwarp {
 
@@ -20,12 +21,20 @@ class Baseline {
  public:
   using Piece = std::shared_ptr<const std::string>;
 
+  // Nodes exchange baselines only if this is equal. The second term is the
+  // version of the encoding.
+  static constexpr std::uint32_t kVersion = 1000 * plant::kModelVersion + 1;
+
   // Appending the pieces of another baseline in order reproduces it. Fails with
   // kDataLoss if `piece` is malformed, after which this must be discarded.
   absl::Status append_piece(Piece piece);
 
   // Each has about 256 KiB.
   const std::vector<Piece>& get_pieces() const { return pieces_; }
+  // Identifies the first `piece_count` pieces.
+  std::uint64_t get_prefix_hash(std::size_t piece_count) const {
+    return prefix_hashes_[piece_count];
+  }
   std::size_t get_size_bytes() const { return size_bytes_; }
   Time get_end_time() const { return recording_.segments.back().end_time; }
 
@@ -36,6 +45,7 @@ class Baseline {
 
  private:
   std::vector<Piece> pieces_;
+  std::vector<std::uint64_t> prefix_hashes_ = {0};
   std::size_t size_bytes_ = 0;
   // These refer to pieces_.
   Recording recording_;
@@ -56,6 +66,7 @@ class BaselineWriter : public RecordingSink {
                       std::span<const TileIndex> tile_groups) override;
   void add_sample(Time time, std::string_view sample);
 
+  std::size_t get_added_bytes() const { return added_bytes_; }
   SharedBaseline take_baseline();
 
  private:
@@ -64,6 +75,7 @@ class BaselineWriter : public RecordingSink {
 
   Baseline baseline_;
   std::string piece_;
+  std::size_t added_bytes_ = 0;
 };
 
 }  // namespace twinwarp

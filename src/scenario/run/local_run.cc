@@ -73,6 +73,13 @@ bool LocalRun::run_slice() {
   return false;
 }
 
+void LocalRun::cancel_recording() {
+  is_recorded_ = false;
+  writer_.reset();
+  engine_->cancel_recording();
+  segment_end_time_ = kMaxTime;
+}
+
 std::string_view LocalRun::find_baseline_sample() const {
   return baseline_ != nullptr ? baseline_->find_sample(get_time()) : "";
 }

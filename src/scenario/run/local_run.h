@@ -22,15 +22,23 @@ class LocalRun {
   // Returns whether the run is complete.
   bool run_slice();
 
+  // Returns the size of what this run has recorded.
+  std::size_t get_recorded_bytes() const {
+    return writer_ ? writer_->get_added_bytes() : 0;
+  }
+
   // These require one call of run_slice.
+  void cancel_recording();
   Time get_time() const { return engine_->get_time(); }
   std::uint64_t get_executed_count() const {
     return engine_->get_executed_count();
   }
 
-  // These require a complete run, and the second also `is_recorded`.
+  // These require a complete run. The baseline is null if none was recorded.
   pb::RunResult take_result();
-  SharedBaseline take_baseline() { return writer_->take_baseline(); }
+  SharedBaseline take_baseline() {
+    return writer_ ? writer_->take_baseline() : nullptr;
+  }
 
  private:
   void create_engine();

@@ -40,6 +40,7 @@ class WhatIfCase {
     request.set_sample_interval(sample_interval);
     for (const int sample_count : {3, 8}) {
       request.set_horizon(sample_count * sample_interval);
+      verify_run(unchanged_, baseline_, true, draw_below(16));
       baseline_ = verify_run(unchanged_, baseline_, true)->take_baseline();
     }
     auto copy = std::make_shared<Baseline>();
@@ -113,10 +114,11 @@ class WhatIfCase {
 
   std::unique_ptr<LocalRun> verify_run(
       const pb::RunSpecification& specification, const SharedBaseline& baseline,
-      bool is_recorded) {
+      bool is_recorded, int cancellation_slice = -1) {
     auto run = std::make_unique<LocalRun>(create_program(specification),
                                           baseline, is_recorded);
-    while (!run->run_slice()) {
+    for (int slice = 0; !run->run_slice(); ++slice) {
+      if (slice == cancellation_slice) run->cancel_recording();
     }
     const pb::RunResult actual = run->take_result();
     std::string differences;

@@ -40,6 +40,14 @@ class RunDriver {
   // Returns the simulation time that the run has reached.
   virtual Time get_time() const = 0;
 
+  // The size of the baseline that it is recording.
+  virtual std::size_t get_recorded_bytes() const { return 0; }
+  // Continues without recording a baseline.
+  virtual void cancel_recording() {}
+
+  // A paused run on one node submits no further task.
+  virtual void set_paused(bool /*is_paused*/) {}
+
   virtual void handle_message(WorkerIndex /*sender*/,
                               std::string_view /*message*/) {}
 };

@@ -15,6 +15,10 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kLeaseDuration = 3 * kSecond;
+// For this long after its start, another run limits each background run to one
+// task for each kBackgroundSliceInterval.
+constexpr Duration kMaxPreemptionDuration = 10 * kSecond;
+constexpr Duration kBackgroundSliceInterval = 200 * kMillisecond;
 
 std::optional<WorkerIndex> find_worker(
     const pb::RunSpecification& specification, NodeIndex node) {
@@ -24,6 +28,14 @@ std::optional<WorkerIndex> find_worker(
   return match - nodes.begin();
 }
 
+std::size_t count_checkpoint_bytes(const Checkpoints& checkpoints) {
+  std::size_t size_bytes = 0;
+  for (const auto& [time, fork] : checkpoints) {
+    size_bytes += fork->front().front().size();
+  }
+  return size_bytes;
+}
+
 }  // namespace
 
 struct RunHost::Run {
@@ -31,8 +43,17 @@ struct RunHost::Run {
   bool has_outcome() const {
     return status.outcome_case() != pb::RunStatus::OUTCOME_NOT_SET;
   }
+  bool is_active() const { return is_started() && !has_outcome(); }
+  bool uses_baseline() const {
+    const pb::BaselineId& baseline_id = specification.baseline_use().id();
+    return specification.has_baseline_use() && !specification.has_query() &&
+           specification.nodes_size() == 1 &&
+           baseline_id.fork_time() == inputs->start_time &&
+           baseline_id.seed() == inputs->request.seed();
+  }
 
   std::uint64_t id = 0;
+  Time start_time = 0;
   Time lease_end_time = 0;
   // Driver messages that arrived before the start, which is sent down the tree.
   std::vector<std::pair<NodeIndex, std::string>> early_messages;
@@ -44,6 +65,7 @@ struct RunHost::Run {
   std::unique_ptr<RunDriver> driver;
   // Of a forecast. Belongs to the executor until the run has a result.
   std::shared_ptr<Checkpoints> checkpoints;
+  std::size_t checkpoint_bytes = 0;
 
   pb::RunStatus status;
   Callback<pb::RunStatus> poll_reply;
@@ -51,7 +73,10 @@ struct RunHost::Run {
   Lifetime lifetime;
 };
 
-RunHost::RunHost(const ScenarioContext& context) : context_(context) {
+RunHost::RunHost(const ScenarioContext& context)
+    : context_(context),
+      baselines_(context.twin.get_messenger(), context.clock,
+                 context.executor) {
   register_fork_function(context.twin);
   Messenger& messenger = context.twin.get_messenger();
   messenger.register_receiver<pb::RunMessage>(
@@ -132,11 +157,64 @@ void RunHost::tick() {
       reply_to_poll(run);
     }
   }
+  limit_memory();
+  pace_background_runs();
+}
+
+void RunHost::limit_memory() {
+  std::size_t run_bytes = 0;
+  for (const auto& [id, run] : runs_) {
+    run_bytes += run->checkpoint_bytes;
+    if (!run->is_active() || run->driver == nullptr) continue;
+    run_bytes += run->driver->get_recorded_bytes() +
+                 context_.definition->objects.size() * kRunBytesPerObject /
+                     run->specification.nodes_size();
+  }
+  MemoryAccount& account = context_.twin.get_memory_account();
+  account.set_usage(MemoryConsumer::kWhatIfs, 0);
+  // The margin evicts baselines before the account refuses readings.
+  const auto subtract_bytes = [](std::size_t total, std::size_t part) {
+    return total - std::min(total, part);
+  };
+  const std::size_t limit_bytes =
+      std::min(context_.memory_budget_bytes,
+               subtract_bytes(account.get_room_bytes(),
+                              account.get_budget_bytes() / 16));
+  baselines_.evict_baselines(subtract_bytes(limit_bytes, run_bytes));
+  const std::size_t used_bytes = run_bytes + baselines_.get_size_bytes();
+  // The scheduler bounds the runs, so they must not cause refusals either.
+  account.set_usage(MemoryConsumer::kWhatIfs,
+                    std::min(used_bytes, limit_bytes));
+  if (used_bytes <= limit_bytes) return;
+  for (const auto& [id, run] : runs_) {
+    if (run->driver != nullptr && run->driver->get_recorded_bytes() > 0) {
+      return run->driver->cancel_recording();
+    }
+  }
+}
+
+void RunHost::pace_background_runs() {
+  const Time now = context_.get_monotonic_time();
+  const std::size_t preempting_run_count =
+      std::ranges::count_if(runs_, [&](const auto& entry) {
+        const Run& run = *entry.second;
+        return run.is_active() && !run.specification.is_background() &&
+               now - run.start_time < kMaxPreemptionDuration;
+      });
+  const bool is_slice_due = now >= background_slice_time_;
+  if (is_slice_due) background_slice_time_ = now + kBackgroundSliceInterval;
+  for (const auto& [id, run] : runs_) {
+    if (run->driver == nullptr || !run->specification.is_background()) continue;
+    if (is_slice_due) run->driver->set_paused(false);
+    run->driver->set_paused(preempting_run_count > 0 &&
+                            count_active_workers() >
+                                context_.executor.get_thread_count());
+  }
 }
 
 std::size_t RunHost::count_active_workers() const {
   return std::count_if(runs_.begin(), runs_.end(), [](const auto& entry) {
-    return entry.second->is_started() && !entry.second->has_outcome();
+    return entry.second->is_active();
   });
 }
 
@@ -144,6 +222,7 @@ void RunHost::start_run(Run& run, pb::RunSpecification specification) {
   const auto self = find_worker(specification, context_.twin.get_node_index());
   if (run.is_started() || !self) return;
   run.self = *self;
+  run.start_time = context_.get_monotonic_time();
   run.specification = std::move(specification);
   run.inputs =
       std::make_shared<const RunInputs>(context_.definition, run.specification);
@@ -152,6 +231,14 @@ void RunHost::start_run(Run& run, pb::RunSpecification specification) {
   pb::RunMessage message;
   *message.mutable_start() = run.specification;
   send_to_children(run, message);
+  if (const pb::BaselineUse& use = run.specification.baseline_use();
+      run.uses_baseline() && use.has_source_node()) {
+    return baselines_.copy_baseline(use.id(), run.inputs->get_end_time(),
+                                    use.source_node(),
+                                    run.lifetime.guard_callback([this, &run] {
+                                      run.driver = start_driver(run);
+                                    }));
+  }
   run.driver = start_driver(run);
   for (const auto& [sender, body] : std::exchange(run.early_messages, {})) {
     deliver_driver_message(run, sender, body);
@@ -180,7 +267,25 @@ std::unique_ptr<RunDriver> RunHost::start_driver(Run& run) {
   if (run.specification.nodes_size() > 1) {
     return start_time_warp_run(environment);
   }
-  return start_sequential_run(environment);
+  return start_sequential_run(environment, select_baseline_options(run));
+}
+
+BaselineOptions RunHost::select_baseline_options(Run& run) {
+  BaselineOptions options;
+  if (!run.uses_baseline()) return options;
+  const pb::BaselineUse& use = run.specification.baseline_use();
+  // The checkpoints of a forecast need every state.
+  if (run.specification.checkpoint_stride() == 0) {
+    options.baseline = baselines_.find_baseline(use.id());
+  }
+  run.status.set_is_differential(options.baseline != nullptr);
+  if (use.is_recorded() && run.inputs->request.changes().empty() &&
+      (options.baseline == nullptr ||
+       options.baseline->get_end_time() < run.inputs->get_end_time())) {
+    options.on_recorded =
+        std::bind_front(&BaselineCache::add_baseline, &baselines_, use.id());
+  }
+  return options;
 }
 
 void RunHost::load_program(Run& run, std::vector<LpIndex> lps,
@@ -255,6 +360,12 @@ void RunHost::abort_run(std::uint64_t run_id) {
 
 void RunHost::complete_run(Run& run, std::string result) {
   run.status.set_result(std::move(result));
+  for (pb::CachedBaseline& baseline : baselines_.list_baselines()) {
+    *run.status.add_cached_baselines() = std::move(baseline);
+  }
+  if (run.checkpoints != nullptr) {
+    run.checkpoint_bytes = count_checkpoint_bytes(*run.checkpoints);
+  }
   reply_to_poll(run);
 }
 

@@ -9,7 +9,9 @@
 #include <vector>
 
 #include "scenario/context.h"
+#include "scenario/run/baseline_cache.h"
 #include "scenario/run/run_driver.h"
+#include "scenario/run/sequential_run.h"
 #include "scenario/scenario.pb.h"
 
 namespace twinwarp {
@@ -38,6 +40,9 @@ class RunHost {
   void handle_link_failure(NodeIndex peer);
   void start_run(Run& run, pb::RunSpecification specification);
   std::unique_ptr<RunDriver> start_driver(Run& run);
+  BaselineOptions select_baseline_options(Run& run);
+  void limit_memory();
+  void pace_background_runs();
   // Empty `lps` means all LPs.
   void load_program(Run& run, std::vector<LpIndex> lps,
                     std::function<void(RunProgram)> on_loaded);
@@ -57,6 +62,8 @@ class RunHost {
   void send_to_children(const Run& run, const pb::RunMessage& message);
 
   const ScenarioContext& context_;
+  BaselineCache baselines_;
+  Time background_slice_time_ = 0;
   std::map<std::uint64_t, std::unique_ptr<Run>> runs_;
 };
 

@@ -10,15 +10,16 @@ namespace twinwarp {
 namespace {
 
 struct SequentialCore {
-  void run_slice() {
+  void run_slice(bool cancels_recording) {
     const bool is_complete = run->run_slice();
+    if (cancels_recording) run->cancel_recording();
     // The first slice loads the start state.
     if (!start_time) start_time = clock.get_monotonic_time();
     if (!is_complete) return;
     pb::RunResult completed = run->take_result();
     if (is_profiled) set_profile(completed);
     result = completed.SerializeAsString();
-    if (is_recorded) recorded_baseline = run->take_baseline();
+    recorded_baseline = run->take_baseline();
     run.reset();
   }
 
@@ -34,7 +35,6 @@ struct SequentialCore {
   std::unique_ptr<LocalRun> run;
   const Clock& clock;
   NodeIndex node = 0;
-  bool is_recorded = false;
   bool is_profiled = false;
   std::optional<Time> start_time;
   std::optional<std::string> result;
@@ -61,6 +61,13 @@ class SequentialRun : public RunDriver {
   }
 
   Time get_time() const override { return time_; }
+  std::size_t get_recorded_bytes() const override { return recorded_bytes_; }
+  void cancel_recording() override { cancels_recording_ = true; }
+
+  void set_paused(bool is_paused) override {
+    is_paused_ = is_paused;
+    if (!is_paused && std::exchange(is_slice_due_, false)) submit_slice();
+  }
 
  private:
   void start_program(RunProgram program) {
@@ -70,23 +77,33 @@ class SequentialRun : public RunDriver {
                                           is_recorded),
         .clock = context_.clock,
         .node = context_.twin.get_node_index(),
-        .is_recorded = is_recorded,
         .is_profiled = !is_recorded && options_.baseline == nullptr});
     options_.baseline = nullptr;
     submit_slice();
   }
 
   void submit_slice() {
-    const auto complete_slice = [this] {
-      if (core_->recorded_baseline != nullptr) {
-        options_.on_recorded(std::move(core_->recorded_baseline));
-      }
-      if (core_->result) return done_(*std::move(core_->result));
-      time_ = core_->run->get_time();
-      submit_slice();
-    };
-    context_.executor.submit_task({[core = core_] { core->run_slice(); },
-                                   lifetime_.guard_callback(complete_slice)});
+    context_.executor.submit_task(
+        {std::bind_front(&SequentialCore::run_slice, core_,
+                         std::exchange(cancels_recording_, false)),
+         lifetime_.guard_callback([this] { complete_slice(); })});
+  }
+
+  void complete_slice() {
+    if (core_->result) return complete_run();
+    time_ = core_->run->get_time();
+    recorded_bytes_ = core_->run->get_recorded_bytes();
+    if (!is_paused_) return submit_slice();
+    is_slice_due_ = true;
+    core_->is_profiled = false;
+  }
+
+  void complete_run() {
+    recorded_bytes_ = 0;
+    if (core_->recorded_baseline != nullptr) {
+      options_.on_recorded(std::move(core_->recorded_baseline));
+    }
+    done_(*std::move(core_->result));
   }
 
   const ScenarioContext& context_;
@@ -95,6 +112,10 @@ class SequentialRun : public RunDriver {
   // Belongs to the executor while a task is in progress.
   std::shared_ptr<SequentialCore> core_;
   Time time_;
+  std::size_t recorded_bytes_ = 0;
+  bool cancels_recording_ = false;
+  bool is_paused_ = false;
+  bool is_slice_due_ = false;
   Lifetime lifetime_;
 };
 
