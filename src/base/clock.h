@@ -14,6 +14,9 @@ class Clock {
 
   // Positive and never decreasing; comparable only within one process.
   virtual Time get_monotonic_time() const = 0;
+
+  // The CPU time that the calling thread has used. May make a system call.
+  virtual Duration get_cpu_time() const { return 0; }
 };
 
 }  // namespace twinwarp

@@ -7,6 +7,13 @@
 
 namespace twinwarp {
 
+// Returns the CPU time that the calling thread has used. Makes a system call.
+inline Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
 // The operating system's clocks. Thread-safe.
 class SystemClock : public Clock {
  public:
@@ -16,6 +23,7 @@ class SystemClock : public Clock {
   Time get_monotonic_time() const override {
     return read_clock<std::chrono::steady_clock>();
   }
+  Duration get_cpu_time() const override { return get_thread_cpu_time(); }
 
  private:
   template <typename StandardClock>
@@ -24,12 +32,5 @@ class SystemClock : public Clock {
         .count();
   }
 };
-
-// Returns the CPU time that the calling thread has used. Makes a system call.
-inline Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * kSecond + time.tv_nsec;
-}
 
 }  // namespace twinwarp

@@ -25,7 +25,6 @@ constexpr Duration kWavePause = 4 * kMillisecond;
 constexpr Duration kBlockedDuration = 5 * kIdleWaveInterval;
 constexpr Duration kStallDuration = kSecond;
 constexpr Duration kSlowBacklog = kSecond;
-constexpr Duration kSlowNodeWindow = 3 * kSecond;
 
 }  // namespace
 
@@ -108,9 +107,6 @@ void CommitDriver::handle_report(const pb::Report& report) {
           : std::optional(in_flight_since_.value_or(wave.start_time));
   const Time final_time = gvt ? *gvt - 1 : final_time_;
   TWINWARP_CHECK(final_time <= wave.close_time);
-  record_delay(gvt && final_time < wave.close_time ? report.minimum_node()
-                                                   : report.last_node(),
-               wave.start_time);
   ++failed_wave_count_;
   if (final_time > final_time_) {
     final_time_ = final_time;
@@ -175,10 +171,6 @@ void CommitDriver::notify_after_broadcast(std::function<void()> done) {
 void CommitDriver::confirm_waves(Duration duration) {
   confirmation_end_time_ =
       std::max(confirmation_end_time_, context_.get_running_time() + duration);
-}
-
-std::optional<NodeIndex> CommitDriver::take_slow_node() {
-  return std::exchange(slow_node_, std::nullopt);
 }
 
 bool CommitDriver::is_stalled() const {
@@ -269,29 +261,6 @@ void CommitDriver::start_wave() {
   directive.set_is_history_complete(report_ &&
                                     report_->missing_segment_count() == 0);
   context_.messenger.send_message(context_.get_index(), directive);
-}
-
-void CommitDriver::record_delay(NodeIndex node, Time start_time) {
-  const Time now = context_.get_running_time();
-  const Duration backlog = get_target_time() - commit_time_;
-  if (backlog < kSlowBacklog) return delays_.clear();
-  if (delays_.empty()) {
-    backlog_start_time_ = now;
-    initial_backlog_ = backlog;
-  }
-  delays_[node] += std::max(now - start_time, kWavePause);
-  const Duration window = now - backlog_start_time_;
-  if (window < kSlowNodeWindow) return;
-  // A cluster that is catching up, or uniformly overloaded, has no slow node.
-  Duration total_delay = 0;
-  for (const auto& [index, delay] : delays_) total_delay += delay;
-  for (const auto& [index, delay] : delays_) {
-    if (backlog > initial_backlog_ - window / 2 &&
-        delay > total_delay * 4 / 5) {
-      slow_node_ = index;
-    }
-  }
-  delays_.clear();
 }
 
 }  // namespace twinwarp

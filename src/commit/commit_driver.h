@@ -51,9 +51,6 @@ class CommitDriver {
   // confirmed by a quorum even if they commit nothing.
   void confirm_waves(Duration duration);
 
-  // Returns a node that has kept the commit point from catching up, once.
-  std::optional<NodeIndex> take_slow_node();
-
   pb::FlowLimit get_flow_limit() const {
     return flow_.get_directive().value_or(pb::FlowDirective()).limit();
   }
@@ -77,7 +74,6 @@ class CommitDriver {
   void control_flow(const pb::FlowReport& report);
   void notify_commit_waiters();
   void write_final_time(const pb::Report& report);
-  void record_delay(NodeIndex node, Time start_time);
 
   const NodeContext& context_;
   Proposer& proposer_;
@@ -113,12 +109,6 @@ class CommitDriver {
   // The close time of the first wave that named each lost source.
   std::map<std::string, Time> announced_losses_;
   std::vector<std::function<void()>> broadcast_waiters_;
-
-  // Who delayed the rounds since the backlog became large.
-  Time backlog_start_time_ = 0;
-  Duration initial_backlog_ = 0;
-  std::map<NodeIndex, Duration> delays_;
-  std::optional<NodeIndex> slow_node_;
 };
 
 }  // namespace twinwarp

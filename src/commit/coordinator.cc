@@ -408,9 +408,13 @@ bool Coordinator::supervise_membership(Duration phase_age) {
 
 void Coordinator::supervise_commit() {
   holds_.supervise_sources(driver_->is_stalled());
-  if (const auto slow = driver_->take_slow_node();
-      slow && !context_.has_unbounded_optimism) {
-    membership_.relieve_node(*slow);
+  if (const auto& report = driver_->get_report();
+      report && !context_.has_unbounded_optimism) {
+    for (const NodeIndex node :
+         slow_nodes_.record_report(report->load(), driver_->get_commit_time(),
+                                   context_.get_running_time())) {
+      membership_.relieve_node(node);
+    }
   }
   // Until history is complete, a lost node may have the last copy of a segment.
   if (const auto& report = driver_->get_report();

@@ -11,6 +11,7 @@
 #include "commit/hold_manager.h"
 #include "commit/planned_move.h"
 #include "consensus/proposer.h"
+#include "membership/slow_node_detector.h"
 
 namespace twinwarp {
 
@@ -97,6 +98,7 @@ class Coordinator {
   // The commit time at the activation.
   Time initial_commit_time_ = 0;
   std::optional<PlannedMove> move_;
+  SlowNodeDetector slow_nodes_;
 };
 
 }  // namespace twinwarp

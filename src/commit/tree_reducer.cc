@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "flow/flow_controller.h"
+#include "membership/slow_node_detector.h"
 
 namespace twinwarp {
 namespace {
@@ -14,7 +15,7 @@ void merge_report(pb::Report& merged, pb::Report report) {
     merged.set_minimum_time(report.minimum_time());
     merged.set_minimum_node(report.minimum_node());
   }
-  merged.set_last_node(report.last_node());
+  merge_load_report(report.load(), *merged.mutable_load());
   merged.set_max_delay(std::max(merged.max_delay(), report.max_delay()));
   merged.mutable_primaries()->MergeFrom(report.primaries());
   merged.mutable_batch_counts()->MergeFrom(report.batch_counts());
@@ -75,7 +76,6 @@ void TreeReducer::forward_directive(const pb::Directive& directive) {
 void TreeReducer::add_own_report(pb::Report report) {
   report.set_epoch(epoch_);
   report.set_minimum_node(context_.get_index());
-  report.set_last_node(context_.get_index());
   add_report(context_.get_index(), std::move(report));
 }
 

@@ -46,26 +46,40 @@ SegmentStore::SegmentStore(Storage& storage) : storage_(storage) {
 
 void SegmentStore::store_segment(SegmentId id, std::string encoded,
                                  std::function<void()> on_durable) {
-  WriteBatch batch;
-  unsynced_[id] = std::make_shared<const std::string>(std::move(encoded));
-  batch.put(get_segment_key(id), unsynced_[id]);
-  indexes_[id.lp].add(id.index);
-  write_indexes(id.lp, batch);
-  storage_.write(std::move(batch),
-                 [this, id, on_durable = std::move(on_durable)] {
-                   unsynced_.erase(id);
-                   if (on_durable) on_durable();
-                 });
+  std::map<SegmentIndex, std::string> segments;
+  segments[id.index] = std::move(encoded);
+  store_segments(id.lp, std::move(segments), std::move(on_durable));
 }
 
-void SegmentStore::store_copy(SegmentId id, std::string encoded,
-                              std::function<void()> on_durable) {
-  ++unsynced_copy_count_;
-  store_segment(id, std::move(encoded),
-                [this, on_durable = std::move(on_durable)] {
-                  --unsynced_copy_count_;
-                  if (on_durable) on_durable();
-                });
+void SegmentStore::store_segments(LpIndex lp,
+                                  std::map<SegmentIndex, std::string> segments,
+                                  std::function<void()> on_durable) {
+  WriteBatch batch;
+  std::vector<SegmentId> ids;
+  for (auto& [index, encoded] : segments) {
+    const SegmentId id = ids.emplace_back(SegmentId{lp, index});
+    unsynced_[id] = std::make_shared<const std::string>(std::move(encoded));
+    batch.put(get_segment_key(id), unsynced_[id]);
+    indexes_[lp].add(index);
+  }
+  write_indexes(lp, batch);
+  storage_.write(std::move(batch), [this, ids = std::move(ids),
+                                    on_durable = std::move(on_durable)] {
+    for (const SegmentId id : ids) unsynced_.erase(id);
+    if (on_durable) on_durable();
+  });
+}
+
+void SegmentStore::store_copies(LpIndex lp,
+                                std::map<SegmentIndex, std::string> segments,
+                                std::function<void()> on_durable) {
+  const std::size_t count = segments.size();
+  unsynced_copy_count_ += count;
+  store_segments(lp, std::move(segments),
+                 [this, count, on_durable = std::move(on_durable)] {
+                   unsynced_copy_count_ -= count;
+                   if (on_durable) on_durable();
+                 });
 }
 
 void SegmentStore::await_durable(std::function<void()> done) {
@@ -83,7 +97,7 @@ std::optional<std::string> SegmentStore::read_encoded_segment(SegmentId id) {
   } else if (!contains_segment(id)) {
     // The list was older than the file, or a read error was transient.
     if (!check_encoded_segment(*encoded).ok()) return std::nullopt;
-    store_copy(id, *encoded, {});
+    store_copies(id.lp, {{id.index, *encoded}}, {});
   }
   return encoded;
 }

@@ -28,9 +28,9 @@ class SegmentStore {
   void store_segment(SegmentId id, std::string encoded,
                      std::function<void()> on_durable);
 
-  // The same for a segment that this node's log cannot recreate.
-  void store_copy(SegmentId id, std::string encoded,
-                  std::function<void()> on_durable);
+  // The same for segments that this node's log cannot recreate.
+  void store_copies(LpIndex lp, std::map<SegmentIndex, std::string> segments,
+                    std::function<void()> on_durable);
   // The copies that are readable but not yet durable.
   std::size_t get_unsynced_copy_count() const { return unsynced_copy_count_; }
   bool has_unsynced_segment(LpIndex lp) const {
@@ -49,6 +49,7 @@ class SegmentStore {
   std::shared_ptr<const Segment> search_segment(SegmentId id,
                                                 const ReadingSet& keys);
 
+  bool contains_segment(SegmentId id) const;
   // Returns the indexes in [begin, end) that are not stored.
   SegmentIndexSet find_missing(LpIndex lp, SegmentIndex begin,
                                SegmentIndex end) const;
@@ -83,7 +84,8 @@ class SegmentStore {
   // Returns null for a damaged segment.
   std::shared_ptr<const Segment> decode_stored(SegmentId id,
                                                const std::string& encoded);
-  bool contains_segment(SegmentId id) const;
+  void store_segments(LpIndex lp, std::map<SegmentIndex, std::string> segments,
+                      std::function<void()> on_durable);
   void mark_damaged(LpIndex lp, const std::vector<SegmentIndex>& indexes);
   void write_indexes(LpIndex lp, WriteBatch& batch);
 

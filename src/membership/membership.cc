@@ -217,6 +217,7 @@ std::optional<std::vector<pb::Member>> Membership::plan_members(
 
 void Membership::relieve_node(NodeIndex node) {
   const Time now = context_.get_running_time();
+  nodes_[node].degraded_time = now;
   Quarantine& relief = nodes_[node].relief;
   if (relief.end_time > now || count_relieved() >= kMaxFaultCount) return;
   relief.start_period(now, kInitialRelief, kReliefLimit);
@@ -272,7 +273,6 @@ void Membership::record_failure_report(NodeIndex sender,
   if (!report.suspects().empty()) {
     suspected_epoch_ = std::max(suspected_epoch_, report.epoch());
   }
-  if (report.is_only_slow()) node.slow_time = now;
   if (report.is_degraded()) node.degraded_time = now;
 }
 
@@ -517,19 +517,9 @@ std::set<NodeIndex> Membership::choose_cut_off_nodes(
 
 void Membership::relieve_degraded_nodes() {
   const Time now = context_.get_running_time();
-  // Under overload nodes are slow in turn, and each relief makes the next one
-  // slower.
-  constexpr Duration kOverloadWindow = 30 * kSecond;
-  const bool is_overloaded = std::cmp_greater(
-      std::ranges::count_if(nodes_,
-                            [now](const auto& entry) {
-                              return now - entry.second.slow_time <
-                                     kOverloadWindow;
-                            }),
-      kMaxFaultCount);
   std::vector<NodeIndex> degraded;
   for (const auto& [index, node] : nodes_) {
-    if (is_degraded(node) && !(is_overloaded && node.report.is_only_slow())) {
+    if (is_degraded(node)) {
       degraded.push_back(index);
     }
   }

@@ -72,7 +72,6 @@ class Membership {
     pb::FailureReport report;
     Time report_time = kInfinitePast;
     Time degraded_since = kInfinitePast;
-    Time slow_time = kInfinitePast;
     Time degraded_time = kInfinitePast;
     Time join_time = kInfinitePast;
     std::uint64_t joining_incarnation = 0;

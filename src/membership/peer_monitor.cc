@@ -55,15 +55,13 @@ void PeerMonitor::tick(bool has_disk_problem) {
   if (observed_time_ > kSecond && !std::exchange(has_connected_, true)) {
     connect_to_successors();
   }
-  const bool is_degraded =
-      has_disk_problem || (is_slow() && !context_.has_unbounded_optimism);
-  if ((suspects_.empty() && !is_degraded) || now < next_report_time_) return;
+  if ((suspects_.empty() && !has_disk_problem) || now < next_report_time_)
+    return;
   next_report_time_ = now + context_.get_heartbeat_interval();
   pb::FailureReport report;
   report.set_epoch(configuration_.epoch());
   report.mutable_suspects()->Add(suspects_.begin(), suspects_.end());
-  report.set_is_degraded(is_degraded);
-  report.set_is_only_slow(is_degraded && !has_disk_problem);
+  report.set_is_degraded(has_disk_problem);
   for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
     context_.messenger.send_message(voter, report);
   }
@@ -163,11 +161,13 @@ Duration PeerMonitor::get_slow_round_trip_time() const {
 }
 
 // A node whose every round trip is slow is itself the likely cause.
-bool PeerMonitor::is_slow() const {
-  return !watches_.empty() &&
-         std::ranges::all_of(watches_, [this](const auto& entry) {
-           return entry.second.round_trip_time > get_slow_round_trip_time();
-         });
+double PeerMonitor::get_slowness() const {
+  if (watches_.empty()) return 0;
+  const auto fastest = std::ranges::min_element(
+      watches_, {},
+      [](const auto& entry) { return entry.second.round_trip_time; });
+  return static_cast<double>(fastest->second.round_trip_time) /
+         static_cast<double>(get_slow_round_trip_time());
 }
 
 }  // namespace twinwarp

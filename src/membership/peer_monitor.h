@@ -41,6 +41,8 @@ class PeerMonitor {
 
   // False if this node is cut off or has missed a newer epoch.
   bool is_connected() const;
+  // The shortest round trip time of any peer, as a multiple of a slow one.
+  double get_slowness() const;
 
   // Returns the longest ping, or gap between ticks, since the last call.
   Duration take_max_delay() { return std::exchange(max_delay_, 0); }
@@ -66,7 +68,6 @@ class PeerMonitor {
   void handle_ping_reply(NodeIndex peer, Time ping_time,
                          const pb::PingReply& reply);
   Duration get_slow_round_trip_time() const;
-  bool is_slow() const;
 
   const NodeContext& context_;
   const pb::Configuration& configuration_;

@@ -6,13 +6,14 @@
 #include <utility>
 
 #include "membership/placement.h"
+#include "storage/storage_key.h"
 
 namespace twinwarp {
 namespace {
 
 constexpr Duration kScanInterval = 100 * kMillisecond;
-// Limits what repair takes from the live twin.
-constexpr std::size_t kMaxCopyCount = 2;
+// The files that are copied at a time.
+constexpr std::size_t kMaxCopyCount = 8;
 // Each LP's file needs a sync of its own, behind which the log waits. After a
 // stall, all LPs have a segment to seal.
 constexpr int kMaxUnsyncedLpCount = 8;
@@ -123,9 +124,11 @@ void HistoryMaintainer::copy_next_segments() {
     const std::optional<SegmentId> id = take_next_missing();
     if (!id) return;
     ++copy_count_;
-    loader_.copy_segment(
-        *id, lifetime_.guard_callback([this, id](const absl::Status& status) {
-          if (!status.ok()) unavailable_[id->lp].add(id->index);
+    loader_.copy_segments(
+        *id, next_index_,
+        lifetime_.guard_callback([this, id, end = next_index_] {
+          unavailable_[id->lp] +=
+              segments_.find_missing(id->lp, id->index, end);
           context_.tasks.post_task(WorkClass::kRepair,
                                    lifetime_.guard_callback([this] {
                                      --copy_count_;
@@ -140,8 +143,10 @@ std::optional<SegmentId> HistoryMaintainer::take_next_missing() {
     const LpIndex lp = lps_[lp_position_];
     const SegmentIndexSet missing = find_missing(lp, next_index_);
     if (missing.empty()) continue;
-    next_index_ = boost::icl::first(missing);
-    return SegmentId{lp, next_index_++};
+    const SegmentIndex first = boost::icl::first(missing);
+    next_index_ = std::min(boost::icl::last(missing) + 1,
+                           (first / kSegmentsPerFile + 1) * kSegmentsPerFile);
+    return SegmentId{lp, first};
   }
   return std::nullopt;
 }

@@ -42,6 +42,7 @@ class HistoryMaintainer {
   SegmentIndexSet find_missing(LpIndex lp, SegmentIndex begin) const;
   void count_missing();
   void copy_next_segments();
+  // Moves next_index_ past the missing segments of the returned one's file.
   std::optional<SegmentId> take_next_missing();
   void expire_segments();
   void release_segments();
@@ -61,7 +62,7 @@ class HistoryMaintainer {
   std::size_t seal_position_ = 0;
   std::uint64_t missing_count_ = 0;
   std::uint64_t unverified_count_ = 0;
-  // The missing segments whose last copy attempt failed. No set is empty.
+  // The missing segments whose last copy attempt failed.
   std::map<LpIndex, SegmentIndexSet> unavailable_;
   std::vector<std::string> warnings_;
   bool has_released_ = false;

@@ -7,14 +7,16 @@
 #include <tuple>
 #include <utility>
 
-#include "history/segment_codec.h"
 #include "membership/placement.h"
-#include "replication/replication.pb.h"
+#include "storage/file_bytes.h"
+#include "storage/storage_key.h"
 
 namespace twinwarp {
 namespace {
 
 constexpr Duration kCopyTimeout = 2 * kSecond;
+// Reading or receiving this much takes about a millisecond.
+constexpr std::size_t kMaxReplyBytes = 512 << 10;
 
 }  // namespace
 
@@ -35,21 +37,27 @@ SegmentLoader::SegmentLoader(const NodeContext& context,
   context.messenger.register_service<pb::SegmentRequest, pb::SegmentReply>(
       [this](Peer, pb::SegmentRequest& request,
              const Callback<pb::SegmentReply>& reply) {
-        const SegmentId id{request.lp(), request.index()};
-        std::optional<std::string> encoded = segments_.read_encoded_segment(id);
-        if (!encoded) return reply(get_missing_error(id));
-        pb::SegmentReply result;
-        result.set_segment(*std::move(encoded));
-        reply(std::move(result));
+        // A query or a reading may be waiting for a single segment.
+        context_.tasks.post_task(
+            request.end_index() == request.begin_index() + 1
+                ? WorkClass::kPointQuery
+                : WorkClass::kRepair,
+            [this, request, reply] { reply(read_segments(request)); });
       });
 }
 
 void SegmentLoader::load_segment(
     SegmentId id, Callback<std::shared_ptr<const Segment>> done) {
   if (auto segment = segments_.read_segment(id)) return done(segment);
-  copy_segment(id, [this, id, done = std::move(done)](const absl::Status&) {
-    if (auto segment = segments_.read_segment(id)) return done(segment);
-    done(get_missing_error(id));
+  const auto [load, is_new] = loads_.try_emplace(id);
+  load->second.push_back(std::move(done));
+  if (!is_new) return;
+  copy_segments(id, id.index + 1, [this, id] {
+    absl::StatusOr<std::shared_ptr<const Segment>> segment =
+        segments_.read_segment(id);
+    if (*segment == nullptr) segment = get_missing_error(id);
+    const auto waiters = loads_.extract(id);
+    for (const auto& waiter : waiters.mapped()) waiter(segment);
   });
 }
 
@@ -60,19 +68,34 @@ void SegmentLoader::search_segment(
   load_segment(id, std::move(done));
 }
 
-void SegmentLoader::copy_segment(SegmentId id, StatusCallback done) {
-  if (segments_.read_encoded_segment(id)) {
-    return segments_.await_durable(
-        [done = std::move(done)] { done(absl::OkStatus()); });
-  }
-  const auto [copy, is_new] = copies_.try_emplace(id);
-  copy->second.waiters.push_back(std::move(done));
-  if (!is_new) return;
-  copy->second.candidates = list_candidates(id.lp);
-  ask_next_candidate(id);
+void SegmentLoader::copy_segments(SegmentId first, SegmentIndex end,
+                                  std::function<void()> done) {
+  request_segments(std::make_shared<Transfer>(Transfer{
+                       first, end, list_candidates(first), std::move(done)}),
+                   first.index);
 }
 
-std::vector<NodeIndex> SegmentLoader::list_candidates(LpIndex lp) const {
+pb::SegmentReply SegmentLoader::read_segments(
+    const pb::SegmentRequest& request) {
+  pb::SegmentReply reply;
+  SegmentId id{request.lp(), request.begin_index()};
+  for (std::size_t size = 0;
+       id.index < request.end_index() && size < request.max_bytes();
+       ++id.index) {
+    std::optional<std::string> encoded = segments_.read_encoded_segment(id);
+    if (!encoded) continue;
+    size += encoded->size();
+    pb::SegmentReply::Copy& copy = *reply.add_copies();
+    copy.set_index(id.index);
+    copy.set_checksum(hash_bytes(*encoded, id.index));
+    copy.set_segment(*std::move(encoded));
+  }
+  reply.set_next_index(id.index);
+  return reply;
+}
+
+std::vector<NodeIndex> SegmentLoader::list_candidates(SegmentId id) const {
+  const LpIndex lp = id.lp;
   const pb::Configuration& configuration = view_.configuration;
   std::vector<NodeIndex> nodes;
   for (const pb::Member& member : configuration.members()) {
@@ -82,13 +105,19 @@ std::vector<NodeIndex> SegmentLoader::list_candidates(LpIndex lp) const {
     }
   }
   const auto holder = last_holders_.find(lp);
-  // Former replicas are usually close to the current ones.
+  // The files of an LP alternate between its replicas. Former replicas are
+  // usually close to the current ones.
+  const int direction = (lp + id.index / kSegmentsPerFile) % 2 == 0 ? 1 : -1;
   std::ranges::stable_sort(nodes, {}, [&](NodeIndex node) {
+    const bool is_current = is_replica(configuration, lp, node);
     return std::tuple(
-        holder != last_holders_.end() && holder->second == node,
-        is_replica(configuration, lp, node),
-        -std::abs(std::int64_t{node} - get_primary(configuration, lp)));
+        holder != last_holders_.end() && holder->second == node, is_current,
+        is_current
+            ? direction * std::int64_t{node}
+            : -std::abs(std::int64_t{node} - get_primary(configuration, lp)));
   });
+  // This node's own disk may have segments that its list lacks.
+  nodes.push_back(context_.get_index());
   return nodes;
 }
 
@@ -98,29 +127,50 @@ absl::Status SegmentLoader::get_missing_error(SegmentId id) const {
       describe_segments(context_.get_layout(), id, id.index + 1));
 }
 
-void SegmentLoader::ask_next_candidate(SegmentId id) {
-  std::vector<NodeIndex>& candidates = copies_[id].candidates;
-  if (candidates.empty()) return finish_copy(id, get_missing_error(id));
-  const NodeIndex node = candidates.back();
-  candidates.pop_back();
+void SegmentLoader::request_segments(const std::shared_ptr<Transfer>& transfer,
+                                     SegmentIndex begin) {
+  const auto [lp, first_index] = transfer->first;
+  SegmentIndexSet missing = segments_.find_missing(lp, begin, transfer->end);
+  if (missing.empty()) {
+    transfer->candidates.pop_back();
+    missing = segments_.find_missing(lp, first_index, transfer->end);
+  }
+  if (missing.empty() || transfer->candidates.empty()) return transfer->done();
   pb::SegmentRequest request;
-  request.set_lp(id.lp);
-  request.set_index(id.index);
+  request.set_lp(lp);
+  request.set_begin_index(boost::icl::first(missing));
+  request.set_end_index(boost::icl::last_next(*missing.begin()));
+  request.set_max_bytes(
+      std::min(kMaxReplyBytes, context_.memory_budget_bytes >> 9));
   context_.messenger.call_peer<pb::SegmentReply>(
-      node, Lane::kBulk, request, kCopyTimeout,
-      [this, id, node](absl::StatusOr<pb::SegmentReply> reply) {
-        if (!reply.ok() || !check_encoded_segment(reply->segment()).ok()) {
-          return ask_next_candidate(id);
-        }
-        last_holders_[id.lp] = node;
-        segments_.store_copy(id, std::move(*reply->mutable_segment()),
-                             [this, id] { finish_copy(id, absl::OkStatus()); });
+      transfer->candidates.back(), Lane::kBulk, request, kCopyTimeout,
+      [this, transfer](absl::StatusOr<pb::SegmentReply> reply) {
+        if (!reply.ok()) return request_segments(transfer, transfer->end);
+        store_segments(transfer, *reply);
       });
 }
 
-void SegmentLoader::finish_copy(SegmentId id, const absl::Status& status) {
-  const auto copy = copies_.extract(id);
-  for (const StatusCallback& done : copy.mapped().waiters) done(status);
+void SegmentLoader::store_segments(const std::shared_ptr<Transfer>& transfer,
+                                   pb::SegmentReply& reply) {
+  const LpIndex lp = transfer->first.lp;
+  std::map<SegmentIndex, std::string> copies;
+  for (pb::SegmentReply::Copy& copy : *reply.mutable_copies()) {
+    if (!segments_.contains_segment({lp, copy.index()}) &&
+        hash_bytes(copy.segment(), copy.index()) == copy.checksum()) {
+      copies[copy.index()] = std::move(*copy.mutable_segment());
+    }
+  }
+  if (copies.empty()) return request_segments(transfer, reply.next_index());
+  if (const NodeIndex node = transfer->candidates.back();
+      is_replica(view_.configuration, lp, node)) {
+    last_holders_.erase(lp);
+  } else {
+    last_holders_[lp] = node;
+  }
+  segments_.store_copies(lp, std::move(copies),
+                         [this, transfer, next = reply.next_index()] {
+                           request_segments(transfer, next);
+                         });
 }
 
 }  // namespace twinwarp

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -9,6 +10,7 @@
 #include "cluster/cluster_view.h"
 #include "cluster/node_context.h"
 #include "history/segment_store.h"
+#include "replication/replication.pb.h"
 
 namespace twinwarp {
 
@@ -30,27 +32,36 @@ class SegmentLoader {
   void search_segment(SegmentId id, const ReadingSet& keys,
                       Callback<std::shared_ptr<const Segment>> done);
 
-  // Calls `done`, possibly at once, when a copy is durable here or no reachable
-  // node has one.
-  void copy_segment(SegmentId id, StatusCallback done);
+  // Copies the missing segments of first.lp in [first.index, end). Calls
+  // `done`, possibly at once, when each is durable here or no reachable node
+  // has it.
+  void copy_segments(SegmentId first, SegmentIndex end,
+                     std::function<void()> done);
+  absl::Status get_missing_error(SegmentId id) const;
 
  private:
-  struct Copy {
-    // The nodes not yet asked, the most likely holder last.
+  struct Transfer {
+    SegmentId first;
+    SegmentIndex end = 0;
+    // The last is being asked, and the others are next.
     std::vector<NodeIndex> candidates;
-    std::vector<StatusCallback> waiters;
+    std::function<void()> done;
   };
 
-  std::vector<NodeIndex> list_candidates(LpIndex lp) const;
-  absl::Status get_missing_error(SegmentId id) const;
-  void ask_next_candidate(SegmentId id);
-  void finish_copy(SegmentId id, const absl::Status& status);
+  pb::SegmentReply read_segments(const pb::SegmentRequest& request);
+  std::vector<NodeIndex> list_candidates(SegmentId id) const;
+  void request_segments(const std::shared_ptr<Transfer>& transfer,
+                        SegmentIndex begin);
+  void store_segments(const std::shared_ptr<Transfer>& transfer,
+                      pb::SegmentReply& reply);
 
   const NodeContext& context_;
   const ClusterView& view_;
   SegmentStore& segments_;
-  std::map<SegmentId, Copy> copies_;
-  // For each LP, the node that sent its last copy.
+  // The calls of load_segment that wait for a copy.
+  std::map<SegmentId, std::vector<Callback<std::shared_ptr<const Segment>>>>
+      loads_;
+  // For each LP, the former replica that sent its last copy.
   std::map<LpIndex, NodeIndex> last_holders_;
 };
 

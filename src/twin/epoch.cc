@@ -22,7 +22,8 @@ Epoch::Active::Active(Epoch& epoch)
                 }),
       maintainer(epoch.context_, epoch.state_.view, epoch.state_.replicas,
                  epoch.state_.segments, epoch.state_.loader,
-                 epoch.state_.scrubber) {}
+                 epoch.state_.scrubber),
+      load(epoch.context_) {}
 
 Epoch::Epoch(const NodeContext& context, NodeState& state,
              pb::Directive recover, const pb::Directive& compressed,
@@ -124,6 +125,7 @@ void Epoch::tick() {
                 state_.replicas.get_write_delay() >
                     context_.get_call_timeout());
   if (!active_) return;
+  active_->load.tick();
   active_->admission.tick();
   active_->maintainer.tick(is_history_complete_);
   update_statistics();
@@ -132,6 +134,7 @@ void Epoch::tick() {
 bool Epoch::run_slice() {
   if (!active_) return false;
   const bool has_work = timeline_->run_slice();
+  if (!has_work) active_->load.record_idle_engine();
   if (!has_work && std::exchange(has_new_readings_, false)) {
     timeline_->write_history_ahead(active_->writer);
   }
@@ -231,6 +234,7 @@ void Epoch::report_wave(const Wave& wave) {
   *report.mutable_flow() =
       active_->admission.create_flow_report(report.is_ingest_blocked());
   report.set_max_delay(monitor_.take_max_delay());
+  *report.mutable_load() = active_->load.create_report(monitor_.get_slowness());
   add_warnings(report);
   // The maximum keeps the reports in order.
   reported_time_ = std::max(reported_time_, gvt.minimum_time);

@@ -8,6 +8,7 @@
 
 #include "commit/tree_reducer.h"
 #include "ingest/primary_admission.h"
+#include "membership/load_meter.h"
 #include "membership/peer_monitor.h"
 #include "replication/history_maintainer.h"
 #include "replication/log_writer.h"
@@ -65,6 +66,7 @@ class Epoch {
     LogWriter writer;
     PrimaryAdmission admission;
     HistoryMaintainer maintainer;
+    LoadMeter load;
   };
 
   struct Wave {

@@ -1,0 +1,46 @@
+#include "membership/load_meter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "membership/slow_node_detector.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kLoadWindow = 250 * kMillisecond;
+constexpr Duration kMaxTimelyTickGap = 15 * kMillisecond;
+// An engine that is never idle for this long does not keep up with its input.
+constexpr Duration kSlowBusyDuration = kSecond;
+
+double divide_durations(Duration part, Duration whole) {
+  return static_cast<double>(part) / static_cast<double>(whole);
+}
+
+}  // namespace
+
+void LoadMeter::tick() {
+  const Time now = context_.clock.get_monotonic_time();
+  tick_delay_ += std::max<Duration>(
+      now - std::exchange(tick_time_, now) - kMaxTimelyTickGap, 0);
+  if (now - window_start_time_ < kLoadWindow) return;
+  const Duration window = now - std::exchange(window_start_time_, now);
+  const Duration cpu_time = context_.clock.get_cpu_time();
+  cpu_share_ = divide_durations(
+      cpu_time - std::exchange(window_start_cpu_time_, cpu_time), window);
+  // Late ticks show the time that other threads and machines have taken.
+  utilization_ =
+      cpu_share_ + divide_durations(std::exchange(tick_delay_, 0), window);
+}
+
+pb::LoadReport LoadMeter::create_report(double round_trip_slowness) const {
+  const double engine_slowness = divide_durations(
+      context_.get_running_time() - idle_time_, kSlowBusyDuration);
+  return create_load_report(
+      {.node = context_.get_index(),
+       .slowness = std::max(round_trip_slowness, engine_slowness),
+       .cpu_share = cpu_share_,
+       .utilization = utilization_});
+}
+
+}  // namespace twinwarp

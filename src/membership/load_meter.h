@@ -1,0 +1,35 @@
+#pragma once
+
+#include "cluster/control.pb.h"
+#include "cluster/node_context.h"
+
+namespace twinwarp {
+
+// Measures, for SlowNodeDetector, how slow this node is and how much of its
+// protocol thread is in use.
+class LoadMeter {
+ public:
+  explicit LoadMeter(const NodeContext& context) : context_(context) {}
+
+  void tick();
+  // The engine has no event left that it may run.
+  void record_idle_engine() { idle_time_ = context_.get_running_time(); }
+
+  // `round_trip_slowness` is from PeerMonitor::get_slowness.
+  pb::LoadReport create_report(double round_trip_slowness) const;
+
+ private:
+  const NodeContext& context_;
+  Time idle_time_ = context_.get_running_time();
+  // These are monotonic times.
+  Time tick_time_ = context_.clock.get_monotonic_time();
+  Time window_start_time_ = tick_time_;
+  Duration window_start_cpu_time_ = context_.clock.get_cpu_time();
+  // The sum of the delays of this window's ticks.
+  Duration tick_delay_ = 0;
+  // Shares of the last window. No capacity is assumed before the first.
+  double cpu_share_ = 1;
+  double utilization_ = 1;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/time.h"
+#include "cluster/control.pb.h"
+#include "transport/network.h"
+
+namespace twinwarp {
+
+struct NodeLoad {
+  NodeIndex node = 0;
+  // The node is slow from 1 on.
+  double slowness = 0;
+  // The share of time in which its protocol thread ran.
+  double cpu_share = 0;
+  // The share in which that thread ran or waited for a CPU.
+  double utilization = 0;
+};
+
+pb::LoadReport create_load_report(const NodeLoad& load);
+void merge_load_report(const pb::LoadReport& report, pb::LoadReport& merged);
+
+// The one rule that moves LPs for speed: at most two nodes stay slow, no other
+// is nearly so, and the others have the capacity for their work. Performs no
+// I/O. See journal/slow-nodes.md.
+class SlowNodeDetector {
+ public:
+  // `report` is that of the whole tree. Returns the nodes to relieve.
+  std::vector<NodeIndex> record_report(const pb::LoadReport& report,
+                                       Time commit_time, Time running_time);
+
+ private:
+  struct Onset {
+    Time commit_time = 0;
+    Time running_time = 0;
+  };
+
+  // Since when the rule has held for each node.
+  std::map<NodeIndex, Onset> onsets_;
+};
+
+}  // namespace twinwarp
