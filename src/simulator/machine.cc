@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "simulator/history_functions.h"
+#include "simulator/metered_model.h"
 
 namespace twinwarp::simulator {
 namespace {
@@ -52,8 +53,9 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
     return environment_.get_time() + machine_.wall_clock_error_;
   }
   Time get_monotonic_time() const override {
-    return environment_.get_time() - monotonic_origin_;
+    return process_->get_time() - monotonic_origin_;
   }
+  Duration get_cpu_time() const override { return process_->get_cpu_time(); }
 
   void handle_message(NodeIndex sender, Lane lane,
                       std::string_view message) override {
@@ -82,8 +84,13 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
   }
 
   TwinNodeOptions create_options() {
-    const PartitionedModel& model = machine_.context_.model.get_version(
+    PartitionedModel model = machine_.context_.model.get_version(
         machine_.context_.installed_version);
+    // Scenarios need the plant's own type.
+    if (!machine_.context_.parameters.uses_plant) {
+      model.model = std::make_shared<MeteredModel>(
+          model.model, [this] { process_->consume_cpu(machine_.event_cost_); });
+    }
     return {
         .index = machine_.index_,
         .node_count = machine_.listed_node_count_,
@@ -91,7 +98,7 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
         .address = fmt::format("node{}:1", machine_.index_),
         .url = fmt::format("http://node{}:2", machine_.index_),
         .memory_budget_bytes = machine_.context_.parameters.memory_budget_bytes,
-        .load_model = [&model](const pb::Genesis&) { return model; },
+        .load_model = [model](const pb::Genesis&) { return model; },
         .on_service_created =
             [this](TwinService& service) { attach_service(service); },
         .on_declared_lost =
@@ -136,6 +143,9 @@ Machine::Machine(const MachineContext& context, NodeIndex index,
       wall_clock_error_(context.environment.get_random().draw_uniform(
           -context.parameters.max_clock_skew,
           context.parameters.max_clock_skew)) {
+  disk_.on_write = [this](const WriteBatch& batch) {
+    if (context_.write_observer) context_.write_observer(disk_, batch);
+  };
   disk_.max_sync_duration = context.parameters.max_sync_duration;
   disk_.records_writes = context.parameters.has_retention();
   disk_.reads_observe_unsynced_writes =

@@ -13,6 +13,8 @@
 
 namespace twinwarp::simulator {
 
+using WriteObserver = std::function<void(const Disk&, const WriteBatch&)>;
+
 // What all machines of a simulation share.
 struct MachineContext {
   Environment& environment;
@@ -21,6 +23,8 @@ struct MachineContext {
   const TestModel& model;
   // The version that a node runs when it starts.
   const ModelVersion& installed_version;
+  // See Disk::on_write. May be empty.
+  const WriteObserver& write_observer;
 };
 
 // A machine with a disk and a wall clock. It runs one incarnation of a node at
@@ -39,6 +43,8 @@ class Machine {
   void end_outage();
 
   Disk& get_disk() { return disk_; }
+  // The CPU time of one event of the token model.
+  void set_event_cost(Duration cost) { event_cost_ = cost; }
   void step_wall_clock(Duration step) { wall_clock_error_ += step; }
 
   // These return null, or 0, during an outage.
@@ -64,6 +70,7 @@ class Machine {
   std::uint32_t listed_node_count_;
   Disk disk_;
   Duration wall_clock_error_;
+  Duration event_cost_ = kMicrosecond;
   int outage_count_ = 0;
   NodeStatistics past_statistics_;
   std::unique_ptr<Incarnation> incarnation_;

@@ -8,10 +8,9 @@
 namespace twinwarp::simulator {
 namespace {
 
-constexpr std::array kProfileNames = {"healthy",          "drains",
-                                      "fault_model",      "intact_disks",
-                                      "lost_lp",          "lost_control_disks",
-                                      "old_control_disks"};
+constexpr std::array kProfileNames = {
+    "healthy",      "drains",  "overload",           "fault_model",
+    "intact_disks", "lost_lp", "lost_control_disks", "old_control_disks"};
 
 Profile draw_profile(Random& random) {
   const int percentile = random.draw_index(100);
@@ -21,6 +20,7 @@ Profile draw_profile(Random& random) {
   if (percentile < 10) return Profile::kOldControlDisks;
   if (percentile < 25) return Profile::kIntactDisks;
   if (percentile < 27) return Profile::kDrains;
+  if (percentile < 30) return Profile::kOverload;
   return Profile::kFaultModel;
 }
 
@@ -47,7 +47,8 @@ Parameters draw_parameters(std::uint32_t node_count, Random& random) {
   parameters.profile = draw_profile(random);
   parameters.node_count =
       random.draw_choice<std::uint32_t>({5, 5, 5, 5, 6, 6, 6, 7, 7, 8, 9, 12});
-  parameters.uses_plant = random.draw_one_in(3);
+  parameters.uses_plant =
+      random.draw_one_in(3) && parameters.profile != Profile::kOverload;
   if (node_count != 0) {
     parameters.uses_plant = false;
     parameters.node_count = node_count;

@@ -16,6 +16,9 @@ enum class Profile : std::uint8_t {
   // Only drains, which may overlap, with the default timing: the commit lag is
   // bounded.
   kDrains,
+  // Events cost more CPU time than the nodes have: commit must advance, and
+  // nothing may be evicted or relieved.
+  kOverload,
   // Any fault, on at most two machines at a time.
   kFaultModel,
   // Any number of faults that leave every disk intact.

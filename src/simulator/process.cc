@@ -9,6 +9,8 @@ namespace {
 
 // The simulated cost of a run_pending_work call that leaves work undone.
 constexpr Duration kWorkSliceDuration = 200 * kMicrosecond;
+// The CPU time of a message, a timer or a completion, without its events.
+constexpr Duration kTaskCost = 10 * kMicrosecond;
 constexpr Duration kMaxPromptDelay = 10 * kMillisecond;
 
 }  // namespace
@@ -39,7 +41,7 @@ void Process::schedule_wakeup(Duration minimum_delay) {
     delay_end_time_ = environment_.get_time() + delay;
   }
   environment_.schedule_task(
-      minimum_delay + delay,
+      get_time() - environment_.get_time() + minimum_delay + delay,
       [self = shared_from_this()] { self->run_tasks(); });
 }
 
@@ -58,7 +60,10 @@ void Process::run_tasks() {
                      });
   }
   try {
-    for (const Task& task : running_tasks_) task.function();
+    for (const Task& task : running_tasks_) {
+      consume_cpu(kTaskCost);
+      task.function();
+    }
     if (hooks_.run_pending_work()) schedule_wakeup(kWorkSliceDuration);
   } catch (const StorageError&) {
     hooks_.handle_storage_error();

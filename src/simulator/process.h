@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -51,6 +52,17 @@ class Process : public std::enable_shared_from_this<Process> {
     max_scheduling_delay_ = delay;
   }
 
+  // The thread is busy for `cost`, during which it runs no further task.
+  void consume_cpu(Duration cost) {
+    cpu_time_ += cost;
+    busy_end_time_ = get_time() + cost;
+  }
+  Duration get_cpu_time() const { return cpu_time_; }
+  // The true time, including the CPU time of the tasks that are running.
+  Time get_time() const {
+    return std::max(environment_.get_time(), busy_end_time_);
+  }
+
   // Whether the process has been paused or slowed at or after `time`.
   bool was_delayed_since(Time time) const {
     return pause_count_ > 0 || delay_end_time_ >= time;
@@ -73,6 +85,8 @@ class Process : public std::enable_shared_from_this<Process> {
   std::vector<Task> running_tasks_;
   int pause_count_ = 0;
   Time delay_end_time_ = kMinTime;
+  Duration cpu_time_ = 0;
+  Time busy_end_time_ = kMinTime;
   bool is_alive_ = true;
   bool is_wakeup_scheduled_ = false;
 };

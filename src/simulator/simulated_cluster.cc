@@ -9,7 +9,8 @@ SimulatedCluster::SimulatedCluster(Environment& environment,
                                    const TestModel& model)
     : network_(environment, parameters.network),
       installed_version_(model.partitioned.version),
-      context_{environment, network_, parameters, model, installed_version_} {
+      context_{environment, network_,           parameters,
+               model,       installed_version_, write_observer_} {
   for (NodeIndex node = 0; node < parameters.node_count; ++node) {
     machines_.push_back(
         std::make_unique<Machine>(context_, node, parameters.node_count));

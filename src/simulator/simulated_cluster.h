@@ -33,6 +33,10 @@ class SimulatedCluster {
   void install_next_version();
   ModelVersion get_installed_version() const { return installed_version_; }
 
+  void set_write_observer(WriteObserver observer) {
+    write_observer_ = std::move(observer);
+  }
+
   Environment& get_environment() const { return context_.environment; }
   const Parameters& get_parameters() const { return context_.parameters; }
   const TestModel& get_model() const { return context_.model; }
@@ -108,6 +112,7 @@ class SimulatedCluster {
 
   SimulatedNetwork network_;
   ModelVersion installed_version_;
+  WriteObserver write_observer_;
   MachineContext context_;
   std::vector<std::unique_ptr<Machine>> machines_;
   pb::Configuration newest_configuration_;

@@ -14,6 +14,12 @@ namespace {
 constexpr std::uint64_t kDiskSize = std::uint64_t{100} << 30;
 constexpr std::uint64_t kLowFreeBytes = std::uint64_t{1} << 20;
 
+bool is_segment_key(std::string_view key) {
+  return key.starts_with(kSegmentPrefix);
+}
+
+}  // namespace
+
 void apply_batch(WriteBatch batch, DiskContents& contents) {
   for (WriteBatch::Operation& operation : batch.operations) {
     switch (operation.type) {
@@ -33,12 +39,6 @@ void apply_batch(WriteBatch batch, DiskContents& contents) {
     }
   }
 }
-
-bool is_segment_key(std::string_view key) {
-  return key.starts_with(kSegmentPrefix);
-}
-
-}  // namespace
 
 void Disk::damage_block(Random& random, const DiskContents& earlier_contents) {
   // Drawing the owner first keeps the few keys of the register as likely as the
@@ -96,6 +96,7 @@ SimulatedStorage::~SimulatedStorage() {
   if (disk_.write_fault_count > 0 || random.draw_one_in(2)) return;
   unsynced_writes_.resize(random.draw_index(unsynced_writes_.size() + 1));
   for (UnsyncedWrite& write : unsynced_writes_) {
+    if (disk_.on_write) disk_.on_write(write.batch);
     apply_batch(std::move(write.batch), disk_.durable_contents);
   }
 }
@@ -147,6 +148,7 @@ void SimulatedStorage::finish_sync() {
   }
   for (; syncing_count_ > 0; --syncing_count_) {
     UnsyncedWrite& write = unsynced_writes_.front();
+    if (disk_.on_write) disk_.on_write(write.batch);
     apply_batch(std::move(write.batch), disk_.durable_contents);
     if (write.on_durable) {
       process_->post_task(kStorageStream, std::move(write.on_durable));

@@ -17,6 +17,8 @@ namespace twinwarp::simulator {
 using DiskContents =
     std::map<std::string, std::shared_ptr<const std::string>, std::less<>>;
 
+void apply_batch(WriteBatch batch, DiskContents& contents);
+
 // A stored value on a damaged block.
 struct DamagedValue {
   std::shared_ptr<const std::string> value;
@@ -47,6 +49,8 @@ struct Disk {
   int write_fault_count = 0;
   // An entry applies only while durable_contents has its value.
   std::multimap<std::string, DamagedValue, std::less<>> damaged_values;
+  // Called before a batch becomes durable. Must not throw.
+  std::function<void(const WriteBatch&)> on_write;
 };
 
 // Storage on a Disk. Destruction is a crash: a random prefix of the unsynced

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "simulator/copy_checker.h"
 #include "simulator/data_loss.h"
 #include "simulator/fault_injector.h"
 #include "simulator/message_format.h"
@@ -20,6 +21,8 @@ namespace {
 
 // The time allowed for each step of recovery. It covers doubled quarantines.
 constexpr Duration kLivenessTimeout = 60 * kSecond;
+// The longest that a task on the protocol thread may take.
+constexpr Duration kMaxEventCost = 5 * kMillisecond;
 // P4's bound.
 constexpr Duration kMaxHealthyLag = 2 * kSecond;
 
@@ -44,7 +47,11 @@ class Simulation {
       observe_message(sender, receiver, lane, message);
     });
     checker_.set_commit_observer([this] { injector_.observe_commit(); });
+    cluster_.set_write_observer(
+        std::bind_front(&CopyChecker::check_write, &copy_checker_));
   }
+
+  ~Simulation() { cluster_.set_write_observer({}); }
 
   SimulationReport run_phases() {
     environment_.write_trace(TraceLevel::kFaults, "model={} {}", model_.name,
@@ -61,6 +68,8 @@ class Simulation {
       run_with_faults();
     } else if (parameters_.profile == Profile::kDrains) {
       run_with_drains();
+    } else if (parameters_.profile == Profile::kOverload) {
+      run_with_overload();
     } else {
       run_without_faults();
     }
@@ -166,6 +175,44 @@ class Simulation {
     do {
       run_with_bounded_lag(2 * kSecond);
     } while (!pending_nodes.empty());
+  }
+
+  void run_with_overload() {
+    begin_phase("overload");
+    wait_for_commit(environment_.get_time() + kSecond);
+    const std::uint64_t epoch = cluster_.find_newest_configuration().epoch();
+    std::int64_t event_count = 1;
+    for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
+      event_count = std::max(
+          event_count, static_cast<std::int64_t>(cluster_.get_machine(node)
+                                                     .get_total_statistics()
+                                                     .committed_event_count));
+    }
+    const auto set_event_cost = [this](Duration cost) {
+      environment_.write_trace(TraceLevel::kFaults, "event_cost={}",
+                               format_duration(cost));
+      for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
+        cluster_.get_machine(node).set_event_cost(cost);
+      }
+    };
+    // Committed events alone need 1 to 5 times the CPU of the busiest node.
+    const Duration saturating_cost =
+        (checker_.get_commit_point() - kSimulationStart) / event_count;
+    set_event_cost(
+        std::min(kMaxEventCost,
+                 random_.draw_uniform(saturating_cost, 5 * saturating_cost)));
+    for (int count = 0; count < 2; ++count) {
+      const Time commit_point = checker_.get_commit_point();
+      environment_.run_for(4 * kSecond);
+      if (checker_.get_commit_point() == commit_point) {
+        report_stall("commit stopped under overload");
+      }
+    }
+    set_event_cost(kMicrosecond);
+    wait_for_commit(environment_.get_time());
+    if (cluster_.find_newest_configuration().epoch() != epoch) {
+      report_stall("overload, or the catch-up after it, ended the epoch");
+    }
   }
 
   // Runs for `duration`, or until the lag exceeds P4's bound.
@@ -392,6 +439,7 @@ class Simulation {
   TestModel model_;
   SimulatedCluster cluster_;
   InvariantChecker checker_;
+  CopyChecker copy_checker_{cluster_, checker_};
   FaultInjector injector_;
   Reader reader_;
   PlainWriter plain_writer_;

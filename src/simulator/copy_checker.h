@@ -1,0 +1,44 @@
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+#include <cstdint>
+#include <map>
+#include <set>
+
+#include "replication/replication.pb.h"
+#include "simulator/invariant_checker.h"
+#include "simulator/simulated_cluster.h"
+
+namespace twinwarp::simulator {
+
+// Checks that no node deletes the last copy of a committed, retained instant,
+// however many faults were injected. It reads the disks with code of its own.
+class CopyChecker {
+ public:
+  CopyChecker(SimulatedCluster& cluster, const InvariantChecker& checker)
+      : cluster_(cluster), checker_(checker) {}
+
+  // `batch` is about to become durable on `disk`. A Violation is thrown by the
+  // next task, because a crash applies batches in a destructor.
+  void check_write(const Disk& disk, const WriteBatch& batch);
+
+ private:
+  using InstantSet = boost::icl::interval_set<Time>;
+
+  // Returns the LPs of which `batch` may delete history.
+  std::set<LpIndex> list_affected_lps(const WriteBatch& batch) const;
+  // Learns the version switches and the ends of epochs from the running nodes.
+  void observe_cluster();
+  InstantSet find_sealed_instants(const Disk& disk, LpIndex lp) const;
+  InstantSet find_tail_instants(const Disk& disk, LpIndex lp) const;
+
+  SimulatedCluster& cluster_;
+  const InvariantChecker& checker_;
+  pb::Genesis genesis_;
+  // The commit time at the activation of each epoch that has been observed.
+  std::map<std::uint64_t, Time> activation_times_;
+  // A cache of parsed values.
+  mutable std::map<std::shared_ptr<const std::string>, pb::LogRecord> records_;
+};
+
+}  // namespace twinwarp::simulator
