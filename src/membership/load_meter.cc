@@ -33,12 +33,13 @@ void LoadMeter::tick() {
       cpu_share_ + divide_durations(std::exchange(tick_delay_, 0), window);
 }
 
-pb::LoadReport LoadMeter::create_report(double round_trip_slowness) const {
+pb::LoadReport LoadMeter::create_report(const PeerMonitor& monitor) const {
   const double engine_slowness = divide_durations(
       context_.get_running_time() - idle_time_, kSlowBusyDuration);
   return create_load_report(
       {.node = context_.get_index(),
-       .slowness = std::max(round_trip_slowness, engine_slowness),
+       .slowness = std::max(monitor.get_slowness(), engine_slowness),
+       .is_ambiguous = monitor.has_single_peer(),
        .cpu_share = cpu_share_,
        .utilization = utilization_});
 }

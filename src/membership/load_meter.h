@@ -2,6 +2,7 @@
 
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
+#include "membership/peer_monitor.h"
 
 namespace twinwarp {
 
@@ -15,8 +16,7 @@ class LoadMeter {
   // The engine has no event left that it may run.
   void record_idle_engine() { idle_time_ = context_.get_running_time(); }
 
-  // `round_trip_slowness` is from PeerMonitor::get_slowness.
-  pb::LoadReport create_report(double round_trip_slowness) const;
+  pb::LoadReport create_report(const PeerMonitor& monitor) const;
 
  private:
   const NodeContext& context_;

@@ -43,6 +43,7 @@ class PeerMonitor {
   bool is_connected() const;
   // The shortest round trip time of any peer, as a multiple of a slow one.
   double get_slowness() const;
+  bool has_single_peer() const { return watches_.size() == 1; }
 
   // Returns the longest ping, or gap between ticks, since the last call.
   Duration take_max_delay() { return std::exchange(max_delay_, 0); }

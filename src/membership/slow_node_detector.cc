@@ -1,6 +1,7 @@
 #include "membership/slow_node_detector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace twinwarp {
 namespace {
@@ -23,6 +24,10 @@ bool has_capacity(const pb::LoadReport& report) {
 
 pb::LoadReport create_load_report(const NodeLoad& load) {
   pb::LoadReport report;
+  if (load.is_ambiguous) {
+    if (load.slowness >= 1) report.add_ambiguous_nodes(load.node);
+    return report;
+  }
   report.set_nearly_slow_count(load.slowness >= kNearlySlow ? 1 : 0);
   if (load.slowness >= 1) {
     report.add_slow_nodes(load.node);
@@ -39,6 +44,11 @@ void merge_load_report(const pb::LoadReport& report, pb::LoadReport& merged) {
   if (merged.nearly_slow_count() > kMaxSlowNodeCount) {
     return merged.clear_slow_nodes();
   }
+  for (const NodeIndex node : report.ambiguous_nodes()) {
+    if (std::cmp_greater(merged.ambiguous_nodes_size(), kMaxSlowNodeCount))
+      break;
+    merged.add_ambiguous_nodes(node);
+  }
   merged.mutable_slow_nodes()->MergeFrom(report.slow_nodes());
   merged.set_slow_cpu_share(merged.slow_cpu_share() + report.slow_cpu_share());
   merged.set_max_utilization(
@@ -47,16 +57,21 @@ void merge_load_report(const pb::LoadReport& report, pb::LoadReport& merged) {
 
 std::vector<NodeIndex> SlowNodeDetector::record_report(
     const pb::LoadReport& report, Time commit_time, Time running_time) {
+  const bool has_other_cause =
+      report.nearly_slow_count() > 0 ||
+      std::cmp_greater(report.ambiguous_nodes_size(), kMaxSlowNodeCount);
+  const auto& slow_nodes =
+      has_other_cause ? report.slow_nodes() : report.ambiguous_nodes();
   std::erase_if(onsets_, [&](const auto& entry) {
     const auto& [node, onset] = entry;
     const bool is_catching_up = commit_time - onset.commit_time >
                                 running_time - onset.running_time + kSecond;
     return is_catching_up || !has_capacity(report) ||
-           std::ranges::count(report.slow_nodes(), node) == 0;
+           std::ranges::count(slow_nodes, node) == 0;
   });
   if (!has_capacity(report)) return {};
   std::vector<NodeIndex> nodes;
-  for (const NodeIndex node : report.slow_nodes()) {
+  for (const NodeIndex node : slow_nodes) {
     const Onset& onset =
         onsets_.try_emplace(node, Onset{commit_time, running_time})
             .first->second;

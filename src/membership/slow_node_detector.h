@@ -13,6 +13,8 @@ struct NodeLoad {
   NodeIndex node = 0;
   // The node is slow from 1 on.
   double slowness = 0;
+  // Its slowness is a round trip to its only peer, which may be the cause.
+  bool is_ambiguous = false;
   // The share of time in which its protocol thread ran.
   double cpu_share = 0;
   // The share in which that thread ran or waited for a CPU.

@@ -38,6 +38,12 @@ TEST(SlowNodeDetectorTest, RelievesUpToTwoStarvedNodes) {
       IsEmpty());
 }
 
+TEST(SlowNodeDetectorTest, ASlowParentExplainsTheRoundTripsOfItsLeaves) {
+  const NodeLoad leaf{.slowness = 2, .is_ambiguous = true};
+  EXPECT_THAT(detect_slow_nodes({kStarvedLoad, leaf, leaf}), ElementsAre(0));
+  EXPECT_THAT(detect_slow_nodes({kLightLoad, leaf}), ElementsAre(1));
+}
+
 TEST(SlowNodeDetectorTest, DoesNotMoveWorkThatWouldSaturateAnyNode) {
   EXPECT_THAT(
       detect_slow_nodes(

@@ -10,6 +10,14 @@
 
 namespace twinwarp {
 
+absl::Status check_commit_time(Time commit_time, NodeIndex node,
+                               Time announced_time) {
+  if (announced_time <= commit_time) return absl::OkStatus();
+  return absl::DataLossError(fmt::format(
+      "the control nodes have commit point {}, but node {} was told {}",
+      format_time(commit_time), node, format_time(announced_time)));
+}
+
 LpRecovery::LpRecovery(RecoveryClient& client, LpIndex lp,
                        std::function<void(const RecoveryOutcome&)> done)
     : client_(client),
@@ -79,6 +87,15 @@ std::vector<NodeIndex> LpRecovery::list_awaited_nodes() const {
 }
 
 RecoveryOutcome LpRecovery::check_replicas() const {
+  // An installation would void the committed history of such a replica.
+  for (const auto& [node, fence] : fences_) {
+    if (absl::Status status =
+            check_commit_time(client_.get_directive().commit_time(), node,
+                              fence.reply.announced_time());
+        !status.ok()) {
+      return {std::move(status)};
+    }
+  }
   if (is_first_epoch() || has_trusted_replica()) return {};
   if (std::vector<NodeIndex> awaited = list_awaited_nodes(); !awaited.empty()) {
     return {absl::UnavailableError(fmt::format(

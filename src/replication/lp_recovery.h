@@ -20,6 +20,10 @@ struct RecoveryOutcome {
   std::vector<NodeIndex> awaited_nodes;
 };
 
+// Fails if the register, at `commit_time`, is older than what `node` was told.
+absl::Status check_commit_time(Time commit_time, NodeIndex node,
+                               Time announced_time);
+
 // Runs on an LP's primary for the next epoch. Fences the previous replicas,
 // takes their history through the commit time and the union of their later
 // readings, and makes that durable on the next replicas. It needs one replica

@@ -106,6 +106,7 @@ void ReplicaServer::serve_fence(pb::FenceRequest& request,
   const pb::RecoveryTarget& target = request.target();
   pb::FenceReply result;
   result.set_incarnation(context_.self.incarnation());
+  result.set_announced_time(replicas_.get_commit_time());
   if (const Replica* replica = find_valid_replica(target)) {
     // The next epoch's replicas copy only the tail.
     replicas_.seal_segments(target.lp(), target.previous());

@@ -1,10 +1,11 @@
+#include "replication/replication.pb.h"
 #include "scripted/cluster_fixture.h"
 #include "storage/storage_key.h"
 
 namespace twinwarp::scripted {
 namespace {
 
-// In each test, the only copy of segment 0 of LP 0 is in an unsealed tail.
+// Committed history whose only copy is in an unsealed tail.
 class CopyReleaseTest : public ClusterFixture {
  protected:
   // Returns when the end of the segment is committed, which the replicas 1 and
@@ -94,6 +95,36 @@ TEST_F(CopyReleaseTest, AStaggeredPowerCutAndAnEmptyDiskLoseNoSegment) {
   cluster.get_disk(1).hides_segments = false;
   cluster.start_nodes(cluster.list_nodes());
   expect_repaired_segment();
+}
+
+TEST_F(CopyReleaseTest, AnOldRegisterDoesNotTruncateACurrentReplica) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 6});
+  const std::vector<NodeIndex> voters = {0, 1, 2, 3, 4};
+  std::map<NodeIndex, DiskImage> images;
+  for (const NodeIndex node : voters)
+    images[node] = cluster.get_disk(node).image;
+  ASSERT_TRUE(write_reading(0, 3));
+  ASSERT_TRUE(wait_for_commit(5));
+  cluster.stop_nodes(voters);
+  for (const NodeIndex node : voters)
+    cluster.get_disk(node).image = images[node];
+  cluster.start_nodes(voters);
+  cluster.run_for(5 * kSecond);
+  EXPECT_THAT(read_status(5).holding_commit(),
+              ::testing::HasSubstr("was told"));
+
+  cluster.stop_nodes(voters);
+  pb::FenceRequest request;
+  request.mutable_target()->set_lp(3);
+  request.mutable_target()->set_epoch(1000);
+  request.mutable_target()->mutable_previous()->set_time(
+      cluster.get_service(5).get_statistics().commit_point);
+  EXPECT_TRUE(
+      cluster
+          .wait_for_result(
+              cluster.start_stub(0).call_node<pb::FenceReply>(5, request))
+          .value()
+          .is_valid());
 }
 
 TEST_F(CopyReleaseTest, AVoidedCommitBatchIsNotSealed) {

@@ -31,9 +31,11 @@ struct TailReplay {
       if (!reset.tail().empty()) encoded_tail = reset.tail();
       epoch = reset.epoch();
       covered_time = reset.covered_time();
+      position = reset.position();
     } else if (!has_gap &&
                std::ranges::count(entry.append().covered_lps(), lp) > 0) {
       covered_time = entry.append().covered_time();
+      position = entry.append().position();
     }
   }
 
@@ -41,12 +43,33 @@ struct TailReplay {
   std::string encoded_tail;
   std::uint64_t epoch = 0;
   Time covered_time = 0;
+  pb::BatchPosition position;
   bool has_gap = false;
 };
 
 }  // namespace
 
 void CopyChecker::check_write(const Disk& disk, const WriteBatch& batch) {
+  record_log_append(disk, batch);
+  check_deletions(disk, batch);
+}
+
+void CopyChecker::record_log_append(const Disk& disk, const WriteBatch& batch) {
+  for (const auto& [type, key, argument] : batch.operations) {
+    if (type != WriteBatch::Operation::Type::kPut || key[0] != kLogKeyPrefix)
+      continue;
+    const auto& record = records_[argument] =
+        parse_message<pb::LogRecord>(*argument);
+    for (const pb::LogRecord::Entry& entry : record.entries()) {
+      for (const LpIndex lp : entry.append().covered_lps()) {
+        batch_counts_[{&disk, lp, entry.append().epoch()}] =
+            entry.append().position().batch_count();
+      }
+    }
+  }
+}
+
+void CopyChecker::check_deletions(const Disk& disk, const WriteBatch& batch) {
   const std::set<LpIndex> lps = list_affected_lps(batch);
   const Time commit_time = checker_.get_commit_point();
   if (lps.empty()) return;
@@ -71,9 +94,11 @@ void CopyChecker::check_write(const Disk& disk, const WriteBatch& batch) {
     InstantSet lost(
         create_interval(std::max(floor, kSimulationStart), commit_time));
     for (const Disk* other : disks) lost -= find_sealed_instants(*other, lp);
-    lost &= find_sealed_instants(disk, lp) + find_tail_instants(disk, lp);
+    lost &= find_sealed_instants(disk, lp) + find_tail_instants(disk, disk, lp);
     for (const Disk* other : disks) {
-      if (!lost.empty()) lost -= find_tail_instants(*other, lp);
+      if (lost.empty()) break;
+      lost -= find_tail_instants(*other, other == &changed_disk ? disk : *other,
+                                 lp);
     }
     if (lost.empty()) continue;
     cluster_.get_environment().schedule_task(0, [lp, lost] {
@@ -90,7 +115,7 @@ std::set<LpIndex> CopyChecker::list_affected_lps(
   for (const auto& [type, key, argument] : batch.operations) {
     if (type == WriteBatch::Operation::Type::kPut) {
       if (key[0] != kLogKeyPrefix) continue;
-      const auto record = parse_message<pb::LogRecord>(argument);
+      const pb::LogRecord& record = records_.at(argument);
       for (const pb::LogRecord::Entry& entry : record.entries()) {
         if (entry.has_dropped_lp()) lps.insert(entry.dropped_lp());
         if (entry.has_reset()) lps.insert(entry.reset().lp());
@@ -100,7 +125,7 @@ std::set<LpIndex> CopyChecker::list_affected_lps(
     for (LpIndex lp = 0; lp < cluster_.get_model().partitioned.lp_count; ++lp) {
       if (key[0] == kLogKeyPrefix ||
           (key[0] == kSegmentPrefix && decode_key(key) <= lp &&
-           lp <= decode_key(argument))) {
+           lp <= decode_key(*argument))) {
         lps.insert(lp);
       }
     }
@@ -142,6 +167,7 @@ CopyChecker::InstantSet CopyChecker::find_sealed_instants(const Disk& disk,
 }
 
 CopyChecker::InstantSet CopyChecker::find_tail_instants(const Disk& disk,
+                                                        const Disk& original,
                                                         LpIndex lp) const {
   TailReplay replay{.lp = lp};
   std::uint64_t next_sequence = 0;
@@ -160,12 +186,20 @@ CopyChecker::InstantSet CopyChecker::find_tail_instants(const Disk& disk,
       replay.apply_entry(log_entry);
   }
   if (replay.encoded_tail.empty() || replay.epoch == 0) return {};
+  // A batch that the disk has lost may have revoked what was tentative.
+  if (const auto last = batch_counts_.find({&original, lp, replay.epoch});
+      last != batch_counts_.end() && replay.position.batch_count() > 0 &&
+      replay.position.batch_count() < last->second) {
+    replay.covered_time =
+        std::min(replay.covered_time, replay.position.commit_time());
+  }
   // What follows the activation of a later epoch was not committed.
   const auto next = activation_times_.upper_bound(replay.epoch);
+  const Time final_time =
+      next == activation_times_.end() ? kMaxTime : next->second;
   return InstantSet(create_interval(
       decode_segment(replay.encoded_tail)->checkpoint.snapshot.time,
-      std::min(replay.covered_time,
-               next == activation_times_.end() ? kMaxTime : next->second)));
+      std::min(replay.covered_time, final_time)));
 }
 
 }  // namespace twinwarp::simulator

@@ -163,12 +163,11 @@ void Epoch::watch_partners() {
 
 void Epoch::start_recovery() {
   recovering_count_ = 1;
-  if (const Time announced = state_.replicas.get_commit_time();
-      announced > recover_.commit_time()) {
-    return finish_lp_recovery(absl::DataLossError(fmt::format(
-        "the control nodes have commit point {}, but node {} was told {}",
-        format_time(recover_.commit_time()), context_.get_index(),
-        format_time(announced))));
+  if (const absl::Status status =
+          check_commit_time(recover_.commit_time(), context_.get_index(),
+                            state_.replicas.get_commit_time());
+      !status.ok()) {
+    return finish_lp_recovery(status);
   }
   if (const absl::Status status =
           context_.versions.record_switches(recover_.recover().switches());
@@ -234,7 +233,7 @@ void Epoch::report_wave(const Wave& wave) {
   *report.mutable_flow() =
       active_->admission.create_flow_report(report.is_ingest_blocked());
   report.set_max_delay(monitor_.take_max_delay());
-  *report.mutable_load() = active_->load.create_report(monitor_.get_slowness());
+  *report.mutable_load() = active_->load.create_report(monitor_);
   add_warnings(report);
   // The maximum keeps the reports in order.
   reported_time_ = std::max(reported_time_, gvt.minimum_time);

@@ -37,8 +37,8 @@ MUTATIONS = [
     Mutation(
         "skip_fsync_of_sealed_segments",
         "history/segment_store.cc",
-        "unsynced_[id] = std::move(encoded);",
-        "ORIGINAL if (MUTANT && !on_durable) return;",
+        "batch.put(get_segment_key(id), unsynced_[id]);",
+        "if (!MUTANT || on_durable) ORIGINAL",
     ),
     Mutation(
         "replace_tail_without_sealing",
@@ -76,6 +76,24 @@ MUTATIONS = [
         "commit/coordinator.cc",
         "phase_age < kMaxCatchUpWait",
         "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "install_at_old_commit_point",
+        "replication/lp_recovery.cc",
+        "return {std::move(status)};",
+        "if (!MUTANT) ORIGINAL",
+    ),
+    Mutation(
+        "relieve_without_capacity",
+        "membership/slow_node_detector.cc",
+        "const double utilization = report.max_utilization();",
+        "ORIGINAL if (MUTANT) return true;",
+    ),
+    Mutation(
+        "sample_clocks_at_heartbeats",
+        "consensus/proposer.cc",
+        "kMaxClockSampleInterval",
+        "MUTANT ? kHour : ORIGINAL",
     ),
     Mutation(
         "seal_void_batches",

@@ -24,9 +24,9 @@ MUTATIONS = [
     ),
     Mutation(
         "ignore_announced_commit_point",
-        "twin/epoch.cc",
-        "announced > recover_.commit_time()",
-        "ORIGINAL && !MUTANT",
+        "replication/lp_recovery.cc",
+        "announced_time <= commit_time",
+        "ORIGINAL || MUTANT",
     ),
     Mutation(
         "report_before_history_is_durable",

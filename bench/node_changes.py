@@ -1,0 +1,85 @@
+"""Measures the commit lag through drains, or through the repair of a node.
+
+Prints one JSON line for each phase. For `repair`, erase the data directory of a
+node and restart it while this runs. Run `twinwarp feed` beside either.
+"""
+
+import argparse
+import json
+import time
+from typing import Any, Callable
+
+from commit_sampler import CommitSampler
+from harness.client import MILLISECOND, SECOND, Client, get_time
+from harness.deployment import add_deployment_options, open_deployment
+from percentiles import compute_percentiles
+
+Status = dict[str, Any]
+
+
+def wait_for_status(client: Client, is_expected: Callable[[Status], bool]) -> None:
+    while True:
+        reply = client.send_request("GET", "/v1/status")
+        if reply.status == 200 and is_expected(reply.json):
+            return
+        time.sleep(0.25)
+
+
+def report_phase(sampler: CommitSampler, name: str, start: int) -> None:
+    end = get_time()
+    time.sleep(0.2)
+    report = {
+        "phase": name,
+        "seconds": round((end - start) / SECOND, 1),
+        "stall_ms": sampler.list_stalls(start, end)[0][0] // MILLISECOND,
+        "lag_ms": compute_percentiles(sampler.list_lags(start, end), MILLISECOND),
+    }
+    print(json.dumps(report), flush=True)
+
+
+def measure_drain(client: Client, sampler: CommitSampler, node: int) -> None:
+    for name, method in (("drain", "PUT"), ("undrain", "DELETE")):
+        start = get_time()
+        reply = client.send_request(method, f"/v1/nodes/{node}/drain")
+        assert 200 <= reply.status < 300, reply
+        wait_for_status(
+            client,
+            lambda status: any(node in lp["replicas"] for lp in status["lps"])
+            == (name == "undrain"),
+        )
+        time.sleep(1)
+        report_phase(sampler, f"{name} {node}", start)
+        wait_for_status(client, lambda status: status["missing_segment_count"] == 0)
+        time.sleep(2)
+
+
+def measure_repair(client: Client, sampler: CommitSampler) -> None:
+    # During a recovery, status counts one missing segment for each LP.
+    wait_for_status(
+        client, lambda status: status["missing_segment_count"] > len(status["lps"])
+    )
+    start = get_time()
+    wait_for_status(client, lambda status: status["healthy"])
+    report_phase(sampler, "repair", start)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("change", choices=["drain", "repair"])
+    parser.add_argument("--drained-nodes", type=int, nargs="+", default=[1, 2, 3])
+    add_deployment_options(parser)
+    options = parser.parse_args()
+    with open_deployment(options) as deployment:
+        client = Client(deployment.endpoints)
+        with CommitSampler(deployment.endpoints) as sampler:
+            start = get_time()
+            time.sleep(15)
+            report_phase(sampler, "before", start)
+            if options.change == "repair":
+                return measure_repair(client, sampler)
+            for node in options.drained_nodes:
+                measure_drain(client, sampler, node)
+
+
+if __name__ == "__main__":
+    main()
