@@ -1,4 +1,4 @@
-"""Requests that a paused node handles after their client has given up."""
+"""Requests that a paused node handles late, or whose replies are late."""
 
 import contextlib
 import json
@@ -72,3 +72,28 @@ def test_stale_heartbeat_does_not_release_a_backlog(cluster):
 
     batch = heartbeat | {"readings": [reading]}
     assert cluster.send_until_decided("POST", "/v1/readings", batch).status == 200
+
+
+def test_reply_that_waits_for_a_slow_commit_does_not_end_the_hold(start_cluster):
+    options = ("--slow-lp=1", "--slow-event-time=10ms", "--forecast-horizon=0s")
+    cluster = start_cluster(
+        *options, "--lateness=0s", "--max-hold=4s", plant=INGEST_PLANT, node_count=1
+    )
+
+    def list_refused_indexes(sensor, times, **fields):
+        readings = [{"sensor": sensor, "time": x, "value": x % 2} for x in times]
+        batch = {"readings": readings, **fields}
+        response = cluster.send_until_decided("POST", "/v1/readings", batch)
+        return [refusal["index"] for refusal in response.json["refused"]]
+
+    burst_time = time.time_ns()
+    list_refused_indexes("seal.flow", [], source="gateway", watermark=burst_time)
+    burst_time += 2 * SECOND
+    # These take the engine at least 12 s.
+    assert not list_refused_indexes("weld.fault", range(burst_time, burst_time + 1200))
+    watermark = burst_time + SECOND // 10
+    list_refused_indexes("seal.flow", [], source="gateway", watermark=watermark)
+    time.sleep(3)
+
+    assert list_refused_indexes("seal.flow", [watermark], source="gateway") == [0]
+    assert not list_refused_indexes("seal.flow", [watermark + 1], source="gateway")
