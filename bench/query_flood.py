@@ -50,12 +50,13 @@ class Outcome(NamedTuple):
 
 
 def run_clients(flood: Flood, process_index: int) -> list[Outcome]:
-    outcomes = []
+    outcomes: list[Outcome] = []
 
-    def send_query(client: Client, node: int, generator: random.Random) -> None:
-        client.node = node
+    def send_query(client: Client, generator: random.Random) -> None:
         path = generator.choice(flood.paths)
         reply = client.send_request("GET", path, timeout=60)
+        if reply.status == 503:
+            client.node = reply.node
         latency, digest = reply.end - reply.start, hashlib.sha1(reply.body).digest()
         is_timely = not workers.stop_event.is_set()
         outcomes.append(
@@ -65,7 +66,7 @@ def run_clients(flood: Flood, process_index: int) -> list[Outcome]:
     with Workers() as workers:
         for index in range(process_index, flood.client_count, PROCESS_COUNT):
             client = Client(flood.endpoints, index)
-            step = partial(send_query, client, client.node, random.Random(index))
+            step = partial(send_query, client, random.Random(index))
             delay = max(flood.ramp, flood.interval) * index / flood.client_count
             workers.start_periodic(step, flood.interval, delay)
         time.sleep(flood.duration)

@@ -1,0 +1,73 @@
+# Flow control for queries
+
+## Problem
+
+After 100 clients had polled summaries for 20 s and left, a failover took 112 s: their work stayed
+queued, and each timeout had queued it again on another replica. Three clients that polled one hot
+object got a healthy node relieved, because one task restored the whole segment of its LP.
+
+## Short tasks
+
+| Option | Verdict |
+|---|---|
+| Evaluate on another thread | Not built. The tail changes, so it would still be copied in steps; on one core the thread competes for the same CPU; and the simulator would not run that code. |
+| Scan in steps of 4,096 entries or one frame, into a visitor | Built. A reader also names the entries that it needs, so maps and KPIs skip all readings, and exports all changes. |
+
+The first scan kept an index into the tail's changes between steps. That became wrong once history
+was written ahead of its commit: revoking a tentative entry moves committed ones past the index. A
+scan now never pauses after an entry that is later than the query's time.
+
+## Where to refuse
+
+| Option | Verdict |
+|---|---|
+| Only a limit on each root | 8 queries on each of 80 roots are no limit for a replica. |
+| A replica drops a query that has waited too long | Not built. Each node would drop other queries, after the rest had done their part. |
+| A replica with a backlog refuses on arrival, and the root cancels everywhere | Built. The cancellation arrives before the equally busy nodes begin. The root then starts no query for 500 ms, because even a refused one costs packets on every node. |
+
+Only a request's first query can be refused, so a KPI series or an export is not abandoned halfway.
+All nodes order queries by the root's commit point, and so work on the same one.
+
+## How much time
+
+`bench/query_flood.py`: the reference plant and feed on five one-core machines with TLS, and 200
+clients that ignore `Retry-After` and connect at once. Single runs of 12 to 20 s for each cell; the
+machines differ in speed. Commit lag p50 / p99 in ms:
+
+| Design | No queries | Summaries | Exports |
+|---|---|---|---|
+| Fixed share of 30%, bursts of 200 ms (998bd53, measured before the one-wave commit) | 203 / 255 | 303 / 924; 2.8 answers/s | 5,537 / 8,761, and several epochs; 11.7 MiB/s |
+| Fixed 15% | 188 / 246 | 202 / 872; 2.3/s | 229 / 770, and a new epoch; 8.8 MiB/s |
+| Fixed 5% | 182 / 229 | 194 / 926; 0.9/s | 205 / 739; 3.5 MiB/s |
+| Adaptive 10-80%, bursts of 40 ms, an export's lines charged, refusals after 2 s | 172 / 197 | 177 / 470; 1.5/s | 178 / 663; 3.5 MiB/s |
+
+I had guessed that 30% was modest. But the feed alone keeps the busier of these machines 70-80% busy,
+partly with its packets. No fixed share suits both them and an idle server. Their ticks
+are late by 0.2-0.3 ms on average at 50% idle time, 0.5-0.8 ms at 20-30%, and over 2 ms below 10%. That
+signal needs no system call and includes packets, workers and suspensions, so the share now holds it at 0.5 ms.
+
+The second wrong guess was that the share would determine p99. It determines p50. The spike is at
+the start of a flood. Shorter bursts reduced it, at the price that one summary takes about 0.5 s on a
+node at the least share. The four changes of the last row were measured only together.
+
+## Results on five machines
+
+The target is a rise of p99 by at most 25%. Two runs of the adaptive design, the second with
+`--ramp 5`, in which the clients connect over 5 s:
+
+| Clients | At once: lag | Goodput | Over 5 s: lag | Goodput |
+|---|---|---|---|---|
+| None | 172 / 197 | | 197 / 246 | |
+| 20, summaries | 179 / 223 | 1.8/s | | |
+| 200, summaries | 177 / 470 | 1.5/s | 210 / 351; 213 / 330 | 0.7/s; 0.6/s |
+| 200, five whole-plant routes | 180 / 1,015 | 1.1/s | 210 / 298 | 0.6/s |
+| 200, exports | 178 / 663 | 3.5 MiB/s | 206 / 309 | 3.4 MiB/s |
+| 3, one hot object | 180 / 334 | 350/s | 211 / 338 | 200/s |
+| 200, objects at 2,000/s | 248 / 417 | 1,961/s | | |
+
+No flood ended an epoch or changed an answer, and no node's peak memory exceeded 442 MiB with its
+plant model. The target is missed for p99. With a gradual start the rise is 21-42%, so most of the
+spike comes with 40 simultaneous connections to each node; I did not profile their TLS handshakes
+apart from their first queries. Pacing `accept` was not built, because gateways reconnect in the same
+way after a failure. `longest_task_seconds` was 9-13 ms, once 29 ms. It covers all tasks, so it
+neither shows nor excludes a query step above 5 ms.
