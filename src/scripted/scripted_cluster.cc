@@ -25,7 +25,8 @@ class CountingModel : public Model {
   void initialize_object(EventContext& context) const override {
     context.resize_state(sizeof(std::uint64_t));
   }
-  void handle_event(const Event&, EventContext& context) const override {
+  void handle_event(const Event& event, EventContext& context) const override {
+    if (convert_to_reading(event).sequence == kIgnoredSequence) return;
     ++context.modify_state<std::uint64_t>();
   }
   bool is_silence_significant(SensorIndex sensor) const override {

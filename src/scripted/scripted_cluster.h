@@ -19,6 +19,8 @@
 namespace twinwarp::scripted {
 
 inline constexpr Time kStartTime = 1000 * kHour;
+// A reading with this sequence number changes no state.
+inline constexpr std::uint32_t kIgnoredSequence = 777;
 // The other sensors report states.
 inline constexpr SensorIndex kGateSensor = 3;
 

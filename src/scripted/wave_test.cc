@@ -55,6 +55,21 @@ TEST_F(WaveTest, AnAdmittedWatermarkEndsWithItsEpoch) {
       Admission::kAccepted);
 }
 
+TEST_F(WaveTest, RecoveryRejectsOldDisksThatLackAReadingWithoutEffect) {
+  ScriptedCluster& cluster = get_cluster();
+  const DiskImage primary_image = cluster.get_disk(5).image;
+  IngestBatch batch = create_batch(held_time_ + 1);
+  batch.readings[0].sequence = kIgnoredSequence;
+  ASSERT_TRUE(write_batch(5, batch).ok());
+  cluster.run_for(kStep);
+  ASSERT_EQ(read_commit_point(0).value(), held_time_ + kStep);
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.get_disk(5).image = primary_image;
+  cluster.start_nodes(cluster.list_nodes());
+  cluster.run_for(3 * kSecond);
+  EXPECT_EQ(count_readings(5, 5), 1);
+}
+
 TEST_F(WaveTest, RecoveryRejectsOldDisksWithRevokedHistory) {
   ScriptedCluster& cluster = get_cluster();
   const DiskImage primary_image = cluster.get_disk(5).image;

@@ -90,6 +90,13 @@ LiveTimeline::LiveTimeline(const NodeContext& context,
 
 void LiveTimeline::add_reading(const Reading& reading) {
   if (reading.time <= horizon_) engine_.add_reading(reading);
+  unbatched_reading_time_ = std::min(unbatched_reading_time_, reading.time);
+}
+
+// A reading needs a later batch even if it changes no history, because only the
+// batch count tells recovery that an old disk lacks it.
+Time LiveTimeline::get_unbatched_time() const {
+  return std::min(engine_.get_unexported_time(), unbatched_reading_time_);
 }
 
 void LiveTimeline::close_time(Time time) {
@@ -175,25 +182,26 @@ bool LiveTimeline::run_slice() {
 }
 
 void LiveTimeline::write_needed_history(LogWriter& writer) {
-  if (engine_.get_unexported_time() <= closed_time_ + kWriteAhead / 2) {
+  if (get_unbatched_time() <= closed_time_ + kWriteAhead / 2) {
     write_batch(writer);
   }
 }
 
 void LiveTimeline::write_history_ahead(LogWriter& writer) {
-  if (engine_.get_unexported_time() <= get_batch_end_time() - kWriteAhead / 4) {
+  if (get_unbatched_time() <= get_batch_end_time() - kWriteAhead / 4) {
     write_batch(writer);
   }
 }
 
 void LiveTimeline::write_batch(LogWriter& writer) {
-  const Time first_time = engine_.get_unexported_time();
+  const Time first_time = get_unbatched_time();
   covered_time_ = get_batch_end_time();
   if (first_time > covered_time_) return;
   TWINWARP_CHECK(first_time > final_time_);
   ProblemRecordingSink sink(problems_, writer);
   engine_.export_history(covered_time_, sink);
   writer.write_batch(first_time, covered_time_);
+  unbatched_reading_time_ = kMaxTime;
   while (!steps_.empty() && steps_.front().first <= covered_time_) {
     steps_.pop_front();
   }
@@ -202,13 +210,13 @@ void LiveTimeline::write_batch(LogWriter& writer) {
 GvtReport LiveTimeline::report_gvt(std::uint64_t wave, Time close_time) {
   TWINWARP_CHECK(close_time <= closed_time_ && covered_time_ <= horizon_);
   GvtReport report = engine_.report_gvt(wave, close_time + 1);
-  report.merge({.minimum_time = engine_.get_unexported_time()});
+  report.merge({.minimum_time = get_unbatched_time()});
   return report;
 }
 
 bool LiveTimeline::release_through(Time time) {
   if (time == final_time_) return false;
-  TWINWARP_CHECK(time < engine_.get_unexported_time());
+  TWINWARP_CHECK(time < get_unbatched_time());
   engine_.commit_through(time, nullptr);
   final_time_ = time;
   return true;

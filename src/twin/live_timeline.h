@@ -60,6 +60,8 @@ class LiveTimeline {
  private:
   // Adds one step of readings to the engine, if it may run that far.
   bool advance_horizon();
+  // The earliest time for which a history batch has yet to be written.
+  Time get_unbatched_time() const;
   // The time to which the next history batch extends.
   Time get_batch_end_time() const;
   void write_batch(LogWriter& writer);
@@ -75,6 +77,8 @@ class LiveTimeline {
   Time closed_time_;
   // The end of the last history batch.
   Time covered_time_;
+  // The earliest reading since the last history batch.
+  Time unbatched_reading_time_ = kMaxTime;
   // The engine has every reading through this time.
   Time horizon_;
   // The earlier horizons after covered_time_, with the events executed in each.

@@ -4,6 +4,12 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
+        "commit_reading_without_batch",
+        "twin/live_timeline.cc",
+        "unbatched_reading_time_ = std::min(",
+        "if (!MUTANT) ORIGINAL",
+    ),
+    Mutation(
         "report_gvt_past_closed_time",
         "twin/live_timeline.cc",
         "close_time + 1",
