@@ -8,29 +8,34 @@
 
 namespace twinwarp {
 
+std::string TileRecord::compress_inputs(std::span<const Event> inputs) {
+  count_work_steps(inputs.size());
+  // Differences of times compress better.
+  std::vector<Event> deltas(inputs.begin(), inputs.end());
+  for (Time previous_time = 0; Event & event : deltas) {
+    const Time time = event.time;
+    event.time = time - std::exchange(previous_time, time);
+    event.send_time = time - event.send_time;
+  }
+  return compress_bytes(get_array_bytes(deltas), kFastCompressionLevel);
+}
+
 std::string TileRecord::encode_tile(const Totals& totals,
                                     std::span<const Sender> senders,
                                     const Checkpoint& checkpoint,
-                                    std::span<const Event> inputs) {
+                                    std::string_view inputs) {
   std::string checkpoint_bytes;
   append_sized_bytes(checkpoint_bytes,
                      get_array_bytes(checkpoint.local_events));
   for (const std::string_view state : checkpoint.states) {
     append_sized_bytes(checkpoint_bytes, state);
   }
-  count_work_steps((checkpoint_bytes.size() + inputs.size_bytes()) / 64);
+  count_work_steps(checkpoint_bytes.size() / 64);
   std::string encoded = encode_record(totals);
   append_sized_bytes(encoded, get_array_bytes(senders));
   append_sized_bytes(encoded,
                      compress_bytes(checkpoint_bytes, kFastCompressionLevel));
-  // Differences of times compress better.
-  std::vector<Event> deltas(inputs.begin(), inputs.end());
-  for (Time previous_time = 0; Event & event : deltas) {
-    event.send_time = event.time - event.send_time;
-    event.time -= std::exchange(previous_time, event.time);
-  }
-  return encoded +
-         compress_bytes(get_array_bytes(deltas), kFastCompressionLevel);
+  return encoded.append(inputs);
 }
 
 TileRecord::TileRecord(std::string_view encoded)
@@ -56,10 +61,17 @@ TileRecord::Checkpoint TileRecord::decompress_checkpoint(
 }
 
 std::vector<Event> TileRecord::decompress_inputs() const {
-  auto inputs = decode_array<Event>(decompress_bytes(inputs_).value());
-  for (Time previous_time = 0; Event & event : inputs) {
-    previous_time = event.time += previous_time;
-    event.send_time = event.time - event.send_time;
+  std::vector<Event> inputs;
+  if (inputs_.empty()) return inputs;
+  const std::vector<std::string_view> frames = split_frames(inputs_).value();
+  for (const std::string_view frame : frames) {
+    Time time = 0;
+    for (Event& event : decode_array<Event>(decompress_bytes(frame).value())) {
+      time += event.time;
+      event.time = time;
+      event.send_time = time - event.send_time;
+      inputs.push_back(event);
+    }
   }
   return inputs;
 }

@@ -64,10 +64,12 @@ class TileRecord {
   };
 
   // Requires: `inputs` are in key order.
+  static std::string compress_inputs(std::span<const Event> inputs);
+  // `inputs` are concatenated results of compress_inputs, in key order.
   static std::string encode_tile(const Totals& totals,
                                  std::span<const Sender> senders,
                                  const Checkpoint& checkpoint,
-                                 std::span<const Event> inputs);
+                                 std::string_view inputs);
 
   explicit TileRecord(std::string_view encoded);
 

@@ -16,6 +16,8 @@ namespace {
 
 // Decompressing the state of an object takes as long as this many events.
 constexpr std::int64_t kEventsPerRestoredObject = 16;
+// Bounds the uncompressed inputs of a tile, other than the pending ones.
+constexpr std::size_t kInputBatchSize = 128;
 
 // Returns an event whose key follows exactly the keys at or before `time`.
 Event create_limit_after(Time time) {
@@ -117,8 +119,7 @@ const Event* TiledEngine::Implementation::resolve_event(Event event) {
     push_marker(index);
     return is_active && is_received ? input : nullptr;
   }
-  activate_tile(index,
-                input != nullptr ? std::min(*input, event, KeyOrder()) : event);
+  activate_tile(index, event);
   if (!is_marker) push_event(event);
   return nullptr;
 }
@@ -207,7 +208,8 @@ void TiledEngine::Implementation::detach_next_tile() {
   if (detached_tile_count_ == tiles_.size()) recording_ = nullptr;
 }
 
-void TiledEngine::Implementation::activate_tile(TileIndex index, Event limit) {
+void TiledEngine::Implementation::activate_tile(TileIndex index,
+                                                const Event& limit) {
   restore_tile(index, limit);
   push_marker(index);
   for (const TileIndex receiver : tiles_[index].receivers) {
@@ -220,16 +222,29 @@ void TiledEngine::Implementation::activate_tile(TileIndex index, Event limit) {
   }
 }
 
-std::string TiledEngine::Implementation::encode_tile(TileIndex index,
-                                                     Time segment_start_time) {
-  Tile& tile = tiles_[index];
+void TiledEngine::Implementation::record_input(const Event& event, Tile& tile) {
   std::vector<Event>& inputs = tile.new_inputs;
-  std::erase_if(inputs, [&](const Event& input) {
-    return input.time <= segment_start_time;
-  });
+  if (inputs.size() == inputs.capacity() && inputs.size() >= kInputBatchSize) {
+    compress_inputs(tile, time_);
+    inputs.reserve(2 * inputs.size());
+  }
+  inputs.push_back(event);
+}
+
+// Requires: the segment gets no further input at or before `end_time`.
+void TiledEngine::Implementation::compress_inputs(Tile& tile, Time end_time) {
+  std::vector<Event>& inputs = tile.new_inputs;
+  // A restart repeats the inputs of earlier segments.
+  std::erase_if(
+      inputs, [&](const Event& input) { return input.time <= recorded_time_; });
   std::ranges::sort(inputs, KeyOrder());
-  std::vector<TileRecord::Sender> senders;
-  for (const Event& input : inputs) {
+  const std::span batch(
+      inputs.begin(),
+      std::ranges::upper_bound(inputs, end_time, {}, &Event::time));
+  if (batch.empty()) return;
+  tile.compressed_inputs += TileRecord::compress_inputs(batch);
+  std::vector<TileRecord::Sender>& senders = tile.senders;
+  for (const Event& input : batch) {
     const TileIndex sender_tile = get_sender_tile(input);
     auto sender = std::ranges::lower_bound(senders, sender_tile, {},
                                            &TileRecord::Sender::tile);
@@ -239,17 +254,23 @@ std::string TiledEngine::Implementation::encode_tile(TileIndex index,
     sender->earliest_send_time =
         std::min(sender->earliest_send_time, input.send_time);
   }
+  // The pending inputs belong to the next segment too.
+  std::erase_if(inputs,
+                [&](const Event& input) { return input.time <= time_; });
+}
+
+std::string TiledEngine::Implementation::encode_tile(TileIndex index) {
+  Tile& tile = tiles_[index];
+  compress_inputs(tile, kMaxTime);
   TileRecord::Checkpoint checkpoint = {
       .local_events = std::exchange(tile.local_events, {})};
   for (const ObjectIndex object : tile.objects) {
     checkpoint.states.push_back(objects_[object].state.get_bytes());
   }
-  std::string encoded = TileRecord::encode_tile(
-      {headers_[index].event_count, tile.reading_digest}, senders, checkpoint,
-      inputs);
-  std::erase_if(inputs,
-                [&](const Event& input) { return input.time <= time_; });
-  return encoded;
+  return TileRecord::encode_tile(
+      {headers_[index].event_count, tile.reading_digest},
+      std::exchange(tile.senders, {}), checkpoint,
+      std::exchange(tile.compressed_inputs, {}));
 }
 
 void TiledEngine::cancel_recording() {
@@ -274,12 +295,12 @@ bool TiledEngine::record_segment(RecordingSink& sink,
        engine.encoded_tile_count_ < engine.tiles_.size();) {
     if (object_count > max_object_count) return false;
     const TileIndex tile = engine.encoded_tile_count_++;
-    sink.add_tile(engine.encode_tile(tile, recorded_time_));
+    sink.add_tile(engine.encode_tile(tile));
     object_count += engine.tiles_[tile].objects.size();
   }
   sink.finish_segment(time_, engine.list_tile_groups());
   engine.encoded_tile_count_ = 0;
-  recorded_time_ = time_;
+  engine.recorded_time_ = time_;
   return true;
 }
 

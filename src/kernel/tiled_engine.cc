@@ -16,11 +16,6 @@ constexpr std::uint32_t kMaxRestartCount = 3;
 constexpr std::size_t kMinStateChunkSize = std::size_t{32} << 10;
 constexpr std::size_t kMaxStateChunkSize = std::size_t{2} << 20;
 
-Time get_start_time(const TiledRun& run) {
-  return run.recording != nullptr ? run.recording->segments.at(0).end_time
-                                  : run.start.time;
-}
-
 const Tiling& get_run_tiling(const TiledRun& run) {
   return run.recording != nullptr ? run.recording->tiling : run.tiling;
 }
@@ -47,8 +42,6 @@ TiledEngine::Implementation::Implementation(
       prefetcher_(model, list_empty_states(model.get_object_count())),
       headers_(tile_groups.size(), {.is_active = run.recording == nullptr}),
       tile_sets_(tile_groups.size()),
-      time_(get_start_time(run)),
-      window_end_time_(time_),
       recording_(run.recording) {
   const Tiling& tiling = get_run_tiling(run);
   TWINWARP_CHECK(tiling.object_tiles.size() == objects_.size());
@@ -62,14 +55,19 @@ TiledEngine::Implementation::Implementation(
   assign_groups(true);
   if (recording_ != nullptr) {
     first_simulated_sends_.assign(objects_.size(), {kMaxTime, 0});
+    time_ = recording_->segments.at(0).end_time;
+    recorded_time_ = recording_->segments.back().end_time;
   } else {
-    TWINWARP_CHECK(run.start.objects.size() == objects_.size());
-    tiles_.at(0).reading_digest = run.start.reading_digest;
-    for (const ObjectState& state : run.start.objects) {
+    const Snapshot start = run.load_start();
+    time_ = recorded_time_ = start.time;
+    TWINWARP_CHECK(start.objects.size() == objects_.size());
+    tiles_.at(0).reading_digest = start.reading_digest;
+    for (const ObjectState& state : start.objects) {
       load_state(state.object, state.bytes, time_);
     }
-    for (const Event& event : run.start.pending_events) add_event(event);
+    for (const Event& event : start.pending_events) add_event(event);
   }
+  window_end_time_ = time_;
   for (const Reading& reading : run.readings) {
     TWINWARP_CHECK(reading.time > time_);
     reading_times_.push_back(reading.time);
@@ -105,7 +103,7 @@ void TiledEngine::Implementation::load_state(ObjectIndex object,
 void TiledEngine::Implementation::add_event(const Event& event) {
   const TileIndex tile = objects_[event.receiver].tile;
   if (is_recorded_ && get_sender_tile(event) != tile) {
-    tiles_[tile].new_inputs.push_back(event);
+    record_input(event, tiles_[tile]);
   }
   push_event(event);
 }
@@ -126,7 +124,7 @@ void TiledEngine::Implementation::push_event(const Event& event) {
 void TiledEngine::Implementation::send_across_tiles(const Event& event,
                                                     TileIndex sender,
                                                     TileIndex receiver) {
-  if (is_recorded_) tiles_[receiver].new_inputs.push_back(event);
+  if (is_recorded_) record_input(event, tiles_[receiver]);
   if (event.time - event.send_time >= lookahead_) return;
   const bool crosses_groups =
       headers_[sender].group != headers_[receiver].group;
@@ -288,12 +286,9 @@ void TiledEngine::Implementation::continue_window() {
 TiledEngine::TiledEngine(const Model& model, TiledRun run)
     : model_(model),
       run_(std::move(run)),
-      time_(get_start_time(run_)),
-      recorded_time_(run_.recording != nullptr
-                         ? run_.recording->segments.back().end_time
-                         : time_),
       implementation_(std::make_unique<Implementation>(
-          model, run_, get_tiling().tile_groups)) {
+          model, run_, get_tiling().tile_groups)),
+      time_(implementation_->time_) {
   TWINWARP_CHECK(!run_.is_recorded || run_.recording == nullptr ||
                  run_.readings.empty());
 }
@@ -328,8 +323,10 @@ void TiledEngine::restart_run() {
   std::vector<TileIndex> tile_groups = implementation_->list_tile_groups();
   if (++restart_count_ == kMaxRestartCount) std::ranges::fill(tile_groups, 0);
   discarded_count_ = get_executed_count();
+  const Time recorded_time = implementation_->recorded_time_;
   implementation_.reset();
   implementation_ = std::make_unique<Implementation>(model_, run_, tile_groups);
+  implementation_->recorded_time_ = recorded_time;
 }
 
 void TiledEngine::leave_recording() {

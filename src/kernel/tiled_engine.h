@@ -20,9 +20,10 @@ struct TiledRun {
   // and the readings of the recorded run, and simulates a tile only from its
   // first input that differs. It must outlive the engine.
   const Recording* recording = nullptr;
-  // These two are for a run without `recording`. `start` holds every object.
+  // These two are for a run without `recording`. The start snapshot holds every
+  // object, and is loaded again for a restart.
   Tiling tiling;
-  Snapshot start;
+  std::function<Snapshot()> load_start;
   // After the start, with identities distinct from each other and from those of
   // `recording`.
   std::vector<Reading> readings;
@@ -83,12 +84,11 @@ class TiledEngine {
 
   const Model& model_;
   TiledRun run_;
-  Time time_;
   Time detach_time_ = kMaxTime;
-  Time recorded_time_;
   std::uint32_t restart_count_ = 0;
   std::uint64_t discarded_count_ = 0;
   std::unique_ptr<Implementation> implementation_;
+  Time time_;
 };
 
 }  // namespace twinwarp

@@ -4,9 +4,11 @@
 
 #include <deque>
 #include <random>
+#include <set>
 
 #include "kernel/chaotic_model.h"
 #include "kernel/sequential_engine.h"
+#include "kernel/window_queue.h"
 
 namespace twinwarp {
 namespace {
@@ -53,10 +55,12 @@ class TiledCase {
 
   // Records up to a random time, and then extends the recording.
   void record_baseline() {
-    TiledEngine engine(model_, {.tiling = tiling_,
-                                .start = create_initial_snapshot(model_, 0),
-                                .readings = readings_,
-                                .is_recorded = true});
+    TiledEngine engine(
+        model_,
+        {.tiling = tiling_,
+         .load_start = [&] { return create_initial_snapshot(model_, 0); },
+         .readings = readings_,
+         .is_recorded = true});
     record_segment(engine);
     const Time middle_time = draw_below(kEndTime);
     record_until(engine, middle_time);
@@ -172,14 +176,72 @@ class TiledCase {
 
 TEST(TiledEngineTest, FullAndDifferentialRunsMatchSequentialEngine) {
   int saving_run_count = 0;
-  for (std::uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 300 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     TiledCase tiled_case(seed);
     tiled_case.record_baseline();
     const double executed_share = tiled_case.verify_differential_run();
     if (executed_share > 0 && executed_share < 0.5) ++saving_run_count;
   }
-  EXPECT_GT(saving_run_count, 40);
+  EXPECT_GT(saving_run_count, 60);
+}
+
+// Each object counts its events. Object 1 receives all readings, and notifies
+// object 0 without delay if its first is from sensor 0.
+class NotifierModel : public Model {
+ public:
+  ObjectIndex get_object_count() const override { return 2; }
+  ObjectIndex get_reading_receiver(SensorIndex /*sensor*/) const override {
+    return 1;
+  }
+  void initialize_object(EventContext& context) const override {
+    context.resize_state(1);
+  }
+  void handle_event(const Event& event, EventContext& context) const override {
+    if (++context.modify_state<char>() == 1 &&
+        event.sender == kSensorSenderFlag) {
+      context.send_event(0, 0, {});
+    }
+  }
+};
+
+TEST(TiledEngineTest, ChangeRemovesARecordedEventThatViolatesTheLookahead) {
+  const NotifierModel model;
+  const Tiling tiling = {{0, 1}, {0, 1}, 10};
+  MemoryRecording recording(tiling);
+  TiledEngine baseline(
+      model, {.tiling = tiling,
+              .load_start = [&] { return create_initial_snapshot(model, 0); },
+              .readings = {{.time = 55, .sensor = 0}},
+              .is_recorded = true});
+  for (const Time time : {0, 100}) {
+    ASSERT_TRUE(baseline.run_toward(time, 1000));
+    ASSERT_TRUE(baseline.record_segment(recording, 1000));
+  }
+  ASSERT_EQ(baseline.get_state(0).back(), 1);
+
+  TiledEngine changed(model, {.recording = recording.get_recording(),
+                              .readings = {{.time = 5, .sensor = 1}}});
+  ASSERT_TRUE(changed.run_toward(101, 1000));
+
+  EXPECT_EQ(changed.get_state(0).back(), 0);
+}
+
+TEST(WindowQueueTest, KeepsKeyOrderWhenSortedAndWhenAHeap) {
+  std::mt19937 random(1);
+  WindowQueue queue;
+  std::set<decltype(Event().get_key())> expected;
+  for (std::uint32_t index = 0; index < 20'000; ++index) {
+    const Event event = {.time = static_cast<Time>(random() % 50),
+                         .index = index};
+    queue.push_item(event, 0);
+    expected.insert(event.get_key());
+    for (const std::size_t max_size = index / 1000 % 4 * 40;
+         expected.size() > max_size; expected.erase(expected.begin())) {
+      ASSERT_EQ(queue.pop_first(queue.find_first()).get_key(),
+                *expected.begin());
+    }
+  }
 }
 
 TEST(TilingTest, OneShortCouplingDoesNotLimitTheLookahead) {

@@ -57,6 +57,8 @@ class TiledEngine::Implementation {
     std::uint64_t marker_number = 0;
     // For the segment that is being recorded.
     std::vector<Event> new_inputs;
+    std::string compressed_inputs;
+    std::vector<TileRecord::Sender> senders;
     std::vector<Event> local_events;
   };
 
@@ -119,9 +121,11 @@ class TiledEngine::Implementation {
   void restore_tile(TileIndex index, const Event& limit);
   void replay_tile(TileIndex index, std::span<const Event> inputs,
                    const Event& limit);
-  void activate_tile(TileIndex index, Event limit);
+  void activate_tile(TileIndex index, const Event& limit);
   void detach_next_tile();
-  std::string encode_tile(TileIndex index, Time segment_start_time);
+  void record_input(const Event& event, Tile& tile);
+  void compress_inputs(Tile& tile, Time end_time);
+  std::string encode_tile(TileIndex index);
 
   const Model& model_;
   const Duration lookahead_;
@@ -167,6 +171,8 @@ class TiledEngine::Implementation {
   WindowQueue replay_queue_;
   TileIndex detached_tile_count_ = 0;
   TileIndex encoded_tile_count_ = 0;
+  // The end of the last recorded segment.
+  Time recorded_time_;
 };
 
 }  // namespace twinwarp

@@ -13,13 +13,8 @@ constexpr std::uint64_t kSliceEventCount = 30'000;
 constexpr std::size_t kSliceSampledObjectCount = 10'000;
 constexpr std::size_t kSliceRecordedObjectCount = 1'000;
 // See journal/differential-simulation.md.
-constexpr Duration kBaselineSegmentDuration = kHour;
-
-Time get_next_segment_end(Time start_time, Time run_end_time) {
-  return start_time >= run_end_time
-             ? kMaxTime
-             : std::min(start_time + kBaselineSegmentDuration, run_end_time);
-}
+constexpr Duration kMinBaselineSegmentDuration = kHour;
+constexpr Duration kMaxBaselineSegmentDuration = 2 * kHour;
 
 }  // namespace
 
@@ -41,13 +36,17 @@ void LocalRun::create_engine() {
     run.readings = inputs.list_changes();
     if (is_recorded_) {
       writer_.emplace(*baseline_);
-      segment_end_time_ = get_next_segment_end(baseline_->get_end_time(),
-                                               inputs.get_end_time());
+      segment_end_time_ = get_next_segment_end(baseline_->get_end_time());
     }
   } else {
     run.tiling = plant::create_plant_tiling(inputs.model.get_definition());
-    run.start = decompress_fork(std::exchange(program_.start_state, nullptr));
-    run.readings = inputs.list_readings(run.start);
+    Snapshot start = decompress_fork(program_.start_state);
+    run.readings = inputs.list_readings(start);
+    run.load_start = [start = std::move(start),
+                      fork = program_.start_state]() mutable {
+      return start.objects.empty() ? decompress_fork(fork)
+                                   : std::exchange(start, {});
+    };
     if (is_recorded_) {
       writer_.emplace(run.tiling);
       segment_end_time_ = inputs.start_time;
@@ -55,6 +54,14 @@ void LocalRun::create_engine() {
   }
   engine_ = std::make_unique<TiledEngine>(inputs.model, std::move(run));
   TWINWARP_CHECK(engine_->get_time() == inputs.start_time);
+}
+
+Time LocalRun::get_next_segment_end(Time start_time) const {
+  if (start_time >= sample_times_.back()) return kMaxTime;
+  const Duration duration =
+      std::clamp(start_time - sample_times_.front(),
+                 kMinBaselineSegmentDuration, kMaxBaselineSegmentDuration);
+  return std::min(start_time + duration, sample_times_.back());
 }
 
 bool LocalRun::run_slice() {
@@ -68,7 +75,7 @@ bool LocalRun::run_slice() {
     return continue_sample() && ++sample_count_ == sample_times_.size();
   }
   if (engine_->record_segment(*writer_, kSliceRecordedObjectCount)) {
-    segment_end_time_ = get_next_segment_end(time, sample_times_.back());
+    segment_end_time_ = get_next_segment_end(time);
   }
   return false;
 }

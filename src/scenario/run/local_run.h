@@ -42,6 +42,7 @@ class LocalRun {
 
  private:
   void create_engine();
+  Time get_next_segment_end(Time start_time) const;
   // Returns whether the sample at the engine's time is complete.
   bool continue_sample();
   std::string_view find_baseline_sample() const;
