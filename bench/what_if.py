@@ -1,20 +1,31 @@
-"""Times what-ifs under the live feed: alone, in a burst and replicated.
+"""Times what-ifs under the live feed: alone, replicated and at a shift change.
 
 Prints JSON. The exit status is 1 if the engines' results differ.
 """
 
 import argparse
 import contextlib
+import dataclasses
 import json
+import random
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Optional
 
-from harness.client import SECOND, Client, get_time
+from commit_sampler import CommitSampler
+from harness.client import MILLISECOND, SECOND, Client, Endpoints, get_time
 from harness.deployment import add_deployment_options, open_deployment
 from harness.feed import run_feed
+from percentiles import compute_percentiles
 
-POLL_INTERVAL_SECONDS = 0.02
+CASES = ("single", "burst", "replicated", "shift-change")
+# The interval between polls is this share of the wait so far, or the minimum.
+POLL_INTERVAL_SHARE = 0.03
+MIN_POLL_INTERVAL_SECONDS = 0.05
+SHIFT_CHANGE_SECONDS = 30
+# At a shift change, one in this many planners stops an area.
+AREA_STOP_STRIDE = 5
 
 
 def parse_options() -> argparse.Namespace:
@@ -24,8 +35,14 @@ def parse_options() -> argparse.Namespace:
         "--rate", type=int, default=30000, help="readings/s; 0 starts no feed"
     )
     parser.add_argument("--horizon", default="8h")
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
+    parser.add_argument(
+        "--pause", type=float, default=10, help="seconds before each case"
+    )
     parser.add_argument("--repeats", type=int, default=7, help="of the single what-if")
-    parser.add_argument("--burst", type=int, default=20, help="simultaneous planners")
+    parser.add_argument(
+        "--burst", type=int, default=20, help="planners in a burst or shift change"
+    )
     parser.add_argument("--replications", type=int, default=30)
     parser.add_argument(
         "--engine", default="auto", help="of the replications, as in a request"
@@ -34,72 +51,155 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
+@dataclasses.dataclass
 class TimedScenario:
     """One what-if, timed from its request to each stage of its result."""
 
-    def __init__(self, client: Client, request: dict[str, Any]) -> None:
-        self._client = client
-        self._start_time = get_time()
+    document: Any
+    first_result_seconds: float
+    seconds: float
+
+
+class WhatIfBenchmark:
+    def __init__(self, endpoints: Endpoints, options: argparse.Namespace) -> None:
+        self._endpoints = endpoints
+        self._options = options
+        self._generator = random.Random(options.seed)
+        client = Client(endpoints)
+        sensors = client.get_json("/v1/sensors")["sensors"]
+        self._stations = [x["object"] for x in sensors if x["kind"] == "fault"]
+        self._areas = client.get_json("/v1/layout")["areas"]
+        self._checked_scenarios: list[TimedScenario] = []
+
+    def run_scenario(self, request: dict[str, Any], delay: float = 0) -> TimedScenario:
+        time.sleep(delay)
+        client = Client(self._endpoints)
+        client.node = random.randrange(len(self._endpoints.urls))
+        start_time = get_time()
         reply = client.send_until_decided("POST", "/v1/scenarios", request)
         if reply.status != 202:
             raise RuntimeError(f"status={reply.status} {reply.body.decode()}")
-        self._path = f"/v1/scenarios/{reply.json['id']}"
-        self.document: Any = None
-        self.first_result_seconds: Optional[float] = None
-        self.seconds: Optional[float] = None
+        first_result_seconds: Optional[float] = None
+        while True:
+            document = client.get_json(f"/v1/scenarios/{reply.json['id']}")
+            seconds = round((get_time() - start_time) / SECOND, 2)
+            if document["result"] and first_result_seconds is None:
+                first_result_seconds = seconds
+            if document["status"] == "done":
+                return TimedScenario(document, first_result_seconds or 0, seconds)
+            if document["status"] not in ("queued", "running"):
+                raise RuntimeError(f"{document['id']} ended as {document['status']}")
+            time.sleep(max(MIN_POLL_INTERVAL_SECONDS, POLL_INTERVAL_SHARE * seconds))
 
-    def poll_scenario(self) -> None:
-        self.document = self._client.get_json(self._path)
-        seconds = round((get_time() - self._start_time) / SECOND, 2)
-        if self.document["result"] and self.first_result_seconds is None:
-            self.first_result_seconds = seconds
-        if self.document["status"] == "done":
-            self.seconds = seconds
-        elif self.document["status"] not in ("queued", "running"):
-            raise RuntimeError(f"{self._path} ended as {self.document['status']}")
+    def run_scenarios(
+        self, requests: list[dict[str, Any]], delays: Optional[list[float]] = None
+    ) -> list[TimedScenario]:
+        with ThreadPoolExecutor(len(requests)) as executor:
+            delays = delays or [0] * len(requests)
+            return list(executor.map(self.run_scenario, requests, delays))
+
+    def create_request(self, stops_area: bool = False, **fields: Any) -> dict[str, Any]:
+        name = self._generator.choice(self._areas if stops_area else self._stations)
+        changes = [{"object": name, "stop_for": "30m"}]
+        return {"horizon": self._options.horizon, "changes": changes} | fields
+
+    def create_replicated_request(self, **fields: Any) -> dict[str, Any]:
+        return self.create_request(
+            replications=self._options.replications,
+            baseline=True,
+            engine=self._options.engine,
+            workers=self._options.workers,
+            **fields,
+        )
+
+    def create_uncached_request(self, index: int) -> dict[str, Any]:
+        return self.create_request(True, at="now", planner=f"single-{index}")
+
+    def measure_single(self) -> dict[str, Any]:
+        indexes = range(self._options.repeats)
+        singles = [self.run_scenario(self.create_uncached_request(x)) for x in indexes]
+        self._checked_scenarios.append(singles[-1])
+        return describe_singles(singles)
+
+    def measure_burst(self) -> dict[str, Any]:
+        planners = (f"planner-{index}" for index in range(self._options.burst))
+        burst = self.run_scenarios([self.create_request(planner=x) for x in planners])
+        self._checked_scenarios.append(burst[-1])
+        return describe_singles(burst)
+
+    def measure_replicated(self) -> dict[str, Any]:
+        scenario = self.run_scenario(self.create_replicated_request())
+        self._checked_scenarios.append(scenario)
+        return describe_replicated([scenario])
+
+    def measure_shift_change(self) -> dict[str, Any]:
+        count, single_count = self._options.burst, self._options.repeats
+        requests = [
+            self.create_replicated_request(
+                stops_area=index % AREA_STOP_STRIDE == 2, planner=f"planner-{index}"
+            )
+            for index in range(count)
+        ] + [self.create_uncached_request(index) for index in range(single_count)]
+        shares = sorted(self._generator.random() for _ in range(count))
+        shares += [(index + 1) / single_count for index in range(single_count)]
+        delays = [share * SHIFT_CHANGE_SECONDS for share in shares]
+        scenarios = self.run_scenarios(requests, delays)
+        self._checked_scenarios += scenarios[:count][-3:-1]
+        return describe_replicated(scenarios[:count]) | {
+            "singles": describe_singles(scenarios[count:])
+        }
+
+    def check_results(self) -> bool:
+        """Repeats some what-ifs with full runs of the sequential engine."""
+        documents = [x.document for x in self._checked_scenarios]
+        fields = {"engine": "sequential", "workers": None, "replications": 1}
+        repetitions = self.run_scenarios([x["request"] | fields for x in documents])
+        return all(
+            document["result"]["runs"][:1] == repetition.document["result"]["runs"]
+            if document["request"]["replications"] > 1
+            else document["result"] == repetition.document["result"]
+            for document, repetition in zip(documents, repetitions)
+        )
 
 
-def run_scenarios(client: Client, *requests: dict[str, Any]) -> list[TimedScenario]:
-    scenarios = [TimedScenario(client, request) for request in requests]
-    while unfinished := [x for x in scenarios if x.seconds is None]:
-        time.sleep(POLL_INTERVAL_SECONDS * len(unfinished))
-        for scenario in unfinished:
-            scenario.poll_scenario()
-    return scenarios
-
-
-def measure_scenarios(client: Client, options: argparse.Namespace) -> dict[str, Any]:
-    sensors = client.get_json("/v1/sensors")["sensors"]
-    station = next(x["object"] for x in sensors if x["kind"] == "fault")
-    request = {
-        "horizon": options.horizon,
-        "changes": [{"object": station, "stop_for": "30m"}],
-    }
-    seeds = range(options.seed, options.seed + options.repeats)
-    singles = [run_scenarios(client, request | {"seed": seed})[0] for seed in seeds]
-    repetition = singles[-1].document["request"] | {"engine": "sequential"}
-    (sequential,) = run_scenarios(client, repetition)
-    planners = (f"planner-{index}" for index in range(options.burst))
-    burst = run_scenarios(client, *(request | {"planner": x} for x in planners))
-    experiment = {
-        "replications": options.replications,
-        "baseline": True,
-        "engine": options.engine,
-        "workers": options.workers,
-    }
-    (replicated,) = run_scenarios(client, request | experiment)
+def describe_singles(scenarios: list[TimedScenario]) -> dict[str, Any]:
     return {
-        "single_seconds": [x.seconds for x in singles],
-        "single_worker_counts": [
-            x.document["execution"]["worker_count"] for x in singles
-        ],
-        "sequential_seconds": sequential.seconds,
-        "burst_seconds": sorted(x.seconds or 0 for x in burst),
-        "replicated_first_result_seconds": replicated.first_result_seconds,
-        "replicated_seconds": replicated.seconds,
-        "replicated_execution": replicated.document["execution"],
-        "is_correct": sequential.document["result"] == singles[-1].document["result"],
+        "seconds": [x.seconds for x in scenarios],
+        "worker_counts": [x.document["execution"]["worker_count"] for x in scenarios],
     }
+
+
+def describe_replicated(scenarios: list[TimedScenario]) -> dict[str, Any]:
+    kinds = ("sequential_run", "differential_run", "shared_run", "time_warp_run")
+    return {
+        "seconds": [x.seconds for x in scenarios],
+        "first_result_seconds": [x.first_result_seconds for x in scenarios],
+        "fork_time_count": len({x.document["request"]["at"] for x in scenarios}),
+    } | {
+        name: sum(x.document["execution"].get(name, 0) for x in scenarios)
+        for name in (f"{kind}_count" for kind in (*kinds, "failed_attempt"))
+    }
+
+
+def measure_cases(endpoints: Endpoints, options: argparse.Namespace) -> dict[str, Any]:
+    benchmark = WhatIfBenchmark(endpoints, options)
+    reports = []
+    with CommitSampler(endpoints) as sampler:
+
+        def describe_lag(start: int, end: int) -> dict[str, float]:
+            return compute_percentiles(sampler.list_lags(start, end), MILLISECOND)
+
+        for case in options.cases:
+            pause_start = get_time()
+            time.sleep(options.pause)
+            start = get_time()
+            report = {"case": case}
+            report |= getattr(benchmark, "measure_" + case.replace("-", "_"))()
+            report["commit_lag_ms"] = describe_lag(start, get_time())
+            report["pause_commit_lag_ms"] = describe_lag(pause_start, start)
+            print(json.dumps(report), file=sys.stderr, flush=True)
+            reports.append(report)
+    return {"cases": reports, "is_correct": benchmark.check_results()}
 
 
 def main() -> None:
@@ -107,7 +207,7 @@ def main() -> None:
     with open_deployment(options) as deployment, contextlib.ExitStack() as stack:
         if options.rate:
             stack.enter_context(run_feed(deployment.endpoints, options.rate))
-        report = measure_scenarios(Client(deployment.endpoints), options)
+        report = measure_cases(deployment.endpoints, options)
     print(json.dumps(report))
     sys.exit(0 if report["is_correct"] else 1)
 

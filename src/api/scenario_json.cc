@@ -188,11 +188,14 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
   if (target != nullptr) {
     TWINWARP_RETURN_IF_ERROR(parse_target(*target, *request.mutable_target()));
   }
-  if (const json at = object.value("at", json()); !at.is_null()) {
+  const json at = object.value("at", json());
+  request.set_allows_earlier_fork(at.is_null());
+  if (!at.is_null() && at != "now") {
     TWINWARP_ASSIGN_OR_RETURN(const Time time, parse_json_time(at, "at"));
     request.set_fork_time(time);
   }
   TWINWARP_RETURN_IF_ERROR(validate_request(plant, request));
+  set_selected_objects(plant, request);
   request.set_question(format_question(request));
   return request;
 }
@@ -209,6 +212,8 @@ json describe_scenario(const pb::ScenarioRecord& record) {
       {"execution",
        {{"sequential_run_count", execution.sequential_run_count()},
         {"time_warp_run_count", execution.time_warp_run_count()},
+        {"differential_run_count", execution.differential_run_count()},
+        {"shared_run_count", execution.shared_run_count()},
         {"worker_count", execution.worker_count()},
         {"failed_attempt_count", execution.failed_attempt_count()},
         {"round_count", execution.round_count()},

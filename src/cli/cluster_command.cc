@@ -123,6 +123,9 @@ void add_up_command(CLI::App& group, const SharedOptions& options) {
                                    "What-if threads of each node (default 1)");
   add_config_option<std::string>(command, changes, "/forecast_horizon",
                                  "Of the rolling forecast; 0s disables it");
+  add_config_option<std::string>(
+      command, changes, "/baseline_threshold",
+      "What-ifs whose runs take longer share baselines (default 2s)");
   add_config_option<std::uint32_t>(command, changes, "/slow_lp",
                                    "For fault tests: the LP to slow down");
   add_config_option<std::string>(command, changes, "/slow_event_time",

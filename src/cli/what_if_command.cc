@@ -237,7 +237,8 @@ void add_request_options(CLI::App& group, WhatIfOptions& options) {
                                 "How long to simulate; default: 8h");
   add_field_option<std::string>(
       group, options, "at",
-      "The committed time to start from; default: the commit point");
+      "The committed time to start from, or \"now\" for the commit point; "
+      "default: up to 60s before the commit point");
   add_field_option<std::uint64_t>(group, options, "seed",
                                   "Default: the cluster's seed");
   add_field_option<std::int64_t>(group, options, "replications", "Default: 1");

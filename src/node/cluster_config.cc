@@ -268,6 +268,8 @@ absl::StatusOr<ClusterConfig> parse_cluster_config(
       std::clamp(std::thread::hardware_concurrency(), 1U, 4U), 1, 256);
   config.forecast_horizon = reader.read_duration(
       "forecast_horizon", config.forecast_horizon, 0, 24 * kHour);
+  config.baseline_threshold = reader.read_duration(
+      "baseline_threshold", config.baseline_threshold, 0, 24 * kHour);
   config.slow_lp.lp = reader.read_integer("slow_lp", 0, 0, UINT32_MAX);
   config.slow_lp.event_time =
       reader.read_duration("slow_event_time", 0, 0, kSecond);

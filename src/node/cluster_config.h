@@ -85,6 +85,7 @@ struct ClusterConfig {
   std::size_t memory_budget_bytes = std::size_t{512} << 20;
   std::size_t scenario_thread_count = 1;
   Duration forecast_horizon = 8 * kHour;
+  Duration baseline_threshold = 2 * kSecond;
   SlowLp slow_lp;
   // As in TwinNodeOptions.
   bool has_unbounded_optimism = false;

@@ -92,7 +92,8 @@ void NodeIncarnation::attach_service(TwinService& service) {
   scenarios_.emplace(
       ScenarioOptions{.incarnation = incarnation_,
                       .memory_budget_bytes = config_.memory_budget_bytes / 2,
-                      .forecast_horizon = config_.forecast_horizon},
+                      .forecast_horizon = config_.forecast_horizon,
+                      .baseline_threshold = config_.baseline_threshold},
       service, clock_, *storage_, executor_);
   ApiContext& context = api_server_.attach_service(service);
   add_backup_routes(context);

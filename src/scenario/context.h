@@ -50,6 +50,8 @@ struct ScenarioContext {
   Executor& executor;
   SharedDefinition definition;
   std::size_t memory_budget_bytes = 0;
+  // As in ScenarioOptions.
+  Duration baseline_threshold = 0;
   // Starts at a random value.
   std::uint64_t last_id = 0;
   std::map<std::string, ForecastFunction> forecast_functions;

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "plant/model/changes.h"
 #include "plant/model/names.h"
+#include "plant/model/sensors.h"
 #include "scenario/arithmetic.h"
 #include "scenario/metrics.h"
 
@@ -115,6 +116,15 @@ absl::Status validate_request(const plant::PlantDefinition& definition,
   return validate_changes(definition, request);
 }
 
+void set_selected_objects(const plant::PlantDefinition& definition,
+                          pb::ScenarioRequest& request) {
+  const auto readings = convert_request_changes(definition, request);
+  std::set<ObjectIndex> objects;
+  for (const Reading& reading : readings.value())
+    objects.insert(plant::get_sensor_object(definition, reading.sensor));
+  request.mutable_selected_objects()->Assign(objects.begin(), objects.end());
+}
+
 void apply_request_defaults(const plant::PlantDefinition& definition,
                             std::uint64_t seed, pb::ScenarioRequest& request) {
   if (!request.has_seed()) request.set_seed(seed);
@@ -145,6 +155,28 @@ absl::StatusOr<std::vector<Reading>> convert_request_changes(
   return plant::convert_changes(
       definition, nlohmann::json::parse(request.changes(), nullptr, false),
       request.fork_time());
+}
+
+bool has_changes(const pb::ScenarioRequest& request) {
+  return !request.changes().empty() && request.changes() != "[]";
+}
+
+std::optional<pb::ScenarioRequest> move_fork_time(pb::ScenarioRequest request,
+                                                  Time fork_time) {
+  const Duration age = request.fork_time() - fork_time;
+  request.set_fork_time(fork_time);
+  if (age <= 0 || !has_changes(request)) return request;
+  nlohmann::json changes = nlohmann::json::parse(request.changes());
+  for (nlohmann::json& change : changes) {
+    const Duration delay = parse_duration(change.value("after", "0s")).value() +
+                           divide_rounding_up(age, kMillisecond) * kMillisecond;
+    if (delay >= request.horizon()) return std::nullopt;
+    change["after"] = format_duration(delay);
+  }
+  request.set_changes(changes.dump());
+  // Clients must be able to post the request again, in their own formatting.
+  if (request.changes().size() > kMaxRequestBytes / 2) return std::nullopt;
+  return request;
 }
 
 std::set<std::string> list_watched_parts(const pb::ScenarioRequest& request) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -32,6 +33,10 @@ inline constexpr std::size_t kMaxRequestBytes = 64 << 10;
 absl::Status validate_request(const plant::PlantDefinition& definition,
                               const pb::ScenarioRequest& request);
 
+// Sets selected_objects of a valid request. Takes as long as validate_request.
+void set_selected_objects(const plant::PlantDefinition& definition,
+                          pb::ScenarioRequest& request);
+
 // Sets the optional fields that are absent, except the fork time.
 void apply_request_defaults(const plant::PlantDefinition& definition,
                             std::uint64_t seed, pb::ScenarioRequest& request);
@@ -44,6 +49,14 @@ std::vector<Time> list_sample_times(const pb::ScenarioRequest& request);
 absl::StatusOr<std::vector<Reading>> convert_request_changes(
     const plant::PlantDefinition& definition,
     const pb::ScenarioRequest& request);
+
+bool has_changes(const pb::ScenarioRequest& request);
+
+// Returns `request` with another fork time, and with "after" extended so that
+// no change takes effect earlier. Returns nothing if the result would be
+// invalid.
+std::optional<pb::ScenarioRequest> move_fork_time(pb::ScenarioRequest request,
+                                                  Time fork_time);
 
 // Returns the ids of the "watch" changes.
 std::set<std::string> list_watched_parts(const pb::ScenarioRequest& request);

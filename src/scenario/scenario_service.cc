@@ -26,10 +26,13 @@ class ScenarioService::Implementation {
                 .executor = executor,
                 .definition = twin.get_model().get_plant().share_definition(),
                 .memory_budget_bytes = options.memory_budget_bytes,
+                .baseline_threshold = options.baseline_threshold,
                 .last_id = options.incarnation},
         host(context),
         store(context, storage),
         forecast_horizon_(options.forecast_horizon) {
+    register_live_input_functions(context);
+    register_scheduler_service<pb::ScenarioRequest, pb::ScenarioRequest>();
     register_scheduler_service<pb::ScenarioCommand, pb::ScenarioRecord>();
     register_scheduler_service<pb::ScenarioListRequest, pb::ScenarioRecords>();
     register_scheduler_service<pb::ForecastQuery, pb::ForecastAnswer>();
@@ -121,9 +124,23 @@ void ScenarioService::submit_scenario(pb::ScenarioRequest request,
                              context.generate_id()));
   apply_request_defaults(*context.definition, context.twin.get_genesis().seed(),
                          request);
-  pb::ScenarioCommand command;
-  *command.mutable_submit() = std::move(request);
-  implementation_->call_scheduler(command, std::move(done));
+  request.set_selected_object_count(request.selected_objects_size());
+  const Callback<pb::ScenarioRequest> submit_request =
+      [this, &context, done = std::move(done),
+       deadline = context.get_monotonic_time() + kRequestTimeout](
+          absl::StatusOr<pb::ScenarioRequest> final_request) {
+        if (!final_request.ok()) return done(final_request.status());
+        final_request->clear_selected_objects();
+        pb::ScenarioCommand command;
+        *command.mutable_submit() = *std::move(final_request);
+        implementation_->call_scheduler(
+            command, done,
+            std::max(deadline - context.get_monotonic_time(), kMillisecond));
+      };
+  // A separate call, so that a repeated submission has the same fork time.
+  if (request.allows_earlier_fork())
+    return implementation_->call_scheduler(request, submit_request);
+  submit_request(std::move(request));
 }
 
 void ScenarioService::read_scenario(const std::string& id,

@@ -22,6 +22,8 @@ struct ScenarioOptions {
   std::size_t memory_budget_bytes = std::size_t{256} << 20;
   // How far the rolling forecast reaches; 0 disables it.
   Duration forecast_horizon = 8 * kHour;
+  // A computation of at most this duration uses no shared baselines.
+  Duration baseline_threshold = 0;
 };
 
 struct ScenarioStatistics {

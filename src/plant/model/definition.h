@@ -321,6 +321,11 @@ struct SensorDefinition {
   bool is_in_range(double value) const {
     return !(min && value < *min) && !(max && value > *max);
   }
+  // Whether `value` of an analog, fault or running sensor causes `effect`.
+  bool is_active_value(double value) const {
+    if (kind == SensorKind::kAnalog) return !is_in_range(value);
+    return (value != 0) == (kind == SensorKind::kFault);
+  }
 
   ObjectIndex object = 0;
   SensorKind kind = SensorKind::kAnalog;

@@ -15,11 +15,6 @@ namespace {
 
 bool is_status_sensor(SensorKind kind) { return kind <= SensorKind::kRunning; }
 
-bool is_active_value(const SensorDefinition& sensor, double value) {
-  if (sensor.kind == SensorKind::kAnalog) return !sensor.is_in_range(value);
-  return (value != 0) == (sensor.kind == SensorKind::kFault);
-}
-
 // Bounds the effect of a polled verdict that is taken for events.
 constexpr std::uint16_t kMaxPendingVerdictCount = 16;
 
@@ -101,7 +96,7 @@ bool has_effect(const PlantModel& model, const Reading& reading,
   const bool was_active =
       state.get_core().has_condition(kHasActiveSensor) &&
       state.find_record<ActiveSensorRecord>(reading.sensor) != nullptr;
-  return was_active != is_active_value(sensor, reading.value.get_number());
+  return was_active != sensor.is_active_value(reading.value.get_number());
 }
 
 bool apply_reading(Step& step, const Reading& reading) {
@@ -112,7 +107,7 @@ bool apply_reading(Step& step, const Reading& reading) {
     case SensorKind::kFault:
     case SensorKind::kRunning:
       set_sensor_active(step, reading.sensor,
-                        is_active_value(sensor, value.get_number()));
+                        sensor.is_active_value(value.get_number()));
       break;
     case SensorKind::kCycleComplete:
     case SensorKind::kCounter:

@@ -21,8 +21,6 @@ constexpr Duration kCalibrationTimeout = 5 * kSecond;
 constexpr double kMinLiveEventRate = 100;
 // Each worker executes about this many events.
 constexpr Duration kCalibrationEventCount = 800'000;
-// The typical simulation time between two events of one object.
-constexpr Duration kObjectEventInterval = 20 * kSecond;
 
 pb::ScenarioRequest create_calibration_request(const ScenarioContext& context,
                                                std::size_t worker_count) {

@@ -60,12 +60,19 @@ absl::StatusOr<pb::RunSpecification> specify_query_run(
 
 }  // namespace
 
-Forecaster::Forecaster(ScenarioContext& context, Duration horizon)
-    : context_(context), horizon_(horizon) {}
+Forecaster::Forecaster(ScenarioContext& context, BaselineDirectory& baselines,
+                       LiveChangeMonitor& live_changes, Duration horizon)
+    : context_(context),
+      baselines_(baselines),
+      live_changes_(live_changes),
+      horizon_(horizon) {}
 
 std::vector<NodeIndex> Forecaster::tick() {
   std::vector<NodeIndex> suspected_nodes;
-  if (current_ != nullptr) current_->tick();
+  if (current_ != nullptr) {
+    current_->tick();
+    live_changes_.poll_changes();
+  }
   if (next_ != nullptr) suspected_nodes = next_->tick();
   refresh_forecast();
   std::size_t running_count = 0;
@@ -86,13 +93,18 @@ void Forecaster::refresh_forecast() {
   if (next_ != nullptr && next_->is_finished()) {
     refresh_time_ =
         next_start_time_ + kRefreshPeriod - 2 * (now - next_start_time_);
+    min_refresh_time_ = now + (now - next_start_time_);
     if (next_->get_state() == pb::ScenarioRecord::DONE) current_ = next_;
     next_.reset();
   }
-  const bool is_lost =
-      current_ != nullptr && current_->find_retained_run() == nullptr;
+  const bool is_obsolete =
+      current_ != nullptr &&
+      (current_->find_retained_run() == nullptr ||
+       (now >= min_refresh_time_ && live_changes_.get_last_change_time() >
+                                        current_->get_request().fork_time()));
   const Time commit_point = context_.twin.get_statistics().commit_point;
-  if (horizon_ == 0 || next_ != nullptr || (now < refresh_time_ && !is_lost) ||
+  if (horizon_ == 0 || next_ != nullptr ||
+      (now < refresh_time_ && !is_obsolete) ||
       commit_point < context_.twin.get_genesis().start_time()) {
     return;
   }
@@ -102,7 +114,8 @@ void Forecaster::refresh_forecast() {
   request.set_fork_time(commit_point);
   apply_request_defaults(*context_.definition,
                          context_.twin.get_genesis().seed(), request);
-  next_ = std::make_shared<ScenarioJob>(context_, std::move(request));
+  next_ = std::make_shared<ScenarioJob>(
+      context_, baselines_, std::move(request), BaselineMode::kUnused);
   next_start_time_ = now;
 }
 

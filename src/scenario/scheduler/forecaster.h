@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "scenario/scheduler/live_inputs.h"
 #include "scenario/scheduler/scenario_job.h"
 
 namespace twinwarp {
@@ -14,7 +15,8 @@ namespace twinwarp {
 class Forecaster {
  public:
   // A horizon of 0 disables the forecast.
-  Forecaster(ScenarioContext& context, Duration horizon);
+  Forecaster(ScenarioContext& context, BaselineDirectory& baselines,
+             LiveChangeMonitor& live_changes, Duration horizon);
 
   // Returns the suspected node of each attempt that has failed.
   std::vector<NodeIndex> tick();
@@ -47,11 +49,15 @@ class Forecaster {
   bool advance_query(Query& query);
 
   ScenarioContext& context_;
+  BaselineDirectory& baselines_;
+  LiveChangeMonitor& live_changes_;
   const Duration horizon_;
   std::shared_ptr<ScenarioJob> current_;
   std::shared_ptr<ScenarioJob> next_;
   Time next_start_time_ = 0;
   Time refresh_time_ = 0;
+  // The earliest refresh after a live change.
+  Time min_refresh_time_ = 0;
   absl::Status last_error_;
   std::list<Query> queries_;
 };

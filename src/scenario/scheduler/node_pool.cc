@@ -6,20 +6,15 @@
 #include <cmath>
 
 #include "scenario/arithmetic.h"
+#include "scenario/context.h"
 #include "scenario/request.h"
 #include "scenario/run/time_warp_run.h"
 #include "scenario/run/worker_grid.h"
 
 namespace twinwarp {
-namespace {
-
-// States, queues and one snapshot.
-constexpr std::size_t kBytesPerObject = 1200;
-
-}  // namespace
 
 std::size_t RunSizing::estimate_worker_bytes(std::size_t worker_count) const {
-  return object_count * kBytesPerObject / worker_count +
+  return object_count * kRunBytesPerObject / worker_count +
          (worker_count > 1 ? speculation_budget_bytes : 0);
 }
 
@@ -106,6 +101,19 @@ std::vector<NodeIndex> NodePool::select_idle_nodes(
   return nodes;
 }
 
+std::vector<NodeIndex> NodePool::list_idle_nodes() const {
+  std::vector<NodeIndex> nodes;
+  for (const auto& [node, load] : loads_) {
+    if (!load.is_spared && load.run_count < sizing_.thread_count &&
+        load.memory_bytes + sizing_.estimate_worker_bytes(1) <=
+            sizing_.memory_budget_bytes) {
+      nodes.push_back(node);
+    }
+  }
+  sort_fastest_first(nodes);
+  return nodes;
+}
+
 std::vector<NodeIndex> NodePool::allocate_nodes(WorkerRange range,
                                                 std::size_t fair_count,
                                                 Sharing sharing) {
@@ -156,12 +164,16 @@ std::vector<NodeIndex> NodePool::select_nodes(std::size_t count,
   for (auto& [group, candidates] : groups) {
     if (candidates.size() > nodes.size()) nodes = std::move(candidates);
   }
+  sort_fastest_first(nodes);
+  nodes.resize(std::min(count, nodes.size()));
+  return nodes;
+}
+
+void NodePool::sort_fastest_first(std::vector<NodeIndex>& nodes) const {
   // Ties go to the highest index, because the control nodes have the lowest.
   std::ranges::sort(nodes, {}, [this](NodeIndex node) {
     return std::pair(estimate_slowdown(node), ~node);
   });
-  nodes.resize(std::min(count, nodes.size()));
-  return nodes;
 }
 
 double NodePool::estimate_slowdown(NodeIndex node) const {

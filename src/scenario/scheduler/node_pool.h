@@ -62,6 +62,10 @@ class NodePool {
   // if the plant does not fit their memory. Adds no run.
   std::vector<NodeIndex> select_idle_nodes(std::size_t max_count) const;
 
+  // Returns the nodes that have a thread and the memory for a run on one node,
+  // the fastest first.
+  std::vector<NodeIndex> list_idle_nodes() const;
+
   // Returns the nodes of a new run in increasing order, and adds it. Returns
   // none if the run should wait: if it would get under half of `fair_count`.
   std::vector<NodeIndex> allocate_nodes(WorkerRange range,
@@ -82,6 +86,7 @@ class NodePool {
                                       std::size_t worker_bytes, Sharing sharing,
                                       bool uses_spared_nodes = false) const;
 
+  void sort_fastest_first(std::vector<NodeIndex>& nodes) const;
   double estimate_slowdown(NodeIndex node) const;
   // Returns how many nodes with the increasing `slowdowns` a run should use.
   std::size_t choose_worker_count(std::span<const double> slowdowns,

@@ -10,6 +10,9 @@
 
 namespace twinwarp {
 
+// The typical simulation time between two events of one object.
+inline constexpr Duration kObjectEventInterval = 20 * kSecond;
+
 // Predicts how long a run takes on given nodes, from the profiles of earlier
 // runs. All durations are in nanoseconds for each event of the result. See
 // journal/engine-choice.md.

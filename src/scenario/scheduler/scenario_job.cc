@@ -61,8 +61,12 @@ struct ScenarioJob::Aggregation {
   std::uint64_t remote_anti_message_count = 0;
 };
 
-ScenarioJob::ScenarioJob(ScenarioContext& context, pb::ScenarioRequest request)
+ScenarioJob::ScenarioJob(ScenarioContext& context, BaselineDirectory& baselines,
+                         pb::ScenarioRequest request,
+                         BaselineMode baseline_mode)
     : context_(context),
+      baselines_(baselines),
+      baseline_plan_(baselines, request, baseline_mode),
       start_time_(context.get_monotonic_time()),
       stall_timeout_(kInitialStallTimeout),
       aggregation_(std::make_shared<Aggregation>(
@@ -101,30 +105,67 @@ std::vector<NodeIndex> ScenarioJob::tick() {
     }
   }
   if (!is_finished()) {
+    take_shared_results();
     update_progress();
     submit_aggregation();
   }
   return suspected_nodes;
 }
 
+bool ScenarioJob::is_in_window(std::uint32_t run_index) const {
+  return run_index < aggregated_run_count_ + kMaxUnaggregatedRunCount;
+}
+
 bool ScenarioJob::can_start_run() const {
   return !pending_runs_.empty() &&
          context_.get_monotonic_time() >= retry_time_ &&
-         *pending_runs_.begin() <
-             aggregated_run_count_ + kMaxUnaggregatedRunCount;
+         is_in_window(*pending_runs_.begin());
+}
+
+ScenarioJob::StartOutcome ScenarioJob::start_planned_run(NodePool& pool,
+                                                         bool has_spare_nodes) {
+  using Kind = BaselinePlan::Step::Kind;
+  const std::vector<NodeIndex> idle_nodes = pool.list_idle_nodes();
+  for (const std::uint32_t index : pending_runs_) {
+    if (!is_in_window(index)) break;
+    const BaselinePlan::Step step =
+        baseline_plan_.take_step(index, idle_nodes, has_spare_nodes);
+    if (step.kind == Kind::kWait) continue;
+    if (step.kind == Kind::kIndependent) {
+      next_run_index_ = index;
+      return StartOutcome::kNeedsNodes;
+    }
+    pool.add_run({step.node}, /*is_long=*/false);
+    record_.set_is_started(true);
+    if (step.kind == Kind::kRun) {
+      pb::RunSpecification specification = specify_run(get_request(), index);
+      if (step.use) *specification.mutable_baseline_use() = *step.use;
+      launch_run(index, {step.node}, std::move(specification));
+    }
+    return StartOutcome::kStarted;
+  }
+  return StartOutcome::kWaiting;
 }
 
 void ScenarioJob::start_run(const std::vector<NodeIndex>& nodes,
                             std::uint32_t checkpoint_stride) {
-  const std::uint32_t index =
-      pending_runs_.extract(pending_runs_.begin()).value();
-  pb::RunSpecification specification = specify_run(get_request(), index);
+  TWINWARP_CHECK(pending_runs_.contains(next_run_index_));
+  pb::RunSpecification specification =
+      specify_run(get_request(), next_run_index_);
+  specification.set_checkpoint_stride(checkpoint_stride);
+  launch_run(next_run_index_, nodes, std::move(specification));
+  record_.set_is_started(true);
+}
+
+void ScenarioJob::launch_run(std::uint32_t run_index,
+                             const std::vector<NodeIndex>& nodes,
+                             pb::RunSpecification specification) {
+  pending_runs_.erase(run_index);
   context_.run_costs.assign_workers(nodes, context_.get_monotonic_time(),
                                     specification);
-  specification.set_checkpoint_stride(checkpoint_stride);
-  runs_[index] = std::make_unique<RunMonitor>(
+  specification.set_is_background(is_replicated() && nodes.size() == 1);
+  runs_[run_index] = std::make_unique<RunMonitor>(
       context_, std::move(specification), stall_timeout_);
-  record_.set_is_started(true);
 }
 
 void ScenarioJob::scale_out_slowest_run(NodePool& pool) {
@@ -145,12 +186,21 @@ void ScenarioJob::scale_out_slowest_run(NodePool& pool) {
       least_worker_count > static_cast<double>(range->maximum)) {
     return;
   }
+  const RunMonitor& slowest_run = *runs_.at(*slowest_index);
+  const double progress = slowest_run.get_status().progress();
+  // A differential run does less work than its replacement would.
+  if (slowest_run.get_specification().has_baseline_use() &&
+      static_cast<double>(slowest_run.get_age()) * (1 - progress) <
+          progress * static_cast<double>(estimate_run_duration(
+                         context_, get_request().horizon(),
+                         static_cast<std::size_t>(least_worker_count)))) {
+    return;
+  }
   const std::vector<NodeIndex> nodes = pool.allocate_nodes(
       {static_cast<std::size_t>(least_worker_count), range->maximum},
       pool.count_threads() / runs_.size(), Sharing::kNever);
   if (nodes.empty()) return;
-  pending_runs_.insert(*slowest_index);
-  start_run(nodes);
+  launch_run(*slowest_index, nodes, specify_run(get_request(), *slowest_index));
 }
 
 void ScenarioJob::finish_job(pb::ScenarioRecord::State state,
@@ -164,10 +214,14 @@ void ScenarioJob::finish_job(pb::ScenarioRecord::State state,
   pending_runs_.clear();
   runs_.clear();
   results_.clear();
+  baseline_plan_.release_entries(get_request().replication_count());
 }
 
-void ScenarioJob::add_runs_to_pool(NodePool& pool) const {
+void ScenarioJob::add_runs_to_pool(NodePool& pool,
+                                   bool includes_background) const {
   for (const auto& [index, run] : runs_) {
+    if (!includes_background && run->get_specification().is_background())
+      continue;
     pool.add_run(run->get_nodes(), run->get_age() >= kLongRunAge);
   }
 }
@@ -179,7 +233,7 @@ std::size_t ScenarioJob::count_busy_workers() const {
 }
 
 bool ScenarioJob::is_first_replication_next() const {
-  return *pending_runs_.begin() < count_runs_per_replication(get_request());
+  return next_run_index_ < count_runs_per_replication(get_request());
 }
 
 pb::ScenarioRecord ScenarioJob::copy_record(
@@ -190,10 +244,27 @@ pb::ScenarioRecord ScenarioJob::copy_record(
   return copy;
 }
 
+void ScenarioJob::take_shared_results() {
+  pb::ScenarioExecution& execution = *record_.mutable_execution();
+  std::erase_if(pending_runs_, [&](std::uint32_t run_index) {
+    const std::string* const result = baseline_plan_.find_result(run_index);
+    if (result == nullptr || !is_in_window(run_index)) return false;
+    results_[run_index] = *result;
+    execution.set_sequential_run_count(execution.sequential_run_count() + 1);
+    execution.set_shared_run_count(execution.shared_run_count() + 1);
+    return true;
+  });
+}
+
 void ScenarioJob::complete_run(std::uint32_t run_index,
                                std::unique_ptr<RunMonitor> run) {
+  baselines_.update_copies(*run);
   results_[run_index] = run->take_result();
   pb::ScenarioExecution& execution = *record_.mutable_execution();
+  if (run->get_status().is_differential()) {
+    execution.set_differential_run_count(execution.differential_run_count() +
+                                         1);
+  }
   const auto worker_count = static_cast<std::uint32_t>(run->get_nodes().size());
   if (worker_count == 1) {
     execution.set_sequential_run_count(execution.sequential_run_count() + 1);
@@ -227,6 +298,9 @@ void ScenarioJob::submit_aggregation() {
     aggregation_->results.push_back(
         std::move(results_.extract(aggregated_run_count_).mapped()));
   }
+  baseline_plan_.release_entries(end /
+                                 count_runs_per_replication(get_request()));
+  record_.set_is_started(true);
   is_aggregating_ = true;
   context_.executor.submit_task(
       {[aggregation = aggregation_] { aggregation->add_results(); },

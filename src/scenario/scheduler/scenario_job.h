@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "scenario/scheduler/baseline_plan.h"
 #include "scenario/scheduler/node_pool.h"
 #include "scenario/scheduler/run_monitor.h"
 
@@ -17,13 +18,19 @@ namespace twinwarp {
 // Callbacks only note what happened; tick acts on it.
 class ScenarioJob {
  public:
-  ScenarioJob(ScenarioContext& context, pb::ScenarioRequest request);
+  enum class StartOutcome : std::uint8_t { kStarted, kWaiting, kNeedsNodes };
+
+  ScenarioJob(ScenarioContext& context, BaselineDirectory& baselines,
+              pb::ScenarioRequest request, BaselineMode baseline_mode);
   ~ScenarioJob();
 
   // Returns the suspected node of each attempt that has failed.
   std::vector<NodeIndex> tick();
 
   bool can_start_run() const;
+  // Starts the first run or recording that the baseline plan can place on an
+  // idle node of `pool`. After kNeedsNodes, the caller may call start_run.
+  StartOutcome start_planned_run(NodePool& pool, bool has_spare_nodes);
   // A run with checkpoints stays on its nodes; see find_retained_run.
   void start_run(const std::vector<NodeIndex>& nodes,
                  std::uint32_t checkpoint_stride = 0);
@@ -35,7 +42,7 @@ class ScenarioJob {
   // Aborts the runs and keeps the result so far. Does nothing if finished.
   void finish_job(pb::ScenarioRecord::State state, std::string error = {});
 
-  void add_runs_to_pool(NodePool& pool) const;
+  void add_runs_to_pool(NodePool& pool, bool includes_background = true) const;
   std::size_t count_busy_workers() const;
   // Whether the next run belongs to the first replication.
   bool is_first_replication_next() const;
@@ -48,6 +55,8 @@ class ScenarioJob {
   bool is_finished() const {
     return get_state() != pb::ScenarioRecord::UNFINISHED;
   }
+  // Its runs on one node yield to the runs of other jobs.
+  bool is_replicated() const { return get_request().replication_count() > 1; }
   bool is_started() const { return record_.is_started(); }
   pb::ScenarioRecord copy_record(pb::ScenarioRead::Detail detail) const;
 
@@ -57,6 +66,10 @@ class ScenarioJob {
  private:
   struct Aggregation;
 
+  bool is_in_window(std::uint32_t run_index) const;
+  void launch_run(std::uint32_t run_index, const std::vector<NodeIndex>& nodes,
+                  pb::RunSpecification specification);
+  void take_shared_results();
   void complete_run(std::uint32_t run_index, std::unique_ptr<RunMonitor> run);
   void retry_run(std::uint32_t run_index, const pb::RunFailure& failure);
   void submit_aggregation();
@@ -64,12 +77,16 @@ class ScenarioJob {
   void update_progress();
 
   ScenarioContext& context_;
+  BaselineDirectory& baselines_;
+  BaselinePlan baseline_plan_;
   const Time start_time_;
   pb::ScenarioRecord record_;
   // By the index of the run.
   std::set<std::uint32_t> pending_runs_;
   std::map<std::uint32_t, std::unique_ptr<RunMonitor>> runs_;
   std::map<std::uint32_t, std::string> results_;
+  // The pending run that start_run starts.
+  std::uint32_t next_run_index_ = 0;
   std::unique_ptr<RunMonitor> retained_run_;
   Time retry_time_ = 0;
   Duration stall_timeout_;

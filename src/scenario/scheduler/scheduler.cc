@@ -21,6 +21,9 @@ constexpr Duration kSynchronizationRetryDelay = 50 * kMillisecond;
 constexpr Duration kSuspicionDuration = 2 * kSecond;
 // Each of these holds its statistics in memory.
 constexpr std::size_t kMaxStartedReplicatedCount = 16;
+// A scenario with one replication may take one in this many threads from those
+// with several.
+constexpr std::size_t kPreemptedThreadDivisor = 3;
 
 // Returns the number of workers for the next run of `job`, which may use
 // `thread_count` threads in all. The first replication also gets the threads
@@ -42,7 +45,11 @@ Scheduler::Scheduler(ScenarioContext& context, ReplicatedStore& store,
                      Duration forecast_horizon)
     : context_(context),
       store_(store),
-      forecaster_(context, forecast_horizon),
+      baselines_(context),
+      live_changes_(context),
+      fork_time_selector_(context, baselines_, live_changes_),
+      ensemble_(context, baselines_),
+      forecaster_(context, baselines_, live_changes_, forecast_horizon),
       calibrator_(context) {}
 
 void Scheduler::tick() {
@@ -54,6 +61,9 @@ void Scheduler::tick() {
     synchronize_store();
   }
   suspect_nodes(forecaster_.tick());
+  suspect_nodes(baselines_.tick());
+  fork_time_selector_.tick();
+  ensemble_.tick(live_changes_.get_last_change_time());
   for (auto next = entries_.begin(); next != entries_.end();) {
     auto& [id, entry] = *next++;
     suspect_nodes(entry.job->tick());
@@ -61,12 +71,11 @@ void Scheduler::tick() {
   }
   calibrator_.tick(/*has_scenarios=*/!entries_.empty());
   if (entries_.empty() && !calibrator_.can_start_run() &&
-      !forecaster_.can_start_run())
+      !forecaster_.can_start_run() && !ensemble_.can_start_run())
     return;
   const Time now = context_.get_monotonic_time();
-  if (now >= last_start_time_ + kStartInterval ||
-      measure_total_load() != last_total_load_) {
-    last_start_time_ = now;
+  if (now >= next_start_time_ || measure_total_load() != last_total_load_) {
+    next_start_time_ = now + kStartInterval;
     last_total_load_ = measure_total_load();
     start_runs();
   }
@@ -115,6 +124,12 @@ void Scheduler::handle_request(const pb::ScenarioListRequest& request,
 void Scheduler::handle_request(const pb::ForecastQuery& query,
                                Callback<pb::ForecastAnswer> reply) {
   forecaster_.query_forecast(query, std::move(reply));
+}
+
+void Scheduler::handle_request(const pb::ScenarioRequest& request,
+                               Callback<pb::ScenarioRequest> reply) {
+  fork_time_selector_.select_fork_time(request, choose_mode(request),
+                                       std::move(reply));
 }
 
 void Scheduler::submit_scenario(const pb::ScenarioRequest& request,
@@ -255,9 +270,12 @@ void Scheduler::adopt_stored_scenarios() {
 }
 
 Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRequest& request) {
+  if (entries_.contains(request.id())) return entries_.at(request.id());
+  const BaselineMode mode = choose_mode(request);
+  ensemble_.record_demand(request, mode == BaselineMode::kRecorded);
   Entry& entry = entries_[request.id()];
-  if (entry.job == nullptr)
-    entry.job = std::make_unique<ScenarioJob>(context_, request);
+  entry.job =
+      std::make_unique<ScenarioJob>(context_, baselines_, request, mode);
   return entry;
 }
 
@@ -309,6 +327,27 @@ NodePool Scheduler::create_pool(bool excludes_suspects) const {
               get_voter_count(context_.twin.get_genesis().node_count()))};
 }
 
+NodePool Scheduler::create_loaded_pool(bool includes_background) const {
+  NodePool pool = create_pool(/*excludes_suspects=*/true);
+  forecaster_.add_runs_to_pool(pool);
+  if (includes_background) baselines_.add_runs_to_pool(pool);
+  for (const auto& [id, entry] : entries_)
+    entry.job->add_runs_to_pool(pool, includes_background);
+  return pool;
+}
+
+BaselineMode Scheduler::choose_mode(const pb::ScenarioRequest& request) const {
+  const NodePool pool = create_pool(/*excludes_suspects=*/false);
+  const auto range = pool.get_worker_range(request);
+  if (!range.ok()) return BaselineMode::kUnused;
+  const std::size_t share_count =
+      request.replication_count() > 1
+          ? entries_.size() + 1
+          : std::min(entries_.size() + 1, kPreemptedThreadDivisor);
+  return choose_baseline_mode(context_, baselines_, request, *range,
+                              pool.count_threads() / share_count);
+}
+
 Scheduler::PlannerLoads Scheduler::measure_planner_loads() const {
   PlannerLoads planners;
   for (const auto& [id, entry] : entries_) {
@@ -323,13 +362,12 @@ Scheduler::PlannerLoads Scheduler::measure_planner_loads() const {
 
 // Chooses the planner with the fewest workers, then that planner's scenario
 // with the fewest; ties go to the one that started a run least recently.
-Scheduler::Entry* Scheduler::choose_next_entry(const PlannerLoads& planners) {
-  const auto is_replicated = [](const Entry& entry) {
-    return entry.job->get_request().replication_count() > 1;
-  };
+Scheduler::Entry* Scheduler::choose_next_entry(
+    const PlannerLoads& planners,
+    const std::set<const Entry*>& excluded_entries) {
   std::size_t started_replicated_count = 0;
   for (const auto& [id, entry] : entries_) {
-    if (is_replicated(entry) && entry.job->is_started())
+    if (entry.job->is_replicated() && entry.job->is_started())
       ++started_replicated_count;
   }
   const auto get_priority = [&planners](const Entry& entry) {
@@ -341,9 +379,10 @@ Scheduler::Entry* Scheduler::choose_next_entry(const PlannerLoads& planners) {
   Entry* next = nullptr;
   for (auto& [id, entry] : entries_) {
     const bool is_admitted =
-        entry.job->is_started() || !is_replicated(entry) ||
+        entry.job->is_started() || !entry.job->is_replicated() ||
         started_replicated_count < kMaxStartedReplicatedCount;
-    if (is_admitted && entry.job->can_start_run() &&
+    if (is_admitted && !excluded_entries.contains(&entry) &&
+        entry.job->can_start_run() &&
         (next == nullptr || get_priority(entry) < get_priority(*next))) {
       next = &entry;
     }
@@ -351,36 +390,105 @@ Scheduler::Entry* Scheduler::choose_next_entry(const PlannerLoads& planners) {
   return next;
 }
 
+// Returns how many threads `job` may use regardless of background runs.
+std::size_t Scheduler::count_preemptible_threads(
+    const ScenarioJob& job, const PlannerLoads& planners,
+    std::size_t thread_count) const {
+  if (job.is_replicated()) return 0;
+  const PlannerLoad& planner = planners.at(job.get_request().planner());
+  const std::size_t fair_count = std::max<std::size_t>(
+      thread_count / planners.size() / planner.scenario_count, 1);
+  bool has_replicated_job = false;
+  std::size_t foreground_count = 0;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.job->is_replicated()) {
+      has_replicated_job = true;
+    } else {
+      foreground_count += entry.job->count_busy_workers();
+    }
+  }
+  if (!has_replicated_job) return fair_count;
+  if (2 * foreground_count >= thread_count) return 0;
+  return std::max(fair_count, thread_count / kPreemptedThreadDivisor /
+                                  planner.scenario_count);
+}
+
+ScenarioJob::StartOutcome Scheduler::start_next_run(
+    ScenarioJob& job, const PlannerLoads& planners, NodePool& pool,
+    bool has_spare_nodes) {
+  using Outcome = ScenarioJob::StartOutcome;
+  const PlannerLoad& planner = planners.at(job.get_request().planner());
+  const std::size_t preemptible_count =
+      count_preemptible_threads(job, planners, pool.count_threads());
+  Outcome outcome = job.start_planned_run(pool, has_spare_nodes);
+  if (outcome == Outcome::kStarted) return outcome;
+  std::optional<NodePool> foreground_pool;
+  if (preemptible_count > 0) {
+    foreground_pool.emplace(create_loaded_pool(/*includes_background=*/false));
+    outcome = job.start_planned_run(*foreground_pool, has_spare_nodes);
+  }
+  if (outcome != Outcome::kNeedsNodes) return outcome;
+  // It fitted at submission, so it waits for the missing nodes.
+  const auto range = pool.get_worker_range(job.get_request());
+  if (!range.ok()) return outcome;
+  // Unnamed scenarios may belong to different users.
+  const bool is_waiting = job.get_request().planner().empty()
+                              ? job.count_busy_workers() == 0
+                              : planner.worker_count == 0;
+  const std::size_t thread_count =
+      std::max(preemptible_count,
+               pool.count_threads() / planners.size() / planner.scenario_count);
+  const std::vector<NodeIndex> nodes =
+      (foreground_pool ? *foreground_pool : pool)
+          .allocate_nodes(*range, compute_fair_worker_count(job, thread_count),
+                          is_waiting ? Sharing::kWithLongRun : Sharing::kNever);
+  if (nodes.empty()) return outcome;
+  if (foreground_pool) pool.add_run(nodes, /*is_long=*/false);
+  job.start_run(nodes);
+  return Outcome::kStarted;
+}
+
+bool Scheduler::start_scenario_runs(NodePool& pool, bool has_spare_nodes) {
+  using Outcome = ScenarioJob::StartOutcome;
+  PlannerLoads planners = measure_planner_loads();
+  std::set<const Entry*> waiting_entries;
+  bool needs_nodes = false;
+  std::size_t started_count = 0;
+  while (Entry* const entry = choose_next_entry(planners, waiting_entries)) {
+    // Idle nodes accumulate for the first run that needs them, which does not
+    // delay a run that preempts.
+    const Outcome outcome =
+        needs_nodes && entry->job->is_replicated()
+            ? Outcome::kWaiting
+            : start_next_run(*entry->job, planners, pool, has_spare_nodes);
+    if (outcome == Outcome::kNeedsNodes) {
+      if (!entry->job->is_replicated()) return false;
+      needs_nodes = true;
+    }
+    if (outcome != Outcome::kStarted) {
+      waiting_entries.insert(entry);
+      continue;
+    }
+    entry->last_start = ++start_count_;
+    planners = measure_planner_loads();
+    if (++started_count == kMaxStartsPerTick) {
+      next_start_time_ = 0;
+      return false;
+    }
+  }
+  return !needs_nodes;
+}
+
 void Scheduler::start_runs() {
-  NodePool pool = create_pool(/*excludes_suspects=*/true);
-  forecaster_.add_runs_to_pool(pool);
-  for (const auto& [id, entry] : entries_) entry.job->add_runs_to_pool(pool);
+  NodePool pool = create_loaded_pool(/*includes_background=*/true);
   forecaster_.start_run(pool);
   if (entries_.empty()) calibrator_.start_run(pool);
-  PlannerLoads planners = measure_planner_loads();
-  std::size_t started_count = 0;
-  while (Entry* const entry = choose_next_entry(planners)) {
-    if (started_count++ == kMaxStartsPerTick) return;
-    ScenarioJob& job = *entry->job;
-    PlannerLoad& planner = planners.at(job.get_request().planner());
-    // It fitted at submission, so it waits for the missing nodes.
-    const auto range = pool.get_worker_range(job.get_request());
-    if (!range.ok()) return;
-    // Unnamed scenarios may belong to different users.
-    const bool is_waiting = job.get_request().planner().empty()
-                                ? job.count_busy_workers() == 0
-                                : planner.worker_count == 0;
-    const std::size_t thread_count =
-        pool.count_threads() / planners.size() / planner.scenario_count;
-    const std::vector<NodeIndex> nodes = pool.allocate_nodes(
-        *range, compute_fair_worker_count(job, thread_count),
-        is_waiting ? Sharing::kWithLongRun : Sharing::kNever);
-    if (nodes.empty()) return;
-    job.start_run(nodes);
-    planner.worker_count += nodes.size();
-    planner.last_start = entry->last_start = ++start_count_;
+  if (!start_scenario_runs(pool, /*has_spare_nodes=*/false) ||
+      !start_scenario_runs(pool, /*has_spare_nodes=*/true)) {
+    return;
   }
   for (auto& [id, entry] : entries_) entry.job->scale_out_slowest_run(pool);
+  ensemble_.start_runs(pool);
 }
 
 }  // namespace twinwarp

@@ -3,12 +3,15 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/lifetime.h"
 #include "scenario/scheduler/calibrator.h"
+#include "scenario/scheduler/ensemble.h"
 #include "scenario/scheduler/forecaster.h"
+#include "scenario/scheduler/fork_time_selector.h"
 #include "scenario/scheduler/scenario_job.h"
 #include "scenario/store/replicated_store.h"
 
@@ -33,6 +36,9 @@ class Scheduler {
                       const Callback<pb::ScenarioRecords>& reply);
   void handle_request(const pb::ForecastQuery& query,
                       Callback<pb::ForecastAnswer> reply);
+  // Returns `request` with the fork time at which to submit it.
+  void handle_request(const pb::ScenarioRequest& request,
+                      Callback<pb::ScenarioRequest> reply);
   // Must succeed before each handle_request.
   absl::Status prepare_request();
 
@@ -86,11 +92,27 @@ class Scheduler {
   NodePool create_pool(bool excludes_suspects) const;
   TotalLoad measure_total_load() const;
   PlannerLoads measure_planner_loads() const;
-  Entry* choose_next_entry(const PlannerLoads& planners);
+  NodePool create_loaded_pool(bool includes_background) const;
+  BaselineMode choose_mode(const pb::ScenarioRequest& request) const;
+  Entry* choose_next_entry(const PlannerLoads& planners,
+                           const std::set<const Entry*>& excluded_entries);
+  std::size_t count_preemptible_threads(const ScenarioJob& job,
+                                        const PlannerLoads& planners,
+                                        std::size_t thread_count) const;
+  ScenarioJob::StartOutcome start_next_run(ScenarioJob& job,
+                                           const PlannerLoads& planners,
+                                           NodePool& pool,
+                                           bool has_spare_nodes);
+  // Returns whether no run waits for more idle nodes.
+  bool start_scenario_runs(NodePool& pool, bool has_spare_nodes);
   void start_runs();
 
   ScenarioContext& context_;
   ReplicatedStore& store_;
+  BaselineDirectory baselines_;
+  LiveChangeMonitor live_changes_;
+  ForkTimeSelector fork_time_selector_;
+  Ensemble ensemble_;
   Forecaster forecaster_;
   Calibrator calibrator_;
   std::map<std::string, Entry> entries_;
@@ -103,7 +125,7 @@ class Scheduler {
   Time last_interruption_time_ = 0;
   Time last_check_time_ = 0;
   Time next_adoption_time_ = 0;
-  Time last_start_time_ = 0;
+  Time next_start_time_ = 0;
   TotalLoad last_total_load_;
   Lifetime lifetime_;
 };

@@ -1,0 +1,158 @@
+#include "scenario/scheduler/baseline_plan.h"
+
+#include <algorithm>
+
+#include "scenario/arithmetic.h"
+#include "scenario/request.h"
+
+namespace twinwarp {
+namespace {
+
+// Durations relative to a full run; see journal/shared-baselines.md.
+constexpr double kRecordingCost = 1.25;
+constexpr double kNarrowChangeCost = 0.2;
+constexpr double kWideChangeCost = 0.7;
+constexpr std::uint32_t kMaxNarrowObjectCount = 20;
+// A full run that starts later ends after the recording and a differential run.
+constexpr double kMaxOvertakenProgress = 0.25;
+// These end a cycle of recording and eviction, or of recording and failure.
+constexpr std::uint32_t kMaxCompletedRecordingCount = 3;
+constexpr std::uint32_t kMaxFailedRecordingCount = 2;
+constexpr std::size_t kMaxCopyCount = 4;
+
+}  // namespace
+
+Duration estimate_run_duration(const ScenarioContext& context, Duration horizon,
+                               std::size_t worker_count) {
+  const double event_count =
+      static_cast<double>(context.definition->objects.size()) *
+      static_cast<double>(horizon) / kObjectEventInterval;
+  return static_cast<Duration>(event_count *
+                               context.run_costs.estimate_event_duration(
+                                   std::vector<double>(worker_count, 1)));
+}
+
+BaselineMode choose_baseline_mode(const ScenarioContext& context,
+                                  const BaselineDirectory& directory,
+                                  const pb::ScenarioRequest& request,
+                                  WorkerRange range, std::size_t thread_count) {
+  if (request.engine() != pb::ScenarioRequest::AUTOMATIC || range.minimum > 1)
+    return BaselineMode::kUnused;
+  thread_count = std::max<std::size_t>(thread_count, 1);
+  const auto estimate_duration = [&](std::size_t run_count,
+                                     std::size_t worker_count) {
+    return static_cast<double>(divide_rounding_up(run_count, thread_count)) *
+           static_cast<double>(
+               estimate_run_duration(context, request.horizon(), worker_count));
+  };
+  const std::size_t run_count = count_runs(request);
+  const double sequential_duration = estimate_duration(run_count, 1);
+  if (sequential_duration <= context.baseline_threshold)
+    return BaselineMode::kUnused;
+  const double independent_duration = std::min(
+      sequential_duration,
+      estimate_duration(
+          run_count,
+          std::clamp<std::size_t>(thread_count / run_count, 1, range.maximum)));
+  const double pass_duration =
+      estimate_duration(request.replication_count(), 1);
+  // Other requests are likely to have the default seed too.
+  const bool is_recording_useful =
+      request.includes_baseline() ||
+      (request.replication_count() > 1 &&
+       request.seed() == context.twin.get_genesis().seed());
+  // A recording serves later requests too, so it may take twice as long.
+  if (is_recording_useful && directory.fits_cache(request.horizon()) &&
+      kRecordingCost * pass_duration <= 2 * independent_duration) {
+    return BaselineMode::kRecorded;
+  }
+  const double change_cost =
+      request.selected_object_count() <= kMaxNarrowObjectCount
+          ? kNarrowChangeCost
+          : kWideChangeCost;
+  return change_cost * pass_duration <= independent_duration
+             ? BaselineMode::kCached
+             : BaselineMode::kUnused;
+}
+
+BaselinePlan::BaselinePlan(BaselineDirectory& directory,
+                           const pb::ScenarioRequest& request,
+                           BaselineMode mode)
+    : directory_(directory),
+      mode_(mode),
+      horizon_(request.horizon()),
+      sample_interval_(request.sample_interval()),
+      runs_per_replication_(count_runs_per_replication(request)),
+      has_changes_(has_changes(request)),
+      has_watched_parts_(!list_watched_parts(request).empty()),
+      entries_(count_runs(request) / runs_per_replication_) {
+  if (mode == BaselineMode::kUnused) return;
+  entries_ =
+      directory.acquire_entries(request, mode == BaselineMode::kRecorded);
+}
+
+bool BaselinePlan::is_computed_by_recording(std::uint32_t run_index) const {
+  const BaselineReference& entry = entries_[run_index / runs_per_replication_];
+  const bool is_unchanged =
+      !has_changes_ ||
+      (run_index % runs_per_replication_ == 1 && !has_watched_parts_);
+  return is_unchanged && entry != nullptr &&
+         entry->id.sample_interval() == sample_interval_;
+}
+
+const std::string* BaselinePlan::find_result(std::uint32_t run_index) const {
+  if (!is_computed_by_recording(run_index)) return nullptr;
+  const auto& results = entries_[run_index / runs_per_replication_]->results;
+  const auto result = results.find(horizon_);
+  return result == results.end() ? nullptr : &result->second;
+}
+
+bool BaselinePlan::needs_recording(const BaselineReference& entry) const {
+  // The directory and this plan have one reference each.
+  const bool has_other_users = entry.use_count() > 2;
+  return mode_ == BaselineMode::kRecorded &&
+         entry->failed_recording_count < kMaxFailedRecordingCount &&
+         (!entry->results.contains(horizon_) ||
+          (has_other_users &&
+           entry->completed_recording_count < kMaxCompletedRecordingCount));
+}
+
+BaselinePlan::Step BaselinePlan::take_step(
+    std::uint32_t run_index, const std::vector<NodeIndex>& idle_nodes,
+    bool has_spare_nodes) {
+  using Kind = Step::Kind;
+  const BaselineReference& entry = entries_[run_index / runs_per_replication_];
+  if (entry == nullptr) return {Kind::kIndependent};
+  if (idle_nodes.empty() || find_result(run_index) != nullptr)
+    return {Kind::kWait};
+  const Duration cached_horizon = entry->get_cached_horizon();
+  if (cached_horizon < horizon_) {
+    if (mode_ == BaselineMode::kRecorded && entry->recording != nullptr) {
+      const bool overtakes_recording =
+          has_spare_nodes && cached_horizon == 0 &&
+          !is_computed_by_recording(run_index) &&
+          entry->recording->get_status().progress() < kMaxOvertakenProgress;
+      return {overtakes_recording ? Kind::kRun : Kind::kWait,
+              idle_nodes.front()};
+    }
+    if (needs_recording(entry)) {
+      return {Kind::kRecording,
+              directory_.start_recording(*entry, horizon_, idle_nodes)};
+    }
+    if (cached_horizon < horizon_ / 2) return {Kind::kIndependent};
+  }
+  const bool has_idle_copy = std::ranges::any_of(
+      idle_nodes, [&](NodeIndex node) { return entry->copies.contains(node); });
+  if (!has_idle_copy &&
+      (!has_spare_nodes || entry->copies.size() >= kMaxCopyCount)) {
+    return {Kind::kWait};
+  }
+  const NodeIndex node = directory_.choose_node(*entry, idle_nodes);
+  return {Kind::kRun, node, directory_.assign_copy(*entry, node)};
+}
+
+void BaselinePlan::release_entries(std::uint32_t replication_count) {
+  std::fill_n(entries_.begin(), replication_count, nullptr);
+}
+
+}  // namespace twinwarp

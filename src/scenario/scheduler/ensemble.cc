@@ -1,0 +1,109 @@
+#include "scenario/scheduler/ensemble.h"
+
+#include <algorithm>
+
+#include "scenario/arithmetic.h"
+#include "scenario/scheduler/baseline_plan.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kDemandDuration = 15 * kMinute;
+// Leaves 20 s for the recordings until the previous baselines are too old.
+constexpr Duration kEnsembleRefreshPeriod = 40 * kSecond;
+// Applies after a live change.
+constexpr Duration kMinEnsembleRefreshPeriod = 20 * kSecond;
+constexpr std::uint32_t kMinDemandedCount = 30;
+// The recordings use one in this many threads: on average, and at any time.
+constexpr std::size_t kMeanThreadDivisor = 6;
+constexpr std::size_t kPeakThreadDivisor = 3;
+
+bool is_unstarted(const BaselineReference& entry) {
+  return entry->recording == nullptr && entry->completed_recording_count == 0 &&
+         entry->failed_recording_count == 0;
+}
+
+}  // namespace
+
+void Ensemble::record_demand(const pb::ScenarioRequest& request,
+                             bool is_recorded) {
+  if (!request.allows_earlier_fork() ||
+      request.seed() != context_.twin.get_genesis().seed() ||
+      request.engine() != pb::ScenarioRequest::AUTOMATIC ||
+      estimate_run_duration(context_, request.horizon()) <=
+          context_.baseline_threshold ||
+      !directory_.fits_cache(request.horizon())) {
+    return;
+  }
+  const Time now = context_.get_monotonic_time();
+  if (now >= demand_end_time_) {
+    demand_.set_replication_count(kMinDemandedCount);
+    next_refresh_time_ = now + (is_recorded ? kEnsembleRefreshPeriod : 0);
+  }
+  demand_end_time_ = now + kDemandDuration;
+  demand_.set_seed(request.seed());
+  demand_.set_horizon(request.horizon());
+  demand_.set_sample_interval(request.sample_interval());
+  demand_.set_replication_count(
+      std::max(demand_.replication_count(), request.replication_count()));
+}
+
+void Ensemble::tick(Time min_fork_time) {
+  if (entries_.empty() || (context_.get_monotonic_time() < demand_end_time_ &&
+                           entries_.front()->id.fork_time() >= min_fork_time)) {
+    return;
+  }
+  entries_.clear();
+  previous_entries_.clear();
+  next_refresh_time_ = last_refresh_time_ + kMinEnsembleRefreshPeriod;
+}
+
+bool Ensemble::is_refresh_due() const {
+  const Time now = context_.get_monotonic_time();
+  return now < demand_end_time_ && now >= next_refresh_time_;
+}
+
+bool Ensemble::can_start_run() const {
+  return is_refresh_due() || std::ranges::any_of(entries_, is_unstarted);
+}
+
+void Ensemble::replace_entries(std::size_t thread_count) {
+  last_refresh_time_ = context_.get_monotonic_time();
+  next_refresh_time_ = last_refresh_time_ + kEnsembleRefreshPeriod;
+  horizon_ = demand_.horizon();
+  const Duration run_duration = estimate_run_duration(context_, horizon_) + 1;
+  // A longer recording would be replaced before it is complete.
+  const std::size_t affordable_count =
+      run_duration > kEnsembleRefreshPeriod * 3 / 4
+          ? 0
+          : thread_count * kEnsembleRefreshPeriod / run_duration /
+                kMeanThreadDivisor;
+  pb::ScenarioRequest request = demand_;
+  request.set_fork_time(context_.twin.get_statistics().commit_point);
+  request.set_replication_count(
+      std::min<std::size_t>(request.replication_count(), affordable_count));
+  previous_entries_ = std::exchange(
+      entries_, directory_.acquire_entries(request, /*creates_entries=*/true));
+  std::erase_if(previous_entries_, [](const BaselineReference& entry) {
+    return entry->completed_recording_count == 0;
+  });
+}
+
+void Ensemble::start_runs(NodePool& pool) {
+  if (is_refresh_due()) replace_entries(pool.count_threads());
+  auto recording_count = static_cast<std::size_t>(std::ranges::count_if(
+      entries_, [](const auto& entry) { return entry->recording != nullptr; }));
+  for (const BaselineReference& entry : entries_) {
+    if (!is_unstarted(entry)) continue;
+    const std::vector<NodeIndex> idle_nodes = pool.list_idle_nodes();
+    if (idle_nodes.empty() ||
+        ++recording_count >
+            divide_rounding_up(pool.count_threads(), kPeakThreadDivisor)) {
+      return;
+    }
+    pool.add_run({directory_.start_recording(*entry, horizon_, idle_nodes)},
+                 /*is_long=*/false);
+  }
+}
+
+}  // namespace twinwarp
