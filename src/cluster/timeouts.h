@@ -19,6 +19,8 @@ inline constexpr Duration kAppendTimeout = 5 * kSecond;
 // Nodes that are cut off together still reach each other, so a long absence of
 // directives also counts as a lost connection.
 inline constexpr Duration kDirectiveTimeout = 5 * kSecond;
+// Bounds a control node's load while all nodes ask to join.
+inline constexpr Duration kJoinIntervalPerNode = 5 * kMillisecond;
 // One call of a recovery, which is then repeated.
 inline constexpr Duration kRecoveryCallTimeout = 10 * kSecond;
 // Failures end a recovery much sooner; this catches what no node reports. It

@@ -402,7 +402,8 @@ bool Membership::is_recent(Time time) const {
 }
 
 bool Membership::is_joining(const Node& node) const {
-  return is_recent(node.join_time) &&
+  return is_recent(node.join_time +
+                   context_.genesis.node_count() * kJoinIntervalPerNode) &&
          (node.is_evicted ||
           node.joining_incarnation != node.member.incarnation());
 }

@@ -13,8 +13,6 @@ namespace {
 // The error of the cluster's time that a node tolerates when it first learns
 // it.
 constexpr Duration kMaxDirectiveDelay = 500 * kMillisecond;
-// Bounds a control node's load while all nodes ask to join.
-constexpr Duration kJoinIntervalPerNode = 5 * kMillisecond;
 
 }  // namespace
 
