@@ -68,6 +68,25 @@ A message costs its system calls, not its bytes, so the frames that one pass of 
 event loop produces for a peer leave in one write. The cost of a connection is the
 subject of [transport-security.md](transport-security.md).
 
+## What is left of a packet's cost
+
+Every hop is on the commit path, so we profiled the coordinator of 80 one-core machines, with
+a wave every 10 to 20 ms. Its protocol thread took 19-22% of the core. The machines' network
+tunnel and their supervisor process took 27-43%. Within our process (`perf`, 3 s):
+
+| Kernel | of which `epoll_wait`, `sendto`, `recvfrom` | Our code | OpenSSL | Allocator | libc, with all copies | Protobuf |
+|---|---|---|---|---|---|---|
+| 47% | 11%, 8%, 1% | 24% | 12% | 5% | 4% | 4% |
+
+- **Built: write at once.** A frame's write was posted, to merge frames that the messenger had merged already. It so
+  waited behind the task slice and other handlers. In alternating slots of one run ([method](commit-read.md)) the
+  lag fell from 185 to 181 ms at p50, and from 224 to 212 ms at p90.
+- **Wrong guess: the second `recvfrom`.** Asio follows each read by one that fails with `EAGAIN`. Both together are 1%,
+  so driving OpenSSL and epoll ourselves was not built. Nor was removing the copies.
+
+Halving everything in the table would free a tenth of the core. Sending fewer packets gains more; see
+[commit-read.md](commit-read.md).
+
 ## A node that moves
 
 A replacement machine may have another address than the other nodes' configuration
