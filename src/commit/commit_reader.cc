@@ -43,7 +43,7 @@ void CommitReader::start_epoch() {
   if (first == voters_.end() && !voters_.empty()) {
     first = voters_.begin() + static_cast<int>(self % voters_.size());
   }
-  std::ranges::rotate(voters_, first);
+  std::rotate(voters_.begin(), first, voters_.end());
   voters_.insert(voters_.begin(), coordinator);
   round_.reset();
   last_attempted_id_ = 0;
@@ -65,7 +65,8 @@ void CommitReader::advance_reads() {
   } else if (last_attempted_id_ < last_read_id_ &&
              (now >= busy_end_time_ ||
               now - reads_.front().arrival_time >= kWaveTimeout)) {
-    Round& round = round_.emplace();
+    round_ = std::make_unique<Round>();
+    Round& round = *round_;
     round.last_read_id = last_attempted_id_ = last_read_id_;
     round.start_time = now;
     ask_voters(round, context_.get_quorum_size());
@@ -135,10 +136,10 @@ void CommitReader::delegate_reads() {
   const auto first = std::ranges::upper_bound(
       reads_, std::exchange(last_delegated_id_, last_read_id_), {}, &Read::id);
   last_attempted_id_ = last_read_id_;
-  for (const Read& read : std::ranges::subrange(first, reads_.end())) {
+  for (auto read = first; read != reads_.end(); ++read) {
     coordinator_.call_coordinator<pb::CommitPoint>(
-        pb::CommitPointRequest(), read.arrival_time + kRequestTimeout - now,
-        [this, id = read.id](const absl::StatusOr<pb::CommitPoint>& point) {
+        pb::CommitPointRequest(), read->arrival_time + kRequestTimeout - now,
+        [this, id = read->id](const absl::StatusOr<pb::CommitPoint>& point) {
           if (point.ok()) {
             view_.record_commit(point->epoch(), point->time());
             return answer_reads(id);

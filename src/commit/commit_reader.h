@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
-#include <optional>
+#include <memory>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -73,7 +73,7 @@ class CommitReader {
   std::uint64_t last_delegated_id_ = 0;
   // The reads through this one have had a round in this epoch.
   std::uint64_t last_attempted_id_ = 0;
-  std::optional<Round> round_;
+  std::unique_ptr<Round> round_;
   // The coordinator, and then the other voters in the order of preference.
   std::vector<NodeIndex> voters_;
   // For the next round.

@@ -150,7 +150,8 @@ std::vector<NodeIndex> list_successors(const pb::Configuration& configuration,
       nodes.push_back(member.index());
     }
   }
-  std::ranges::rotate(nodes, std::ranges::lower_bound(nodes, node));
+  std::rotate(nodes.begin(), std::ranges::lower_bound(nodes, node),
+              nodes.end());
   nodes.resize(std::min(nodes.size(), count));
   return nodes;
 }
