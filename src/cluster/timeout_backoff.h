@@ -23,6 +23,7 @@ class TimeoutBackoff {
 
   // Recovery keeps nodes busier than the delays before it suggest.
   void set_recovering(bool is_recovering) { is_recovering_ = is_recovering; }
+  bool is_recovering() const { return is_recovering_; }
 
   // A commit batch that starts at `commit_time` is written in a new epoch. One
   // instant can change so many objects that this looks like a failure.

@@ -69,7 +69,10 @@ void CommitDriver::advance_round() {
 Duration CommitDriver::get_wave_interval(Time target) const {
   const pb::Settings& settings = context_.get_settings();
   Duration interval = kIdleWaveInterval;
-  if (!broadcast_waiters_.empty() || target - final_time_ > kSlowBacklog) {
+  // A new coordinator gets the watermarks only after its first wave.
+  const bool ends_stall = confirmed_wave_number_ == 0 && target > final_time_;
+  if (ends_stall || !broadcast_waiters_.empty() ||
+      target - final_time_ > kSlowBacklog) {
     interval = 0;
   } else if (target > final_time_) {
     // Frequent waves gain little if the lag is mostly `lateness`.

@@ -21,11 +21,14 @@ void SilenceProber::send_ping(NodeIndex node, std::uint64_t incarnation) {
   }
   const Time silence_start_time =
       ping_time - 2 * context_.get_heartbeat_interval();
+  // Those delays include TLS handshakes, and have a longer timeout already.
+  const bool is_recovering = context_.backoff.is_recovering();
   context_.messenger.call_peer<pb::PingReply>(
       node, Lane::kLive, pb::PingRequest(), context_.get_call_timeout(),
       [=, this](const absl::StatusOr<pb::PingReply>& reply) {
         ping_times_.erase(node);
-        if (!reply.ok() || reply->incarnation() != incarnation) return;
+        if (is_recovering || !reply.ok() || reply->incarnation() != incarnation)
+          return;
         // If it was evicted meanwhile, an equal delay does not evict it again.
         const Time now = context_.get_running_time();
         context_.backoff.record_delay(now - silence_start_time, now);
