@@ -330,8 +330,10 @@ void Membership::send_probe(NodeIndex index) {
   // Many probes at once, on new connections, take longer than one.
   const Duration backlog =
       static_cast<Duration>(checked_nodes_.size()) * 2 * kMillisecond;
+  pb::ProbeRequest request;
+  request.set_is_evicted(nodes_[index].is_evicted);
   context_.messenger.call_peer<pb::ProbeReply>(
-      index, Lane::kLive, pb::ProbeRequest(),
+      index, Lane::kLive, request,
       context_.get_failure_timeout() - context_.get_heartbeat_interval() +
           backlog,
       [this, index, backlog,

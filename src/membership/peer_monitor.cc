@@ -43,6 +43,17 @@ void PeerMonitor::suspect_peer(NodeIndex peer) {
   }
 }
 
+void PeerMonitor::replace_connections() {
+  if (suspects_.empty() || std::exchange(has_replaced_connections_, true))
+    return;
+  for (const pb::Member& member : configuration_.members()) {
+    if (member.index() != context_.get_index()) {
+      context_.messenger.reset_link(member.index());
+    }
+  }
+  connect_to_partners();
+}
+
 void PeerMonitor::tick(bool has_disk_problem) {
   const Time now = context_.get_running_time();
   constexpr Duration kMaxObservedGap = 25 * kMillisecond;
@@ -53,7 +64,7 @@ void PeerMonitor::tick(bool has_disk_problem) {
   for (auto& [peer, watch] : watches_) check_peer(peer, watch);
   // Not at once, because the handshakes would delay this epoch's recovery.
   if (observed_time_ > kSecond && !std::exchange(has_connected_, true)) {
-    connect_to_successors();
+    connect_to_partners();
   }
   if ((suspects_.empty() && !has_disk_problem) || now < next_report_time_)
     return;
@@ -88,12 +99,12 @@ bool PeerMonitor::is_connected() const {
   return responsive_count >= std::min<std::size_t>(2, watches_.size());
 }
 
-// They are this node's replicas after any two failures, so the recovery need
+// They may share an LP with this node after two failures, so the recovery need
 // not wait for their TLS handshakes.
-void PeerMonitor::connect_to_successors() const {
+void PeerMonitor::connect_to_partners() const {
   for (const NodeIndex node :
-       list_successors(configuration_, context_.get_index(),
-                       context_.get_replica_count() + 1)) {
+       list_ring_neighbors(configuration_, context_.get_index(),
+                           context_.get_replica_count() + 1)) {
     for (const Lane lane : {Lane::kLive, Lane::kBulk}) {
       context_.messenger.send_message(node, pb::Empty(), lane);
     }

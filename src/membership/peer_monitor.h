@@ -35,6 +35,10 @@ class PeerMonitor {
   void record_reply(NodeIndex peer);
   // Has no effect on a peer that is not watched.
   void suspect_peer(NodeIndex peer);
+  // For an evicted node that is reachable again. If it was cut off, TCP's
+  // backoff would keep its other connections silent and stall the epoch that it
+  // joins.
+  void replace_connections();
 
   // `has_disk_problem`: this node's own disk is slow or full.
   void tick(bool has_disk_problem);
@@ -63,7 +67,7 @@ class PeerMonitor {
     bool has_newer_epoch = false;
   };
 
-  void connect_to_successors() const;
+  void connect_to_partners() const;
   void check_peer(NodeIndex peer, Watch& watch);
   void send_ping(NodeIndex peer);
   void handle_ping_reply(NodeIndex peer, Time ping_time,
@@ -82,6 +86,7 @@ class PeerMonitor {
   Duration observed_time_ = 0;
   Duration max_delay_ = 0;
   bool has_connected_ = false;
+  bool has_replaced_connections_ = false;
   Time next_report_time_ = 0;
   std::uint32_t report_count_ = 0;
   Lifetime lifetime_;

@@ -142,8 +142,8 @@ void place_lps(const pb::Configuration& previous,
   }
 }
 
-std::vector<NodeIndex> list_successors(const pb::Configuration& configuration,
-                                       NodeIndex node, std::size_t count) {
+std::vector<NodeIndex> list_ring_neighbors(
+    const pb::Configuration& configuration, NodeIndex node, std::size_t count) {
   std::vector<NodeIndex> nodes;
   for (const pb::Member& member : configuration.members()) {
     if (member.state() == pb::Member::ACTIVE && member.index() != node) {
@@ -152,7 +152,10 @@ std::vector<NodeIndex> list_successors(const pb::Configuration& configuration,
   }
   std::rotate(nodes.begin(), std::ranges::lower_bound(nodes, node),
               nodes.end());
-  nodes.resize(std::min(nodes.size(), count));
+  if (nodes.size() > 2 * count) {
+    const auto offset = static_cast<std::ptrdiff_t>(count);
+    nodes.erase(nodes.begin() + offset, nodes.end() - offset);
+  }
   return nodes;
 }
 

@@ -41,10 +41,10 @@ void place_lps(const pb::Configuration& previous,
                const std::set<NodeIndex>& drained_nodes, LpIndex lp_count,
                std::uint32_t replica_count, pb::Configuration& next);
 
-// Returns up to `count` active nodes that follow `node` in the order of
+// Returns the `count` active nodes on each side of `node`, in the order of
 // replicas.
-std::vector<NodeIndex> list_successors(const pb::Configuration& configuration,
-                                       NodeIndex node, std::size_t count);
+std::vector<NodeIndex> list_ring_neighbors(
+    const pb::Configuration& configuration, NodeIndex node, std::size_t count);
 
 // A node's neighbors in the tree that carries directives and reports.
 struct TreePosition {

@@ -63,6 +63,11 @@ TEST(PlacementTest, AddedNodeTakesItsShareAndNothingElseMoves) {
   }
 }
 
+TEST(PlacementTest, RingNeighborsWrapAroundAndSkipEvictedNodes) {
+  EXPECT_THAT(list_ring_neighbors(create_configuration(80, {}, {2}), 1, 2),
+              testing::ElementsAre(3, 4, 79, 0));
+}
+
 TEST(PlacementTest, TreeReachesEachParticipantOnce) {
   pb::Configuration configuration = create_configuration(250, {}, {17});
   configuration.set_coordinator(3);

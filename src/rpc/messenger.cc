@@ -73,11 +73,13 @@ void Messenger::expire_calls() {
   for (const auto& [peer, since] : unanswered_since_) {
     if (now - since > kSilentLinkTimeout) silent_peers.push_back(peer);
   }
-  for (const NodeIndex peer : silent_peers) {
-    network_.reset_link(peer);
-    handle_link_failure(peer, Lane::kLive);
-    handle_link_failure(peer, Lane::kBulk);
-  }
+  for (const NodeIndex peer : silent_peers) reset_link(peer);
+}
+
+void Messenger::reset_link(NodeIndex peer) {
+  network_.reset_link(peer);
+  handle_link_failure(peer, Lane::kLive);
+  handle_link_failure(peer, Lane::kBulk);
 }
 
 void Messenger::flush_messages() {

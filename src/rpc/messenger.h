@@ -103,6 +103,8 @@ class Messenger : public NetworkHandler {
     return outbox_.contains({peer, Lane::kLive});
   }
   void expire_calls();
+  // Closes the connections with `peer`, and handles that as a link failure.
+  void reset_link(NodeIndex peer);
   void flush_messages();
 
   // Returns Frame::type for a Protobuf type name.

@@ -44,6 +44,7 @@ class Epoch {
   void handle_directive(const pb::Directive& directive);
   void handle_report(NodeIndex child, const pb::Report& report);
   void handle_batch(NodeIndex sender, const pb::EventBatch& batch);
+  void handle_eviction() { monitor_.replace_connections(); }
   void handle_link_failure(NodeIndex peer) { monitor_.suspect_peer(peer); }
 
   // These require is_active().

@@ -105,7 +105,9 @@ void Participant::register_handlers() {
         reply(result);
       });
   messenger.register_service<pb::ProbeRequest, pb::ProbeReply>(
-      [this](Peer, pb::ProbeRequest&, const Callback<pb::ProbeReply>& reply) {
+      [this](Peer, pb::ProbeRequest& request,
+             const Callback<pb::ProbeReply>& reply) {
+        if (request.is_evicted() && epoch_) epoch_->handle_eviction();
         pb::ProbeReply result;
         *result.mutable_member() = context_.self;
         result.set_epoch(state_.replicas.get_epoch());
