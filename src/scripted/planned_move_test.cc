@@ -84,6 +84,8 @@ TEST_F(PlannedMoveTest, OverlappingDrainsDoNotAddUpTheirStalls) {
 
 TEST_F(PlannedMoveTest, APrefetchedReadingThatRecoveryDiscardsIsInNoCopy) {
   ScriptedCluster& cluster = start_cluster({.node_count = 6});
+  // A move does not start in the first seconds of an epoch.
+  cluster.run_for(kSecond);
   // Node 3 prefetches LP 0 from node 2, once that has the reading.
   cluster.get_network().cut_lane(3, 2, Lane::kBulk);
   ASSERT_TRUE(set_drained(1, true).ok());
