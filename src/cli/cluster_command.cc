@@ -43,7 +43,6 @@ struct ClusterOptions {
   std::string config_file;
   std::string directory;
   LocalClusterOptions local;
-  ClientOptions client;
   NodeIndex node = 0;
   std::string timeout = "5m";
   bool is_json = false;
@@ -186,10 +185,17 @@ void add_local_commands(CLI::App& group, const SharedOptions& options) {
       });
 }
 
+// CLI11 applies environment variables in every subcommand. With shared options,
+// they would replace the arguments of the one that runs.
+std::shared_ptr<ClientOptions> create_client_options(CLI::App& command) {
+  auto options = std::make_shared<ClientOptions>();
+  add_client_options(command, *options);
+  return options;
+}
+
 void add_set_command(CLI::App& group, const SharedOptions& options) {
   CLI::App& command = add_command(group, *options, "set",
                                   "Change settings of a running cluster");
-  add_client_options(command, options->client);
   json& changes = options->local.config_changes;
   for (const SettingField& field : kSettingFields) {
     if (!is_changeable(field)) continue;
@@ -201,7 +207,8 @@ void add_set_command(CLI::App& group, const SharedOptions& options) {
       .add_option("--source", *sources,
                   "Apply --max-hold only to this source; `default` undoes that")
       ->needs("--max-hold");
-  command.callback([options, sources, &changes] {
+  command.callback([options, client_options = create_client_options(command),
+                    sources, &changes] {
     if (changes.empty())
       throw CommandError(
           "no setting is given; see `twinwarp cluster set --help`");
@@ -213,7 +220,7 @@ void add_set_command(CLI::App& group, const SharedOptions& options) {
             max_hold == "default" ? json() : max_hold;
       }
     }
-    HttpClient client(options->client);
+    HttpClient client(*client_options);
     const json result = get_or_throw(
         change_cluster_settings(client, changes, options->get_timeout()));
     if (options->is_json) return fmt::print("{}\n", result.dump());
@@ -243,34 +250,33 @@ void add_remote_commands(CLI::App& group, const SharedOptions& options) {
         is_drained
             ? add_command(group, *options, "drain", "Move all LPs off a node")
             : add_command(group, *options, "undrain", "Let a node hold LPs");
-    add_client_options(command, options->client);
     add_node_option(command, *options);
-    command.callback([options, is_drained] {
-      HttpClient client(options->client);
-      throw_if_error(set_node_drained(client, options->node, is_drained,
-                                      options->get_timeout()));
-      options->print_completion();
-    });
+    command.callback(
+        [options, client_options = create_client_options(command), is_drained] {
+          HttpClient client(*client_options);
+          throw_if_error(set_node_drained(client, options->node, is_drained,
+                                          options->get_timeout()));
+          options->print_completion();
+        });
   }
 
   CLI::App& declare = add_command(group, *options, "declare-lost",
                                   "Let recovery continue without absent nodes");
-  add_client_options(declare, options->client);
   const auto lost_nodes = std::make_shared<std::vector<NodeIndex>>();
   declare.add_option("--node", *lost_nodes, "Node index; may be repeated")
       ->required();
-  declare.callback([options, lost_nodes] {
-    HttpClient client(options->client);
-    throw_if_error(
-        declare_nodes_lost(client, *lost_nodes, options->get_timeout()));
-    options->print_completion();
-  });
+  declare.callback(
+      [options, client_options = create_client_options(declare), lost_nodes] {
+        HttpClient client(*client_options);
+        throw_if_error(
+            declare_nodes_lost(client, *lost_nodes, options->get_timeout()));
+        options->print_completion();
+      });
 
   CLI::App& wait = add_command(group, *options, "wait",
                                "Wait until another node may be stopped");
-  add_client_options(wait, options->client);
-  wait.callback([options] {
-    HttpClient client(options->client);
+  wait.callback([options, client_options = create_client_options(wait)] {
+    HttpClient client(*client_options);
     throw_if_error(wait_for_full_redundancy(client, options->get_timeout()));
     options->print_completion();
   });
