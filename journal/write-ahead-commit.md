@@ -84,6 +84,10 @@ coordinator now tells such a primary at once.
 
 ## Mistakes
 
+- **The first version lost acknowledged readings,** in about one simulator seed of 500; the 300 that we ran first passed. A
+  reading that changes no state caused no batch, so an old disk without it still had the required batch count, and recovery
+  could take its history. Now every reading caps the report until a batch follows it. That batch shares the reading's packets.
+  The Spin model had assumed the rule, since all its readings changed history, and the scripted model counts every reading.
 - The first Spin model passed, and so did six of its seven broken variants: it had no step that made a batch durable, so
   nothing was ever committed. The broken variants are the only reason that we noticed.
 - `CopyReleaseTest.AVoidedCommitBatchIsNotSealed` stopped the commit point by stalling a disk. That no longer stops it, since

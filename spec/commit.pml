@@ -4,8 +4,9 @@
  * src/replication/tentative_history.cc.
  *
  * Two primaries have history at the instants 1 and 2. A reading changes its
- * primary's history at its instant and sends an event to the other primary,
- * which may answer once. History is a number that each change raises.
+ * primary's history at its instant and may send an event to the other primary,
+ * which may answer once. History is a number that each change raises. It
+ * includes the readings, whether or not they change a state.
  *
  * Time is not modeled, so any message or sync may take any time. A replica has
  * a prefix of its primary's batches: a running one has at least the durable
@@ -100,11 +101,26 @@ inline send_event(node, time) {
 #define IS_OPEN(node, time) (time > CLOSE_TIME(primaries[node].wave))
 #endif
 
+inline record_reading(node, time) {
+#ifdef BROKEN_NO_BATCH_AFTER_READING
+  primaries[node].history = primaries[node].history + CHANGE(time)
+#else
+  change_history(node, time)
+#endif
+}
+
 #define ADMIT_READING(node, time)                      \
   d_step {                                             \
     events[time].hop == 0 && IS_OPEN(node, time) ->    \
-    change_history(node, time);                        \
+    record_reading(node, time);                        \
     send_event(node, time)                             \
+  }
+
+#define ADMIT_READING_WITHOUT_EVENT(node, time)     \
+  d_step {                                          \
+    events[time].hop == 0 && IS_OPEN(node, time) -> \
+    record_reading(node, time);                     \
+    events[time].hop = 3                            \
   }
 
 #define RECEIVE_EVENT(node, time)                                  \
@@ -217,6 +233,7 @@ active proctype commit_waves() {
   PRIMARY_ACTIONS(1)
   /* The primaries are symmetric. */
   :: ADMIT_READING(0, 1)
+  :: ADMIT_READING_WITHOUT_EVENT(0, 1)
   :: d_step {
        decided_wave < MIN(primaries[0].sent_wave, primaries[1].sent_wave) ->
        decide_wave()
