@@ -65,6 +65,11 @@ void QueryScheduler::charge_time(Duration duration) {
   charged_duration_ += duration;
 }
 
+void QueryScheduler::pause_for(Duration duration) {
+  refill_budget();
+  budget_ = std::min(budget_, -convert_to_budget(duration));
+}
+
 bool QueryScheduler::is_full() const {
   return std::max(get_job_count(), steps_.size()) >= kMaxQueryJobCount;
 }

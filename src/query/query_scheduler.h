@@ -55,6 +55,8 @@ class QueryScheduler {
   void post_step(std::function<void()> step);
   // Counts work outside the steps against the share.
   void charge_time(Duration duration);
+  // Discards the budget, and that of the next `duration`.
+  void pause_for(Duration duration);
 
   bool is_full() const;
   // Whether a new job would wait so long that it should be refused.

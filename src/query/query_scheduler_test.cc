@@ -60,6 +60,18 @@ TEST_F(QuerySchedulerTest, RunsABurstAndThenItsShare) {
               5);
 }
 
+TEST_F(QuerySchedulerTest, RunsNoStepDuringAPause) {
+  const QueryShareController share;
+  QueryScheduler scheduler(get_tasks(), WorkClass::kPlantQuery, share);
+  QueryScheduler::Job job(scheduler, 0, 1);
+  scheduler.pause_for(50 * kMillisecond);
+  post_steps(job, 'a', 1);
+  run_for(45 * kMillisecond);
+  EXPECT_EQ(get_trace(), "");
+  run_for(10 * kMillisecond);
+  EXPECT_EQ(get_trace(), "a");
+}
+
 TEST_F(QuerySchedulerTest, CompletesTheOldestPlantQueryFirst) {
   const QueryShareController share;
   QueryScheduler scheduler(get_tasks(), WorkClass::kPlantQuery, share);

@@ -9,9 +9,12 @@
 namespace twinwarp {
 namespace {
 
-// A refused query has cost packets on all nodes, so the next one waits. This is
-// shorter than the backlog that caused the refusal.
-constexpr Duration kRefusalBackoff = 500 * kMillisecond;
+// A refused query has cost packets on all nodes, so the next one waits. The
+// first delay is shorter than the backlog that caused the refusal.
+constexpr RetryPolicy kRefusalBackoff{500 * kMillisecond, 4 * kSecond};
+// Whole-plant queries leave the CPU to a failover for at most this long, since
+// history must stay readable while the cluster is stopped.
+constexpr Duration kMaxFailoverPause = kSecond;
 constexpr Duration kDeadlineCheckInterval = 50 * kMillisecond;
 
 std::size_t get_max_result_bytes(const MemoryAccount& memory) {
@@ -25,7 +28,8 @@ QueryService::QueryService(const NodeContext& node, const ClusterView& view,
                            ReplicaStore& replicas, SegmentLoader& loader)
     : context_{node, view, segments, replicas, loader},
       memory_(memory),
-      result_bytes_(get_max_result_bytes(memory)) {}
+      result_bytes_(get_max_result_bytes(memory)),
+      refusal_backoff_(kRefusalBackoff) {}
 
 void QueryService::run_query(HistoryQuery query, Callback<HistoryResult> done) {
   const std::uint64_t id = ++last_run_id_;
@@ -77,6 +81,11 @@ void QueryService::tick(Duration tick_interval) {
                                    tick_interval);
   memory_.set_usage(MemoryConsumer::kQueries,
                     result_bytes_.get_used_amount() + context_.buffered_bytes);
+  if (context_.view.is_connected) {
+    connected_time_ = now;
+  } else if (now - connected_time_ < kMaxFailoverPause) {
+    context_.plant_scheduler.pause_for(4 * tick_interval);
+  }
   cursors_.tick();
   if (now >= next_check_time_) {
     next_check_time_ = now + kDeadlineCheckInterval;
@@ -94,8 +103,10 @@ void QueryService::erase_run(std::uint64_t id, const absl::Status& status) {
   const auto entry = runs_.extract(id);
   if (waiting_ids_.erase(id) > 0 || !entry.mapped()->is_sheddable()) return;
   --running_count_;
-  if (is_overload_error(status)) {
-    next_start_time_ = context_.node.get_running_time() + kRefusalBackoff;
+  const Time now = context_.node.get_running_time();
+  if (status.ok()) refusal_backoff_.reset_delay();
+  if (is_overload_error(status) && now >= next_start_time_) {
+    next_start_time_ = now + refusal_backoff_.take_next_delay(now).value_or(0);
   }
 }
 

@@ -61,7 +61,10 @@ class QueryService {
   // Of the sheddable runs.
   std::set<std::uint64_t> waiting_ids_;
   std::size_t running_count_ = 0;
+  RetrySchedule refusal_backoff_;
   Time next_start_time_ = 0;
+  // The last tick at which ClusterView::is_connected was set.
+  Time connected_time_ = kInfinitePast;
   Time next_check_time_ = 0;
   Time tick_time_ = context_.node.get_running_time();
 };
