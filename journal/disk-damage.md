@@ -1,5 +1,7 @@
 # Damaged disks
 
+The log has since left RocksDB; see [append-only-log.md](append-only-log.md).
+
 ## Problem
 
 An independent check flipped one bit in one table of one node. Nothing read it, so

@@ -1,5 +1,7 @@
 # Storage and group commit
 
+The log has since left RocksDB; see [append-only-log.md](append-only-log.md).
+
 ## Problem
 
 A node stores two kinds of data. Log records are synced hundreds of times a second,

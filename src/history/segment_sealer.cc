@@ -10,12 +10,12 @@ SegmentSealer::SegmentSealer(Segment& tail, Time end_time)
       reading_digest_(tail.checkpoint.snapshot.reading_digest),
       last_readings_(tail.checkpoint.last_readings) {
   // As a prefix, the entries keep their indexes when later ones are erased.
-  std::ranges::stable_partition(tail.changes, [=](const StateChange& change) {
-    return change.time <= end_time;
-  });
-  std::ranges::stable_partition(tail.events, [=](const Event& event) {
-    return event.send_time <= end_time;
-  });
+  std::stable_partition(
+      tail.changes.begin(), tail.changes.end(),
+      [=](const StateChange& change) { return change.time <= end_time; });
+  std::stable_partition(
+      tail.events.begin(), tail.events.end(),
+      [=](const Event& event) { return event.send_time <= end_time; });
 }
 
 bool SegmentSealer::seal_part(const Segment& tail) {

@@ -3,6 +3,8 @@
 
 #include <random>
 
+#include "absl/strings/str_cat.h"
+#include "absl/strings/substitute.h"
 #include "plant/model/test_plant.h"
 
 namespace twinwarp::plant {
@@ -135,14 +137,12 @@ TEST(PlantFileTest, MutatedFileIsRefusedOrConservesParts) {
 }
 
 TEST(PlantFileTest, ReportsASyntaxErrorInOrBetweenEntries) {
-  const std::string source =
-      R"({"name": "a", "type": "source", "next": ["b"]})";
-  const std::string sink = R"({"name": "b", "type": "sink"})";
-  for (const std::string& entries :
-       {source + sink, source + ",," + sink, source + "," + sink + ",",
-        source + ",tru," + sink, source + R"(,"key": 1},)" + sink}) {
-    const auto errors =
-        validate_plant(R"({"format": 1, "objects": [)" + entries + "]}");
+  for (const char* entries :
+       {"$0 $1", "$0,,$1", "$0,$1,", "$0,tru,$1", R"($0,"key": 1},$1)"}) {
+    const auto errors = validate_plant(absl::Substitute(
+        absl::StrCat(R"({"format": 1, "objects": [)", entries, "]}"),
+        R"({"name": "a", "type": "source", "next": ["b"]})",
+        R"({"name": "b", "type": "sink"})"));
 
     ASSERT_EQ(errors.size(), 1) << entries;
     EXPECT_TRUE(errors[0].reason.starts_with(
