@@ -17,7 +17,12 @@ struct alignas(kCacheLineSize) ObjectTimeline {
   template <typename Predicate>
   RecordLink& rewind_state(Predicate should_undo,
                            std::vector<ExecutionRecord*>& undone) {
-    RecordLink* link = &latest;
+    return rewind_state_from(&latest, should_undo, undone);
+  }
+  // The same from `link` on. Requires: no later record has changes.
+  template <typename Predicate>
+  RecordLink& rewind_state_from(RecordLink* link, Predicate should_undo,
+                                std::vector<ExecutionRecord*>& undone) {
     for (; should_undo(*link); link = &link->record->previous) {
       if (link->record->change_size > 0) undo_changes(*link->record, state);
       undone.push_back(link->record);

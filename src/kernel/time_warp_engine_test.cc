@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <map>
+#include <random>
 
 #include "kernel/sequential_engine.h"
 
@@ -106,6 +108,49 @@ TEST(TimeWarpEngineTest, DeepZeroDelayChainWaitsForTheNextGvtReport) {
 
   EXPECT_EQ(first.report_gvt(1).minimum_time, 10);
   EXPECT_EQ(run_chain(), 1);
+}
+
+TEST(TimeWarpEngineTest, StragglersOfAHotSensorKeepTheirOrder) {
+  // The first ignored reading after an increment also changes the state.
+  const auto apply_action = [](std::int64_t state, Time time,
+                               std::uint32_t action) {
+    if (action == kIncrement) return state | 1;
+    return state % 2 == 0 ? state : (state * 31 + time) % 1000003 * 2;
+  };
+  const FunctionModel model([&](const Event& event, EventContext& context) {
+    const auto state = context.read_state<std::int64_t>();
+    const std::int64_t next = apply_action(state, event.time, event.index);
+    if (next != state) context.modify_state<std::int64_t>() = next;
+  });
+  TimeWarpEngine engine = create_engine(model, {0, 0}, 0);
+  std::mt19937 random(1);
+  std::map<std::pair<Time, SensorIndex>, Action> uncommitted;
+  std::array<std::int64_t, 2> expected{};
+  for (Time now = 0; now < 400'000; now += 1000) {
+    for (int count = 0; count < 100; ++count) {
+      const Time time = now + 1 + static_cast<Time>(random() % 3000);
+      const SensorIndex sensor = random() % 8 == 0 ? 1 : 0;
+      const Action action = random() % 100 == 0 ? kIncrement : kIgnore;
+      if (uncommitted.emplace(std::pair(time, sensor), action).second) {
+        engine.add_reading(
+            {.time = time, .sensor = sensor, .sequence = action});
+      }
+      if (random() % 30 == 0) engine.run_events(kMaxTime, 1000);
+    }
+    engine.run_events(kMaxTime, 100'000);
+    engine.commit_through(now + 1000, nullptr);
+
+    std::erase_if(uncommitted, [&](const auto& entry) {
+      const auto [time, sensor] = entry.first;
+      if (time > now + 1000) return false;
+      expected[sensor] = apply_action(expected[sensor], time, entry.second);
+      return true;
+    });
+    for (const ObjectIndex object : {0, 1}) {
+      ASSERT_EQ(get_value(engine, object, now + 1000), expected[object])
+          << "now=" << now;
+    }
+  }
 }
 
 TEST_F(TwoWorkerTest, StragglerWithoutEffectUndoesNothing) {

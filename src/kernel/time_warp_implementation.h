@@ -16,6 +16,7 @@
 #include "kernel/object_timeline.h"
 #include "kernel/prefetcher.h"
 #include "kernel/snapshot_index.h"
+#include "kernel/straggler_cursor.h"
 #include "kernel/time_warp_engine.h"
 
 namespace twinwarp {
@@ -106,6 +107,7 @@ class TimeWarpEngine::Implementation {
   std::vector<AntiMessage> anti_messages_;
   // Scratch space for ObjectTimeline::rewind_state.
   std::vector<ExecutionRecord*> undone_;
+  StragglerCursor straggler_cursor_;
   EventQueue<Transmission> queue_;
   // Received, and queued at the next GVT report.
   std::vector<Transmission> deferred_events_;

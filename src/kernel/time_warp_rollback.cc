@@ -50,7 +50,10 @@ void TimeWarpEngine::Implementation::execute_with_rollback(
   Annotation annotation = take_annotation(event.get_id(), object);
   if (annotation.is_cancelled) return;
 
-  RecordLink& link = object.rewind_state(
+  RecordLink& first_undone =
+      straggler_cursor_.skip_unchanged_records(object, event);
+  RecordLink& link = object.rewind_state_from(
+      &first_undone,
       [&](const RecordLink& later) { return later.is_after(event); }, undone_);
   if (options_.verifies_rollback) verify_rollback(event, index, link);
   snapshot_index_.add_execution(index, event, link.time, object.state);
@@ -60,6 +63,11 @@ void TimeWarpEngine::Implementation::execute_with_rollback(
     // The later executions would repeat exactly, so they stay valid.
     object.restore_state(undone_);
   } else {
+    const auto undone_count = std::ssize(undone_);
+    object.rewind_state(
+        [&](const RecordLink& later) { return &later != &first_undone; },
+        undone_);
+    std::rotate(undone_.begin(), undone_.begin() + undone_count, undone_.end());
     object.latest = link;
     requeue_undone_events(index, !options_.cancels_aggressively);
   }
@@ -121,6 +129,7 @@ void TimeWarpEngine::Implementation::requeue_undone_events(std::uint32_t index,
     snapshot_index_.remove_execution(index, record->event);
     ExecutionLog::discard_record(*record);
   }
+  straggler_cursor_.invalidate_object(objects_[index]);
   statistics_.rolled_back_count += undone_.size();
   undone_.clear();
 }
