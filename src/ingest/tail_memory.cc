@@ -30,7 +30,9 @@ void TailMemory::tick() {
   limit_caches();
   const std::size_t unpacked_bytes =
       replicas_.get_reading_count() * kBytesPerReading;
-  const bool is_large = unpacked_bytes > memory_.get_budget_bytes() / 4;
+  // Packing costs CPU time, so only the excess is packed.
+  const bool is_large =
+      unpacked_bytes > total_saved_bytes_ + memory_.get_budget_bytes() / 3;
   std::size_t chunk_allowance = is_large ? kMaxChunksPerTick : 0;
   std::size_t visited_count = 0;
   for (std::size_t step = 0;
