@@ -104,7 +104,12 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
         hedge_delay_ +=
             std::min(hedge_delay_, kMaxHedgeDelay - hedge_delay_) / 8;
       }
-      start_attempt(endpoint ? *endpoint : client_.choose_endpoint());
+      const Endpoint next = endpoint ? *endpoint : client_.choose_endpoint();
+      // Each further connection costs the only known node a handshake.
+      if (!attempts_.empty() && attempts_.back().endpoint == next) {
+        hedge_delay_ = std::max(hedge_delay_, kMaxHedgeDelay);
+      }
+      start_attempt(next);
     });
   }
 
@@ -164,6 +169,11 @@ ClusterClient::ClusterClient(boost::asio::io_context& io_context,
 void ClusterClient::start_routing(SensorLps sensor_lps) {
   sensor_lps_ = std::move(sensor_lps);
   handle_maintenance_tick();
+}
+
+void ClusterClient::await_routing(std::function<void()> done) {
+  if (!routing_request_) return done();
+  on_routing_ = std::move(done);
 }
 
 ClusterClient::Endpoint ClusterClient::find_primary(
@@ -263,9 +273,10 @@ void ClusterClient::refresh_routing() {
       [this](const absl::StatusOr<ClientResponse>& response) {
         routing_request_.reset();
         // Without routing every node still forwards, so errors are not fatal.
-        if (!response.ok()) return;
-        const absl::StatusOr<Routing> routing = parse_routing(response->body);
+        const absl::StatusOr<Routing> routing =
+            response.ok() ? parse_routing(response->body) : response.status();
         if (routing.ok()) apply_routing(*routing);
+        if (on_routing_) std::exchange(on_routing_, nullptr)();
       });
 }
 

@@ -46,6 +46,8 @@ class ClusterClient {
 
   // Starts to follow the membership and the placement of LPs.
   void start_routing(SensorLps sensor_lps);
+  // Calls `done`, possibly at once, when no request for those is in progress.
+  void await_routing(std::function<void()> done);
 
   // Returns the last known primary of `sensor`, or else the first URL.
   Endpoint find_primary(std::string_view sensor) const;
@@ -108,6 +110,7 @@ class ClusterClient {
   SteadyClock::time_point routing_time_;
   boost::asio::steady_timer maintenance_timer_;
   std::unique_ptr<PendingRequest> routing_request_;
+  std::function<void()> on_routing_;
 };
 
 }  // namespace twinwarp

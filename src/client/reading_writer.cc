@@ -45,8 +45,7 @@ ReadingWriter::ReadingWriter(ClusterClient& client, std::string source,
                              ResultHandler handle_result)
     : client_(client),
       source_(std::move(source)),
-      handle_result_(std::move(handle_result)),
-      last_endpoint_(client.choose_endpoint()) {}
+      handle_result_(std::move(handle_result)) {}
 
 void ReadingWriter::add_reading(OutgoingReading reading) {
   buffer_.push_back(std::move(reading));
@@ -81,6 +80,7 @@ void ReadingWriter::close_source(StatusCallback done) {
 }
 
 void ReadingWriter::start_round() {
+  if (requests_.empty()) last_endpoint_ = client_.choose_endpoint();
   partition_by_primary(take_oldest_readings());
 
   if (watermark_) {

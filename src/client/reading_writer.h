@@ -120,7 +120,7 @@ class ReadingWriter {
   bool is_flush_due_ = false;
   std::vector<Request> requests_;
   std::size_t undecided_request_count_ = 0;
-  ClusterClient::Endpoint last_endpoint_;
+  ClusterClient::Endpoint last_endpoint_ = 0;
   std::vector<StatusCallback> idle_callbacks_;
   std::unique_ptr<PendingRequest> close_request_;
   absl::Status status_;

@@ -123,9 +123,12 @@ class Feed {
       watermark = std::min(watermark, recording_->get_next_time() - 1);
     }
     start_drain_timer();
-    gateways_.register_sources(watermark, [this](const absl::Status& status) {
-      if (status.ok() && !is_stopping_) return start_sending();
-      finish_feed(status);
+    // Otherwise all gateways would connect to the one node of --url.
+    client_.await_routing([this, watermark] {
+      gateways_.register_sources(watermark, [this](const absl::Status& status) {
+        if (status.ok() && !is_stopping_) return start_sending();
+        finish_feed(status);
+      });
     });
     io_context_.run();
 
