@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/record_codec.h"
 
@@ -37,24 +38,35 @@ struct DistributedWorker::Core {
       receive_batches();
       commit_before_sample();
     }
-    run_events();
-    if (engine->get_statistics().executed_count - statistics.executed_count >
-        kMaxRoundEventCount) {
-      has_reached_horizon = true;
+    has_reached_horizon = false;
+    if (run_events(required_time, kMaxTime)) {
+      has_reached_horizon = run_events(horizon, deadline);
+      can_exchange =
+          has_reached_horizon || clock.get_monotonic_time() >= deadline;
     }
-    if (has_reached_horizon) prepare_exchange();
+    can_exchange |=
+        engine->get_statistics().executed_count - statistics.executed_count >
+        kMaxRoundEventCount;
+    if (can_exchange) prepare_exchange();
   }
 
-  void run_events() {
+  void run_exchange_slice() {
+    commit_before_gvt();
+    has_reached_horizon = run_events(horizon, kMaxTime);
+  }
+
+  // Returns whether no event at or before `end_time` can run.
+  bool run_events(Time end_time, Time clock_deadline) {
     for (std::size_t count = 0; count < kWorkerSliceEventCount;
          count += kTimedEventStride) {
-      engine->run_events(horizon, kTimedEventStride - 1);
+      engine->run_events(end_time, kTimedEventStride - 1);
       const Time start_time = clock.get_monotonic_time();
-      has_reached_horizon = engine->run_events(horizon, 1) == 0;
-      if (has_reached_horizon) return;
+      if (engine->run_events(end_time, 1) == 0) return true;
       program->record_event_duration(engine->get_last_receiver(),
                                      clock.get_monotonic_time() - start_time);
+      if (start_time >= clock_deadline || is_interrupted) break;
     }
+    return false;
   }
 
   void receive_batches() {
@@ -111,7 +123,13 @@ struct DistributedWorker::Core {
   Time gvt = 0;
   Time horizon = 0;
   bool is_round_new = false;
+  Time required_time = 0;
+  // On the monotonic clock.
+  Time deadline = 0;
   bool has_reached_horizon = false;
+  bool can_exchange = false;
+  // Set by the protocol thread to end the task in progress early.
+  std::atomic<bool> is_interrupted = false;
   // Each thread frees only the batches that it allocated. Otherwise the
   // protocol thread could wait for an allocator lock that a preempted executor
   // thread holds.
@@ -182,15 +200,21 @@ void DistributedWorker::start_round() {
   core_->gvt = pacer_.get_gvt();
   core_->horizon = pacer_.get_horizon();
   core_->received_batches = exchange_.take_batches();
+  core_->required_time = pacer_.get_required_time();
+  core_->deadline =
+      clock_.get_monotonic_time() + pacer_.get_execution_timeout();
   core_->is_round_new = true;
+  core_->can_exchange = false;
+  core_->is_interrupted = false;
   phase_ = Phase::kExecuting;
   submit_slice();
 }
 
 void DistributedWorker::submit_slice() {
   has_task_ = true;
-  const auto run_slice = phase_ == Phase::kExecuting ? &Core::run_round_slice
-                                                     : &Core::commit_before_gvt;
+  const auto run_slice = phase_ == Phase::kExecuting
+                             ? &Core::run_round_slice
+                             : &Core::run_exchange_slice;
   executor_.submit_task(
       {std::bind_front(run_slice, core_),
        lifetime_.guard_callback([this,
@@ -207,21 +231,26 @@ void DistributedWorker::submit_slice() {
 
 void DistributedWorker::complete_slice() {
   if (phase_ == Phase::kExchanged) return complete_round();
-  if (!core_->has_reached_horizon) return submit_slice();
-  if (phase_ == Phase::kExchanging) return;
+  if (!core_->can_exchange) return submit_slice();
+  if (phase_ == Phase::kExchanging) {
+    if (!core_->has_reached_horizon) submit_slice();
+    return;
+  }
   const WorkerTiming previous = std::exchange(reported_timing_, timing_);
   RoundReport report = core_->report;
   report.round_duration_sum = timing_.total_duration - previous.total_duration;
   report.max_busy_duration = timing_.busy_duration - previous.busy_duration;
+  report.busy_duration_sum = report.max_busy_duration;
   exchange_.start_exchange(core_->outgoing_batches, report);
   phase_ = Phase::kExchanging;
-  if (core_->is_sample_due()) submit_slice();
+  if (core_->is_sample_due() || !core_->has_reached_horizon) submit_slice();
   advance_exchange();
 }
 
 void DistributedWorker::advance_exchange() {
   if (!exchange_.advance_exchange()) return;
   phase_ = Phase::kExchanged;
+  core_->is_interrupted = true;
   if (!has_task_) complete_round();
 }
 

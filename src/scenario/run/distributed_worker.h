@@ -69,7 +69,7 @@ class WorkerProgram {
 // proceeds in rounds: all workers execute through a common horizon, then
 // exchange events and reduce GVT over a grid. The horizon does not wait for
 // GVT, so late events cause rollbacks. During an exchange a worker takes its
-// samples. See journal/distributed-what-if.md.
+// samples, and catches up if it is late. See journal/distributed-what-if.md.
 //
 // It performs no I/O, and all calls and callbacks are on the protocol thread.
 // Messages between two workers must arrive in order. After a loss the run fails

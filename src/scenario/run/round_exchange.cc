@@ -19,6 +19,7 @@ struct BatchTrailer {
 void RoundReport::merge(const RoundReport& other) {
   gvt = std::min(gvt, other.gvt);
   worker_count += other.worker_count;
+  busy_duration_sum += other.busy_duration_sum;
   round_duration_sum += other.round_duration_sum;
   max_busy_duration = std::max(max_busy_duration, other.max_busy_duration);
   max_rolled_back_count =

@@ -26,6 +26,7 @@ struct RoundReport {
   std::int64_t worker_count = 1;
   // Sums the time since each worker's previous report.
   Duration round_duration_sum = 0;
+  Duration busy_duration_sum = 0;
   // Each is the maximum over the workers.
   Duration max_busy_duration = 0;
   std::uint64_t max_executed_count = 0;

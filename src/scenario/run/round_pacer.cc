@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace twinwarp {
@@ -19,6 +20,10 @@ constexpr double kCacheMissShare = 0.03;
 // The window does not limit progress if GVT needs more rounds to cross it.
 constexpr double kMaxRoundsPerWindow = 7;
 constexpr double kMaxWindow = 1e17;
+// Bounds how many rounds a worker that is always slow causes.
+constexpr double kRequiredWindowShare = 0.3;
+// A multiple of the workers' mean busy time.
+constexpr double kExecutionTimeoutFactor = 1;
 
 template <typename Number>
 void update_average(double& average, Number sample) {
@@ -49,8 +54,22 @@ void RoundPacer::record_round(const RoundReport& report) {
                  horizon_, end_time_);
 }
 
+Time RoundPacer::get_required_time() const {
+  return std::min(horizon_,
+                  std::min(gvt_, end_time_) +
+                      static_cast<Duration>(kRequiredWindowShare * window_));
+}
+
+Duration RoundPacer::get_execution_timeout() const {
+  return std::max(
+      options_.min_exchange_duration,
+      static_cast<Duration>(kExecutionTimeoutFactor * mean_busy_duration_));
+}
+
 void RoundPacer::update_window(const RoundReport& report) {
   update_average(round_duration_, report.get_round_duration());
+  update_average(mean_busy_duration_,
+                 report.busy_duration_sum / report.worker_count);
   update_average(busy_duration_, report.max_busy_duration);
   update_average(executed_count_, report.max_executed_count);
   update_average(rolled_back_count_, report.max_rolled_back_count);
@@ -58,8 +77,13 @@ void RoundPacer::update_window(const RoundReport& report) {
   const double operation_count = executed_count_ + rolled_back_count_;
   const double event_duration = std::clamp(
       busy_duration_ / operation_count, kMinEventDuration, kMaxEventDuration);
+  // A late worker is busy during the exchange too, so the mean also counts.
+  const double max_execution_duration = operation_count * event_duration;
+  const double execution_duration =
+      std::midpoint(max_execution_duration,
+                    std::min(mean_busy_duration_, max_execution_duration));
   const double exchange_duration =
-      std::max(round_duration_ - operation_count * event_duration,
+      std::max(round_duration_ - execution_duration,
                static_cast<double>(options_.min_exchange_duration));
   const double wasted_duration =
       (2 * rolled_back_count_ + kCacheMissShare * executed_count_) *

@@ -27,8 +27,11 @@ class RoundPacer {
   void record_round(const RoundReport& report);
 
   Time get_gvt() const { return gvt_; }
-  // A worker starts its exchange once it has no event at or before this time.
   Time get_horizon() const { return horizon_; }
+  // A worker joins the exchange when it reaches the horizon. After the timeout
+  // it need only reach the required time, and catches up during the exchange.
+  Time get_required_time() const;
+  Duration get_execution_timeout() const;
 
  private:
   void update_window(const RoundReport& report);
@@ -41,6 +44,7 @@ class RoundPacer {
   // Moving averages for each round. The last three are of the busiest worker.
   double gvt_advance_;
   double round_duration_ = 0;
+  double mean_busy_duration_ = 0;
   double busy_duration_ = 0;
   double executed_count_ = 0;
   double rolled_back_count_ = 0;

@@ -76,8 +76,8 @@ void RunCostModel::record_run(const pb::RunProfile& profile, Time now) {
     slowdowns.push_back(get_slowdown(worker.node(), now));
     sample.work_duration += static_cast<double>(worker.busy_duration()) /
                             slowdowns.back() / event_count;
-    wait_duration = std::clamp<Duration>(
-        profile.duration() - worker.busy_duration(), 0, wait_duration);
+    wait_duration -= std::min(worker.busy_duration(), profile.duration()) /
+                     profile.workers_size();
   }
   sample.wait_duration = static_cast<double>(wait_duration) / event_count /
                          std::max(exchange_costs_.at(slowdowns.size()), 1.0) /

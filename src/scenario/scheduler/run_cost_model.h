@@ -52,7 +52,7 @@ class RunCostModel {
     double octave = 0;
     // The busy time of all workers together, on nodes of average speed.
     double work_duration = 0;
-    // The time for which the busiest worker waits, divided by
+    // The time for which the average worker waits, divided by
     // WorkerGrid::get_exchange_cost.
     double wait_duration = 0;
     // These two are of the latest run.

@@ -1,0 +1,76 @@
+# Keeping what-ifs out of the commit lag
+
+**Problem.** What-if threads have `SCHED_IDLE`, yet when they filled 80 one-core machines the p99 lag rose from 248 to
+437 ms. An unrelated loop at idle priority did the same. The target is a rise of at most 10%.
+
+**Decision.** Three measures. What-if threads yield every 200 us. They pause while the protocol thread is scheduled
+late. Clusters of 32 nodes or more keep them off the control nodes and the inner nodes of the tree.
+
+All figures are from 80 virtual machines under the reference feed. A p99 over 10 s rests on a few stalls, so
+repeats differ by up to 20 ms.
+
+## Pauses
+
+The machines have a CPU quota, and one that exceeds it is suspended as a whole. A thread that sleeps for 5 ms measured
+that on 27 nodes, beside the twin and an idle-priority loop:
+
+| Duty of the loop | 1% | 50% | 70% | 85% | 100% |
+|---|---|---|---|---|---|
+| Time in delays over 3 ms, median node | 0% | 1% | 1% | 1% | 5% |
+| The same, worst node | 1% | 3% | 4% | 6% | 15% |
+
+The worst nodes were the coordinator and the inner nodes, which have the least idle time, and through which every commit
+passes. Sparing 12 of 80 nodes costs 15% of the what-if capacity. `DutyController` takes the same signal from the protocol
+thread's tick, less that thread's own CPU time, so it needs no access to cgroups or steal counters. Without such delays the
+duty rises to 1.
+
+| Fixed duty, with spared nodes; two-pass commit, 12 s each | No what-ifs | 40% | 60% | 80% | 100% |
+|---|---|---|---|---|---|
+| Lag p50, ms | 214, 218 | 232 | 236 | 235 | 268 |
+| Lag p99, ms | 271, 268 | 322 | 297 | 322 | 409 |
+| What-if throughput | | 0.34 | 0.46 | 0.75 | 1 |
+
+Nothing was gained below 60%, which became the lower bound. Sparing alone gained little.
+
+**Wrong guess 1.** We took the quota for the only cause. But the median stayed 8% higher at a duty of 40%, where no node was
+suspended.
+
+**Wrong guess 2.** Shorter bursts should then help. At a duty near 70%, bursts of 6, 1.5 and 0.5 ms gave medians of 243, 240 and
+241 ms, against 221 ms without a loop.
+
+## Yields
+
+`SCHED_IDLE` ranks a thread within its scheduling group, here the session's. Toward the kernel's network and disk threads
+the group competes as an equal, so they should be waiting for the end of its slice. We tested that on two pairs of machines, with a
+loop at 67% duty in the measuring process:
+
+| Loop | Round trip p90, ms | `fdatasync` p90, ms |
+|---|---|---|
+| None | 2.5, 3.2 | 0.5, 0.9 |
+| `SCHED_IDLE` | 3.6, 4.6 | 1.9, 3.2 |
+| With a slice of 0.1 ms (`sched_setattr`) | 4.1, 4.7 | 1.7, 2.9 |
+| With a slice of 100 ms | 2.8, 2.9 | 1.4, 2.5 |
+| `SCHED_BATCH`, nice 19, a slice of 100 ms | 2.8, 2.9 | 1.7, 2.2 |
+| `SCHED_IDLE`, yielding every 30 us | 2.6, 2.7 | 0.5, 0.8 |
+| `SCHED_IDLE`, yielding every 200 us (chosen) | 2.7, 3.0 | 0.6, 0.8 |
+
+Commit f197208 yields from a timer signal, which covers all code. Its interrupts took 11 to 15% of the thread's time on
+these machines. Counting steps in the long loops costs nothing measurable, but a new loop must call `count_work_steps`.
+
+## Together
+
+One-pass commit, spared nodes, a sequential run on each of the other 68; two periods of 10 s each, in turn.
+
+| | Lag p50, ms | Lag p99, ms | Both periods | What-if throughput |
+|---|---|---|---|---|
+| No what-ifs | 173 | 227, 243 | 238 | |
+| Yields and adaptive pauses (chosen) | 177 | 264, 246 | 256, +8% | 0.80 |
+| Yields only | 176 | 262, 271 | 267, +12% | 1 |
+| Adaptive pauses only | 180 | 290, 307 | 297, +25% | 0.88 |
+| Yields, and a fixed duty of 45% | 179 | 370, 351 | 362, +52% | 0.42 |
+
+We cannot explain the last row. Its two periods were 63 s apart, so something periodic may have hit both. The adaptive
+duty lay between 0.6 and 1 on the five workers that we read. The periods begin 3 s after the request, so they leave out
+the loading of forks. The longest protocol task of seven nodes was 4 to 8 ms.
+
+The rolling forecast ran in all rows. During single runs on 36 to 60 workers the p99 was 232 to 314 ms.
