@@ -53,21 +53,18 @@ class Prefetcher {
     }
   }
 
-  // For a caller that steps through `indexes` and will access them all.
+  // Loads the constants and most of the state of an object at once.
   template <typename Object>
-  [[gnu::always_inline]] void prefetch_first_object(
-      std::span<const std::uint32_t> indexes, const Object* objects) const {
-    if (indexes.size() > kNeighborDistance) {
-      __builtin_prefetch(&objects[indexes[kNeighborDistance]]);
-    }
+  [[gnu::always_inline]] void prefetch_whole_object(
+      std::uint32_t index, const Object* objects) const {
     const std::string_view state =
-        objects[indexes[0]].state.get_bytes().substr(0, kMaxWholeStateSize);
+        objects[index].state.get_bytes().substr(0, kMaxWholeStateSize);
     for (std::size_t offset = 0; offset < state.size();
          offset += kCacheLineSize) {
       __builtin_prefetch(&state[offset]);
     }
     if (hints_.empty()) return;
-    prefetch_bytes<AccessHint::kConstantsSize>(hints_[indexes[0]].constants);
+    prefetch_bytes<AccessHint::kConstantsSize>(hints_[index].constants);
   }
 
  private:

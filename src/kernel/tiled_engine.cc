@@ -35,7 +35,6 @@ TiledEngine::Implementation::Implementation(
     std::span<const TileIndex> tile_groups)
     : model_(model),
       lookahead_(get_run_tiling(run).lookahead),
-      object_tiles_(get_run_tiling(run).object_tiles),
       is_recorded_(run.is_recorded),
       context_(model.get_object_count()),
       objects_(model.get_object_count()),
@@ -110,7 +109,7 @@ void TiledEngine::Implementation::add_event(const Event& event) {
 
 void TiledEngine::Implementation::push_event(const Event& event) {
   const ObjectIndex receiver = get_receiver(event);
-  Group& group = groups_[headers_[object_tiles_[receiver]].group];
+  Group& group = groups_[headers_[objects_[receiver].tile].group];
   if (group.queue != nullptr) {
     group.queue->push_item(event, receiver);
   } else if (&group == entered_group_ && event.time <= window_end_time_) {
@@ -231,16 +230,10 @@ void TiledEngine::Implementation::enter_group(Group& group) {
 // Returns whether the group has reached the end of the window.
 template <typename Queue>
 bool TiledEngine::Implementation::run_group(Queue& queue) {
+  constexpr bool kIsLarge = std::is_same_v<Queue, EventQueue<Event>>;
   const Time end_time = window_end_time_;
   while (remaining_event_count_ > 0) {
-    if constexpr (std::is_same_v<Queue, EventQueue<Event>>) {
-      if (instants_.is_empty()) {
-        prefetcher_.prefetch_events(queue, queue.find_first(), objects_.data());
-      }
-    } else if (instants_.is_empty() && !upcoming_objects_.empty()) {
-      prefetcher_.prefetch_first_object(upcoming_objects_, objects_.data());
-      upcoming_objects_ = upcoming_objects_.subspan(1);
-    }
+    if (instants_.is_empty()) prefetch_upcoming(queue);
     const Event* event = pop_earliest(instants_, queue, end_time);
     if (event == nullptr) return true;
     --remaining_event_count_;
@@ -252,11 +245,14 @@ bool TiledEngine::Implementation::run_group(Queue& queue) {
     }
     invoke_event(*event, object);
     for (const Event& output : context_.get_outputs()) {
-      const TileIndex tile = object_tiles_[output.receiver];
+      const TileIndex tile = objects_[output.receiver].tile;
       if (tile != object.tile) send_across_tiles(output, object.tile, tile);
       if (output.depth > 0 && !instants_.is_full()) {
+        if constexpr (kIsLarge) {
+          prefetcher_.prefetch_whole_object(output.receiver, objects_.data());
+        }
         instants_.push_event(output);
-      } else if (output.time <= end_time) {
+      } else if (output.time <= end_time || (kIsLarge && tile == object.tile)) {
         queue.push_item(output, output.receiver);
       } else {
         push_event(output);

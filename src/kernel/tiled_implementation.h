@@ -74,7 +74,7 @@ class TiledEngine::Implementation {
     return event.receiver & ~kMarkerFlag;
   }
   TileIndex get_sender_tile(const Event& event) const {
-    return event.is_reading() ? kExternalTile : object_tiles_[event.sender];
+    return event.is_reading() ? kExternalTile : objects_[event.sender].tile;
   }
 
   // Leaves the outputs in context_.
@@ -90,6 +90,19 @@ class TiledEngine::Implementation {
                    context_);
     object.last_time = event.time;
     object.send_count = context_.get_send_count();
+  }
+
+  // These are called once for each delayed event.
+  [[gnu::always_inline]] void prefetch_upcoming(EventQueue<Event>& queue) {
+    prefetcher_.prefetch_events(queue, queue.find_first(), objects_.data());
+  }
+  [[gnu::always_inline]] void prefetch_upcoming(WindowQueue& /*queue*/) {
+    if (upcoming_objects_.empty()) return;
+    if (upcoming_objects_.size() > 2) {
+      __builtin_prefetch(&objects_[upcoming_objects_[2]]);
+    }
+    prefetcher_.prefetch_whole_object(upcoming_objects_[0], objects_.data());
+    upcoming_objects_ = upcoming_objects_.subspan(1);
   }
 
   // tiled_engine.cc: windows and groups.
@@ -129,7 +142,6 @@ class TiledEngine::Implementation {
 
   const Model& model_;
   const Duration lookahead_;
-  const std::span<const TileIndex> object_tiles_;
   bool is_recorded_;
   EventContext context_;
   std::vector<HugePageVector<char>> state_chunks_;
