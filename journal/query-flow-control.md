@@ -69,5 +69,31 @@ No flood ended an epoch or changed an answer, and no node's peak memory exceeded
 plant model. The target is missed for p99. With a gradual start the rise is 21-42%, so most of the
 spike comes with 40 simultaneous connections to each node; I did not profile their TLS handshakes
 apart from their first queries. Pacing `accept` was not built, because gateways reconnect in the same
-way after a failure. `longest_task_seconds` was 9-13 ms, once 29 ms. It covers all tasks, so it
-neither shows nor excludes a query step above 5 ms.
+way after a failure. `longest_task_seconds` was 9-13 ms, once 29 ms. It covers all tasks.
+
+I timed the steps themselves on a busy server with `--hot-sensors 1`, which puts 7,500 readings/s on
+one sensor. Of 410,000 steps, 540 took more than 1 ms of CPU time, and three more than 5 ms, at most
+9 ms. A speculative read still scans its LP's readings in one step.
+
+## Results on 80 machines
+
+One run, with phases of 20 s and clients that connect at once. The feed had 0.12% refused.
+
+| Clients | Lag | Goodput |
+|---|---|---|
+| None | 172 / 197; 170 / 191 | |
+| 200, summaries | 191 / 290; 184 / 279 | 11.6/s; 28.6/s |
+| 200, five whole-plant routes | 184 / 278 | 10.8/s |
+| 200, exports | 191 / 340 | 19 MiB/s |
+| 3, one hot object | 176 / 217 | 415/s |
+| 200, objects at 2,000/s | 172 / 206 | 2,002/s |
+
+The 16 sampled nodes used at most 276 MiB, and their longest task took 6.3 ms. There were 270 refusals a
+second, and each that a replica makes costs packets on all nodes. Since acb7a10 the root's delay therefore
+doubles, up to 4 s. Its gain on 80 machines is not measured.
+
+## Failover
+
+On 80 machines, killing a node stalled commit for 185 ms without queries and 201 ms under the flood of
+summaries. On five, the next epoch was active after 0.73 and 0.59 s without it, and 1.53 and 1.49 s with
+it. Since acb7a10, whole-plant queries pause for up to 1 s while a node is between epochs.

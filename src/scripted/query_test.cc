@@ -108,17 +108,27 @@ TEST_F(QueryTest, NodeFunctionLacksOnlyTheStoppedInnerNode) {
         }});
     expected.push_back({node == kInnerNode ? "" : std::to_string(node)});
   }
+  const auto query_nodes = [&] {
+    const auto future =
+        start_future<HistoryResult>([&](Callback<HistoryResult> done) {
+          get_cluster()
+              .get_service(kQueryRoot)
+              .get_query_service()
+              .run_query(
+                  {.function = "index", .nodes = get_cluster().list_nodes()},
+                  std::move(done));
+        });
+    return get_cluster()
+        .wait_for_result(future, 100 * kMillisecond)
+        .value_or(HistoryResult());
+  };
   get_cluster().stop_nodes({kInnerNode});
-  const auto future =
-      start_future<HistoryResult>([&](Callback<HistoryResult> done) {
-        get_cluster()
-            .get_service(kQueryRoot)
-            .get_query_service()
-            .run_query(
-                {.function = "index", .nodes = get_cluster().list_nodes()},
-                std::move(done));
-      });
-  EXPECT_EQ(get_cluster().wait_for_result(future).value(), expected);
+  EXPECT_EQ(query_nodes(), expected);
+
+  // Once it is evicted, it is a leaf that the root does not call.
+  ASSERT_TRUE(wait_for_commit(kQueryRoot, kSecond));
+  get_cluster().get_network().cut_lane(kQueryRoot, kInnerNode, Lane::kBulk);
+  EXPECT_EQ(query_nodes(), expected);
 }
 
 TEST_F(QueryTest, StreamsLargeResultsInPages) {
