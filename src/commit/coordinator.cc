@@ -410,9 +410,12 @@ void Coordinator::supervise_commit() {
   holds_.supervise_sources(driver_->is_stalled());
   if (const auto& report = driver_->get_report();
       report && !context_.has_unbounded_optimism) {
-    for (const NodeIndex node :
-         slow_nodes_.record_report(report->load(), driver_->get_commit_time(),
-                                   context_.get_running_time())) {
+    const bool is_overloaded =
+        driver_->get_flow_limit().reason() != pb::FlowLimit::NONE &&
+        !has_starved_nodes(report->load());
+    for (const NodeIndex node : slow_nodes_.record_report(
+             is_overloaded ? pb::LoadReport() : report->load(),
+             driver_->get_commit_time(), context_.get_running_time())) {
       membership_.relieve_node(node);
     }
   }

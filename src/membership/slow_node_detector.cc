@@ -55,6 +55,12 @@ void merge_load_report(const pb::LoadReport& report, pb::LoadReport& merged) {
       std::max(merged.max_utilization(), report.max_utilization()));
 }
 
+bool has_starved_nodes(const pb::LoadReport& report) {
+  constexpr double kMaxStarvedCpuShare = 0.12;
+  return report.slow_cpu_share() <
+         kMaxStarvedCpuShare * report.slow_nodes_size();
+}
+
 std::vector<NodeIndex> SlowNodeDetector::record_report(
     const pb::LoadReport& report, Time commit_time, Time running_time) {
   const bool has_other_cause =

@@ -24,6 +24,11 @@ struct NodeLoad {
 pb::LoadReport create_load_report(const NodeLoad& load);
 void merge_load_report(const pb::LoadReport& report, pb::LoadReport& merged);
 
+// Whether the slow nodes of `report` get almost no CPU time. While flow control
+// limits the sources, only that justifies a move: the other nodes are idle
+// because they wait for the busiest one, and have no capacity for its work.
+bool has_starved_nodes(const pb::LoadReport& report);
+
 // The one rule that moves LPs for speed: at most two nodes stay slow, no other
 // is nearly so, and the others have the capacity for their work. Performs no
 // I/O. See journal/slow-nodes.md.

@@ -57,6 +57,13 @@ TEST(SlowNodeDetectorTest, DoesNotMoveWorkToBusyNodes) {
       IsEmpty());
 }
 
+TEST(SlowNodeDetectorTest, OnlyASlowNodeWithoutCpuTimeIsStarved) {
+  EXPECT_TRUE(has_starved_nodes(create_load_report(kStarvedLoad)));
+  EXPECT_FALSE(has_starved_nodes(create_load_report({})));
+  EXPECT_FALSE(
+      has_starved_nodes(create_load_report({.slowness = 2, .cpu_share = 0.4})));
+}
+
 TEST(SlowNodeDetectorTest, RelievesNobodyWhileCommitCatchesUp) {
   EXPECT_THAT(detect_slow_nodes({kLightLoad, kStarvedLoad}, 5), IsEmpty());
 }

@@ -121,9 +121,11 @@ absl::StatusOr<pb::SpeculativeReply> Epoch::read_state(
 }
 
 void Epoch::tick() {
+  // Overload delays writes on a disk that works.
+  const Duration max_write_delay =
+      context_.get_call_timeout() * (state_.view.flow ? 4 : 1);
   monitor_.tick(is_disk_full(context_.storage.get_space()) ||
-                state_.replicas.get_write_delay() >
-                    context_.get_call_timeout());
+                state_.replicas.get_write_delay() > max_write_delay);
   if (!active_) return;
   active_->load.tick();
   active_->admission.tick();
