@@ -97,3 +97,4 @@ doubles, up to 4 s. Its gain on 80 machines is not measured.
 On 80 machines, killing a node stalled commit for 185 ms without queries and 201 ms under the flood of
 summaries. On five, the next epoch was active after 0.73 and 0.59 s without it, and 1.53 and 1.49 s with
 it. Since acb7a10, whole-plant queries pause for up to 1 s while a node is between epochs.
+The same test then gave 0.78 and 0.74 s without the flood, and 0.81 and 0.80 s with it.
