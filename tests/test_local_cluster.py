@@ -11,7 +11,7 @@ import time
 
 import pytest
 
-from local_cluster import is_process_running, run_twinwarp, wait_until
+from local_cluster import LocalCluster, is_process_running, run_twinwarp, wait_until
 
 
 def get_failure_message(*arguments):
@@ -135,3 +135,9 @@ def test_data_directory_belongs_to_one_process_and_one_index(start_cluster):
     )
     first_record = json.loads(cluster.read_node_log(0).splitlines()[0])
     assert set(first_record) == {"time", "level", "node", "message"}
+
+
+def test_cluster_with_long_lateness_starts(tmp_path, generated_plant):
+    with LocalCluster(tmp_path / "data", generated_plant, "--lateness=10m") as cluster:
+        assert cluster.get_status()["settings"]["lateness"] == "10m"
+        assert cluster.send_request("GET", "/v1/commit").status == 200

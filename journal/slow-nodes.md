@@ -1,0 +1,36 @@
+# Moving LPs off a slow node
+
+## Problem
+
+Two detectors relieved nodes: one blamed the node that had delayed most rounds during a backlog, and the other a node whose
+every round trip was slow. Neither could tell a slow node from a busy one. Every catch-up relieved two nodes, and five machines
+at 200,000 readings/s relieved three. Each relief gave the work to nodes that had no time for it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Relieve nobody while flow control limits ingest | A slow node causes that limit too, and would stay for ever. Not built. |
+| Relieve nobody if three nodes were slow within 30 s | The earlier guard. The first two were already gone by then. |
+| Use the CPU time of the process | What-ifs fill every idle core. Not built. |
+| Use the kernel's run-queue delay | Misses a suspension of the whole machine. Not built. |
+| Use the protocol thread's CPU time and the delay of its ticks | Chosen |
+
+A starved node is slow while it uses little CPU time; a busy one uses a lot, and would saturate its successor too. Each wave
+carries the slow nodes, their CPU share and the highest utilization of the others. LPs move if the sum stays under 0.8 for
+500 ms, at most two nodes are half as slow as the threshold, and the commit point is not gaining on the clock. A hot LP so
+stays where it is. The thresholds are reasoned, not tuned. Slow and full disks keep their own report, since such a node may
+answer no wave.
+
+## What failed
+
+The first version counted every node with slow round trips. A leaf without LPs watches only its parent, so a slow coordinator
+made three nodes look slow and was never relieved; one seed in 600 then failed to catch up. A node with one peer now counts only
+if no other node is slow.
+
+## CPU time in the simulator
+
+A simulated thread is busy for 10 us after each task and for a configurable time after each event, and its monotonic clock
+advances meanwhile, so that time slices end as they do in a process. With a clock that stands still within a slice, 4,096
+expensive events would look like a pause. The overload seeds raise the cost of an event until the busiest node needs one to
+five cores.
