@@ -67,7 +67,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("change", choices=["drain", "repair"])
     parser.add_argument("--drained-nodes", type=int, nargs="+", default=[1, 2, 3])
-    add_deployment_options(parser)
+    add_deployment_options(parser, remote=True)
     options = parser.parse_args()
     with open_deployment(options) as deployment:
         client = Client(deployment.endpoints)

@@ -139,5 +139,5 @@ def test_data_directory_belongs_to_one_process_and_one_index(start_cluster):
 
 def test_cluster_with_long_lateness_starts(tmp_path, generated_plant):
     with LocalCluster(tmp_path / "data", generated_plant, "--lateness=10m") as cluster:
-        assert cluster.get_status()["settings"]["lateness"] == "10m"
+        assert cluster.get_json("/v1/status")["settings"]["lateness"] == "10m"
         assert cluster.send_request("GET", "/v1/commit").status == 200
