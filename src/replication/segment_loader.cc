@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kCopyTimeout = 2 * kSecond;
 // Reading or receiving this much takes about a millisecond.
 constexpr std::size_t kMaxReplyBytes = 512 << 10;
+constexpr std::size_t kMaxUnsyncedReplyCount = 16;
 
 }  // namespace
 
@@ -127,6 +128,10 @@ absl::Status SegmentLoader::get_missing_error(SegmentId id) const {
       describe_segments(context_.get_layout(), id, id.index + 1));
 }
 
+std::size_t SegmentLoader::get_max_reply_bytes() const {
+  return std::min(kMaxReplyBytes, context_.memory_budget_bytes >> 10);
+}
+
 void SegmentLoader::request_segments(const std::shared_ptr<Transfer>& transfer,
                                      SegmentIndex begin) {
   const auto [lp, first_index] = transfer->first;
@@ -140,8 +145,7 @@ void SegmentLoader::request_segments(const std::shared_ptr<Transfer>& transfer,
   request.set_lp(lp);
   request.set_begin_index(boost::icl::first(missing));
   request.set_end_index(boost::icl::last_next(*missing.begin()));
-  request.set_max_bytes(
-      std::min(kMaxReplyBytes, context_.memory_budget_bytes >> 9));
+  request.set_max_bytes(get_max_reply_bytes());
   context_.messenger.call_peer<pb::SegmentReply>(
       transfer->candidates.back(), Lane::kBulk, request, kCopyTimeout,
       [this, transfer](absl::StatusOr<pb::SegmentReply> reply) {
@@ -154,9 +158,11 @@ void SegmentLoader::store_segments(const std::shared_ptr<Transfer>& transfer,
                                    pb::SegmentReply& reply) {
   const LpIndex lp = transfer->first.lp;
   std::map<SegmentIndex, std::string> copies;
+  std::size_t size = 0;
   for (pb::SegmentReply::Copy& copy : *reply.mutable_copies()) {
     if (!segments_.contains_segment({lp, copy.index()}) &&
         hash_bytes(copy.segment(), copy.index()) == copy.checksum()) {
+      size += copy.segment().size();
       copies[copy.index()] = std::move(*copy.mutable_segment());
     }
   }
@@ -167,10 +173,18 @@ void SegmentLoader::store_segments(const std::shared_ptr<Transfer>& transfer,
   } else {
     last_holders_[lp] = node;
   }
-  segments_.store_copies(lp, std::move(copies),
-                         [this, transfer, next = reply.next_index()] {
-                           request_segments(transfer, next);
-                         });
+  // The next reply travels while the disk syncs, unless too much waits for it.
+  unsynced_bytes_ += size;
+  const bool awaits_sync =
+      unsynced_bytes_ > kMaxUnsyncedReplyCount * get_max_reply_bytes();
+  const auto request_next = [this, transfer, next = reply.next_index()] {
+    request_segments(transfer, next);
+  };
+  segments_.store_copies(lp, std::move(copies), [=, this] {
+    unsynced_bytes_ -= size;
+    if (awaits_sync) request_next();
+  });
+  if (!awaits_sync) request_next();
 }
 
 }  // namespace twinwarp

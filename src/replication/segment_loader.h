@@ -33,11 +33,10 @@ class SegmentLoader {
                       Callback<std::shared_ptr<const Segment>> done);
 
   // Copies the missing segments of first.lp in [first.index, end). Calls
-  // `done`, possibly at once, when each is durable here or no reachable node
+  // `done`, possibly at once, when each is stored here or no reachable node
   // has it.
   void copy_segments(SegmentId first, SegmentIndex end,
                      std::function<void()> done);
-  absl::Status get_missing_error(SegmentId id) const;
 
  private:
   struct Transfer {
@@ -50,6 +49,8 @@ class SegmentLoader {
 
   pb::SegmentReply read_segments(const pb::SegmentRequest& request);
   std::vector<NodeIndex> list_candidates(SegmentId id) const;
+  absl::Status get_missing_error(SegmentId id) const;
+  std::size_t get_max_reply_bytes() const;
   void request_segments(const std::shared_ptr<Transfer>& transfer,
                         SegmentIndex begin);
   void store_segments(const std::shared_ptr<Transfer>& transfer,
@@ -63,6 +64,8 @@ class SegmentLoader {
       loads_;
   // For each LP, the former replica that sent its last copy.
   std::map<LpIndex, NodeIndex> last_holders_;
+  // The size of the copies that are not durable yet.
+  std::size_t unsynced_bytes_ = 0;
 };
 
 }  // namespace twinwarp

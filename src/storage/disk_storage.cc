@@ -145,15 +145,29 @@ void DiskStorage::run_segment_writer() {
 
 absl::Status DiskStorage::write_segments(
     const std::vector<QueuedBatch>& batches) {
+  // By LP and file.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, SegmentViews> puts;
+  const auto write_puts = [&]() -> absl::Status {
+    for (auto& [file, segments] : std::exchange(puts, {})) {
+      TWINWARP_RETURN_IF_ERROR(
+          segments_.write_segments(file.first, std::move(segments)));
+    }
+    return absl::OkStatus();
+  };
   for (const auto& [id, batch] : batches) {
     for (const auto& [type, key, argument] : batch.operations) {
       if (!key.starts_with(kSegmentPrefix)) continue;
-      TWINWARP_CHECK(type != WriteBatch::Operation::Type::kErase);
-      TWINWARP_RETURN_IF_ERROR(type == WriteBatch::Operation::Type::kPut
-                                   ? segments_.write_segment(key, *argument)
-                                   : segments_.erase_segments(key, *argument));
+      if (type == WriteBatch::Operation::Type::kPut) {
+        const std::uint64_t index = decode_key(key, 1);
+        puts[{decode_key(key), index / kSegmentsPerFile}][index] = *argument;
+        continue;
+      }
+      TWINWARP_CHECK(type == WriteBatch::Operation::Type::kEraseRange);
+      TWINWARP_RETURN_IF_ERROR(write_puts());
+      TWINWARP_RETURN_IF_ERROR(segments_.erase_segments(key, *argument));
     }
   }
+  TWINWARP_RETURN_IF_ERROR(write_puts());
   return segments_.sync_segments();
 }
 

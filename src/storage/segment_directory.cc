@@ -39,8 +39,12 @@ absl::StatusOr<SegmentFile> SegmentDirectory::open_segment_file(
 
 absl::Status SegmentDirectory::write_segment(std::string_view key,
                                              std::string_view segment) {
-  const std::uint64_t lp = decode_key(key, 0);
-  const std::uint64_t index = decode_key(key, 1);
+  return write_segments(decode_key(key, 0), {{decode_key(key, 1), segment}});
+}
+
+absl::Status SegmentDirectory::write_segments(std::uint64_t lp,
+                                              SegmentViews segments) {
+  const std::uint64_t index = segments.begin()->first;
   const fs::path path = get_file_path(lp, index);
   const std::lock_guard lock(mutex_);
   TWINWARP_ASSIGN_OR_RETURN(SegmentFile file, open_segment_file(lp, index));
@@ -55,14 +59,18 @@ absl::Status SegmentDirectory::write_segment(std::string_view key,
   }
   linked_file->second = path;
   unsynced_files_.insert(path);
-  if (file.has_segment(index)) {
+  if (std::ranges::any_of(segments, [&](const auto& entry) {
+        return file.has_segment(entry.first);
+      })) {
     // An intact record stays listed, because a crash could tear its successor.
     TWINWARP_ASSIGN_OR_RETURN(
         const SegmentFile on_device,
         open_segment_file(lp, index, BlockReader::Source::kDevice));
-    if (on_device.read_segment(index) == segment) return absl::OkStatus();
+    std::erase_if(segments, [&](const auto& entry) {
+      return on_device.read_segment(entry.first) == entry.second;
+    });
   }
-  return file.append_segment(index, segment);
+  return segments.empty() ? absl::OkStatus() : file.append_segments(segments);
 }
 
 absl::Status SegmentDirectory::sync_segments() {

@@ -108,25 +108,33 @@ std::optional<std::string> SegmentFile::read_segment(
   return read_record(index, get_slot(index));
 }
 
-absl::Status SegmentFile::append_segment(std::uint64_t index,
-                                         std::string_view segment) {
-  const RecordHeader header = {
-      load_structure<decltype(RecordHeader::magic)>(kMagic), index,
-      segment.size(), compute_checksum(index, segment)};
+absl::Status SegmentFile::append_segments(const SegmentViews& segments) {
+  std::string records;
+  for (const auto& [index, segment] : segments) {
+    const RecordHeader header = {
+        load_structure<decltype(RecordHeader::magic)>(kMagic), index,
+        segment.size(), compute_checksum(index, segment)};
+    records.append(view_bytes(header));
+    // A segment that is too large to copy is alone or last.
+    if (index != segments.rbegin()->first) records.append(segment);
+  }
   TWINWARP_ASSIGN_OR_RETURN(const FileDescriptor file,
                             open_file(path_, O_WRONLY | O_CREAT));
-  const auto write_record = [&](std::uint64_t offset) {
-    TWINWARP_RETURN_IF_ERROR(
-        write_range(file, path_, offset, view_bytes(header)));
-    return write_range(file, path_, offset + sizeof(header), segment);
+  const auto write_records = [&](std::uint64_t offset) {
+    TWINWARP_RETURN_IF_ERROR(write_range(file, path_, offset, records));
+    return write_range(file, path_, offset + records.size(),
+                       segments.rbegin()->second);
   };
   std::uint64_t offset = std::max(kBlockSize, reader_.get_size());
-  if (!write_record(offset).ok()) {
+  if (!write_records(offset).ok()) {
     // Extending the last block reads it first, and it may be unreadable.
     offset = round_up_to_block(offset);
-    TWINWARP_RETURN_IF_ERROR(write_record(offset));
+    TWINWARP_RETURN_IF_ERROR(write_records(offset));
   }
-  get_slot(index) = {offset, sizeof(header) + segment.size()};
+  for (const auto& [index, segment] : segments) {
+    get_slot(index) = {offset, sizeof(RecordHeader) + segment.size()};
+    offset += get_slot(index).size;
+  }
   return write_table();
 }
 

@@ -4,6 +4,7 @@
 #include <boost/endian/arithmetic.hpp>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -12,6 +13,9 @@
 #include "storage/storage_key.h"
 
 namespace twinwarp {
+
+// Encoded segments of one file, by index.
+using SegmentViews = std::map<std::uint64_t, std::string_view>;
 
 // Up to kSegmentsPerFile consecutive segments of one LP: a table of their
 // positions, and self-describing records from which a damaged table is rebuilt.
@@ -35,7 +39,7 @@ class SegmentFile {
   // Returns nothing if the segment is absent or damaged.
   std::optional<std::string> read_segment(std::uint64_t index) const;
 
-  absl::Status append_segment(std::uint64_t index, std::string_view segment);
+  absl::Status append_segments(const SegmentViews& segments);
   // Unlists [begin, end) and frees the blocks before the first listed record.
   absl::Status erase_segments(std::uint64_t begin, std::uint64_t end);
   absl::Status write_table() const;
