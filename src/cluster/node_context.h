@@ -28,7 +28,7 @@ struct NodeContext {
   }
   // Heartbeats also sample the clocks, so a long timeout does not slow them.
   Duration get_heartbeat_interval() const {
-    return std::min(get_failure_timeout() / 5, 200 * kMillisecond);
+    return std::min(get_failure_timeout() / 5, kMaxHeartbeatInterval);
   }
   // For a call whose reply may wait for a disk or a queue.
   Duration get_call_timeout() const { return 2 * get_failure_timeout(); }

@@ -29,7 +29,7 @@ inline constexpr Duration kRecoveryTimeout = 30 * kSecond;
 
 // The cluster's clock needs two samples of a control node's clock within their
 // lifetime, however long failure_timeout is.
-inline constexpr Duration kMaxClockSampleInterval = 400 * kMillisecond;
+inline constexpr Duration kMaxHeartbeatInterval = 200 * kMillisecond;
 inline constexpr Duration kClockSampleLifetime = 2 * kSecond;
 
 // The longest that a client is expected to wait before it repeats a request
@@ -42,7 +42,7 @@ inline constexpr Duration kShortPacingDuration = 200 * kMillisecond;
 
 static_assert(kBlockedRetryInterval < kStatusTimeout &&
               kStatusTimeout < kRequestTimeout);
-static_assert(4 * kMaxClockSampleInterval < kClockSampleLifetime);
+static_assert(4 * kMaxHeartbeatInterval < kClockSampleLifetime);
 static_assert(kRequestTimeout < kAppendTimeout);
 static_assert(2 * kRecoveryCallTimeout < kRecoveryTimeout);
 static_assert(2 * RetryPolicy().max_delay < kShortPacingDuration);

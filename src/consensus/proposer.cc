@@ -190,8 +190,7 @@ void Proposer::send_accept(NodeIndex voter) {
   ++link.call_count;
   link.sent_round = round_;
   link.next_send_time =
-      context_.get_running_time() +
-      std::min(context_.get_heartbeat_interval(), kMaxClockSampleInterval);
+      context_.get_running_time() + context_.get_heartbeat_interval();
   pb::AcceptRequest request;
   *request.mutable_value() = value_;
   if (!std::exchange(link.has_state, true)) {

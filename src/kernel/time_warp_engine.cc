@@ -287,6 +287,16 @@ Snapshot TimeWarpEngine::take_snapshot() const {
   return snapshot;
 }
 
+void TimeWarpEngine::reserve_memory(Time time, std::size_t bytes) {
+  implementation_->reserve_end_time_ = time;
+  implementation_->reserve_bytes_ = bytes;
+}
+
+bool TimeWarpEngine::has_pending_event(Time horizon) {
+  const QueueEntry* first = implementation_->queue_.find_first();
+  return first != nullptr && first->time <= horizon;
+}
+
 TimeWarpStatistics TimeWarpEngine::get_statistics() const {
   TimeWarpStatistics statistics = implementation_->statistics_;
   statistics.memory_bytes = implementation_->get_memory_bytes();

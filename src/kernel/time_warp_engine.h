@@ -127,6 +127,11 @@ class TimeWarpEngine {
   // The exported history equals the executed history before the returned time.
   // A caller of export_history caps its GVT reports there.
   Time get_unexported_time() const;
+  // Events through `time` may use `bytes` more than memory_budget_bytes.
+  void reserve_memory(Time time, std::size_t bytes);
+  // After run_events(horizon) has run nothing: whether that is for lack of
+  // memory.
+  bool has_pending_event(Time horizon);
 
   // Frees the history at or before `time`, after passing what is not exported
   // to `sink` unless that is null. Requires: time < GVT, and not below an

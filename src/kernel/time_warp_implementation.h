@@ -92,6 +92,9 @@ class TimeWarpEngine::Implementation {
   SnapshotIndex snapshot_index_;
 
   Time committed_time_;
+  // See reserve_memory.
+  Time reserve_end_time_ = kMinTime;
+  std::size_t reserve_bytes_ = 0;
   // Includes the uncommitted readings.
   std::uint64_t reading_digest_;
   std::uint64_t next_serial_ = 0;

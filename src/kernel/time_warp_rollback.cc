@@ -212,13 +212,14 @@ std::size_t TimeWarpEngine::Implementation::get_log_allowance() const {
 // Returns whether an event at `time` may run, after undoing later events if
 // that is needed to free memory.
 bool TimeWarpEngine::Implementation::reclaim_memory(Time time) {
+  const std::size_t reserve = time <= reserve_end_time_ ? reserve_bytes_ : 0;
   while (time < log_.get_max_time() &&
-         log_.get_memory_bytes() >= get_log_allowance()) {
+         log_.get_memory_bytes() >= get_log_allowance() + reserve) {
     roll_back_after(std::midpoint(time, log_.get_max_time()));
   }
   // Events at GVT always run. A quarter of the allowance is reserved for
   // stragglers, so that few of them cause a rollback here.
-  const std::size_t allowance = get_log_allowance();
+  const std::size_t allowance = get_log_allowance() + reserve;
   return time - 1 <= committed_time_ ||
          log_.get_memory_bytes() <
              (time < log_.get_max_time() ? allowance : allowance / 4 * 3);

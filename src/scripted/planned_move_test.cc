@@ -74,9 +74,15 @@ TEST_F(PlannedMoveTest, ANodeCopiesTheTailBeforeItRejoins) {
 
 TEST_F(PlannedMoveTest, OverlappingDrainsDoNotAddUpTheirStalls) {
   ScriptedCluster& cluster = start_cluster({.node_count = 12});
-  for (NodeIndex node = 6; node < 12; ++node) {
-    cluster.get_service(0).set_drained(node, true, [](const absl::Status&) {});
-    EXPECT_LT(measure_stall(150 * kMillisecond), kMaxStall);
+  for (const bool is_drained : {true, false, true}) {
+    for (NodeIndex node = 6; node < 12; ++node) {
+      cluster.get_service(0).set_drained(node, is_drained,
+                                         [](const absl::Status&) {});
+      EXPECT_LT(measure_stall(100 * kMillisecond), kMaxStall);
+      EXPECT_LT(cluster.get_time() -
+                    cluster.get_service(0).get_statistics().commit_point,
+                get_default_settings().lateness() + 2 * kMaxStall);
+    }
   }
   EXPECT_LT(measure_stall(3 * kSecond), kMaxStall);
   EXPECT_EQ(list_members(0, pb::Member::DRAINED).size(), 6);

@@ -57,6 +57,10 @@ TEST_F(WaveTest, AnAdmittedWatermarkEndsWithItsEpoch) {
 
 TEST_F(WaveTest, RecoveryRejectsOldDisksThatLackAReadingWithoutEffect) {
   ScriptedCluster& cluster = get_cluster();
+  // Afterwards no history remains to be written ahead.
+  cluster.run_for(kSecond);
+  ASSERT_TRUE(write_reading(5, 5, 30 * kSecond));
+  cluster.run_for(kStep);
   const DiskImage primary_image = cluster.get_disk(5).image;
   IngestBatch batch = create_batch(held_time_ + 1);
   batch.readings[0].sequence = kIgnoredSequence;

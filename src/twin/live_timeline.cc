@@ -101,10 +101,15 @@ Time LiveTimeline::get_unbatched_time() const {
 
 void LiveTimeline::close_time(Time time) {
   closed_time_ = std::max(closed_time_, time);
+  // Speculation, and the records of its rollbacks, may have filled the engine.
+  // MemoryAccount keeps a quarter for the work that advances the commit point.
+  engine_.reserve_memory(closed_time_, context_.memory_budget_bytes / 4);
 }
 
 // The engine's queue so holds one step's readings, however long the backlog.
 bool LiveTimeline::advance_horizon() {
+  // More queued readings would leave even less memory for executing them.
+  if (engine_.has_pending_event(horizon_)) return false;
   const Time now = clock_.get_time();
   const Time limit =
       context_.has_unbounded_optimism

@@ -90,9 +90,9 @@ MUTATIONS = [
         "ORIGINAL if (MUTANT) return true;",
     ),
     Mutation(
-        "sample_clocks_at_heartbeats",
-        "consensus/proposer.cc",
-        "kMaxClockSampleInterval",
+        "scale_heartbeat_without_limit",
+        "cluster/node_context.h",
+        "kMaxHeartbeatInterval",
         "MUTANT ? kHour : ORIGINAL",
     ),
     Mutation(
