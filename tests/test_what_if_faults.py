@@ -47,6 +47,26 @@ def test_scenario_that_loses_nodes_has_the_same_result(
         assert api.get_json(path, node=nodes[-1])["result"] == scenario["result"]
 
 
+def test_new_scheduler_continues_after_the_saved_replications(start_cluster):
+    api = ApiClient(start_cluster("--forecast-horizon", "0s"))
+    request = {"horizon": "2h", "sample_interval": "2h", "replications": 60}
+    path = submit_scenario(api, engine="sequential", **request)
+    counts = []
+
+    def count_replications():
+        result = api.cluster.get_json(path)["result"]
+        counts.append(result["replication_count"] if result else 0)
+        return counts[-1]
+
+    wait_until(lambda: count_replications() >= 20, timeout=300)
+    api.cluster.kill_node(find_scheduler(api.cluster))
+    counts.clear()
+    wait_until(lambda: count_replications() == 60, timeout=300)
+    assert 0 < min(counts) < 60
+    scenario = wait_for_scenario(api, path)
+    assert run_scenario(api, **scenario["request"])["result"] == scenario["result"]
+
+
 def test_records_survive_a_crash_of_all_nodes_and_two_lost_disks(start_cluster):
     api = ApiClient(start_cluster("--forecast-horizon", "0s"))
     finished = run_scenario(api, horizon="10m", replications=2)

@@ -5,6 +5,8 @@
 
 #include "base/compression.h"
 #include "base/cooperative_yield.h"
+#include "base/record_codec.h"
+#include "rpc/message_codec.h"
 #include "scenario/request.h"
 #include "scenario/run/run_result.h"
 
@@ -126,7 +128,45 @@ bool ResultAggregator::meets_target(
          !(target.has_at_most() && *value > target.at_most());
 }
 
-void ResultAggregator::encode_result(pb::ScenarioRecord& record) const {
+std::string ResultAggregator::encode_state() const {
+  std::string state;
+  for (const Row& row : rows_) {
+    append_record(state, row.metrics);
+    for (const auto& counts : row.bottleneck_counts) {
+      append_record(state, static_cast<std::uint32_t>(counts.size()));
+      for (const auto& [object, count] : counts) {
+        count_work_steps();
+        append_record(state, object);
+        append_record(state, count);
+      }
+    }
+  }
+  return state;
+}
+
+void ResultAggregator::restore_state(const pb::ScenarioRecord& record) {
+  const auto result = parse_message<pb::ScenarioResult>(
+      decompress_bytes(record.result()).value());
+  *outcomes_.mutable_scenario_runs() = result.scenario_runs();
+  *outcomes_.mutable_baseline_runs() = result.baseline_runs();
+  const auto area_series = parse_message<pb::AreaSeries>(
+      decompress_bytes(record.area_series()).value());
+  std::string_view state = area_series.aggregator_state();
+  for (Row& row : rows_) {
+    row.metrics = consume_record<decltype(row.metrics)>(state);
+    for (auto& counts : row.bottleneck_counts) {
+      for (auto size = consume_record<std::uint32_t>(state); size > 0; --size) {
+        count_work_steps();
+        const auto object = consume_record<ObjectIndex>(state);
+        counts[object] = consume_record<std::uint32_t>(state);
+      }
+    }
+  }
+  TWINWARP_CHECK(state.empty());
+}
+
+void ResultAggregator::encode_result(pb::ScenarioRecord& record,
+                                     bool includes_state) const {
   pb::ScenarioResult result = outcomes_;
   pb::AreaSeries area_series;
   for (std::size_t scope = 0; scope < scope_count_; ++scope) {
@@ -138,6 +178,7 @@ void ResultAggregator::encode_result(pb::ScenarioRecord& record) const {
     }
     if (request_.includes_baseline()) *result.add_onsets() = find_onset(scope);
   }
+  if (includes_state) area_series.set_aggregator_state(encode_state());
   record.set_result(compress_bytes(result.SerializeAsString()));
   record.set_area_series(compress_bytes(area_series.SerializeAsString()));
 }

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <map>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "scenario/context.h"
@@ -23,7 +24,11 @@ class ResultAggregator {
   void add_replication(std::span<const pb::RunResult> runs);
 
   // Sets record.result and record.area_series from the replications so far.
-  void encode_result(pb::ScenarioRecord& record) const;
+  void encode_result(pb::ScenarioRecord& record, bool includes_state) const;
+
+  // Continues from a record that was encoded with its state. Must be the first
+  // call.
+  void restore_state(const pb::ScenarioRecord& record);
 
  private:
   // The KPIs of one scope and interval. Arrays are indexed by View.
@@ -40,6 +45,7 @@ class ResultAggregator {
   void count_bottlenecks(const pb::RunResult& run, std::size_t view);
   bool meets_target(const std::vector<MetricValues>& rows) const;
   void append_row(const Row& row, pb::KpiTable& table) const;
+  std::string encode_state() const;
   pb::ScenarioResult::Onset find_onset(std::size_t scope) const;
 
   SharedDefinition definition_;

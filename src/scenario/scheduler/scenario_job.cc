@@ -24,12 +24,16 @@ constexpr Duration kLongRunAge = 3 * kSecond;
 constexpr double kMinRestartWorkerRatio = 3;
 // Bounds the results that wait in memory for an earlier replication.
 constexpr std::uint32_t kMaxUnaggregatedRunCount = 128;
+// Compressed, for one view of one area in one interval.
+constexpr std::size_t kProgressBytesPerRow = 200;
 
 }  // namespace
 
 struct ScenarioJob::Aggregation {
   void add_results() {
     if (!aggregator) aggregator.emplace(definition, request);
+    if (restored_record) aggregator->restore_state(*restored_record);
+    restored_record.reset();
     profiles.clear();
     std::vector<pb::RunResult> replication;
     for (const std::string& result : results) {
@@ -44,7 +48,7 @@ struct ScenarioJob::Aggregation {
       aggregator->add_replication(replication);
       replication.clear();
     }
-    aggregator->encode_result(output);
+    aggregator->encode_result(output, includes_state);
   }
 
   SharedDefinition definition;
@@ -52,6 +56,8 @@ struct ScenarioJob::Aggregation {
   // Serialized pb::RunResult messages of whole replications, in order.
   std::vector<std::string> results;
   std::optional<ResultAggregator> aggregator;
+  std::optional<pb::ScenarioRecord> restored_record;
+  bool includes_state = false;
   pb::ScenarioRecord output;
   // Of `results`.
   std::vector<pb::RunProfile> profiles;
@@ -79,6 +85,30 @@ ScenarioJob::ScenarioJob(ScenarioContext& context, BaselineDirectory& baselines,
 
 ScenarioJob::~ScenarioJob() {
   release_in_task(context_.executor, std::move(aggregation_));
+}
+
+void ScenarioJob::restore_progress(const pb::ScenarioRecord& record) {
+  if (record.saved_replication_count() == 0 ||
+      record.model_version() != context_.twin.get_model().version) {
+    return;
+  }
+  TWINWARP_CHECK(record.saved_replication_count() <
+                 get_request().replication_count());
+  aggregation_->restored_record = record_ = record;
+  record_.clear_saved_replication_count();
+  aggregated_run_count_ = record.saved_replication_count() *
+                          count_runs_per_replication(get_request());
+  pending_runs_.erase(pending_runs_.begin(),
+                      pending_runs_.find(aggregated_run_count_));
+  baseline_plan_.release_entries(record.saved_replication_count());
+}
+
+std::size_t ScenarioJob::estimate_progress_bytes() const {
+  const std::size_t row_count =
+      (context_.definition->areas.size() + 1) *
+      (get_request().horizon() / get_request().sample_interval() + 1);
+  return row_count * kProgressBytesPerRow *
+         (get_request().includes_baseline() ? 3 : 1);
 }
 
 std::vector<NodeIndex> ScenarioJob::tick() {
@@ -301,6 +331,8 @@ void ScenarioJob::submit_aggregation() {
   baseline_plan_.release_entries(end /
                                  count_runs_per_replication(get_request()));
   record_.set_is_started(true);
+  aggregation_->includes_state =
+      is_progress_requested_ && end < count_runs(get_request());
   is_aggregating_ = true;
   context_.executor.submit_task(
       {[aggregation = aggregation_] { aggregation->add_results(); },
@@ -324,6 +356,12 @@ void ScenarioJob::complete_aggregation() {
       aggregation_->remote_anti_message_count);
   if (aggregated_run_count_ == count_runs(get_request())) {
     finish_job(pb::ScenarioRecord::DONE);
+  } else if (aggregation_->includes_state) {
+    is_progress_requested_ = false;
+    progress_record_ = record_;
+    progress_record_->set_saved_replication_count(
+        aggregated_run_count_ / count_runs_per_replication(get_request()));
+    progress_record_->set_model_version(context_.twin.get_model().version);
   }
 }
 

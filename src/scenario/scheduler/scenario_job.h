@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -23,6 +24,15 @@ class ScenarioJob {
   ScenarioJob(ScenarioContext& context, BaselineDirectory& baselines,
               pb::ScenarioRequest request, BaselineMode baseline_mode);
   ~ScenarioJob();
+
+  // Continues after the saved replications of `record`. Must be the first call.
+  void restore_progress(const pb::ScenarioRecord& record);
+  // Makes the next aggregation create a record with saved replications.
+  void request_progress_record() { is_progress_requested_ = true; }
+  std::optional<pb::ScenarioRecord> take_progress_record() {
+    return std::exchange(progress_record_, std::nullopt);
+  }
+  std::size_t estimate_progress_bytes() const;
 
   // Returns the suspected node of each attempt that has failed.
   std::vector<NodeIndex> tick();
@@ -95,6 +105,8 @@ class ScenarioJob {
   // Belongs to the executor while is_aggregating_.
   std::shared_ptr<Aggregation> aggregation_;
   bool is_aggregating_ = false;
+  bool is_progress_requested_ = false;
+  std::optional<pb::ScenarioRecord> progress_record_;
   Lifetime lifetime_;
 };
 

@@ -24,6 +24,9 @@ constexpr std::size_t kMaxStartedReplicatedCount = 16;
 // A scenario with one replication may take one in this many threads from those
 // with several.
 constexpr std::size_t kPreemptedThreadDivisor = 3;
+// For the progress of all scenarios, whose writes share the disks of the
+// control nodes with the commit rounds.
+constexpr Duration kProgressBytesPerSecond = 250'000;
 
 // Returns the number of workers for the next run of `job`, which may use
 // `thread_count` threads in all. The first replication also gets the threads
@@ -67,6 +70,7 @@ void Scheduler::tick() {
   for (auto next = entries_.begin(); next != entries_.end();) {
     auto& [id, entry] = *next++;
     suspect_nodes(entry.job->tick());
+    save_progress(entry);
     if (entry.job->is_finished()) write_final_record(id, entry);
   }
   calibrator_.tick(/*has_scenarios=*/!entries_.empty());
@@ -134,15 +138,15 @@ void Scheduler::handle_request(const pb::ScenarioRequest& request,
 
 void Scheduler::submit_scenario(const pb::ScenarioRequest& request,
                                 Callback<pb::ScenarioRecord> done) {
+  pb::ScenarioRecord record;
+  *record.mutable_request() = request;
   if (!entries_.contains(request.id()) &&
       !store_.contains_record(request.id())) {
     if (const absl::Status status = check_capacity(request); !status.ok()) {
       return done(status);
     }
-    add_entry(request);
+    add_entry(record);
   }
-  pb::ScenarioRecord record;
-  *record.mutable_request() = request;
   store_.write_record(
       record, [record, done = std::move(done)](const absl::Status& status) {
         if (!status.ok()) return done(status);
@@ -189,7 +193,7 @@ void Scheduler::cancel_scenario(const std::string& id,
                                 Callback<pb::ScenarioRecord> done) {
   pb::ScenarioRead read;
   read.set_id(id);
-  read.set_detail(pb::ScenarioRead::RESULT);
+  read.set_detail(pb::ScenarioRead::AREA_SERIES);
   read_scenario(
       read,
       lifetime_.guard_callback([this, done = std::move(done)](
@@ -197,7 +201,7 @@ void Scheduler::cancel_scenario(const std::string& id,
         if (!record.ok() || record->state() != pb::ScenarioRecord::UNFINISHED) {
           return done(std::move(record));
         }
-        Entry& entry = add_entry(record->request());
+        Entry& entry = add_entry(*record);
         entry.job->finish_job(pb::ScenarioRecord::CANCELLED);
         entry.cancellations.push_back(done);
       }));
@@ -258,25 +262,43 @@ void Scheduler::adopt_stored_scenarios() {
   if (context_.get_monotonic_time() < next_adoption_time_) return;
   next_adoption_time_ = context_.get_monotonic_time() + kAdoptionInterval;
   pb::ScenarioRead read;
+  read.set_detail(pb::ScenarioRead::AREA_SERIES);
   for (const std::string& id : store_.list_unfinished_ids()) {
     if (entries_.contains(id)) continue;
     read.set_id(id);
     store_.read_record(
         read, lifetime_.guard_callback(
                   [this](const absl::StatusOr<pb::ScenarioRecord>& record) {
-                    if (record.ok()) add_entry(record->request());
+                    if (record.ok()) add_entry(*record);
                   }));
   }
 }
 
-Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRequest& request) {
+Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRecord& record) {
+  const pb::ScenarioRequest& request = record.request();
   if (entries_.contains(request.id())) return entries_.at(request.id());
   const BaselineMode mode = choose_mode(request);
   ensemble_.record_demand(request, mode == BaselineMode::kRecorded);
   Entry& entry = entries_[request.id()];
   entry.job =
       std::make_unique<ScenarioJob>(context_, baselines_, request, mode);
+  entry.job->restore_progress(record);
+  entry.save_time = context_.get_monotonic_time();
   return entry;
+}
+
+// A failed write only makes another scheduler repeat some replications.
+void Scheduler::save_progress(Entry& entry) {
+  const Time now = context_.get_monotonic_time();
+  if (const auto record = entry.job->take_progress_record()) {
+    entry.save_time = now;
+    store_.write_record(*record, [](const absl::Status& /*status*/) {});
+  }
+  const auto total_bytes = static_cast<Duration>(
+      entry.job->estimate_progress_bytes() *
+      std::min(entries_.size(), kMaxStartedReplicatedCount));
+  if (now - entry.save_time >= total_bytes * kSecond / kProgressBytesPerSecond)
+    entry.job->request_progress_record();
 }
 
 void Scheduler::write_final_record(const std::string& id, Entry& entry) {

@@ -51,6 +51,8 @@ class Scheduler {
     // The value of start_count_ at the start of its latest run.
     std::uint64_t last_start = 0;
     bool is_writing = false;
+    // When it was added, or its progress was last saved.
+    Time save_time = 0;
     std::vector<Callback<pb::ScenarioRecord>> cancellations;
   };
   struct PlannerLoad {
@@ -85,7 +87,8 @@ class Scheduler {
   void drop_superseded_entries();
   void synchronize_store();
   void adopt_stored_scenarios();
-  Entry& add_entry(const pb::ScenarioRequest& request);
+  Entry& add_entry(const pb::ScenarioRecord& record);
+  void save_progress(Entry& entry);
   void write_final_record(const std::string& id, Entry& entry);
   void suspect_nodes(const std::vector<NodeIndex>& nodes);
 

@@ -25,7 +25,7 @@ double get_student_quantile(std::uint32_t degrees_of_freedom) {
 
 void MeanEstimator::add_sample(double value) {
   const double deviation = value - mean_;
-  mean_ += deviation / ++count_;
+  mean_ += deviation / static_cast<double>(++count_);
   squared_deviation_sum_ += deviation * (value - mean_);
 }
 
@@ -36,8 +36,9 @@ std::optional<double> MeanEstimator::get_mean() const {
 
 std::optional<double> MeanEstimator::compute_half_width() const {
   if (count_ < 2) return std::nullopt;
-  const double variance = squared_deviation_sum_ / (count_ - 1);
-  return get_student_quantile(count_ - 1) * std::sqrt(variance / count_);
+  const auto count = static_cast<double>(count_);
+  const double variance = squared_deviation_sum_ / (count - 1);
+  return get_student_quantile(count_ - 1) * std::sqrt(variance / count);
 }
 
 ProbabilityEstimate estimate_probability(std::uint32_t success_count,

@@ -20,7 +20,8 @@ class MeanEstimator {
   std::optional<double> compute_half_width() const;
 
  private:
-  std::uint32_t count_ = 0;
+  // 64 bits leave no padding, so the object can be stored as its bytes.
+  std::uint64_t count_ = 0;
   double mean_ = 0;
   double squared_deviation_sum_ = 0;
 };

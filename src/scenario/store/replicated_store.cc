@@ -144,9 +144,9 @@ void ReplicatedStore::synchronize_indexes(StatusCallback done) {
 
 bool ReplicatedStore::is_finished(const std::string& id) const {
   const auto missing = missing_records_.find(id);
-  return store_.contains_record(id, pb::ScenarioRecord::FAILED) ||
+  return store_.contains_record(id, {pb::ScenarioRecord::FAILED, 0}) ||
          (missing != missing_records_.end() &&
-          missing->second.state != pb::ScenarioRecord::UNFINISHED);
+          missing->second.version.first != pb::ScenarioRecord::UNFINISHED);
 }
 
 std::vector<std::string> ReplicatedStore::list_unfinished_ids() const {
@@ -182,9 +182,10 @@ void ReplicatedStore::fetch_index(NodeIndex peer, StatusCallback done) {
                                const absl::StatusOr<pb::ScenarioIndex>& index) {
     if (!index.ok()) return done(index.status());
     for (const pb::ScenarioIndex::Entry& entry : index->entries()) {
-      if (store_.contains_record(entry.id(), entry.state())) continue;
+      const RecordVersion version = get_record_version(entry);
+      if (store_.contains_record(entry.id(), version)) continue;
       MissingRecord& missing = missing_records_[entry.id()];
-      if (entry.state() >= missing.state) missing = {entry.state(), peer};
+      if (version >= missing.version) missing = {version, peer};
     }
     done(absl::OkStatus());
   };
@@ -197,12 +198,13 @@ void ReplicatedStore::fetch_record(const std::string& id, StatusCallback done) {
   const auto remove_missing_record = [this, id, missing, done] {
     const auto entry = missing_records_.find(id);
     if (entry != missing_records_.end() &&
-        entry->second.state == missing.state) {
+        entry->second.version == missing.version) {
       missing_records_.erase(entry);
     }
     done(absl::OkStatus());
   };
-  if (store_.contains_record(id, missing.state)) return remove_missing_record();
+  if (store_.contains_record(id, missing.version))
+    return remove_missing_record();
   pb::ScenarioRead read;
   read.set_id(id);
   read.set_detail(pb::ScenarioRead::AREA_SERIES);

@@ -49,9 +49,9 @@ class ReplicatedStore {
                                    const std::string& before_id);
 
  private:
-  // A record that `holder` has in a higher state than this node.
+  // A record that `holder` has in a higher version than this node.
   struct MissingRecord {
-    pb::ScenarioRecord::State state = pb::ScenarioRecord::UNFINISHED;
+    RecordVersion version;
     NodeIndex holder = 0;
   };
 

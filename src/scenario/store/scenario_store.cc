@@ -17,8 +17,9 @@ constexpr char kResultPrefix[] = "wr";
 constexpr char kAreaSeriesPrefix[] = "ws";
 
 std::uint64_t hash_entry(const pb::ScenarioIndex::Entry& entry) {
-  return XXH3_64bits_withSeed(entry.id().data(), entry.id().size(),
-                              entry.state());
+  return XXH3_64bits_withSeed(
+      entry.id().data(), entry.id().size(),
+      entry.state() + (std::uint64_t{entry.saved_replication_count()} << 8));
 }
 
 void erase_record(const std::string& id, WriteBatch& batch) {
@@ -68,16 +69,18 @@ void ScenarioStore::erase_incomplete_records() {
 void ScenarioStore::write_record(pb::ScenarioRecord record,
                                  std::function<void()> on_durable) {
   const std::string id = record.request().id();
-  const auto pending = pending_states_.find(id);
-  if (pending != pending_states_.end() && pending->second >= record.state()) {
+  const RecordVersion version = get_record_version(record);
+  const auto pending = pending_versions_.find(id);
+  if (pending != pending_versions_.end() && pending->second >= version) {
     return storage_.write({}, std::move(on_durable));
   }
-  if (contains_record(id, record.state())) return on_durable();
-  pending_states_[id] = record.state();
+  if (contains_record(id, version)) return on_durable();
+  pending_versions_[id] = version;
 
   pb::ScenarioIndex::Entry entry;
   entry.set_id(id);
   entry.set_state(record.state());
+  entry.set_saved_replication_count(record.saved_replication_count());
   entry.set_size_bytes(record.request().ByteSizeLong() +
                        record.result().size() + record.area_series().size());
   WriteBatch batch;
@@ -87,15 +90,15 @@ void ScenarioStore::write_record(pb::ScenarioRecord record,
   record.clear_result();
   record.clear_area_series();
   batch.put(kHeaderPrefix + id, record.SerializeAsString());
-  storage_.write(std::move(batch),
-                 [this, entry, on_durable = std::move(on_durable)] {
-                   if (pending_states_.at(entry.id()) == entry.state()) {
-                     pending_states_.erase(entry.id());
-                   }
-                   add_entry(entry);
-                   enforce_retention();
-                   on_durable();
-                 });
+  storage_.write(
+      std::move(batch), [this, entry, on_durable = std::move(on_durable)] {
+        if (pending_versions_.at(entry.id()) == get_record_version(entry)) {
+          pending_versions_.erase(entry.id());
+        }
+        add_entry(entry);
+        enforce_retention();
+        on_durable();
+      });
 }
 
 std::optional<pb::ScenarioRecord> ScenarioStore::read_record(
@@ -115,9 +118,9 @@ std::optional<pb::ScenarioRecord> ScenarioStore::read_record(
 }
 
 bool ScenarioStore::contains_record(const std::string& id,
-                                    pb::ScenarioRecord::State state) const {
+                                    RecordVersion version) const {
   const auto entry = index_.find(id);
-  return entry != index_.end() && entry->second.state() >= state;
+  return entry != index_.end() && get_record_version(entry->second) >= version;
 }
 
 void ScenarioStore::add_entry(const pb::ScenarioIndex::Entry& entry) {
@@ -143,7 +146,7 @@ void ScenarioStore::enforce_retention() {
          (index_.size() > retention_.max_record_count ||
           size_bytes_ > retention_.max_size_bytes)) {
     if (entry->second.state() == pb::ScenarioRecord::UNFINISHED ||
-        pending_states_.contains(entry->first)) {
+        pending_versions_.contains(entry->first)) {
       ++entry;
       continue;
     }

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "scenario/scenario.pb.h"
@@ -18,8 +19,16 @@ struct ScenarioRetention {
   std::uint64_t max_size_bytes = std::uint64_t{2} << 30;
 };
 
+// Orders the records of one scenario.
+using RecordVersion = std::pair<pb::ScenarioRecord::State, std::uint32_t>;
+
+// Takes a record or an entry of an index.
+RecordVersion get_record_version(const auto& record) {
+  return {record.state(), record.saved_replication_count()};
+}
+
 // The scenario records on this node's disk. A record is replaced only by one
-// with a higher state, so copies converge whatever the order of the writes.
+// with a higher version, so copies converge whatever the order of the writes.
 class ScenarioStore {
  public:
   using Index = std::map<std::string, pb::ScenarioIndex::Entry>;
@@ -32,9 +41,8 @@ class ScenarioStore {
 
   std::optional<pb::ScenarioRecord> read_record(const pb::ScenarioRead& read);
 
-  // Whether the store has this record in `state` or a higher one.
-  bool contains_record(const std::string& id,
-                       pb::ScenarioRecord::State state) const;
+  // Whether the store has this record in `version` or a higher one.
+  bool contains_record(const std::string& id, RecordVersion version) const;
 
   // Of the durable records.
   const Index& get_index() const { return index_; }
@@ -50,8 +58,8 @@ class ScenarioStore {
   Storage& storage_;
   const ScenarioRetention retention_;
   Index index_;
-  // The highest state of each record that is being written.
-  std::map<std::string, pb::ScenarioRecord::State> pending_states_;
+  // The highest version of each record that is being written.
+  std::map<std::string, RecordVersion> pending_versions_;
   std::uint64_t digest_ = 0;
   std::uint64_t size_bytes_ = 0;
 };

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "storage/memory_storage.h"
 #include "storage/storage_key.h"
 
@@ -41,6 +43,24 @@ TEST(ScenarioStoreTest, OlderStateNeverReplacesNewerOne) {
   EXPECT_EQ(restarted.get_digest(), store.get_digest());
 }
 
+TEST(ScenarioStoreTest, MostSavedReplicationsWinUntilAFinalState) {
+  MemoryStorage storage;
+  ScenarioStore store(storage);
+  Record record = create_record("a", Record::UNFINISHED);
+  std::set<std::uint64_t> digests;
+  for (const std::uint32_t count : {0, 7, 3}) {
+    record.set_saved_replication_count(count);
+    store.write_record(record, [] {});
+    storage.sync_writes();
+    digests.insert(store.get_digest());
+  }
+  EXPECT_EQ(store.get_index().at("a").saved_replication_count(), 7);
+  EXPECT_EQ(digests.size(), 2);
+  store.write_record(create_record("a", Record::FAILED), [] {});
+  storage.sync_writes();
+  EXPECT_EQ(store.get_index().at("a").state(), Record::FAILED);
+}
+
 TEST(ScenarioStoreTest, RetentionDeletesOldestFinishedRecords) {
   MemoryStorage storage;
   ScenarioStore store(storage, {.max_record_count = 2});
@@ -50,9 +70,9 @@ TEST(ScenarioStoreTest, RetentionDeletesOldestFinishedRecords) {
   const std::size_t entry_count = storage.entries.size();
   store.write_record(create_record("b", Record::DONE), [] {});
   storage.sync_writes();
-  EXPECT_TRUE(store.contains_record("a", Record::UNFINISHED));
-  EXPECT_FALSE(store.contains_record("b", Record::UNFINISHED));
-  EXPECT_TRUE(store.contains_record("c", Record::DONE));
+  EXPECT_TRUE(store.contains_record("a", {Record::UNFINISHED, 0}));
+  EXPECT_FALSE(store.contains_record("b", {Record::UNFINISHED, 0}));
+  EXPECT_TRUE(store.contains_record("c", {Record::DONE, 0}));
   EXPECT_EQ(storage.entries.size(), entry_count);
 }
 
@@ -77,8 +97,9 @@ TEST(ScenarioStoreTest, SalvagedRecordWithALostOrOutdatedPartIsDropped) {
 
       const ScenarioStore salvaged(storage);
 
-      EXPECT_FALSE(salvaged.contains_record("a", Record::UNFINISHED)) << key;
-      EXPECT_TRUE(salvaged.contains_record("b", Record::DONE));
+      EXPECT_FALSE(salvaged.contains_record("a", {Record::UNFINISHED, 0}))
+          << key;
+      EXPECT_TRUE(salvaged.contains_record("b", {Record::DONE, 0}));
     }
   }
 }
