@@ -18,7 +18,7 @@ from harness.client import MILLISECOND, Client, get_time
 from harness.deployment import add_deployment_options, open_deployment
 from harness.feed import run_feed
 from percentiles import compute_percentiles
-from what_if import run_scenarios
+from what_if import time_scenario
 
 
 def parse_options() -> argparse.Namespace:
@@ -68,7 +68,7 @@ def measure_runs(
         results = []
         for worker_count in options.workers:
             start_time = get_time()
-            (scenario,) = run_scenarios(client, request | select_engine(worker_count))
+            scenario = time_scenario(client, request | select_engine(worker_count))
             name = str(worker_count or "default")
             lags[name] += sampler.list_lags(start_time, get_time())
             execution = scenario.document["execution"]

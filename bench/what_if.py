@@ -60,6 +60,24 @@ class TimedScenario:
     seconds: float
 
 
+def time_scenario(client: Client, request: dict[str, Any]) -> TimedScenario:
+    start_time = get_time()
+    reply = client.send_until_decided("POST", "/v1/scenarios", request)
+    if reply.status != 202:
+        raise RuntimeError(f"status={reply.status} {reply.body.decode()}")
+    first_result_seconds: Optional[float] = None
+    while True:
+        document = client.get_json(f"/v1/scenarios/{reply.json['id']}")
+        seconds = round((get_time() - start_time) / SECOND, 2)
+        if document["result"] and first_result_seconds is None:
+            first_result_seconds = seconds
+        if document["status"] == "done":
+            return TimedScenario(document, first_result_seconds or 0, seconds)
+        if document["status"] not in ("queued", "running"):
+            raise RuntimeError(f"{document['id']} ended as {document['status']}")
+        time.sleep(max(MIN_POLL_INTERVAL_SECONDS, POLL_INTERVAL_SHARE * seconds))
+
+
 class WhatIfBenchmark:
     def __init__(self, endpoints: Endpoints, options: argparse.Namespace) -> None:
         self._endpoints = endpoints
@@ -75,21 +93,7 @@ class WhatIfBenchmark:
         time.sleep(delay)
         client = Client(self._endpoints)
         client.node = random.randrange(len(self._endpoints.urls))
-        start_time = get_time()
-        reply = client.send_until_decided("POST", "/v1/scenarios", request)
-        if reply.status != 202:
-            raise RuntimeError(f"status={reply.status} {reply.body.decode()}")
-        first_result_seconds: Optional[float] = None
-        while True:
-            document = client.get_json(f"/v1/scenarios/{reply.json['id']}")
-            seconds = round((get_time() - start_time) / SECOND, 2)
-            if document["result"] and first_result_seconds is None:
-                first_result_seconds = seconds
-            if document["status"] == "done":
-                return TimedScenario(document, first_result_seconds or 0, seconds)
-            if document["status"] not in ("queued", "running"):
-                raise RuntimeError(f"{document['id']} ended as {document['status']}")
-            time.sleep(max(MIN_POLL_INTERVAL_SECONDS, POLL_INTERVAL_SHARE * seconds))
+        return time_scenario(client, request)
 
     def run_scenarios(
         self, requests: list[dict[str, Any]], delays: Optional[list[float]] = None
