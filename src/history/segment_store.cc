@@ -26,6 +26,13 @@ auto make_range(SegmentIndex begin, SegmentIndex end) {
   return SegmentIndexSet::interval_type::right_open(begin, end);
 }
 
+SegmentIndexSet select_before(const SegmentIndexSet& indexes,
+                              SegmentIndex end) {
+  SegmentIndexSet selected;
+  boost::icl::add_intersection(selected, indexes, make_range(0, end));
+  return selected;
+}
+
 }  // namespace
 
 SegmentStore::SegmentStore(Storage& storage) : storage_(storage) {
@@ -194,7 +201,7 @@ std::optional<SegmentId> SegmentStore::find_next_file(
   }
   std::optional<SegmentId> next;
   for (const auto& [lp, indexes] : indexes_) {
-    const SegmentIndexSet older = indexes & make_range(0, position.index);
+    const SegmentIndexSet older = select_before(indexes, position.index);
     if (older.empty()) continue;
     const SegmentIndex index =
         boost::icl::last(older) / kSegmentsPerFile * kSegmentsPerFile;
@@ -208,7 +215,7 @@ std::uint64_t SegmentStore::count_segments_from(SegmentId position) const {
   for (const auto& [lp, indexes] : indexes_) {
     const SegmentIndex end =
         position.index + (lp >= position.lp ? kSegmentsPerFile : 0);
-    count += (indexes & make_range(0, end)).size();
+    count += select_before(indexes, end).size();
   }
   return count;
 }

@@ -8,7 +8,7 @@
 namespace twinwarp {
 
 // The space that is kept free of new readings, so that commits, recovery and
-// compaction can still write.
+// sealing can still write.
 inline std::uint64_t get_reserved_bytes(const DiskSpace& space) {
   return std::min(std::uint64_t{256} << 20, space.total_bytes / 8);
 }
