@@ -1,13 +1,27 @@
 #include "plant/model/plant_tiling.h"
 
+#include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace twinwarp::plant {
 namespace {
 
-// See journal/cache-blocking.md.
-constexpr Duration kMinLookahead = 10 * kSecond;
 constexpr Duration kMaxLookahead = 10 * kMinute;
+
+// A window below half of the typical cycle time has too few events to repay
+// its cache misses. See journal/cache-blocking.md.
+Duration compute_min_lookahead(const PlantDefinition& plant) {
+  std::vector<Duration> cycle_times = {0};
+  for (const ObjectDefinition& object : plant.objects) {
+    if (is_station(object.type) && !object.is_device()) {
+      cycle_times.push_back(object.parameters.process_time.mean);
+    }
+  }
+  const auto median = cycle_times.begin() + std::ssize(cycle_times) / 2;
+  std::ranges::nth_element(cycle_times, median);
+  return std::clamp(*median / 2, kSecond, kMaxLookahead);
+}
 
 // Lines usually end where the flow splits or merges.
 std::uint32_t get_cut_rank(const PlantDefinition& plant,
@@ -69,7 +83,7 @@ Tiling create_plant_tiling(const PlantDefinition& plant) {
   }
   add_carrier_couplings(plant, couplings);
   return create_tiling(plant.objects.size(), std::move(couplings),
-                       kMinLookahead, kMaxLookahead);
+                       compute_min_lookahead(plant), kMaxLookahead);
 }
 
 }  // namespace twinwarp::plant
