@@ -42,3 +42,12 @@ counts it had been 2.3 and 0.7 s, on 75 other machines. Eight LPs for each worke
 Seconds at the client for 8 h with an area stop, on 80 one-core machines under the feed, in turn. The first default run is the
 cluster's first what-if. `bench/single_run.py` makes this comparison.
 
+| Plant | Default (workers) | 16 workers | 36 | 48 | 64 or 75 |
+|---|---|---|---|---|---|
+| Coupled | 4.1 (60), 4.1 (42), 4.2 (49) | 5.2, 5.4, 5.3 | 4.4, 4.4, 4.3 | 4.1, 3.9, 4.1 | 8.6, 5.0, 4.3 |
+| Reference | 2.5 (56), 2.8 (36), 2.9 (49) | | 2.4, 2.4, 2.9 | 2.3, 2.2, 2.5 | 4.6, 2.2, 2.0 |
+| Transfers of 12-18 s, before late workers could join an exchange | 3.9 (56), 4.7 (64), 3.9 (60) | | 3.8, 4.5, 4.3 | 3.9, 4.0, 4.0 | |
+
+The default is 2%, 16% and 6% slower than the best fixed number. On the reference plant that misses the goal of 10%. The
+default ran first in each turn, so it alone loaded an uncached fork, and twice it followed a second after 68 cancelled runs.
+We did not separate these effects from the choice. Shared fleets and the serial line were not timed on separate machines.

@@ -8,7 +8,8 @@ step fell. The step went below 1 us. A share of undone events is the wrong signa
 **Decision.** The horizon never decreases, and leads GVT by one window. The window grows while the busiest worker spends
 less time on undone events than it waits for exchanges, and shrinks otherwise. A narrow window has few events to undo,
 whatever their share, so this rule cannot collapse. The measured cost of an event is capped at 2 us, because a worker
-that is not scheduled would otherwise look like one that wastes time.
+that is not scheduled would otherwise look like one that wastes time. A worker that is late joins the exchange before
+its horizon.
 
 ## What a window costs
 
@@ -69,7 +70,7 @@ so a phase costs about four messages. The grid now minimizes that sum: 36 worker
 
 | Design | Rounds | Result |
 |---|---|---|
-| Exchange when the whole window has run | 244, 252 | Chosen |
+| Exchange when the whole window has run | 244, 252 | Chosen, except for late workers |
 | Exchange at 70% of the window, and run the rest meanwhile | 355, 363 | 9.7, 10.1 s against 8.4, 9.5 s, while some hosts were overloaded |
 | At 40%; at 15% | 472, 479; 528, 539 | 9.6, 11.9 s; 7.7, 11.5 s |
 | Run the whole window, then the next step during the exchange (commit c1e82bf) | 289, 293 | Equal on 48 workers, with a fifth more CPU time; 7% faster on 25 |
@@ -81,6 +82,29 @@ That also speaks against dropping the barrier. A worker has events for over 20 o
 packets of the grid (see [distributed-what-if.md](distributed-what-if.md) for the two asynchronous designs that were
 built). A grid that proceeds without its latest peer was not built. It would shorten a round by perhaps a third, make
 messages miss rounds, and send more packets a second, which the live twin pays for.
+
+## Late workers
+
+A trace of the reference plant on 48 workers showed rounds of 35 ms, of which the slowest worker computed for 30. The
+average worker was busy for 1.0 s of a 2.5 s run, and none for more than 1.3 s. So the slowest was a different one in
+each round, which no assignment of LPs can fix.
+
+Now a worker stops for the exchange after the mean busy time of recent rounds, if it has run 30% of the window, and catches up
+while it waits. Unlike the designs above, this delays only the messages of late workers. Three runs each on 48 workers, in turn:
+
+| Timeout, as a multiple of the mean; required share | Transfers of 12-18 s | Coupled |
+|---|---|---|
+| None | 3.9, 4.0, 4.0 s; 131 rounds | 5.6, 5.4, 5.6 s; 244 rounds |
+| 1.5; 30% | | 4.5, 4.6, 4.7 s; 261 |
+| 1; 50% | 2.8, 3.6, 2.9 s; 151 | |
+| 1; 30% (chosen) | | 4.2, 4.1, 4.8 s; 265 |
+| 1; 20% | 2.9, 3.0, 3.1 s; 152 | |
+| 0.7; 20% | 2.8, 2.8, 3.1 s; 168 | |
+
+The first version took 9.8 s on 75 workers, against 7.2-8.0 s before, in 380 rounds instead of 230. A very slow node was now always
+busy, so the pacer saw no wait and narrowed the window. The wait is now taken midway between the busiest worker and the
+mean. [engine-choice.md](engine-choice.md) has the final times. The reference plant gained least, from 2.7 to 2.3 s on 48 workers, and misses
+its 2 s target. Its floor here is about 1.7 s: 1.0 s of execution, 70 exchanges, and 0.2 s for the fork and the result.
 
 ## The test
 

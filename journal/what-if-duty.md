@@ -74,3 +74,10 @@ duty lay between 0.6 and 1 on the five workers that we read. The periods begin 3
 the loading of forks. The longest protocol task of seven nodes was 4 to 8 ms.
 
 The rolling forecast ran in all rows. During single runs on 36 to 60 workers the p99 was 232 to 314 ms.
+
+## The start of many runs
+
+Three periods of 12 s that began at the request had a p99 of 256 ms, against 199 ms without what-ifs, which is 29% more. The
+median rose by 1 ms. These periods include the moment at which 68 nodes each load the whole fork from all 80. A fork is
+therefore now loaded in pages of 3,000 objects, 20 ms apart, and each node starts at other LPs. That adds about 0.4 s to
+a sequential run of the reference plant. Its effect on the lag has not been measured; `bench/single_run.py --lag-seconds 12` does that.

@@ -8,7 +8,7 @@ from what_if_support import run_scenario
 def test_idle_scheduler_measures_both_engines(start_cluster, tmp_path):
     plant = tmp_path / "plant.json"
     run_twinwarp(
-        "generate", "--objects", 2400, "--coupling", "conveyor", "--output", plant
+        "generate", "--objects", 3600, "--coupling", "conveyor", "--output", plant
     )
     cluster = start_cluster("--forecast-horizon", "0s", plant=plant)
 

@@ -93,7 +93,8 @@ void load_fork(TwinService& twin, Time time, std::vector<LpIndex> lps,
     // Each node starts at other LPs, and so asks other nodes.
     const std::size_t offset = twin.get_node_index() * lps.size() /
                                twin.get_genesis().node_count() % lps.size();
-    std::ranges::rotate(lps, lps.begin() + static_cast<std::ptrdiff_t>(offset));
+    std::rotate(lps.begin(), lps.begin() + static_cast<std::ptrdiff_t>(offset),
+                lps.end());
   }
   load_fork_page(
       twin, std::make_shared<ForkLoad>(ForkLoad{.time = time,
