@@ -129,3 +129,28 @@ first guess was to run more seeds. A search of up to 20,000 stopped at seed 1145
 without the mutation (commit lag over 2 s with no fault), so it proved nothing.
 `VersionRecorderTest.StoresASwitchOnDisk` now detects the mutation directly. Any change to the
 schedule can remove a detection that depends on a seed.
+
+## The lagging seeds
+
+Seed 11457 and 21 earlier ones exceeded 2 s of lag without any fault. To study them we forced the plant model, `memory_budget`
+1 MiB and the healthy profile, and gave half of the clients the 3 ms interval. Then 4 of 200 seeds failed. Each wave advanced by
+about 20 ms and took 35 ms.
+
+| Guess | Change | Failures |
+|---|---|---|
+| Speculation takes the memory | Stop the horizon 200 ms past the closed time when the engine is half full | 4 of 200; removed |
+| Queued readings shrink the log's share | Queue none while the engine is blocked | 3 of 200; kept |
+| The log is fragmented | Closed events may use another quarter of `memory_budget` | 0 of 400 |
+
+Only the last guess followed a measurement: a full log of 100 kB held about 40 live records, against 236 when dense. The rest
+had been rolled back, and a chunk is freed only as a whole. Compacting the log would be the complete cure; it was not built.
+Real nodes have at least 64 times this budget.
+
+Seed 6080107 has another schedule at 19c7398, c7138cb, cf2de1b and af517d9, so we could not replay it. Its description above,
+like that of 5063552, is the loss of [copy-release.md](copy-release.md): two early stops and one old disk are one fault, not three.
+
+## A reading without a batch
+
+With history written ahead, seed 821 lost an acknowledged reading after a power cut with two old disks. The reading changed no
+state, so the commit waited for it but for no later batch, and an old disk without it still had the required batch count.
+`commit.pml` had assumed that each reading changes history. A reading now limits GVT until a batch follows it.

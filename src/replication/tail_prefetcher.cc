@@ -10,7 +10,8 @@ void TailPrefetcher::prefetch_tails(pb::PrefetchRequest request,
                                     Callback<pb::Empty> reply) {
   TWINWARP_CHECK(request.epoch() == replicas_.get_epoch());
   cancel_request();
-  Job& job = job_.emplace();
+  job_ = std::make_unique<Job>();
+  Job& job = *job_;
   job.request = std::move(request);
   job.reply = std::move(reply);
   job.transfer_count = limits_.transfer_count;

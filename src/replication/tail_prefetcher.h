@@ -2,7 +2,7 @@
 
 #include <cstddef>
 #include <map>
-#include <optional>
+#include <memory>
 
 #include "base/lifetime.h"
 #include "cluster/control.pb.h"
@@ -56,7 +56,7 @@ class TailPrefetcher {
   ReplicaStore& replicas_;
   const PageLimits limits_{context_.memory_budget_bytes};
   std::map<LpIndex, Origin> origins_;
-  std::optional<Job> job_;
+  std::unique_ptr<Job> job_;
 };
 
 }  // namespace twinwarp
