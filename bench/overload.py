@@ -9,7 +9,6 @@ advance of the commit point per second. bench/ingest_rate.py finds the capacity.
 import argparse
 import contextlib
 import json
-import signal
 import subprocess
 import sys
 import time
@@ -67,6 +66,11 @@ class StepMonitor:
         return speeds
 
 
+def count_refusals(client: Client) -> int:
+    counts = client.get_json("/v1/refusals")["counts"]
+    return sum(sum(by_code.values()) for by_code in counts.values())
+
+
 def run_step(endpoints: Endpoints, rate: int, options: argparse.Namespace) -> Any:
     client = Client(endpoints)
     client.wait_for_commit(get_time(), timeout=300)
@@ -74,17 +78,18 @@ def run_step(endpoints: Endpoints, rate: int, options: argparse.Namespace) -> An
     arguments = list_feed_arguments(
         endpoints,
         rate,
-        *("--json", "--delay=0s", "--lag-interval=0s", "--drain-timeout=5m"),
+        *("--delay=0s", "--lag-interval=0s", "--drain-timeout=1h"),
         f"--duration={options.duration}s",
         f"--shards={options.shards}",
         f"--skew={options.skew}",
     )
     monitor = StepMonitor(endpoints)
+    initial_refused_count = count_refusals(client)
     with contextlib.ExitStack() as stack:
         feeds = []
         for shard in range(options.shards):
             command = [str(BINARY), *arguments, f"--shard={shard}"]
-            feeds.append(subprocess.Popen(command, stdout=subprocess.PIPE))
+            feeds.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
             stack.enter_context(feeds[-1])
             stack.callback(feeds[-1].kill)
         wait_until(
@@ -95,9 +100,9 @@ def run_step(endpoints: Endpoints, rate: int, options: argparse.Namespace) -> An
         drain_end = load_end + options.drain_duration * SECOND
         load_speeds = monitor.measure_speeds(load_end, load_end)
         drain_speeds = monitor.measure_speeds(drain_end, load_end - SECOND)
-        for feed in feeds:
-            feed.send_signal(signal.SIGINT)
-        reports = [json.loads(feed.communicate(timeout=400)[0]) for feed in feeds]
+    # Sending the rest of a backlog would take `multiple` times the duration.
+    for source in client.get_json("/v1/status")["sources"]:
+        client.send_until_decided("DELETE", f"/v1/sources/{source['name']}")
     step = {
         "offered_per_s": rate,
         "committed_per_s": [round(rate * speed) for speed in load_speeds],
@@ -107,9 +112,8 @@ def run_step(endpoints: Endpoints, rate: int, options: argparse.Namespace) -> An
         "lost_source_count": len(monitor.lost_sources),
         "flow_reasons": monitor.flow_reasons,
         "peak_memory_mib": round(monitor.peak_memory_bytes / 2**20),
+        "refused": count_refusals(client) - initial_refused_count,
     }
-    for name in ("sent", "refused", "unacknowledged"):
-        step[name] = sum(report[name] for report in reports)
     print(json.dumps(step), file=sys.stderr)
     return step
 
