@@ -16,9 +16,12 @@ class TimeoutBackoff {
   Duration get_timeout(Duration minimum) const {
     const int exponent = std::clamp(attempt_count_ - kFreeAttemptCount,
                                     is_recovering_ ? 1 : 0, kMaxExponent);
+    // The last is short enough for the default settings to keep the lag near 2
+    // s through a failure.
     return std::max(
-        minimum << exponent,
-        std::min(healthy_delay_ * 5 / 2, minimum << (kMaxExponent - 1)));
+        {minimum << exponent,
+         std::min(healthy_delay_ * 5 / 2, minimum << (kMaxExponent - 1)),
+         peak_delay_ >= minimum ? minimum * 5 / 3 : 0});
   }
 
   // Recovery keeps nodes busier than the delays before it suggest.
@@ -40,7 +43,7 @@ class TimeoutBackoff {
 
   // On the coordinator: a node that had not failed took `delay` to respond.
   void record_delay(Duration delay, Time now) {
-    healthy_delay_ = std::max(update_healthy_delay(now), delay);
+    set_healthy_delay(std::max(update_healthy_delay(now), delay), now);
   }
 
   // On the coordinator: an epoch ended because of suspects that all respond.
@@ -65,6 +68,13 @@ class TimeoutBackoff {
     return healthy_delay_;
   }
   void set_healthy_delay(Duration delay, Time now) {
+    start_time_ = std::min(start_time_, now);
+    if (now - peak_time_ > kPeakLifetime) peak_delay_ = 0;
+    if (delay > std::max(healthy_delay_, peak_delay_) &&
+        now - start_time_ > kStartupDuration) {
+      peak_delay_ = delay;
+      peak_time_ = now;
+    }
     healthy_delay_ = delay;
     update_time_ = now;
   }
@@ -75,6 +85,9 @@ class TimeoutBackoff {
   static constexpr int kMaxExponent = 4;
   static constexpr Duration kFalsePositiveWindow = 5 * kSecond;
   static constexpr Duration kDelayHalfLife = 20 * kSecond;
+  // A long delay tends to recur after minutes, unless it belongs to the start.
+  static constexpr Duration kPeakLifetime = kHour;
+  static constexpr Duration kStartupDuration = 10 * kSecond;
 
   bool is_recovering_ = false;
   Time commit_time_ = kMinTime;
@@ -82,6 +95,9 @@ class TimeoutBackoff {
   Time false_positive_time_ = kInfinitePast;
   int false_positive_count_ = 0;
   Duration healthy_delay_ = 0;
+  Duration peak_delay_ = 0;
+  Time peak_time_ = kInfinitePast;
+  Time start_time_ = kMaxTime;
   Time update_time_ = kInfinitePast;
 };
 

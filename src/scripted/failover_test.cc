@@ -60,6 +60,7 @@ TEST_F(FailoverTest, AFailoverDoesNotCountAgainstLateness) {
 
 TEST_F(FailoverTest, TheTimeoutFollowsTheDelaysOfHealthyNodes) {
   ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  cluster.run_for(10 * kSecond);
   const std::uint64_t epoch = get_epoch();
   for (const Duration delay : {230, 400, 700}) {
     delay_node(5, delay * kMillisecond);
@@ -67,8 +68,13 @@ TEST_F(FailoverTest, TheTimeoutFollowsTheDelaysOfHealthyNodes) {
   EXPECT_EQ(get_epoch(), epoch);
 
   cluster.run_for(2 * kMinute);
+  const std::uint64_t later_epoch = get_epoch();
+  delay_node(6, 400 * kMillisecond);
+  EXPECT_EQ(get_epoch(), later_epoch);
+
+  cluster.run_for(kMinute);
   isolate_nodes({5});
-  cluster.run_for(500 * kMillisecond);
+  cluster.run_for(600 * kMillisecond);
   EXPECT_THAT(list_members(7, pb::Member::EVICTED), ::testing::ElementsAre(5));
 }
 
