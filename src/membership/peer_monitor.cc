@@ -163,7 +163,11 @@ void PeerMonitor::handle_ping_reply(NodeIndex peer, Time ping_time,
   // The cap keeps one long delay from making this node look slow.
   const Duration sample =
       std::min(watch.reply_time - ping_time, 2 * get_slow_round_trip_time());
-  watch.round_trip_time += (sample - watch.round_trip_time) / 4;
+  // So does counting only the first of the pings that waited for it.
+  if (ping_time >= watch.sample_time) {
+    watch.sample_time = watch.reply_time;
+    watch.round_trip_time += (sample - watch.round_trip_time) / 4;
+  }
   if (watch.is_probe) watches_.erase(found);
 }
 

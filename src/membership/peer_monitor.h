@@ -62,6 +62,7 @@ class PeerMonitor {
     bool is_neighbor = false;
     // A moving average over the pings.
     Duration round_trip_time = 0;
+    Time sample_time = kInfinitePast;
     // It is watched only until it answers one ping.
     bool is_probe = false;
     bool has_newer_epoch = false;
