@@ -62,3 +62,24 @@ Two mistakes followed from that delay. In a catch-up the next segment is always 
 durable, so no tail was ever logged again, and a node's log reached 900 MB in 40 s. The first fix forgot to
 increment its counter and stopped all truncation, which no test noticed. Both cases now have one.
 
+## Against RocksDB
+
+The commits before and after the change (8a0ab04 and 58b897d) ran once each on three clusters of five one-core
+machines, at 100,000 readings/s. The [method](ingest-cost.md#method) is noisy, but the log was ahead on each cluster.
+
+| Store | User and system time, % of a core | Lag p99, ms | Acknowledgement p99, ms | Memory, MB |
+|---|---|---|---|---|
+| RocksDB | 23.7 and 8.5 | 736; 1,255; 363 | 90; 89; 52 | 257 to 290 |
+| Log | 21.7 and 7.2 | 502; 318; 257 | 80; 50; 40 | 233 to 254 |
+
+## Disk use
+
+Five local nodes at 120,000 readings/s, with `retention` 90 s and `segment_duration` 3 s:
+
+| After | Segments | All files |
+|---|---|---|
+| One period, before anything expires | 449 MB | 531 MB |
+| Three periods | 484 MB | 566 MB |
+
+Segments take 1.08 times the retained data. The log adds a constant, here 16 MB for each node: about one and a half
+`segment_duration`s of appends, and its spare files. In a catch-up of 60 hours it stayed under 150 MB.
