@@ -186,33 +186,32 @@ TEST(TiledEngineTest, FullAndDifferentialRunsMatchSequentialEngine) {
   EXPECT_GT(saving_run_count, 60);
 }
 
-// Each object counts its events. Object 1 receives all readings, and notifies
-// object 0 without delay if its first is from sensor 0.
+// Each object counts its events. If the first is a reading, object 1 notifies
+// object 0 without delay, and object 2 notifies object 1 after 49 ns.
 class NotifierModel : public Model {
  public:
-  ObjectIndex get_object_count() const override { return 2; }
-  ObjectIndex get_reading_receiver(SensorIndex /*sensor*/) const override {
-    return 1;
+  ObjectIndex get_object_count() const override { return 3; }
+  ObjectIndex get_reading_receiver(SensorIndex sensor) const override {
+    return sensor;
   }
   void initialize_object(EventContext& context) const override {
     context.resize_state(1);
   }
   void handle_event(const Event& event, EventContext& context) const override {
-    if (++context.modify_state<char>() == 1 &&
-        event.sender == kSensorSenderFlag) {
-      context.send_event(0, 0, {});
+    if (++context.modify_state<char>() == 1 && event.is_reading()) {
+      context.send_event(event.receiver - 1, event.receiver == 1 ? 0 : 49, {});
     }
   }
 };
 
 TEST(TiledEngineTest, ChangeRemovesARecordedEventThatViolatesTheLookahead) {
   const NotifierModel model;
-  const Tiling tiling = {{0, 1}, {0, 1}, 10};
+  const Tiling tiling = {{0, 1, 2}, {0, 1, 2}, 10};
   MemoryRecording recording(tiling);
   TiledEngine baseline(
       model, {.tiling = tiling,
               .load_start = [&] { return create_initial_snapshot(model, 0); },
-              .readings = {{.time = 55, .sensor = 0}},
+              .readings = {{.time = 55, .sensor = 1}},
               .is_recorded = true});
   for (const Time time : {0, 100}) {
     ASSERT_TRUE(baseline.run_toward(time, 1000));
@@ -221,7 +220,7 @@ TEST(TiledEngineTest, ChangeRemovesARecordedEventThatViolatesTheLookahead) {
   ASSERT_EQ(baseline.get_state(0).back(), 1);
 
   TiledEngine changed(model, {.recording = recording.get_recording(),
-                              .readings = {{.time = 5, .sensor = 1}}});
+                              .readings = {{.time = 5, .sensor = 2}}});
   ASSERT_TRUE(changed.run_toward(101, 1000));
 
   EXPECT_EQ(changed.get_state(0).back(), 0);
