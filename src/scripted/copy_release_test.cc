@@ -136,23 +136,40 @@ TEST_F(CopyReleaseTest, AVoidedCommitBatchIsNotSealed) {
   cluster.run_for(end_time - cluster.get_time());
   ASSERT_TRUE(cluster.wait_for_result(set_watermark(end_time - 2)).ok());
   cluster.run_for(1500 * kMillisecond);
-  // Node 2 has a commit batch past `end_time` that is never committed.
+  // Node 2 has a batch past `end_time` that is never committed, because the
+  // commit point waits for a reading that is not durable.
   cluster.get_disk(1).is_stalled = true;
   submit_batch(1, {.readings = {{end_time - 1, 1}}});
   set_watermark(end_time + kMillisecond);
   cluster.run_for(100 * kMillisecond);
   cluster.stop_nodes({0, 2});
   cluster.get_disk(1).is_stalled = false;
+  // While segments are missing, the end of that epoch keeps its batch counts,
+  // so only its time tells node 2 that the batch is void.
+  const auto set_segments_hidden = [&](bool is_hidden) {
+    for (const NodeIndex node : {1, 3, 4})
+      cluster.get_disk(node).hides_segments = is_hidden;
+  };
+  set_segments_hidden(true);
   cluster.run_for(3 * kSecond);
   const auto result = write_batch(3, {.readings = {{end_time - 1, 0}}});
   ASSERT_EQ(result.value().admissions.at(0), Admission::kAccepted);
   ASSERT_TRUE(wait_for_commit(3));
 
-  cluster.start_nodes({0, 2});
-  cluster.run_for(30 * kSecond);
+  // Node 2 returns after a later epoch has ended past `end_time`.
+  cluster.start_nodes({0});
+  ASSERT_TRUE(cluster.run_until(30 * kSecond, [&] {
+    const auto& ends = cluster.get_service(3).get_configuration().epoch_ends();
+    return ends.rbegin()->time() > end_time && ends[0].time() < end_time &&
+           !ends[0].batch_counts().empty();
+  }));
   const std::string key = encode_key(kSegmentPrefix, {0, 0});
-  EXPECT_EQ(cluster.get_disk(2).image.at(key),
-            cluster.get_disk(1).image.at(key));
+  const std::string expected = cluster.get_disk(1).image.at(key);
+  cluster.start_nodes({2});
+  cluster.run_for(30 * kSecond);
+  set_segments_hidden(false);
+  cluster.run_for(30 * kSecond);
+  EXPECT_EQ(cluster.get_disk(2).image.at(key), expected);
 }
 
 }  // namespace
