@@ -1,3 +1,8 @@
+#include <algorithm>
+#include <map>
+#include <random>
+#include <set>
+
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -85,12 +90,52 @@ TEST_F(ResendTest, QualityThatRecoversAtOneTimestampIsStoredAgain) {
                                         good.with_original_time(time)}));
 }
 
-TEST_F(ResendTest, AnEventIsNotResent) {
+TEST_F(ResendTest, AnEventIsNotResentButItsBadQualityIs) {
   start_cluster();
   IngestBatch batch =
       create_batch(read_commit_point(0).value(), Value::from_number(1));
   batch.readings[0].sensor = kGateSensor;
   EXPECT_TRUE(write_batch(0, batch).value().resends.empty());
+  batch.readings[0].value = Value::from_bad_quality();
+  EXPECT_EQ(write_batch(0, batch).value().resends.size(), 1);
+}
+
+// Readings arrive out of order, before and after an advancing commit point.
+TEST_F(ResendTest, EachNewestValueIsStoredAndNoOlderOneFollowsIt) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.run_for(4 * kSecond);
+  std::mt19937 random(1);
+  const auto draw_duration = [&](Duration limit) {
+    return std::uniform_int_distribution<Duration>(0, limit)(random);
+  };
+  // The newest time that was sent, after each request.
+  std::set<Time> missing_times;
+  Time newest_time = kMinTime;
+  std::size_t resend_count = 0;
+  for (int request = 0; request < 300; ++request) {
+    IngestBatch batch = create_batch(0, {});
+    batch.readings.resize(1 + random() % 3, batch.readings[0]);
+    for (Reading& reading : batch.readings) {
+      reading.time = cluster.get_time() - draw_duration(4 * kSecond);
+      reading.value = Value::from_number(static_cast<double>(random()));
+      newest_time = std::max(newest_time, reading.time);
+    }
+    missing_times.insert(newest_time);
+    resend_count += write_batch(random() % 5, batch).value().resends.size();
+    cluster.run_for(draw_duration(kSecond));
+  }
+  EXPECT_GT(resend_count, 20);
+
+  ASSERT_TRUE(wait_for_commit(0));
+  // Of the last reading of each instant.
+  std::map<Time, Time> original_times;
+  for (const Reading& reading : list_readings(0, 1)) {
+    original_times[reading.time] = reading.get_original_time();
+    missing_times.erase(reading.get_original_time());
+  }
+  EXPECT_THAT(missing_times, ::testing::IsEmpty());
+  EXPECT_TRUE(std::ranges::is_sorted(
+      original_times, {}, [](const auto& entry) { return entry.second; }));
 }
 
 }  // namespace
