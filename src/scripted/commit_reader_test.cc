@@ -35,7 +35,7 @@ class CommitReaderTest : public ::testing::Test {
   }
 
   Future<Time> start_read() {
-    const Future<Time> read = start_future<Time>([this](Callback<Time> done) {
+    Future<Time> read = start_future<Time>([this](Callback<Time> done) {
       reader_.read_commit_point(std::move(done));
     });
     reader_.advance_reads();
