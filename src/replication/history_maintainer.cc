@@ -49,6 +49,7 @@ HistoryMaintainer::HistoryMaintainer(const NodeContext& context,
 }
 
 void HistoryMaintainer::tick(bool is_history_complete) {
+  loader_.tick();
   scrubber_.tick(view_.commit_point.time());
   const Time now = context_.get_running_time();
   if (now < next_scan_time_) return;

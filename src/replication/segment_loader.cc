@@ -18,6 +18,11 @@ constexpr Duration kCopyTimeout = 2 * kSecond;
 // Reading or receiving this much takes about a millisecond.
 constexpr std::size_t kMaxReplyBytes = 512 << 10;
 constexpr std::size_t kMaxUnsyncedReplyCount = 16;
+constexpr Duration kMaxPunctualTickGap = 6 * kMillisecond;
+// The pause after kMaxReplyBytes, as a multiple of the delay of ticks.
+constexpr Duration kPauseFactor = 32;
+// Leaves repair at least 2 MB/s.
+constexpr Duration kMaxTickDelay = 8 * kMillisecond;
 
 }  // namespace
 
@@ -128,6 +133,22 @@ absl::Status SegmentLoader::get_missing_error(SegmentId id) const {
       describe_segments(context_.get_layout(), id, id.index + 1));
 }
 
+void SegmentLoader::tick() {
+  const Time now = context_.get_running_time();
+  const Duration delay = std::clamp<Duration>(
+      now - std::exchange(tick_time_, now) - kMaxPunctualTickGap, 0,
+      kMaxTickDelay);
+  tick_delay_ += (delay - tick_delay_) / 32;
+}
+
+Duration SegmentLoader::reserve_pause(std::size_t size) {
+  const Time now = context_.get_running_time();
+  pause_end_time_ = std::max(pause_end_time_, now) +
+                    kPauseFactor * tick_delay_ * static_cast<Duration>(size) /
+                        Duration{kMaxReplyBytes};
+  return pause_end_time_ - now;
+}
+
 std::size_t SegmentLoader::get_max_reply_bytes() const {
   return std::min(kMaxReplyBytes, context_.memory_budget_bytes >> 10);
 }
@@ -177,8 +198,11 @@ void SegmentLoader::store_segments(const std::shared_ptr<Transfer>& transfer,
   unsynced_bytes_ += size;
   const bool awaits_sync =
       unsynced_bytes_ > kMaxUnsyncedReplyCount * get_max_reply_bytes();
-  const auto request_next = [this, transfer, next = reply.next_index()] {
-    request_segments(transfer, next);
+  const bool is_bulk = transfer->end > transfer->first.index + 1;
+  const auto request_next = [=, this, next = reply.next_index()] {
+    if (!is_bulk) return request_segments(transfer, next);
+    context_.tasks.schedule_timer(
+        reserve_pause(size), [=, this] { request_segments(transfer, next); });
   };
   segments_.store_copies(lp, std::move(copies), [=, this] {
     unsynced_bytes_ -= size;

@@ -38,6 +38,9 @@ class SegmentLoader {
   void copy_segments(SegmentId first, SegmentIndex end,
                      std::function<void()> done);
 
+  // Late ticks show that the node is short of CPU time, and slow bulk copies.
+  void tick();
+
  private:
   struct Transfer {
     SegmentId first;
@@ -50,6 +53,8 @@ class SegmentLoader {
   pb::SegmentReply read_segments(const pb::SegmentRequest& request);
   std::vector<NodeIndex> list_candidates(SegmentId id) const;
   absl::Status get_missing_error(SegmentId id) const;
+  // Returns how long a transfer that has received `size` bytes must pause.
+  Duration reserve_pause(std::size_t size);
   std::size_t get_max_reply_bytes() const;
   void request_segments(const std::shared_ptr<Transfer>& transfer,
                         SegmentIndex begin);
@@ -66,6 +71,10 @@ class SegmentLoader {
   std::map<LpIndex, NodeIndex> last_holders_;
   // The size of the copies that are not durable yet.
   std::size_t unsynced_bytes_ = 0;
+  Time tick_time_ = context_.get_running_time();
+  // A moving average.
+  Duration tick_delay_ = 0;
+  Time pause_end_time_ = 0;
 };
 
 }  // namespace twinwarp
