@@ -16,6 +16,8 @@ constexpr Duration kDelayedRequestLifetime = 10 * kSecond;
 // How long timestamps must advance below the watermark to show a wrong clock.
 constexpr Duration kRegressionDuration = 500 * kMillisecond;
 constexpr int kRegressionCount = 4;
+// Delayed requests arrive in bursts, each of which counts once.
+constexpr Duration kBurstDuration = 100 * kMillisecond;
 // How far such a series may deviate from real time.
 constexpr Duration kRegressionTolerance = 250 * kMillisecond;
 // The least decrease in lag that counts as catching up.
@@ -237,8 +239,13 @@ void SourceTable::detect_regression(Holder& holder, Time clock_time,
     series = {.start_time = running_time, .offset = offset};
   }
   series->last_clock_time = clock_time;
+  if (series->count == 0 ||
+      running_time - series->count_time >= kBurstDuration) {
+    ++series->count;
+    series->count_time = running_time;
+  }
   holder.has_clock_regressed =
-      ++series->count >= kRegressionCount &&
+      series->count >= kRegressionCount &&
       running_time - series->start_time >= kRegressionDuration;
 }
 

@@ -96,6 +96,8 @@ class SourceTable {
     Duration offset;
     Time last_clock_time;
     int count;
+    // The running time of the last report that counted.
+    Time count_time;
   };
   // A holder that is too far behind must reduce `own_lag` before `deadline`,
   // which is a Holder::own_time.

@@ -108,5 +108,18 @@ TEST_F(SourceTableTest, ClockThatStepsBackEndsTheHoldButARetryDoesNot) {
   EXPECT_EQ(get_state(), "wrong_clock");
 }
 
+TEST_F(SourceTableTest, TwoBurstsOfDelayedRequestsAreNoClockStep) {
+  run_until(100 * kSecond, [](Time now) { return now; });
+  for (const Time arrival_time : {now_, now_ + 600 * kMillisecond}) {
+    for (const Time time :
+         {arrival_time - kSecond, arrival_time - kSecond + 1}) {
+      table_.record_report("gateway", {time, time}, arrival_time);
+    }
+  }
+  now_ += kSecond;
+  table_.expire_holders(now_, now_);
+  EXPECT_EQ(get_state(), "current");
+}
+
 }  // namespace
 }  // namespace twinwarp

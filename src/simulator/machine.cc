@@ -50,7 +50,7 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
   }
 
   Time get_wall_time() const override {
-    return environment_.get_time() + machine_.wall_clock_error_;
+    return process_->get_time() + machine_.wall_clock_error_;
   }
   Time get_monotonic_time() const override {
     return process_->get_time() - monotonic_origin_;

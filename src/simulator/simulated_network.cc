@@ -55,14 +55,14 @@ Duration SimulatedNetwork::draw_latency(const Connection& connection) {
 }
 
 void SimulatedNetwork::enqueue_message(const ConnectionPointer& connection,
-                                       std::string message) {
+                                       std::string message, Time send_time) {
   environment_.add_to_fingerprint(message);
   if (observer_) {
     observer_(connection->sender, connection->receiver, connection->lane,
               message);
   }
   const Time now = environment_.get_time();
-  const Duration latency = draw_latency(*connection);
+  const Duration latency = send_time - now + draw_latency(*connection);
   connection->queued_bytes += message.size();
   connection->packets.push_back({now, now + latency, std::move(message)});
   schedule_delivery(connection, latency);
@@ -188,7 +188,8 @@ void SimulatedNetwork::Endpoint::send_message(NodeIndex receiver, Lane lane,
     network_.fail_connection(*connection);
     return;
   }
-  network_.enqueue_message(connection, std::move(message));
+  network_.enqueue_message(connection, std::move(message),
+                           process_->get_time());
 }
 
 void SimulatedNetwork::Endpoint::set_address(NodeIndex peer,

@@ -76,8 +76,8 @@ class SimulatedNetwork {
   Endpoint* find_endpoint(NodeIndex node) const;
   bool is_cut(NodeIndex sender, NodeIndex receiver) const;
   Duration draw_latency(const Connection& connection);
-  void enqueue_message(const ConnectionPointer& connection,
-                       std::string message);
+  void enqueue_message(const ConnectionPointer& connection, std::string message,
+                       Time send_time);
   void schedule_delivery(const ConnectionPointer& connection, Duration delay);
   void deliver_packets(const ConnectionPointer& connection);
   void close_connection(Connection& connection);

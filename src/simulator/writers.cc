@@ -126,8 +126,12 @@ absl::Status HoldingSource::add_derived_watermark(const TwinService& service,
   }
   batch.derived_watermark =
       derive_watermark(request, *now, service.get_genesis());
+  const Time true_time = get_cluster()
+                             .get_machine(service.get_node_index())
+                             .get_process()
+                             ->get_time();
   const Time limit =
-      get_time() + get_checker().get_clock_error() - request.max_disorder;
+      true_time + get_checker().get_clock_error() - request.max_disorder;
   if (batch.get_watermark() > limit) {
     throw Violation(
         "P2: node {} derived watermark={}, after wall-clock minus max_disorder",
