@@ -135,9 +135,22 @@ void Proposer::record_grant(NodeIndex voter,
     return;
   }
   voters_[voter].grant = *std::move(reply);
+  notify_superseded_voters();
   if (count_grants(0) < context_.get_quorum_size()) return;
   if (phase_ == Phase::kPoll) return start_prepare();
   start_accept();
+}
+
+// Otherwise only an accept request would tell them, and the election may need
+// their votes.
+void Proposer::notify_superseded_voters() const {
+  for (NodeIndex voter = 0; voter < voters_.size(); ++voter) {
+    const auto& grant = voters_[voter].grant;
+    if (!grant || is_reply_current(*grant, voter, crash_vector_)) continue;
+    pb::SupersededNotice notice;
+    *notice.mutable_generation() = get_generation(crash_vector_, voter);
+    context_.messenger.send_message(voter, notice);
+  }
 }
 
 std::uint32_t Proposer::count_grants(std::uint64_t round) const {

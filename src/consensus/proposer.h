@@ -78,6 +78,7 @@ class Proposer {
   void request_grants(Phase phase, const Request& request);
   void record_grant(NodeIndex voter, absl::StatusOr<pb::VoterReply> reply);
   std::uint32_t count_grants(std::uint64_t round) const;
+  void notify_superseded_voters() const;
   void start_prepare();
   void start_accept();
   bool needs_accept(const VoterLink& link) const;

@@ -61,6 +61,10 @@ Voter::Voter(const NodeContext& context) : context_(context) {
       });
   messenger.register_receiver<pb::LostVoterNotice>(
       [this](Peer, pb::LostVoterNotice& notice) { handle_lost_voter(notice); });
+  messenger.register_receiver<pb::SupersededNotice>(
+      [this](Peer, pb::SupersededNotice& notice) {
+        rejoin_if_superseded(notice.generation());
+      });
   messenger.register_receiver<pb::Resignation>(
       [this](Peer peer, pb::Resignation&) { abandon_leader(peer.index); });
   messenger.add_failure_listener(

@@ -1,3 +1,4 @@
+#include "consensus/register.pb.h"
 #include "scripted/cluster_fixture.h"
 #include "storage/storage_key.h"
 
@@ -77,6 +78,19 @@ TEST_F(RecoveryTest, TheStatusStopsNamingAControlNodeThatHasReturned) {
   cluster.start_nodes({1});
   cluster.run_for(10 * kSecond);
   EXPECT_THAT(read_status(5).holding_commit(), HasSubstr("nodes [2]"));
+}
+
+TEST_F(RecoveryTest, AnElectionTellsAVoterThatItIsSuperseded) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.stop_nodes({0, 1});
+  // Only node 2 learns the generation of an earlier incarnation of node 3.
+  pb::RejoinRequest request;
+  request.set_voter(3);
+  request.mutable_generation()->set_counter(cluster.get_time() + kHour);
+  cluster.start_stub(0).call_node<pb::VoterReply>(2, request);
+  cluster.run_for(2 * kMillisecond);
+  cluster.stop_nodes({0});
+  EXPECT_TRUE(wait_for_commit(2));
 }
 
 TEST_F(RecoveryTest, StartsWithALongFailureTimeout) {

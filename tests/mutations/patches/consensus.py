@@ -4,6 +4,12 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
+        "leave_superseded_voter_uninformed",
+        "consensus/proposer.cc",
+        "  notify_superseded_voters();",
+        "if (!MUTANT) ORIGINAL",
+    ),
+    Mutation(
         "use_register_quorum_of_two",
         "consensus/proposer.cc",
         "  std::uint32_t count = 0;",
