@@ -200,8 +200,8 @@ TEST(SegmentTest, ScanInStepsRestoresEveryStateWhileTheTailChanges) {
   Segment original = draw_large_segment(random);
   // A later step passes an uncommitted event, whose erasure moves the others.
   std::ranges::stable_sort(original.events, {}, &Event::send_time);
-  std::ranges::rotate(original.events.begin() + 5000, original.events.end() - 1,
-                      original.events.end());
+  std::rotate(original.events.begin() + 5000, original.events.end() - 1,
+              original.events.end());
   for (Time time = 3; time <= kCommitTime; time += 11) {
     Segment tail = original;
     SegmentScan scan;

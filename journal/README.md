@@ -1,0 +1,118 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. An entry
+describes the code of its time. The [docs](../docs) describe the present.
+
+## Commit
+
+- [Commit in one wave, on history that is written ahead](write-ahead-commit.md)
+- [Where the commit lag went at af517d9](commit-trace.md)
+- [Reading the commit point, and writing the register](commit-read.md)
+- [The commit round on real machines](commit-round.md)
+- [A Paxos register of our own, on five fixed nodes](control-register.md)
+- [How far the live timeline speculates](live-timeline.md)
+- [Transport between nodes](transport.md)
+- [TLS and credentials](transport-security.md)
+- [Name resolution](name-resolution.md)
+
+## Failures and recovery
+
+- [One recovery path: every irregularity starts a new epoch](epochs-and-recovery.md)
+- [Failover in half a second](failover.md)
+- [Detecting dead, cut-off and slow nodes](failure-detection.md)
+- [Choosing whom to evict under partial cuts](broken-links.md)
+- [A timeout never licenses a guess](cold-start.md)
+- [Releasing a copy](copy-release.md)
+- [The node process is crash-only](crash-only-node.md)
+- [Moving LPs off a slow node](slow-nodes.md)
+- [Static placement or load-driven migration](load-migration.md)
+- [The version switch](version-switch.md)
+- [Changing settings on a running cluster](changeable-settings.md)
+- [Backup and restore](backup.md)
+- [Renewing certificates, and what an ingest token may read](credential-renewal.md)
+
+## Ingest and overload
+
+- [Flow control for readings](flow-control.md)
+- [When a hold ends](hold-expiry.md)
+- [Late readings: sources hold the commit point](late-data.md)
+- [Sending a state again after a late refusal](late-state.md)
+- [The feed's watermark allowance](watermark-allowance.md)
+- [How a writer routes and retries](writer-failover.md)
+- [The cost of a reading](ingest-cost.md)
+- [Refusing an event rate that the twin cannot sustain](event-rate-limit.md)
+- [Bounding the memory of the HTTP API](http-limits.md)
+
+## Storage and queries
+
+- [An append-only log in place of RocksDB](append-only-log.md)
+- [Storage and group commit](storage-engine.md)
+- [History as self-contained segments](history-segments.md)
+- [Sealing without hot spots](sealing.md)
+- [Damaged disks](disk-damage.md)
+- [Queries, export and body traces](read-path.md)
+- [Whole-plant queries over a tree](query-tree.md)
+- [Flow control for queries](query-flow-control.md)
+
+## What-ifs
+
+- [Exact-differential simulation](differential-simulation.md)
+- [Cache blocking on one core](cache-blocking.md)
+- [The baseline cache of a node](baseline-cache.md)
+- [How one what-if runs on many machines](distributed-what-if.md)
+- [How far a round of a distributed what-if runs](round-pacing.md)
+- [Choosing the engine and the workers of a what-if](engine-choice.md)
+- [Keeping what-ifs out of the commit lag](what-if-duty.md)
+- [Which nodes a what-if gets](scenario-scheduling.md)
+- [Where what-if requests and results are stored](scenario-store.md)
+- [Reading the forecast at any future time](rolling-forecast.md)
+
+## Kernel
+
+- [How close the kernel is to the hardware](kernel-roofline.md)
+- [How the kernel's alternatives were measured](kernel-measurements.md)
+- [The order of events](event-order.md)
+- [The pending-event structure](pending-events.md)
+- [Cache misses in the reference plant](prefetching.md)
+- [The unit of rollback](rollback.md)
+- [Copy, periodic or incremental state saving](state-saving.md)
+- [Lazy or aggressive cancellation](cancellation.md)
+- [Global virtual time](gvt.md)
+- [Fixed or adaptive optimism window](optimism-window.md)
+
+## Plant and tracking
+
+- [How counters and ID readers correct the twin](tracking.md)
+- [The content of a section, and the identity of its parts](section-contents.md)
+- [PLC restarts, outages and clock offsets](plc-faults.md)
+- [Why a counted station is silent](silent-stations.md)
+- [The status of a robot](robot-status.md)
+- [An independent ground truth](ground-truth.md)
+- [Handing a part from one object to the next](plant-hand-offs.md)
+- [The speed of the plant's event handler](plant-handler-speed.md)
+- [Loading the large plant](plant-loading.md)
+- [The generated reference plant](reference-plant.md)
+- [Adding and removing objects in a running twin](structural-changes.md)
+
+## Connectors and dashboard
+
+- [One path for all formats](connector-formats.md)
+- [InfluxDB line protocol](line-protocol.md)
+- [Which series of line protocol a sensor belongs to](series-claims.md)
+- [The MQTT bridge](mqtt-bridge.md)
+- [Reading spreadsheets and historian files](table-import.md)
+- [The dashboard](dashboard.md)
+- [Staleness in the dashboard](dashboard-data-layer.md)
+- [The overview names what stands still](dashboard-overview.md)
+- [The dashboard at a forecast time](dashboard-forecast.md)
+
+## Tests, scale and build
+
+- [The deterministic fault simulator](fault-simulator.md)
+- [Bugs that the simulator found](simulator-findings.md)
+- [Model checking the register and recovery](model-checking.md)
+- [The black-box checker](black-box-checker.md)
+- [Baseline](baseline.md)
+- [From 5 to 1,000 machines](scale.md)
+- [One mechanism for each job](layout.md)
+- [Build time and CI time](build-time.md)
