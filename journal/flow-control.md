@@ -55,3 +55,26 @@ Admission cannot bound the tails: committed readings stay for up to 30 s of simu
 The probable cause of the second result: the forecast's fork reads every tail faster than the chunks are
 packed again. A read now only fills a cache, which is dropped at 8 MiB. Shorter segments under load would
 remove the rest, but boundaries follow from arithmetic on every node.
+
+## Results
+
+`bench/overload.py --capacity 300000` on five one-core machines with TLS and the reference plant. The
+capacity is what `bench/ingest_rate.py` sustained there, with relief disabled. Each row is 2 minutes of load.
+No run lost a hold or refused a reading. An idle node takes about 200 MiB, and the budget is 512 MiB.
+
+| Run | Multiple | Committed readings/s | Worst 10 s | Draining | Epochs | Peak memory |
+|---|---|---|---|---|---|---|
+| 1, before the change to relief | 1.5 | 411,000 | 337,000 | | 1 | 522 MiB |
+| 2 | 3 | 440,000 | 404,000 | 369,000 | 1 | 656 MiB |
+| 3 | 10 | 450,000 | 362,000 | 431,000 | 1 | 886 MiB |
+| 3, continued | 3 | 398,000 | 233,000 | 398,000 | 1 | 946 MiB |
+| 3, continued | 1.5 | 266,000 | 68,000 | 248,000 | 5 | 1,009 MiB |
+| 4, at a50ec49 | 1.5 | 248,000 | 211,000 | 229,000 | 1 | 644 MiB |
+| 4, continued | 3 | 250,000 | 168,000 | 262,000 | 1 | 725 MiB |
+
+At the end of run 3 the weakest machine was relieved, and evicted when it took its LPs back. The machines
+seem to have become slower from then on: after run 4, the program of run 1 committed 254,000 readings/s
+over 40 s, in four epochs. I did not measure the capacity again.
+
+Memory exceeds the budget at 10 times the capacity. After 10 minutes without any node, five local nodes
+caught up with the reference feed in 49 s and 426 MiB.
