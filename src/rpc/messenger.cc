@@ -78,8 +78,9 @@ void Messenger::expire_calls() {
 
 void Messenger::reset_link(NodeIndex peer) {
   network_.reset_link(peer);
-  handle_link_failure(peer, Lane::kLive);
-  handle_link_failure(peer, Lane::kBulk);
+  for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+    handle_link_failure(peer, static_cast<Lane>(lane));
+  }
 }
 
 void Messenger::flush_messages() {

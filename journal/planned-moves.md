@@ -1,0 +1,30 @@
+# Drains and joins
+
+## Problem
+
+A drain ended the epoch at once, and commit stopped until every tail was copied. With `lateness` 1 s, an independent check saw a
+lag of 3.2 s with 2.8 million uncommitted readings, and 2.3 s when six idle nodes were drained 200 ms apart. The simulator had
+found both, and we had narrowed its check (0f856ed). Its drains overlap again, with any `memory_budget`.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Add the new replica as a fourth, which receives appends | No difference would remain, but it changes the commit path, and an evicted node is in no epoch. Not built. |
+| Copy ahead, and let the source record what it gains afterwards | A cost for every reading, and it serves only one source. Not built. |
+| Copy the readings ahead, and compare hashes of runs during recovery | Chosen. Recovery does not depend on it, and the same hashes shorten the union of two valid replicas. |
+
+Prefetched readings may be unacknowledged. If their source is lost, keeping them would make one replica differ from the other
+two, so they are then discarded. Checkpoints and state changes are still copied while commit stands.
+
+## Each change's gain
+
+The highest lag in single runs on a shared, busy machine; 1.06 s without a drain.
+
+| | Six overlapping drains | Large tail | 30,000 readings/s |
+|---|---|---|---|
+| Before | 2.3 s | 3.2 s | |
+| Prefetch | 2.30 s | 1.37 s | 1.26 s |
+| A move also waits until commit has caught up | 1.14 s | 1.27 s | 1.16 s |
+
+The last row includes one-pass commit, and the commit point that advances at once after a recovery instead of waiting 200 ms.
