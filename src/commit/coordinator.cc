@@ -21,7 +21,7 @@ constexpr int kMaxRecoveryTimeoutExponent = 8;
 // How long a planned move waits for the commit point to catch up.
 constexpr Duration kMaxCatchUpWait = 2 * kSecond;
 // A relieved coordinator resigns once its epoch has run this long.
-constexpr Duration kRelievedTenure = 3 * kSecond;
+constexpr Duration kRelievedResignationDelay = 3 * kSecond;
 
 }  // namespace
 
@@ -373,7 +373,7 @@ void Coordinator::supervise_epoch() {
   state_.recovery_timeout_count += has_timed_out ? 1 : 0;
   // A slow coordinator would delay every round.
   const bool is_slow =
-      driver_ && age > kRelievedTenure &&
+      driver_ && age > kRelievedResignationDelay &&
       find_member(configuration_, context_.get_index())->state() ==
           pb::Member::RELIEVED;
   should_resign_ = is_slow || (is_retry_due && resigns_if_blocked_) ||

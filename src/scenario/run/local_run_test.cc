@@ -1,6 +1,6 @@
 #include "scenario/run/local_run.h"
 
-#include <google/protobuf/util/message_differencer.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -15,6 +15,17 @@
 
 namespace twinwarp {
 namespace {
+
+// MessageDifferencer crashes on map fields under ThreadSanitizer.
+std::string serialize_result(const pb::RunResult& result) {
+  std::string bytes;
+  google::protobuf::io::StringOutputStream stream(&bytes);
+  google::protobuf::io::CodedOutputStream output(&stream);
+  output.SetSerializationDeterministic(true);
+  EXPECT_TRUE(result.SerializeToCodedStream(&output));
+  output.Trim();
+  return bytes;
+}
 
 using plant::kTestStartTime;
 
@@ -121,12 +132,8 @@ class WhatIfCase {
       if (slice == cancellation_slice) run->cancel_recording();
     }
     const pb::RunResult actual = run->take_result();
-    std::string differences;
-    google::protobuf::util::MessageDifferencer differencer;
-    differencer.ReportDifferencesToString(&differences);
-    EXPECT_TRUE(
-        differencer.Compare(run_oracle(create_program(specification)), actual))
-        << differences.substr(0, 1000);
+    EXPECT_TRUE(serialize_result(actual) ==
+                serialize_result(run_oracle(create_program(specification))));
     departure_count += actual.outcome().departures_size();
     return run;
   }
