@@ -18,6 +18,8 @@ constexpr std::size_t kMaxUnusedEntryCount = 256;
 // From the choice of a request's fork time to its submission.
 constexpr Duration kReservationDuration = kSecond;
 constexpr Duration kRecordingStallTimeout = 30 * kSecond;
+// The runs of two baselines on one node wait for each other.
+constexpr double kUsedBaselinePenalty = 0.3;
 // Applies until a baseline is measured.
 constexpr double kAssumedBytesPerObjectHour = 280;
 
@@ -40,8 +42,10 @@ std::vector<NodeIndex> BaselineDirectory::tick() {
     RunMonitor& run = *entry->recording;
     if (run.get_status().has_result()) {
       update_copies(run);
-      entry->results[run.get_specification().request().horizon()] =
-          run.take_result();
+      const Duration horizon = run.get_specification().request().horizon();
+      if (std::exchange(recorded_horizon_, horizon) != horizon) stragglers_ = {};
+      stragglers_.record_duration(run.get_age());
+      entry->results[horizon] = run.take_result();
       ++entry->completed_recording_count;
     } else if (run.get_status().has_failure()) {
       const pb::RunFailure& failure = run.get_status().failure();
@@ -215,13 +219,13 @@ NodeIndex BaselineDirectory::choose_node(
   for (const NodeIndex node : idle_nodes) {
     if (entry.copies.contains(node)) return node;
   }
-  std::map<NodeIndex, std::size_t> used_counts;
+  std::map<NodeIndex, int> used_counts;
   for (const auto& [key, other] : entries_) {
     if (other.use_count() == 1) continue;
     for (const auto& [node, copy] : other->copies) ++used_counts[node];
   }
   return std::ranges::min(idle_nodes, {},
-                          [&](NodeIndex node) { return used_counts[node]; });
+                          [&](NodeIndex node) { return context_.run_costs.get_slowdown(node, context_.get_monotonic_time()) * (1 + kUsedBaselinePenalty * used_counts[node]); });
 }
 
 pb::BaselineUse BaselineDirectory::assign_copy(BaselineEntry& entry,
@@ -258,6 +262,24 @@ void BaselineDirectory::update_copies(const RunMonitor& run) {
       measured_byte_rate_ = static_cast<double>(cached.size_bytes()) /
                             static_cast<double>(horizon);
     }
+  }
+}
+
+void BaselineDirectory::move_stragglers(NodePool& pool) {
+  for (const auto& [key, entry] : entries_) {
+    const RunMonitor* const run = entry->recording.get();
+    if (run == nullptr || entry->has_moved_recording ||
+        run->get_specification().request().horizon() != recorded_horizon_ ||
+        !stragglers_.is_straggler(run->estimate_remaining_duration())) {
+      continue;
+    }
+    const std::vector<NodeIndex> idle_nodes = pool.list_idle_nodes();
+    if (idle_nodes.empty()) return;
+    entry->has_moved_recording = true;
+    entry->copies.erase(run->get_nodes().front());
+    entry->recording.reset();
+    pool.add_run({start_recording(*entry, recorded_horizon_, idle_nodes)},
+                 /*is_long=*/false);
   }
 }
 

@@ -10,6 +10,7 @@
 
 #include "scenario/scheduler/node_pool.h"
 #include "scenario/scheduler/run_monitor.h"
+#include "scenario/scheduler/straggler_detector.h"
 
 namespace twinwarp {
 
@@ -33,6 +34,7 @@ struct BaselineEntry {
   std::unique_ptr<RunMonitor> recording;
   std::uint32_t completed_recording_count = 0;
   std::uint32_t failed_recording_count = 0;
+  bool has_moved_recording = false;
   Time last_use_time = 0;
 };
 
@@ -66,7 +68,7 @@ class BaselineDirectory {
                             const std::vector<NodeIndex>& idle_nodes);
 
   // Returns the one of `idle_nodes`, which must not be empty, that has `entry`,
-  // or else the first with the fewest baselines in use.
+  // or else a fast one with few baselines in use.
   NodeIndex choose_node(const BaselineEntry& entry,
                         const std::vector<NodeIndex>& idle_nodes) const;
   // Returns how a run on `node` gets `entry`, and expects a copy there.
@@ -74,6 +76,9 @@ class BaselineDirectory {
 
   // Takes the contents of a node's cache from `run`, which has a result.
   void update_copies(const RunMonitor& run);
+
+  // Restarts slow recordings on idle nodes of `pool`, each at most once.
+  void move_stragglers(NodePool& pool);
 
   void add_runs_to_pool(NodePool& pool) const;
 
@@ -92,6 +97,9 @@ class BaselineDirectory {
   std::map<Key, BaselineReference> entries_;
   // Of the latest recording, for each nanosecond of its horizon.
   std::optional<double> measured_byte_rate_;
+  // Of the recordings with recorded_horizon_.
+  StragglerDetector stragglers_;
+  Duration recorded_horizon_ = 0;
   std::uint64_t checked_epoch_ = 0;
 };
 

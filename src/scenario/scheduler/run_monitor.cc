@@ -55,6 +55,14 @@ void RunMonitor::tick() {
   send_poll(poll);
 }
 
+std::optional<Duration> RunMonitor::estimate_remaining_duration() const {
+  const Duration observed = last_progress_time_ - first_progress_time_;
+  if (first_progress_ == 0 || observed < kSecond || status_.progress() <= first_progress_) return std::nullopt;
+  return static_cast<Duration>(std::min(
+      static_cast<double>(observed) * (1 - status_.progress()) /
+          (status_.progress() - first_progress_), double{24 * kHour}));
+}
+
 void RunMonitor::send_poll(const pb::RunPoll& poll) {
   is_polling_ = true;
   Callback<pb::RunStatus> on_status = [](const auto& /*status*/) {};
@@ -74,6 +82,10 @@ void RunMonitor::handle_status(absl::StatusOr<pb::RunStatus> status) {
   if (status_.has_failure() || status_.has_result()) return;
   if (status->progress() > status_.progress()) {
     last_progress_time_ = context_.get_monotonic_time();
+    if (first_progress_ == 0) {
+      first_progress_ = status->progress();
+      first_progress_time_ = last_progress_time_;
+    }
   }
   status_ = *std::move(status);
 }

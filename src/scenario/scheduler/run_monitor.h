@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,9 @@ class RunMonitor {
     return context_.get_monotonic_time() - start_time_;
   }
 
+  // Extrapolates the progress, once it has been observed for a second.
+  std::optional<Duration> estimate_remaining_duration() const;
+
   // A result becomes a failure if a node of the run fails later.
   const pb::RunStatus& get_status() const { return status_; }
   // Returns the serialized pb::RunResult, once.
@@ -53,6 +57,9 @@ class RunMonitor {
   std::vector<std::uint64_t> incarnations_;
   std::uint64_t checked_epoch_;
   Time last_progress_time_;
+  // The first progress above 0, which follows the loading of the start state.
+  double first_progress_ = 0;
+  Time first_progress_time_ = 0;
   bool is_polling_ = false;
   pb::RunStatus status_;
   Lifetime lifetime_;

@@ -165,16 +165,34 @@ ScenarioJob::StartOutcome ScenarioJob::start_planned_run(NodePool& pool,
       next_run_index_ = index;
       return StartOutcome::kNeedsNodes;
     }
-    pool.add_run({step.node}, /*is_long=*/false);
-    record_.set_is_started(true);
-    if (step.kind == Kind::kRun) {
-      pb::RunSpecification specification = specify_run(get_request(), index);
-      if (step.use) *specification.mutable_baseline_use() = *step.use;
-      launch_run(index, {step.node}, std::move(specification));
-    }
+    launch_step(index, step, pool);
     return StartOutcome::kStarted;
   }
   return StartOutcome::kWaiting;
+}
+
+void ScenarioJob::launch_step(std::uint32_t run_index, const BaselinePlan::Step& step, NodePool& pool) {
+  pool.add_run({step.node}, /*is_long=*/false);
+  record_.set_is_started(true);
+  if (step.kind != BaselinePlan::Step::Kind::kRun) return;
+  pb::RunSpecification specification = specify_run(get_request(), run_index);
+  if (step.use) *specification.mutable_baseline_use() = *step.use;
+  launch_run(run_index, {step.node}, std::move(specification));
+}
+
+void ScenarioJob::move_stragglers(NodePool& pool) {
+  using Kind = BaselinePlan::Step::Kind;
+  for (const auto& [index, run] : runs_) {
+    if (moved_runs_.contains(index) ||
+        !stragglers_.is_straggler(run->estimate_remaining_duration())) {
+      continue;
+    }
+    const BaselinePlan::Step step = baseline_plan_.take_step(
+        index, pool.list_idle_nodes(), /*has_spare_nodes=*/true);
+    if (step.kind == Kind::kWait || step.kind == Kind::kIndependent) continue;
+    moved_runs_.insert(index);
+    launch_step(index, step, pool);
+  }
 }
 
 void ScenarioJob::start_run(const std::vector<NodeIndex>& nodes,
@@ -292,6 +310,7 @@ void ScenarioJob::complete_run(std::uint32_t run_index,
   results_[run_index] = run->take_result();
   pb::ScenarioExecution& execution = *record_.mutable_execution();
   if (run->get_status().is_differential()) {
+    stragglers_.record_duration(run->get_age());
     execution.set_differential_run_count(execution.differential_run_count() +
                                          1);
   }

@@ -49,6 +49,9 @@ class ScenarioJob {
   // would finish sooner on them.
   void scale_out_slowest_run(NodePool& pool);
 
+  // Restarts slow runs with a baseline on idle nodes of `pool`, each at most once.
+  void move_stragglers(NodePool& pool);
+
   // Aborts the runs and keeps the result so far. Does nothing if finished.
   void finish_job(pb::ScenarioRecord::State state, std::string error = {});
 
@@ -79,6 +82,7 @@ class ScenarioJob {
   bool is_in_window(std::uint32_t run_index) const;
   void launch_run(std::uint32_t run_index, const std::vector<NodeIndex>& nodes,
                   pb::RunSpecification specification);
+  void launch_step(std::uint32_t run_index, const BaselinePlan::Step& step, NodePool& pool);
   void take_shared_results();
   void complete_run(std::uint32_t run_index, std::unique_ptr<RunMonitor> run);
   void retry_run(std::uint32_t run_index, const pb::RunFailure& failure);
@@ -98,6 +102,9 @@ class ScenarioJob {
   // The pending run that start_run starts.
   std::uint32_t next_run_index_ = 0;
   std::unique_ptr<RunMonitor> retained_run_;
+  // Of the differential runs.
+  StragglerDetector stragglers_;
+  std::set<std::uint32_t> moved_runs_;
   Time retry_time_ = 0;
   Duration stall_timeout_;
   // The runs before this index have been passed to the aggregation.

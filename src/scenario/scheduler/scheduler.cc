@@ -509,6 +509,8 @@ void Scheduler::start_runs() {
       !start_scenario_runs(pool, /*has_spare_nodes=*/true)) {
     return;
   }
+  baselines_.move_stragglers(pool);
+  for (auto& [id, entry] : entries_) entry.job->move_stragglers(pool);
   for (auto& [id, entry] : entries_) entry.job->scale_out_slowest_run(pool);
   ensemble_.start_runs(pool);
 }
