@@ -9,8 +9,8 @@ namespace twinwarp {
 namespace {
 
 // Durations relative to a full run; see journal/shared-baselines.md.
-constexpr double kRecordingCost = 1.25;
-constexpr double kNarrowChangeCost = 0.2;
+constexpr double kRecordingCost = 1.2;
+constexpr double kNarrowChangeCost = 0.35;
 constexpr double kWideChangeCost = 0.7;
 constexpr std::uint32_t kMaxNarrowObjectCount = 20;
 // A full run that starts later ends after the recording and a differential run.

@@ -14,9 +14,11 @@ constexpr Duration kEnsembleRefreshPeriod = 40 * kSecond;
 // Applies after a live change.
 constexpr Duration kMinEnsembleRefreshPeriod = 20 * kSecond;
 constexpr std::uint32_t kMinDemandedCount = 30;
-// The recordings use one in this many threads: on average, and at any time.
-constexpr std::size_t kMeanThreadDivisor = 6;
-constexpr std::size_t kPeakThreadDivisor = 3;
+// The recordings use one in this many threads: on average, in a cluster with
+// fewer threads than two for each baseline, and at any time.
+constexpr std::size_t kMeanThreadDivisor = 3;
+constexpr std::size_t kSmallClusterThreadDivisor = 8;
+constexpr std::size_t kPeakThreadDivisor = 2;
 
 bool is_unstarted(const BaselineReference& entry) {
   return entry->recording == nullptr && entry->completed_recording_count == 0 &&
@@ -77,7 +79,9 @@ void Ensemble::replace_entries(std::size_t thread_count) {
       run_duration > kEnsembleRefreshPeriod * 3 / 4
           ? 0
           : thread_count * kEnsembleRefreshPeriod / run_duration /
-                kMeanThreadDivisor;
+                (thread_count < std::size_t{2} * kMinDemandedCount
+                     ? kSmallClusterThreadDivisor
+                     : kMeanThreadDivisor);
   pb::ScenarioRequest request = demand_;
   request.set_fork_time(context_.twin.get_statistics().commit_point);
   request.set_replication_count(
