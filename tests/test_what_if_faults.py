@@ -67,6 +67,27 @@ def test_new_scheduler_continues_after_the_saved_replications(start_cluster):
     assert run_scenario(api, **scenario["request"])["result"] == scenario["result"]
 
 
+def test_partial_result_names_the_seeds_of_its_runs(start_cluster):
+    api = ApiClient(start_cluster("--forecast-horizon", "0s"))
+    path = submit_scenario(api, engine="sequential", horizon="20m", replications=60)
+    api.cluster.signal_node(2, signal.SIGSTOP)
+    partial_runs = []
+
+    def is_done():
+        scenario = api.cluster.get_json(path)
+        if scenario["result"]:
+            partial_runs.append(scenario["result"]["runs"])
+        return scenario["status"] == "done"
+
+    wait_until(is_done, timeout=300)
+    api.cluster.signal_node(2, signal.SIGCONT)
+    scenario = wait_for_scenario(api, path)
+    expected = run_scenario(api, **scenario["request"])["result"]
+    assert scenario["result"] == expected
+    for runs in partial_runs:
+        assert runs == [run for run in expected["runs"] if run in runs]
+
+
 def test_records_survive_a_crash_of_all_nodes_and_two_lost_disks(start_cluster):
     api = ApiClient(start_cluster("--forecast-horizon", "0s"))
     finished = run_scenario(api, horizon="10m", replications=2)

@@ -193,7 +193,10 @@ class ResultDescriber {
     for (int index = 0; index < result_.scenario_runs_size(); ++index) {
       json& description = descriptions.emplace_back(describe_with_baseline(
           [&](const Runs& runs) { return describe_run(runs[index]); }));
-      description["seed"] = request_.seed() + index;
+      description["seed"] =
+          request_.seed() + (result_.replications().empty()
+                                 ? index
+                                 : result_.replications(index));
     }
     return descriptions;
   }

@@ -43,7 +43,8 @@ std::vector<NodeIndex> BaselineDirectory::tick() {
     if (run.get_status().has_result()) {
       update_copies(run);
       const Duration horizon = run.get_specification().request().horizon();
-      if (std::exchange(recorded_horizon_, horizon) != horizon) stragglers_ = {};
+      if (std::exchange(recorded_horizon_, horizon) != horizon)
+        stragglers_ = {};
       stragglers_.record_duration(run.get_age());
       entry->results[horizon] = run.take_result();
       ++entry->completed_recording_count;
@@ -224,8 +225,11 @@ NodeIndex BaselineDirectory::choose_node(
     if (other.use_count() == 1) continue;
     for (const auto& [node, copy] : other->copies) ++used_counts[node];
   }
-  return std::ranges::min(idle_nodes, {},
-                          [&](NodeIndex node) { return context_.run_costs.get_slowdown(node, context_.get_monotonic_time()) * (1 + kUsedBaselinePenalty * used_counts[node]); });
+  return std::ranges::min(idle_nodes, {}, [&](NodeIndex node) {
+    return context_.run_costs.get_slowdown(node,
+                                           context_.get_monotonic_time()) *
+           (1 + kUsedBaselinePenalty * used_counts[node]);
+  });
 }
 
 pb::BaselineUse BaselineDirectory::assign_copy(BaselineEntry& entry,

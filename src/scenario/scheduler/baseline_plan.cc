@@ -19,6 +19,16 @@ constexpr double kMaxOvertakenProgress = 0.25;
 constexpr std::uint32_t kMaxCompletedRecordingCount = 3;
 constexpr std::uint32_t kMaxFailedRecordingCount = 2;
 constexpr std::size_t kMaxCopyCount = 4;
+constexpr std::size_t kMinFirstEstimateNodeCount = 8;
+
+bool has_narrow_changes(const pb::ScenarioRequest& request) {
+  return request.selected_object_count() <= kMaxNarrowObjectCount;
+}
+
+// The directory and the calling plan have one reference each.
+bool has_other_users(const BaselineReference& entry) {
+  return entry.use_count() > 2;
+}
 
 }  // namespace
 
@@ -67,9 +77,7 @@ BaselineMode choose_baseline_mode(const ScenarioContext& context,
     return BaselineMode::kRecorded;
   }
   const double change_cost =
-      request.selected_object_count() <= kMaxNarrowObjectCount
-          ? kNarrowChangeCost
-          : kWideChangeCost;
+      has_narrow_changes(request) ? kNarrowChangeCost : kWideChangeCost;
   return change_cost * pass_duration <= independent_duration
              ? BaselineMode::kCached
              : BaselineMode::kUnused;
@@ -84,6 +92,7 @@ BaselinePlan::BaselinePlan(BaselineDirectory& directory,
       sample_interval_(request.sample_interval()),
       runs_per_replication_(count_runs_per_replication(request)),
       has_changes_(has_changes(request)),
+      is_narrow_(has_narrow_changes(request)),
       has_watched_parts_(!list_watched_parts(request).empty()),
       entries_(count_runs(request) / runs_per_replication_) {
   if (mode == BaselineMode::kUnused) return;
@@ -108,12 +117,10 @@ const std::string* BaselinePlan::find_result(std::uint32_t run_index) const {
 }
 
 bool BaselinePlan::needs_recording(const BaselineReference& entry) const {
-  // The directory and this plan have one reference each.
-  const bool has_other_users = entry.use_count() > 2;
   return mode_ == BaselineMode::kRecorded &&
          entry->failed_recording_count < kMaxFailedRecordingCount &&
          (!entry->results.contains(horizon_) ||
-          (has_other_users &&
+          (has_other_users(entry) &&
            entry->completed_recording_count < kMaxCompletedRecordingCount));
 }
 
@@ -128,11 +135,17 @@ BaselinePlan::Step BaselinePlan::take_step(
   const Duration cached_horizon = entry->get_cached_horizon();
   if (cached_horizon < horizon_) {
     if (mode_ == BaselineMode::kRecorded && entry->recording != nullptr) {
-      const bool overtakes_recording =
-          has_spare_nodes && cached_horizon == 0 &&
-          !is_computed_by_recording(run_index) &&
-          entry->recording->get_status().progress() < kMaxOvertakenProgress;
-      return {overtakes_recording ? Kind::kRun : Kind::kWait,
+      if (!has_spare_nodes || cached_horizon > 0 ||
+          entry->recording->get_status().progress() >= kMaxOvertakenProgress) {
+        return {Kind::kWait};
+      }
+      // The first replication gives an early estimate.
+      if (run_index < runs_per_replication_ &&
+          idle_nodes.size() >= kMinFirstEstimateNodeCount)
+        return {Kind::kIndependent};
+      const bool is_full_run_sooner = !is_computed_by_recording(run_index) &&
+                                      (!is_narrow_ || has_other_users(entry));
+      return {is_full_run_sooner ? Kind::kRun : Kind::kWait,
               idle_nodes.front()};
     }
     if (needs_recording(entry)) {

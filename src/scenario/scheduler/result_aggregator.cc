@@ -47,17 +47,25 @@ ResultAggregator::ResultAggregator(SharedDefinition definition,
       interval_count_(list_sample_times(request_).size() + 1),
       rows_(scope_count_ * interval_count_) {}
 
-void ResultAggregator::add_replication(std::span<const pb::RunResult> runs) {
+void ResultAggregator::add_replication(std::uint32_t replication,
+                                       std::span<const pb::RunResult> runs) {
+  auto& replications = *outcomes_.mutable_replications();
+  const auto position = std::ranges::lower_bound(replications, replication) -
+                        replications.begin();
+  replications.Add(replication);
+  std::ranges::sort(replications);
   std::vector<std::vector<MetricValues>> values;
   for (const pb::RunResult& run : runs) {
     const std::size_t view = values.size();
     values.push_back(derive_rows(run));
     count_bottlenecks(run, view);
-    pb::RunOutcome& outcome = view == kScenarioView
-                                  ? *outcomes_.add_scenario_runs()
-                                  : *outcomes_.add_baseline_runs();
+    auto& outcomes = view == kScenarioView ? *outcomes_.mutable_scenario_runs()
+                                           : *outcomes_.mutable_baseline_runs();
+    pb::RunOutcome& outcome = *outcomes.Add();
     outcome = run.outcome();
     outcome.set_meets_target(meets_target(values.back()));
+    std::rotate(outcomes.pointer_begin() + position, outcomes.pointer_end() - 1,
+                outcomes.pointer_end());
   }
   for (std::size_t row = 0; row < rows_.size(); ++row) {
     for (std::size_t metric = 0; metric < kMetricNames.size(); ++metric) {
@@ -149,6 +157,8 @@ void ResultAggregator::restore_state(const pb::ScenarioRecord& record) {
       decompress_bytes(record.result()).value());
   *outcomes_.mutable_scenario_runs() = result.scenario_runs();
   *outcomes_.mutable_baseline_runs() = result.baseline_runs();
+  for (int index = 0; index < result.scenario_runs_size(); ++index)
+    outcomes_.add_replications(index);
   const auto area_series = parse_message<pb::AreaSeries>(
       decompress_bytes(record.area_series()).value());
   std::string_view state = area_series.aggregator_state();

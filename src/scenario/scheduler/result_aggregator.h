@@ -15,13 +15,14 @@
 namespace twinwarp {
 
 // Reduces the runs of a scenario to its result. Floating-point sums depend on
-// their order, so the caller adds the replications in order.
+// their order, so a final result needs the replications in order.
 class ResultAggregator {
  public:
   ResultAggregator(SharedDefinition definition, pb::ScenarioRequest request);
 
   // `runs` are the scenario's run and, if the request has one, the baseline.
-  void add_replication(std::span<const pb::RunResult> runs);
+  void add_replication(std::uint32_t replication,
+                       std::span<const pb::RunResult> runs);
 
   // Sets record.result and record.area_series from the replications so far.
   void encode_result(pb::ScenarioRecord& record, bool includes_state) const;
@@ -53,7 +54,7 @@ class ResultAggregator {
   std::size_t scope_count_;
   std::size_t interval_count_;
   std::vector<Row> rows_;
-  // Holds only the outcomes of the runs.
+  // Holds only the outcomes and replications of the runs.
   pb::ScenarioResult outcomes_;
 };
 

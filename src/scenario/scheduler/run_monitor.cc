@@ -57,10 +57,13 @@ void RunMonitor::tick() {
 
 std::optional<Duration> RunMonitor::estimate_remaining_duration() const {
   const Duration observed = last_progress_time_ - first_progress_time_;
-  if (first_progress_ == 0 || observed < kSecond || status_.progress() <= first_progress_) return std::nullopt;
-  return static_cast<Duration>(std::min(
-      static_cast<double>(observed) * (1 - status_.progress()) /
-          (status_.progress() - first_progress_), double{24 * kHour}));
+  if (first_progress_ == 0 || observed < kSecond ||
+      status_.progress() <= first_progress_)
+    return std::nullopt;
+  return static_cast<Duration>(
+      std::min(static_cast<double>(observed) * (1 - status_.progress()) /
+                   (status_.progress() - first_progress_),
+               double{24 * kHour}));
 }
 
 void RunMonitor::send_poll(const pb::RunPoll& poll) {

@@ -6,9 +6,8 @@
 #include <cmath>
 #include <optional>
 
-#include "rpc/message_codec.h"
+#include "base/check.h"
 #include "scenario/request.h"
-#include "scenario/scheduler/result_aggregator.h"
 
 namespace twinwarp {
 namespace {
@@ -29,44 +28,6 @@ constexpr std::size_t kProgressBytesPerRow = 200;
 
 }  // namespace
 
-struct ScenarioJob::Aggregation {
-  void add_results() {
-    if (!aggregator) aggregator.emplace(definition, request);
-    if (restored_record) aggregator->restore_state(*restored_record);
-    restored_record.reset();
-    profiles.clear();
-    std::vector<pb::RunResult> replication;
-    for (const std::string& result : results) {
-      const pb::RunResult& run =
-          replication.emplace_back(parse_message<pb::RunResult>(result));
-      rolled_back_count += run.rolled_back_count();
-      remote_event_count += run.remote_event_count();
-      remote_anti_message_count += run.remote_anti_message_count();
-      round_count += run.profile().round_count();
-      profiles.push_back(run.profile());
-      if (replication.size() < count_runs_per_replication(request)) continue;
-      aggregator->add_replication(replication);
-      replication.clear();
-    }
-    aggregator->encode_result(output, includes_state);
-  }
-
-  SharedDefinition definition;
-  pb::ScenarioRequest request;
-  // Serialized pb::RunResult messages of whole replications, in order.
-  std::vector<std::string> results;
-  std::optional<ResultAggregator> aggregator;
-  std::optional<pb::ScenarioRecord> restored_record;
-  bool includes_state = false;
-  pb::ScenarioRecord output;
-  // Of `results`.
-  std::vector<pb::RunProfile> profiles;
-  std::uint64_t round_count = 0;
-  std::uint64_t rolled_back_count = 0;
-  std::uint64_t remote_event_count = 0;
-  std::uint64_t remote_anti_message_count = 0;
-};
-
 ScenarioJob::ScenarioJob(ScenarioContext& context, BaselineDirectory& baselines,
                          pb::ScenarioRequest request,
                          BaselineMode baseline_mode)
@@ -74,17 +35,16 @@ ScenarioJob::ScenarioJob(ScenarioContext& context, BaselineDirectory& baselines,
       baselines_(baselines),
       baseline_plan_(baselines, request, baseline_mode),
       start_time_(context.get_monotonic_time()),
-      stall_timeout_(kInitialStallTimeout),
-      aggregation_(std::make_shared<Aggregation>(
-          Aggregation{.definition = context.definition, .request = request})) {
+      stall_timeout_(kInitialStallTimeout) {
   for (std::uint32_t index = 0; index < count_runs(request); ++index) {
     pending_runs_.insert(index);
   }
   *record_.mutable_request() = std::move(request);
+  collector_ = std::make_shared<ResultCollector>(context.definition, record_);
 }
 
 ScenarioJob::~ScenarioJob() {
-  release_in_task(context_.executor, std::move(aggregation_));
+  release_in_task(context_.executor, std::move(collector_));
 }
 
 void ScenarioJob::restore_progress(const pb::ScenarioRecord& record) {
@@ -94,7 +54,8 @@ void ScenarioJob::restore_progress(const pb::ScenarioRecord& record) {
   }
   TWINWARP_CHECK(record.saved_replication_count() <
                  get_request().replication_count());
-  aggregation_->restored_record = record_ = record;
+  collector_ = std::make_shared<ResultCollector>(context_.definition, record);
+  record_ = record;
   record_.clear_saved_replication_count();
   aggregated_run_count_ = record.saved_replication_count() *
                           count_runs_per_replication(get_request());
@@ -171,7 +132,8 @@ ScenarioJob::StartOutcome ScenarioJob::start_planned_run(NodePool& pool,
   return StartOutcome::kWaiting;
 }
 
-void ScenarioJob::launch_step(std::uint32_t run_index, const BaselinePlan::Step& step, NodePool& pool) {
+void ScenarioJob::launch_step(std::uint32_t run_index,
+                              const BaselinePlan::Step& step, NodePool& pool) {
   pool.add_run({step.node}, /*is_long=*/false);
   record_.set_is_started(true);
   if (step.kind != BaselinePlan::Step::Kind::kRun) return;
@@ -337,49 +299,58 @@ void ScenarioJob::retry_run(std::uint32_t run_index,
   stall_timeout_ = std::min(2 * stall_timeout_, kMaxStallTimeout);
 }
 
-void ScenarioJob::submit_aggregation() {
-  if (is_aggregating_) return;
-  std::uint32_t end = aggregated_run_count_;
-  while (results_.contains(end)) ++end;
-  end -= end % count_runs_per_replication(get_request());
-  if (end == aggregated_run_count_) return;
-  for (; aggregated_run_count_ < end; ++aggregated_run_count_) {
-    aggregation_->results.push_back(
-        std::move(results_.extract(aggregated_run_count_).mapped()));
+ResultCollector::Replications ScenarioJob::take_complete_replications() {
+  const std::uint32_t stride = count_runs_per_replication(get_request());
+  ResultCollector::Replications replications;
+  for (auto& [index, result] : results_) {
+    const std::uint32_t first = index - index % stride;
+    if (results_.contains(first) && results_.contains(first + stride - 1))
+      replications[index / stride].push_back(std::move(result));
   }
-  baseline_plan_.release_entries(end /
-                                 count_runs_per_replication(get_request()));
-  record_.set_is_started(true);
-  aggregation_->includes_state =
-      is_progress_requested_ && end < count_runs(get_request());
-  is_aggregating_ = true;
-  context_.executor.submit_task(
-      {[aggregation = aggregation_] { aggregation->add_results(); },
-       lifetime_.guard_callback([this] { complete_aggregation(); })});
+  std::erase_if(results_, [&](const auto& result) {
+    return replications.contains(result.first / stride);
+  });
+  for (const auto& [replication, results] : replications)
+    early_replications_.insert(replication);
+  while (early_replications_.erase(aggregated_run_count_ / stride) > 0)
+    aggregated_run_count_ += stride;
+  baseline_plan_.release_entries(aggregated_run_count_ / stride);
+  return replications;
 }
 
-void ScenarioJob::complete_aggregation() {
+void ScenarioJob::submit_aggregation() {
+  if (is_aggregating_) return;
+  ResultCollector::Replications replications = take_complete_replications();
+  if (replications.empty()) return;
+  record_.set_is_started(true);
+  is_aggregating_ = true;
+  const auto update = std::make_shared<ResultCollector::Update>();
+  context_.executor.submit_task(
+      {[collector = collector_, update, replications = std::move(replications),
+        saves_progress = is_progress_requested_] {
+         *update = collector->add_replications(replications, saves_progress);
+       },
+       lifetime_.guard_callback(
+           [this, update] { complete_aggregation(*update); })});
+}
+
+void ScenarioJob::complete_aggregation(const ResultCollector::Update& update) {
   is_aggregating_ = false;
-  aggregation_->results.clear();
-  for (const pb::RunProfile& profile : aggregation_->profiles) {
+  for (const pb::RunProfile& profile : update.profiles) {
     context_.run_costs.record_run(profile, context_.get_monotonic_time());
   }
   if (is_finished()) return;
-  record_.set_result(aggregation_->output.result());
-  record_.set_area_series(aggregation_->output.area_series());
-  pb::ScenarioExecution& execution = *record_.mutable_execution();
-  execution.set_round_count(aggregation_->round_count);
-  execution.set_rolled_back_count(aggregation_->rolled_back_count);
-  execution.set_remote_event_count(aggregation_->remote_event_count);
-  execution.set_remote_anti_message_count(
-      aggregation_->remote_anti_message_count);
+  record_.set_result(update.record.result());
+  record_.set_area_series(update.record.area_series());
+  const pb::ScenarioExecution& counters = update.record.execution();
+  add_run_counters(counters, counters.round_count(),
+                   *record_.mutable_execution());
   if (aggregated_run_count_ == count_runs(get_request())) {
     finish_job(pb::ScenarioRecord::DONE);
-  } else if (aggregation_->includes_state) {
+  } else if (update.saved_record) {
     is_progress_requested_ = false;
     progress_record_ = record_;
-    progress_record_->set_saved_replication_count(
-        aggregated_run_count_ / count_runs_per_replication(get_request()));
+    progress_record_->MergeFrom(*update.saved_record);
     progress_record_->set_model_version(context_.twin.get_model().version);
   }
 }

@@ -11,6 +11,7 @@
 #include "base/lifetime.h"
 #include "scenario/scheduler/baseline_plan.h"
 #include "scenario/scheduler/node_pool.h"
+#include "scenario/scheduler/result_collector.h"
 #include "scenario/scheduler/run_monitor.h"
 
 namespace twinwarp {
@@ -49,7 +50,8 @@ class ScenarioJob {
   // would finish sooner on them.
   void scale_out_slowest_run(NodePool& pool);
 
-  // Restarts slow runs with a baseline on idle nodes of `pool`, each at most once.
+  // Restarts slow runs with a baseline on idle nodes of `pool`, each at most
+  // once.
   void move_stragglers(NodePool& pool);
 
   // Aborts the runs and keeps the result so far. Does nothing if finished.
@@ -77,17 +79,17 @@ class ScenarioJob {
   const RunMonitor* find_retained_run() const { return retained_run_.get(); }
 
  private:
-  struct Aggregation;
-
   bool is_in_window(std::uint32_t run_index) const;
   void launch_run(std::uint32_t run_index, const std::vector<NodeIndex>& nodes,
                   pb::RunSpecification specification);
-  void launch_step(std::uint32_t run_index, const BaselinePlan::Step& step, NodePool& pool);
+  void launch_step(std::uint32_t run_index, const BaselinePlan::Step& step,
+                   NodePool& pool);
   void take_shared_results();
   void complete_run(std::uint32_t run_index, std::unique_ptr<RunMonitor> run);
   void retry_run(std::uint32_t run_index, const pb::RunFailure& failure);
+  ResultCollector::Replications take_complete_replications();
   void submit_aggregation();
-  void complete_aggregation();
+  void complete_aggregation(const ResultCollector::Update& update);
   void update_progress();
 
   ScenarioContext& context_;
@@ -107,10 +109,11 @@ class ScenarioJob {
   std::set<std::uint32_t> moved_runs_;
   Time retry_time_ = 0;
   Duration stall_timeout_;
-  // The runs before this index have been passed to the aggregation.
+  // The collector has the runs before this index, and early_replications_.
   std::uint32_t aggregated_run_count_ = 0;
+  std::set<std::uint32_t> early_replications_;
   // Belongs to the executor while is_aggregating_.
-  std::shared_ptr<Aggregation> aggregation_;
+  std::shared_ptr<ResultCollector> collector_;
   bool is_aggregating_ = false;
   bool is_progress_requested_ = false;
   std::optional<pb::ScenarioRecord> progress_record_;
