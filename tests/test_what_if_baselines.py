@@ -157,3 +157,25 @@ def test_lost_node_costs_only_its_baselines(api):
     assert scenario["execution"]["shared_run_count"] == REPLICATION_COUNT
     assert scenario["execution"]["differential_run_count"] >= REPLICATION_COUNT - 2
     check_against_full_runs(api, scenario)
+
+
+def test_idle_nodes_copy_a_baseline_in_demand(start_cluster, plant):
+    options = ("--forecast-horizon", "0s", "--baseline-threshold", "0s")
+    api = ApiClient(start_cluster(*options, plant=plant))
+    empty_cache_line = b'twinwarp_memory_used_bytes{consumer="what_ifs"} 0\n'
+
+    def count_nodes_with_baselines():
+        return sum(
+            empty_cache_line not in api.send_request("GET", "/metrics", None, node).body
+            for node in range(5)
+        )
+
+    request = create_request(api, horizon="8h", replications=2)
+    request["at"] = run_scenario(api, **request)["request"]["at"]
+    wait_until(lambda: count_nodes_with_baselines() == 2)
+    request["changes"] = [{"type": "station", "stop_for": "10m"}]
+    paths = [submit_scenario(api, **request) for _ in range(10)]
+    scenarios = [wait_for_scenario(api, path) for path in paths]
+    check_against_full_runs(api, scenarios[0])
+    assert all(x["result"] == scenarios[0]["result"] for x in scenarios)
+    assert count_nodes_with_baselines() > 2
