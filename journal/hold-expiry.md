@@ -27,6 +27,19 @@ and whether it was trying. A `SourceReport` now has one field for each.
 That gap is closed by excusing lag, but not silence, while the flow controller has a limit. The feed
 needs that too: its gateways share one buffer, so one that never waits falls behind with the others.
 
+## Frequent epochs
+
+A fault run changed a setting every 7 s, and the commit point stood for 180 s, until the run gave up. A
+source had ended but still held, and each epoch gave it `max_hold` afresh. A rolling restart would do the same.
+
+| Option | Flaw |
+|---|---|
+| An epoch only pauses the timeout | A source that returns from a long silence during a failover has no time left to find a node |
+| Each epoch grants at least 3 s | Epochs that are less than 3 s apart still stop the plant |
+| **The first epoch in a silence restarts the timeout, and later ones pause it** | A new coordinator, or an interruption of 3 s, still restarts it |
+
+The 3 s also keep a former coordinator from judging by a silence that it saw before another's tenure.
+
 ## The age of a request
 
 | Option | Flaw |

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "cluster/settings.h"
+#include "cluster/timeouts.h"
 
 namespace twinwarp {
 namespace {
@@ -57,7 +58,7 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
     // The round that commits a later time has logged the loss.
     if (lost.watermark() >= commit_time) unlogged_losses_.insert(lost.name());
   }
-  extend_holds(running_time);
+  for (auto& [name, holder] : holders_) resume_hold(holder, running_time);
 }
 
 void SourceTable::extend_holds(Time running_time) {
@@ -227,6 +228,18 @@ void SourceTable::restart_hold(Holder& holder, Time running_time) {
   holder.catch_up.reset();
 }
 
+// If every epoch restarted the timeout, frequent epochs would let a dead source
+// stop the commit point without bound.
+void SourceTable::resume_hold(Holder& holder, Time running_time) {
+  const bool continues_timeout =
+      holder.is_silent_since_epoch_start &&
+      running_time - holder.evaluation_time < kClientRetryDuration;
+  const Duration advance_time = holder.advance_time;
+  restart_hold(holder, running_time);
+  if (continues_timeout) holder.advance_time = advance_time;
+  holder.is_silent_since_epoch_start = true;
+}
+
 // Retries, and nodes that repeat what an epoch may have lost, deliver old
 // timestamps in any order. A clock that stepped back produces a series that
 // advances in real time below the watermark.
@@ -267,6 +280,7 @@ bool SourceTable::evaluate_hold(Holder& holder, Duration max_hold, Time now,
     return holder.own_time - holder.advance_time <= max_hold;
   }
   holder.advance_time = holder.own_time;
+  holder.is_silent_since_epoch_start = false;
 
   const Duration own_lag = lag - holder.excused_lag;
   if (own_lag <= kCurrentSourceLag + max_hold) {

@@ -41,8 +41,9 @@ class SourceTable {
   // `settings` must outlive the table.
   explicit SourceTable(const pb::Settings& settings) : settings_(settings) {}
 
-  // Adopts the register's lists and starts max_hold afresh for each holder. A
-  // holder that has not been heard is at `commit_time`.
+  // Adopts the register's lists and starts max_hold afresh for each holder,
+  // unless it was silent for the whole last epoch and the interruption was
+  // short. A holder that has not been heard is at `commit_time`.
   void reset_sources(const std::vector<std::string>& holders,
                      std::vector<pb::SourceStatus> lost_sources,
                      Time commit_time, Time running_time);
@@ -126,6 +127,8 @@ class SourceTable {
     Duration own_time = 0;
     // The own_time at which it last advanced or was current.
     Duration advance_time = 0;
+    // Whether it has neither advanced nor been current in this epoch.
+    bool is_silent_since_epoch_start = false;
     // The part of its lag that the cluster caused.
     Duration excused_lag = 0;
     std::optional<CatchUpTarget> catch_up;
@@ -138,6 +141,7 @@ class SourceTable {
   using Holders = std::map<std::string, Holder>;
 
   static void restart_hold(Holder& holder, Time running_time);
+  static void resume_hold(Holder& holder, Time running_time);
   static void detect_regression(Holder& holder, Time clock_time,
                                 Time running_time);
   // Returns whether `holder` may go on holding.

@@ -100,6 +100,30 @@ TEST_F(SourceTableTest, FailoverStartsMaxHoldAfresh) {
   EXPECT_EQ(get_state(), "behind");
 }
 
+TEST_F(SourceTableTest, SilentSourceExpiresDespiteFrequentEpochs) {
+  for (const Time time : {5 * kSecond, 9 * kSecond, 14 * kSecond}) {
+    run_until(time);
+    ASSERT_EQ(get_state(), "behind");
+    table_.reset_sources({"gateway"}, {}, 0, now_);
+  }
+  run_until(16 * kSecond);
+  EXPECT_EQ(get_state(), "expired");
+}
+
+TEST_F(SourceTableTest, AdvanceOrLongInterruptionLetsAnEpochRestartMaxHold) {
+  const auto run_silent_epoch = [this] {
+    table_.reset_sources({"gateway"}, {}, 0, now_);
+    run_until(now_ + kMaxHold - kSecond);
+    return get_state();
+  };
+  ASSERT_EQ(run_silent_epoch(), "behind");
+  now_ += 5 * kSecond;
+  EXPECT_EQ(run_silent_epoch(), "behind");
+  run_until(now_ + kSecond, [](Time now) { return now; });
+  run_until(now_ + kMaxHold);
+  EXPECT_EQ(run_silent_epoch(), "behind");
+}
+
 TEST_F(SourceTableTest, ClockThatStepsBackEndsTheHoldButARetryDoesNot) {
   run_until(100 * kSecond, [](Time now) { return now; });
   run_until(101 * kSecond, [](Time) { return 50 * kSecond; });
