@@ -58,6 +58,18 @@ Lost sources are in the register, at most 1,000, since each write sends the whol
 watermark is now kept in an ordered set; it was a scan at each report. 10,000 names that each send one
 request cost the coordinator 23 s of CPU time in 35 s, and end no epoch.
 
+Closing them at once did end it. Registrations reach the coordinator in batches, but closes arrive one by
+one, and each copied all names twice. The register's sorted list is now edited in place. Five local nodes,
+10,000 `DELETE` requests on 2,500 connections, three alternating runs:
+
+| | Duration | Responses with 503 | New epochs |
+|---|---|---|---|
+| Copy all names | 7.0, 5.6, 6.2 s | 2,330, 112, 1,633 | 3, 2, 2 |
+| Edit in place | 1.5, 1.5, 1.7 s | 0 | 0 |
+
+The guess that this also dominates registration was wrong: 21.3 s of CPU time became 19.6 s, in one run
+each. A feed that starts 10,000 gateways at once still takes the lag to 3.2-3.4 s, with no single hot function.
+
 A lost hold is logged for the gates of its source, and only the primary's memory knew those. The
 register is too small for them, and a source name beside each reading in the log would cost every
 reading. So the primary sends changes to the replicas within 250 ms, each stores them, and every node

@@ -7,6 +7,28 @@
 #include <vector>
 
 namespace twinwarp {
+namespace {
+
+// These two keep the sources sorted, and move only pointers: thousands of
+// sources may register or close at once.
+void insert_source(const std::string& source, pb::ControlState& state) {
+  auto& sources = *state.mutable_sources();
+  const auto index = std::lower_bound(sources.begin(), sources.end(), source) -
+                     sources.begin();
+  state.add_sources(source);
+  std::rotate(sources.pointer_begin() + index, sources.pointer_end() - 1,
+              sources.pointer_end());
+}
+
+void erase_source(const std::string& source, pb::ControlState& state) {
+  auto& sources = *state.mutable_sources();
+  const auto [begin, end] =
+      std::equal_range(sources.begin(), sources.end(), source);
+  sources.erase(begin, end);
+  state.set_source_version(state.source_version() + 1);
+}
+
+}  // namespace
 
 void HoldManager::start_epoch() {
   const pb::ControlState& state = proposer_.get_state();
@@ -21,25 +43,34 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
   pb::HoldReply result;
   result.set_source_version(proposer_.get_state().source_version());
   const auto& holders = proposer_.get_state().sources();
-  int added_count = 0;
+  std::vector<std::string> added_sources;
   for (const std::string& source : request.sources()) {
     if (std::binary_search(holders.begin(), holders.end(), source)) continue;
-    if (holders.size() + added_count >= kMaxHolderCount) {
+    if (holders.size() + std::ssize(added_sources) >= kMaxHolderCount) {
       result.add_refused_sources(source);
       continue;
     }
-    ++added_count;
-    sources_.add_holder(source, commit_time, context_.get_running_time());
+    if (sources_.add_holder(source, commit_time, context_.get_running_time())) {
+      added_sources.push_back(source);
+    }
   }
   const auto done = [reply = std::move(reply), result] { reply(result); };
-  if (added_count > 0) return write_sources(false, done);
-  proposer_.confirm_leadership(done);
+  if (added_sources.empty()) return proposer_.confirm_leadership(done);
+  write_sources(
+      [&](pb::ControlState& state) {
+        for (const std::string& source : added_sources) {
+          insert_source(source, state);
+        }
+      },
+      done);
 }
 
 void HoldManager::close_source(const std::string& source,
                                std::function<void()> done) {
   if (sources_.remove_source(source, context_.get_running_time())) {
-    return write_sources(true, std::move(done));
+    return write_sources(
+        [&](pb::ControlState& state) { erase_source(source, state); },
+        std::move(done));
   }
   proposer_.confirm_leadership(std::move(done));
 }
@@ -52,7 +83,13 @@ void HoldManager::supervise_sources(bool is_commit_stalled) {
   }
   if (!is_commit_stalled &&
       sources_.expire_holders(clock_.get_time(), context_.get_running_time())) {
-    write_sources(true, [] {});
+    const std::vector<std::string> holders = sources_.get_holders();
+    write_sources(
+        [&](pb::ControlState& state) {
+          state.mutable_sources()->Assign(holders.begin(), holders.end());
+          state.set_source_version(state.source_version() + 1);
+        },
+        [] {});
   }
 }
 
@@ -79,14 +116,14 @@ bool HoldManager::add_status(pb::ClusterStatus& status) const {
   return is_current;
 }
 
-void HoldManager::write_sources(bool has_removal, std::function<void()> done) {
-  const std::vector<std::string> holders = sources_.get_holders();
+void HoldManager::write_sources(
+    absl::FunctionRef<void(pb::ControlState&)> update_holders,
+    std::function<void()> done) {
   const std::vector<pb::SourceStatus>& lost = sources_.get_lost_sources();
   proposer_.write_state(
       [&](pb::ControlState& state) {
-        state.mutable_sources()->Assign(holders.begin(), holders.end());
+        update_holders(state);
         state.mutable_lost_sources()->Assign(lost.begin(), lost.end());
-        if (has_removal) state.set_source_version(state.source_version() + 1);
       },
       std::move(done));
 }

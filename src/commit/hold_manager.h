@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "absl/functional/function_ref.h"
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
 #include "commit/cluster_clock.h"
@@ -39,7 +40,8 @@ class HoldManager {
   bool add_status(pb::ClusterStatus& status) const;
 
  private:
-  void write_sources(bool has_removal, std::function<void()> done);
+  void write_sources(absl::FunctionRef<void(pb::ControlState&)> update_holders,
+                     std::function<void()> done);
 
   const NodeContext& context_;
   Proposer& proposer_;

@@ -113,6 +113,22 @@ TEST_F(HoldTest, StatusKeepsALostSourceUntilItReturnsOrIsClosed) {
   EXPECT_EQ(read_source_state("other"), "");
 }
 
+TEST_F(HoldTest, ANewCoordinatorHasExactlyTheSourcesThatWereNotClosed) {
+  ScriptedCluster& cluster = start_cluster();
+  for (const char* source : {"c", "e", "a", "d", "b"}) send_heartbeat(source);
+  for (const char* source : {"e", "a", "c"}) {
+    ASSERT_TRUE(close_source(source).ok());
+  }
+  cluster.stop_nodes({0});
+  cluster.run_for(3 * kSecond);
+  const pb::ClusterStatus status = read_status(2);
+  std::vector<std::string> holders;
+  for (const pb::SourceStatus& source : status.sources()) {
+    if (source.holding()) holders.push_back(source.name());
+  }
+  EXPECT_THAT(holders, ::testing::ElementsAre("b", "d"));
+}
+
 TEST_F(HoldTest, StatusListsSourcesWhoseClocksAreAnHourOff) {
   ScriptedCluster& cluster = start_cluster();
   ASSERT_TRUE(close_source("closed").ok());
