@@ -27,4 +27,5 @@ The highest lag in single runs on a shared, busy machine; 1.06 s without a drain
 | Prefetch | 2.30 s | 1.37 s | 1.26 s |
 | A move also waits until commit has caught up | 1.14 s | 1.27 s | 1.16 s |
 
-The last row includes one-pass commit, and the commit point that advances at once after a recovery instead of waiting 200 ms.
+Both later rows include the sorted arrays for a tail's readings, so the second overstates the gain of the prefetch.
+The last also includes one-pass commit, and the commit point that advances at once after a recovery instead of waiting 200 ms.
