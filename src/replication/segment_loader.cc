@@ -58,13 +58,16 @@ void SegmentLoader::load_segment(
   const auto [load, is_new] = loads_.try_emplace(id);
   load->second.push_back(std::move(done));
   if (!is_new) return;
-  copy_segments(id, id.index + 1, [this, id] {
+  const auto finish_load = [this, id] {
     absl::StatusOr<std::shared_ptr<const Segment>> segment =
         segments_.read_segment(id);
     if (*segment == nullptr) segment = get_missing_error(id);
     const auto waiters = loads_.extract(id);
     for (const auto& waiter : waiters.mapped()) waiter(segment);
-  });
+  };
+  request_segments(std::make_shared<Transfer>(Transfer{
+                       id, id.index + 1, list_candidates(id), finish_load}),
+                   id.index);
 }
 
 void SegmentLoader::search_segment(
@@ -76,8 +79,19 @@ void SegmentLoader::search_segment(
 
 void SegmentLoader::copy_segments(SegmentId first, SegmentIndex end,
                                   std::function<void()> done) {
+  // An evicted node may have the last copy and only lack a link. Queries do not
+  // wait for such nodes, which are usually dead.
+  std::vector<PeerRoute> candidates;
+  for (const pb::Member& member : view_.configuration.members()) {
+    if (member.state() != pb::Member::EVICTED) continue;
+    const auto routes = context_.list_routes(member.index(), route_counter_);
+    // A hash, so that no number of transfers in a pass repeats the same routes.
+    candidates.push_back(
+        routes[hash_bytes("", route_counter_++) % routes.size()]);
+  }
+  std::ranges::copy(list_candidates(first), std::back_inserter(candidates));
   request_segments(std::make_shared<Transfer>(Transfer{
-                       first, end, list_candidates(first), std::move(done)}),
+                       first, end, std::move(candidates), std::move(done)}),
                    first.index);
 }
 
@@ -100,7 +114,7 @@ pb::SegmentReply SegmentLoader::read_segments(
   return reply;
 }
 
-std::vector<NodeIndex> SegmentLoader::list_candidates(SegmentId id) const {
+std::vector<PeerRoute> SegmentLoader::list_candidates(SegmentId id) const {
   const LpIndex lp = id.lp;
   const pb::Configuration& configuration = view_.configuration;
   std::vector<NodeIndex> nodes;
@@ -124,7 +138,7 @@ std::vector<NodeIndex> SegmentLoader::list_candidates(SegmentId id) const {
   });
   // This node's own disk may have segments that its list lacks.
   nodes.push_back(context_.get_index());
-  return nodes;
+  return {nodes.begin(), nodes.end()};
 }
 
 absl::Status SegmentLoader::get_missing_error(SegmentId id) const {
@@ -188,7 +202,7 @@ void SegmentLoader::store_segments(const std::shared_ptr<Transfer>& transfer,
     }
   }
   if (copies.empty()) return request_segments(transfer, reply.next_index());
-  if (const NodeIndex node = transfer->candidates.back();
+  if (const NodeIndex node = transfer->candidates.back().target;
       is_replica(view_.configuration, lp, node)) {
     last_holders_.erase(lp);
   } else {

@@ -46,12 +46,12 @@ class SegmentLoader {
     SegmentId first;
     SegmentIndex end = 0;
     // The last is being asked, and the others are next.
-    std::vector<NodeIndex> candidates;
+    std::vector<PeerRoute> candidates;
     std::function<void()> done;
   };
 
   pb::SegmentReply read_segments(const pb::SegmentRequest& request);
-  std::vector<NodeIndex> list_candidates(SegmentId id) const;
+  std::vector<PeerRoute> list_candidates(SegmentId id) const;
   absl::Status get_missing_error(SegmentId id) const;
   // Returns how long a transfer that has received `size` bytes must pause.
   Duration reserve_pause(std::size_t size);
@@ -75,6 +75,7 @@ class SegmentLoader {
   // A moving average.
   Duration tick_delay_ = 0;
   Time pause_end_time_ = 0;
+  std::uint64_t route_counter_ = 0;
 };
 
 }  // namespace twinwarp

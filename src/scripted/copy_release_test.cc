@@ -97,6 +97,19 @@ TEST_F(CopyReleaseTest, AStaggeredPowerCutAndAnEmptyDiskLoseNoSegment) {
   expect_repaired_segment();
 }
 
+TEST_F(CopyReleaseTest, RepairReachesTheLastCopyOnAnEvictedNode) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  ASSERT_TRUE(write_reading(0, 5));
+  ASSERT_TRUE(wait_for_commit(0, 35 * kSecond));
+  cluster.stop_nodes(cluster.list_nodes());
+  for (const NodeIndex node : {5, 6}) cluster.get_disk(node).image.clear();
+  cluster.get_network().cut_links(7, {5, 6});
+  cluster.start_nodes(cluster.list_nodes());
+  cluster.run_for(kMinute);
+  ASSERT_FALSE(is_participant(cluster.get_service(3).get_configuration(), 7));
+  EXPECT_EQ(read_status(3).missing_segment_count(), 0);
+}
+
 TEST_F(CopyReleaseTest, AnOldRegisterDoesNotTruncateACurrentReplica) {
   ScriptedCluster& cluster = start_cluster({.node_count = 6});
   const std::vector<NodeIndex> voters = {0, 1, 2, 3, 4};

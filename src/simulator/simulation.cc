@@ -299,15 +299,20 @@ class Simulation {
         run_query({kReadingsFunction, "", kSimulationStart, end_time}));
   }
 
-  void read_switches() {
+  pb::Genesis read_genesis() {
     const auto genesis = cluster_.wait_for_result<pb::Genesis>(kLivenessTimeout,
                                                                request_genesis);
     if (!genesis.ok() || get_newest_model_version(*genesis) !=
                              cluster_.get_installed_version()) {
       report_stall("the cluster did not switch to the installed model version");
     }
-    checker_.set_switches(genesis->switches());
-    report_.version_switch_count = genesis->switches_size();
+    return *genesis;
+  }
+
+  void read_switches() {
+    const pb::Genesis genesis = read_genesis();
+    checker_.set_switches(genesis.switches());
+    report_.version_switch_count = genesis.switches_size();
   }
 
   // The answers of the reader are checked against the result.
@@ -327,13 +332,16 @@ class Simulation {
       report_stall("P1: the retained history is unreadable: " +
                    result.status().ToString());
     }
-    // Until then, the last segments may not have been sealed. Each version
-    // switch makes one segment up to a segment_duration longer.
-    const ModelVersion upgrade_count =
-        cluster_.get_installed_version() - model_.partitioned.version;
-    wait_for_commit(end_time +
-                    (1 + upgrade_count) * settings.segment_duration() +
-                    kSecond / 2);
+    // Until then, the last segments may not have been sealed.
+    const LpIndex lp_count = model_.partitioned.lp_count;
+    const SegmentLayout layout =
+        create_segment_layout(read_genesis(), lp_count);
+    Time seal_time = end_time;
+    for (LpIndex lp = 0; lp < lp_count; ++lp) {
+      seal_time = std::max(
+          seal_time, layout.get_end_time(layout.find_segment(lp, end_time)));
+    }
+    wait_for_commit(seal_time + kSecond / 2);
     environment_.run_for(kSecond / 2);
     return list_archived_readings(cluster_, end_time);
   }

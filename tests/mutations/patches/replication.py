@@ -4,6 +4,12 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
+        "repair_without_evicted_nodes",
+        "replication/segment_loader.cc",
+        "if (member.state() != pb::Member::EVICTED) continue;",
+        "ORIGINAL if (MUTANT) continue;",
+    ),
+    Mutation(
         "replicate_to_one_backup",
         "replication/log_writer.cc",
         "{nodes.begin() + 1, nodes.end()}",
