@@ -154,3 +154,16 @@ like that of 5063552, is the loss of [copy-release.md](copy-release.md): two ear
 With history written ahead, seed 821 lost an acknowledged reading after a power cut with two old disks. The reading changed no
 state, so the commit waited for it but for no later batch, and an old disk without it still had the required batch count.
 `commit.pml` had assumed that each reading changes history. A reading now limits GVT until a batch follows it.
+
+## Seeds from 12,000,000 and 13,000,000
+
+Two runs of 100,800, and the first 200 seeds between them:
+
+| Seed | Failure | Cause and fix |
+|---|---|---|
+| 12010043 | A holding source gets `too_late` | Two bursts of delayed requests looked like a clock that had stepped back. A burst now counts once. Requests that are delayed evenly for 500 ms, while their source is silent, would still look like one. |
+| 12022866 | A what-if waits for a minute | A link reset dropped the scenario lane's queue without reporting it. |
+| 12034314 | A derived watermark leads true time | The simulator's: a busy process's clock led the time at which its messages left. |
+| 10 | No election succeeds with two voters cut off | One voter knew a higher generation of another, which only an accept request would have told. Proposers now send a notice. |
+| 13035109 | A reading is not in the archived history | The simulator's: with spread boundaries, the segment after a version switch was still unsealed when the archive was read. |
+| 13036693 | Commit stops behind a source | See [repair.md](repair.md#evicted-sources). |

@@ -1,0 +1,29 @@
+# Repair as a bulk path
+
+## Problem
+
+Repair copied two segments at a time, each with its own request, decompression and sync. An independent check extrapolated 13
+hours for a node with 30 days of history. The target is half the link's rate, without raising the lag.
+
+## Measurements
+
+Five one-core machines with TLS, the reference plant, and one disk erased; single runs. To get gigabytes of real history in
+minutes, segments lasted 2 s, so they were small, and sealing took 15 times the usual number of syncs. One plain TCP stream
+between two of the machines carried 53 MB/s, and the disk wrote 113 MB/s. We did not run the old code on them.
+
+| Design | Beside 30,000 readings/s | Note |
+|---|---|---|
+| Eight files at a time, 512 KiB replies, a checksum in place of decompression | 23 MB/s | The process took 52% of the core |
+| Also one write for a file's segments, and the next request during the sync | 24 MB/s | No idle time; the protocol thread took 44% and the segment writer 7% |
+| Also a pause in proportion to the delay of ticks | 12 MB/s | 12% idle. 35 MB/s over 5 GB once the other disks were full and the feed had stalled. |
+
+We had guessed that system calls and syncs limited the first design. The second gained nothing, because the core was already
+saturated, much of it by the machine's virtual network and disk. In that run the median lag rose from 230 to 323 ms and the p95
+from 317 to 669 ms. Its p99 of 4.8 s includes the failover, a relief of the coordinator and the rejoin. That is why repair is now
+paced. The lag with pacing is not measured, since the disks filled during that run.
+
+## Evicted sources
+
+At first only members of the epoch were asked. Seed 13036693 left the last copy of a segment on a node that was evicted for one
+broken link. A holding source repeated a reading of that segment, which could not be decided, so commit stopped. Background
+copies now ask evicted nodes last, directly or through a relay.
