@@ -1,6 +1,6 @@
 # Baseline
 
-Later versions are measured against commit `36d3502`, tagged `baseline`. It is the
+Later versions are measured against commit `36d3502`. It is the
 first commit on which the whole main job ran: the reference feed, commit rounds and
 what-ifs on a cluster.
 
