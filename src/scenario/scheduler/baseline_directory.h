@@ -62,6 +62,10 @@ class BaselineDirectory {
                                           bool counts_unrecorded) const;
 
   bool fits_cache(Duration horizon) const;
+  // Returns the median of the recent recordings with `horizon`, or 0.
+  Duration get_recording_duration(Duration horizon) const {
+    return horizon == recorded_horizon_ ? stragglers_.get_median_duration() : 0;
+  }
 
   // Records or extends `entry` on a node of `idle_nodes`, which it returns.
   NodeIndex start_recording(BaselineEntry& entry, Duration horizon,

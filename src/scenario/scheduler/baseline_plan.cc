@@ -19,7 +19,6 @@ constexpr double kMaxOvertakenProgress = 0.25;
 constexpr std::uint32_t kMaxCompletedRecordingCount = 3;
 constexpr std::uint32_t kMaxFailedRecordingCount = 2;
 constexpr std::size_t kMaxCopyCount = 4;
-constexpr std::size_t kMinFirstEstimateNodeCount = 8;
 
 bool has_narrow_changes(const pb::ScenarioRequest& request) {
   return request.selected_object_count() <= kMaxNarrowObjectCount;
@@ -92,7 +91,6 @@ BaselinePlan::BaselinePlan(BaselineDirectory& directory,
       sample_interval_(request.sample_interval()),
       runs_per_replication_(count_runs_per_replication(request)),
       has_changes_(has_changes(request)),
-      is_narrow_(has_narrow_changes(request)),
       has_watched_parts_(!list_watched_parts(request).empty()),
       entries_(count_runs(request) / runs_per_replication_) {
   if (mode == BaselineMode::kUnused) return;
@@ -135,17 +133,11 @@ BaselinePlan::Step BaselinePlan::take_step(
   const Duration cached_horizon = entry->get_cached_horizon();
   if (cached_horizon < horizon_) {
     if (mode_ == BaselineMode::kRecorded && entry->recording != nullptr) {
-      if (!has_spare_nodes || cached_horizon > 0 ||
-          entry->recording->get_status().progress() >= kMaxOvertakenProgress) {
-        return {Kind::kWait};
-      }
-      // The first replication gives an early estimate.
-      if (run_index < runs_per_replication_ &&
-          idle_nodes.size() >= kMinFirstEstimateNodeCount)
-        return {Kind::kIndependent};
-      const bool is_full_run_sooner = !is_computed_by_recording(run_index) &&
-                                      (!is_narrow_ || has_other_users(entry));
-      return {is_full_run_sooner ? Kind::kRun : Kind::kWait,
+      const bool overtakes_recording =
+          has_spare_nodes && cached_horizon == 0 &&
+          !is_computed_by_recording(run_index) &&
+          entry->recording->get_status().progress() < kMaxOvertakenProgress;
+      return {overtakes_recording ? Kind::kRun : Kind::kWait,
               idle_nodes.front()};
     }
     if (needs_recording(entry)) {

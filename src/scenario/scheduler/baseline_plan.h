@@ -71,7 +71,6 @@ class BaselinePlan {
   const Duration sample_interval_;
   const std::uint32_t runs_per_replication_;
   const bool has_changes_;
-  const bool is_narrow_;
   const bool has_watched_parts_;
   // By replication.
   std::vector<BaselineReference> entries_;

@@ -73,10 +73,12 @@ void Ensemble::replace_entries(std::size_t thread_count) {
   last_refresh_time_ = context_.get_monotonic_time();
   next_refresh_time_ = last_refresh_time_ + kEnsembleRefreshPeriod;
   horizon_ = demand_.horizon();
-  const Duration run_duration = estimate_run_duration(context_, horizon_) + 1;
+  Duration run_duration = directory_.get_recording_duration(horizon_);
+  if (run_duration == 0)
+    run_duration = estimate_run_duration(context_, horizon_) + 1;
   // A longer recording would be replaced before it is complete.
   const std::size_t affordable_count =
-      run_duration > kEnsembleRefreshPeriod * 3 / 4
+      run_duration > kEnsembleRefreshPeriod
           ? 0
           : thread_count * kEnsembleRefreshPeriod / run_duration /
                 (thread_count < std::size_t{2} * kMinDemandedCount

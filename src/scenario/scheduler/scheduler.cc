@@ -24,9 +24,6 @@ constexpr std::size_t kMaxStartedReplicatedCount = 16;
 // A scenario with one replication may take one in this many threads from those
 // with several.
 constexpr std::size_t kPreemptedThreadDivisor = 3;
-// While baselines are recorded, each run of the first replication may use one
-// in this many of the scenario's threads.
-constexpr std::size_t kFirstEstimateThreadDivisor = 4;
 // For the progress of all scenarios, whose writes share the disks of the
 // control nodes with the commit rounds.
 constexpr Duration kProgressBytesPerSecond = 250'000;
@@ -463,15 +460,9 @@ ScenarioJob::StartOutcome Scheduler::start_next_run(
   const std::size_t thread_count =
       std::max(preemptible_count,
                pool.count_threads() / planners.size() / planner.scenario_count);
-  std::size_t worker_count = compute_fair_worker_count(job, thread_count);
-  if (has_spare_nodes) {
-    worker_count = std::max(
-        worker_count, std::min(pool.list_idle_nodes().size(),
-                               thread_count / kFirstEstimateThreadDivisor));
-  }
   const std::vector<NodeIndex> nodes =
       (foreground_pool ? *foreground_pool : pool)
-          .allocate_nodes(*range, worker_count,
+          .allocate_nodes(*range, compute_fair_worker_count(job, thread_count),
                           is_waiting ? Sharing::kWithLongRun : Sharing::kNever);
   if (nodes.empty()) return outcome;
   if (foreground_pool) pool.add_run(nodes, /*is_long=*/false);

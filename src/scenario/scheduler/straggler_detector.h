@@ -21,6 +21,9 @@ class StragglerDetector {
     median_duration_ = sorted[sorted.size() / 2];
   }
 
+  // 0 without a sample.
+  Duration get_median_duration() const { return median_duration_; }
+
   bool is_straggler(std::optional<Duration> remaining_duration) const {
     return !durations_.empty() && remaining_duration > median_duration_ * 5 / 4;
   }
