@@ -8,14 +8,14 @@
 namespace twinwarp {
 namespace {
 
-constexpr Duration kDemandDuration = 15 * kMinute;
+constexpr Duration kDemandDuration = 3 * kMinute;
 // Leaves 20 s for the recordings until the previous baselines are too old.
 constexpr Duration kEnsembleRefreshPeriod = 40 * kSecond;
 // Applies after a live change.
 constexpr Duration kMinEnsembleRefreshPeriod = 20 * kSecond;
-constexpr std::uint32_t kMinDemandedCount = 30;
-// The recordings use one in this many threads: on average, in a cluster with
-// fewer threads than two for each baseline, and at any time.
+constexpr std::size_t kMinLargeClusterThreadCount = 60;
+// The recordings use one in this many threads: on average, on average in a
+// small cluster, and at any time.
 constexpr std::size_t kMeanThreadDivisor = 3;
 constexpr std::size_t kSmallClusterThreadDivisor = 8;
 constexpr std::size_t kPeakThreadDivisor = 2;
@@ -39,15 +39,16 @@ void Ensemble::record_demand(const pb::ScenarioRequest& request,
   }
   const Time now = context_.get_monotonic_time();
   if (now >= demand_end_time_) {
-    demand_.set_replication_count(kMinDemandedCount);
     next_refresh_time_ = now + (is_recorded ? kEnsembleRefreshPeriod : 0);
+  } else if (2 * request.replication_count() < demand_.replication_count()) {
+    // A much smaller request does not justify the present size.
+    return;
   }
   demand_end_time_ = now + kDemandDuration;
   demand_.set_seed(request.seed());
   demand_.set_horizon(request.horizon());
   demand_.set_sample_interval(request.sample_interval());
-  demand_.set_replication_count(
-      std::max(demand_.replication_count(), request.replication_count()));
+  demand_.set_replication_count(request.replication_count());
 }
 
 void Ensemble::tick(Time min_fork_time) {
@@ -81,7 +82,7 @@ void Ensemble::replace_entries(std::size_t thread_count) {
       run_duration > kEnsembleRefreshPeriod
           ? 0
           : thread_count * kEnsembleRefreshPeriod / run_duration /
-                (thread_count < std::size_t{2} * kMinDemandedCount
+                (thread_count < kMinLargeClusterThreadCount
                      ? kSmallClusterThreadDivisor
                      : kMeanThreadDivisor);
   pb::ScenarioRequest request = demand_;
