@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "cluster/cluster_view.h"
@@ -22,10 +23,16 @@ class WatermarkShortcut {
     constexpr Duration kIntervalPerNode = 400 * kMicrosecond;
     // The commit point gains only if every source gets through.
     constexpr Duration kMaxUsefulInterval = 50 * kMillisecond;
+    constexpr Duration kMaxBacklog = 500 * kMillisecond;
     const pb::Configuration& configuration = view_.configuration;
     const Duration interval = kIntervalPerNode * configuration.members_size();
     const Time now = context_.get_running_time();
-    if (interval > kMaxUsefulInterval || now - send_time_ < interval) return;
+    backlog_end_time_ = std::min(std::max(backlog_end_time_, now) + interval,
+                                 now + 2 * kMaxBacklog);
+    if (interval > kMaxUsefulInterval ||
+        backlog_end_time_ - now > kMaxBacklog || now - send_time_ < interval) {
+      return;
+    }
     send_time_ = now;
     pb::AdmittedWatermark watermark;
     watermark.set_epoch(configuration.epoch());
@@ -41,6 +48,9 @@ class WatermarkShortcut {
   const NodeContext& context_;
   const ClusterView& view_;
   Time send_time_ = kInfinitePast;
+  // When the last watermark would be sent if the rate limit queued them. A node
+  // whose sources keep exceeding the limit sends none.
+  Time backlog_end_time_ = kInfinitePast;
 };
 
 }  // namespace twinwarp
