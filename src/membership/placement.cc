@@ -11,6 +11,33 @@ namespace {
 
 constexpr std::size_t kTreeFanOut = 10;
 
+// Waves take much of a control node's core in a large cluster, and so does a
+// share of a large plant. With few LPs for each node, an even split is worth
+// more. See journal/large-plant-lag.md.
+void erase_dedicated_nodes(std::uint32_t member_count, LpIndex lp_count,
+                           std::vector<NodeIndex>& sorted_nodes) {
+  constexpr std::uint32_t kMinMemberCount = 32;
+  constexpr LpIndex kMinLpsPerMember = 16;
+  const std::uint32_t voter_count = get_voter_count(member_count);
+  const auto end = std::ranges::lower_bound(sorted_nodes, voter_count);
+  if (member_count >= kMinMemberCount &&
+      lp_count >= kMinLpsPerMember * member_count &&
+      sorted_nodes.end() - end >= voter_count) {
+    sorted_nodes.erase(sorted_nodes.begin(), end);
+  }
+}
+
+// Returns the nodes that can hold replicas, in ascending order.
+std::vector<NodeIndex> list_ring_nodes(const pb::Configuration& configuration,
+                                       LpIndex lp_count) {
+  std::vector<NodeIndex> nodes;
+  for (const pb::Member& member : configuration.members()) {
+    if (member.state() == pb::Member::ACTIVE) nodes.push_back(member.index());
+  }
+  erase_dedicated_nodes(configuration.members_size(), lp_count, nodes);
+  return nodes;
+}
+
 // Returns the home of each LP, moving as few as balance allows.
 std::vector<NodeIndex> assign_homes(const pb::Configuration& previous,
                                     const std::vector<NodeIndex>& candidates,
@@ -117,13 +144,13 @@ void place_lps(const pb::Configuration& previous,
                const std::set<NodeIndex>& drained_nodes, LpIndex lp_count,
                std::uint32_t replica_count, pb::Configuration& next) {
   std::vector<NodeIndex> candidates;
-  std::vector<NodeIndex> active;
   for (const pb::Member& member : next.members()) {
     if (!drained_nodes.contains(member.index())) {
       candidates.push_back(member.index());
     }
-    if (member.state() == pb::Member::ACTIVE) active.push_back(member.index());
   }
+  erase_dedicated_nodes(next.members_size(), lp_count, candidates);
+  const std::vector<NodeIndex> active = list_ring_nodes(next, lp_count);
   const std::vector<NodeIndex> homes =
       assign_homes(previous, candidates, lp_count);
   for (LpIndex lp = 0; lp < lp_count; ++lp) {
@@ -144,12 +171,9 @@ void place_lps(const pb::Configuration& previous,
 
 std::vector<NodeIndex> list_ring_neighbors(
     const pb::Configuration& configuration, NodeIndex node, std::size_t count) {
-  std::vector<NodeIndex> nodes;
-  for (const pb::Member& member : configuration.members()) {
-    if (member.state() == pb::Member::ACTIVE && member.index() != node) {
-      nodes.push_back(member.index());
-    }
-  }
+  std::vector<NodeIndex> nodes =
+      list_ring_nodes(configuration, configuration.lps_size());
+  std::erase(nodes, node);
   std::rotate(nodes.begin(), std::ranges::lower_bound(nodes, node),
               nodes.end());
   if (nodes.size() > 2 * count) {

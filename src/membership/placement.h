@@ -35,7 +35,8 @@ std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,
 // Fills next.lps, given next.members. An LP keeps its home node unless nodes
 // were added or drained. Its replicas are the first `replica_count` active
 // nodes from its home onward, so a node has few replica partners and a failure
-// moves only the LPs that it affects.
+// moves only the LPs that it affects. The control nodes of a large cluster get
+// no LPs of a large plant.
 // Requires: at least `replica_count` active members.
 void place_lps(const pb::Configuration& previous,
                const std::set<NodeIndex>& drained_nodes, LpIndex lp_count,

@@ -12,16 +12,17 @@ using testing::SizeIs;
 
 constexpr LpIndex kLpCount = 400;
 
-pb::Configuration create_configuration(
-    NodeIndex node_count, const pb::Configuration& previous = {},
-    const std::set<NodeIndex>& evicted = {}) {
+pb::Configuration create_configuration(NodeIndex node_count,
+                                       const pb::Configuration& previous = {},
+                                       const std::set<NodeIndex>& evicted = {},
+                                       LpIndex lp_count = kLpCount) {
   pb::Configuration configuration;
   for (NodeIndex index = 0; index < node_count; ++index) {
     pb::Member& member = *configuration.add_members();
     member.set_index(index);
     if (evicted.contains(index)) member.set_state(pb::Member::EVICTED);
   }
-  place_lps(previous, {}, kLpCount, 3, configuration);
+  place_lps(previous, {}, lp_count, 3, configuration);
   return configuration;
 }
 
@@ -37,6 +38,35 @@ TEST(PlacementTest, BalancesPrimariesAndReplicas) {
     EXPECT_THAT(list_primary_lps(configuration, node), SizeIs(5));
     EXPECT_THAT(list_replica_lps(configuration, node), SizeIs(15));
   }
+}
+
+TEST(PlacementTest, ControlNodesOfALargeClusterHoldNoLpsOfALargePlant) {
+  const pb::Configuration configuration =
+      create_configuration(80, {}, {}, 4500);
+  for (NodeIndex node = 0; node < 80; ++node) {
+    EXPECT_THAT(list_primary_lps(configuration, node),
+                SizeIs(node < 5 ? 0 : 60));
+    EXPECT_THAT(list_replica_lps(configuration, node),
+                SizeIs(node < 5 ? 0 : 180));
+  }
+  EXPECT_THAT(list_ring_neighbors(configuration, 79, 2),
+              testing::ElementsAre(5, 6, 77, 78));
+  EXPECT_THAT(list_primary_lps(create_configuration(30, {}, {}, 4500), 0),
+              SizeIs(150));
+}
+
+TEST(PlacementTest, ControlNodesHoldLpsIfTooFewOtherNodesAreActive) {
+  std::set<NodeIndex> evicted;
+  for (NodeIndex node = 7; node < 80; ++node) evicted.insert(node);
+  const pb::Configuration healthy = create_configuration(80, {}, {}, 4500);
+  const pb::Configuration degraded =
+      create_configuration(80, healthy, evicted, 4500);
+  for (LpIndex lp = 0; lp < 4500; ++lp) {
+    ASSERT_THAT(get_replica_set(degraded, lp),
+                testing::AllOf(SizeIs(3), testing::Each(testing::Lt(7))));
+  }
+  EXPECT_EQ(create_configuration(80, degraded, {}, 4500).SerializeAsString(),
+            healthy.SerializeAsString());
 }
 
 TEST(PlacementTest, FailureMovesOnlyItsLpsAndRejoinRestoresThem) {
