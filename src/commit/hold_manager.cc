@@ -67,15 +67,39 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
 
 void HoldManager::close_source(const std::string& source,
                                std::function<void()> done) {
-  if (sources_.remove_source(source, context_.get_running_time())) {
-    return write_sources(
-        [&](pb::ControlState& state) { erase_source(source, state); },
-        std::move(done));
+  pending_closes_.emplace_back(source, std::move(done));
+  apply_pending_closes();
+}
+
+// Each write sends the whole placement to every voter, and makes every node
+// register its sources again, so the closes of a burst share writes.
+void HoldManager::apply_pending_closes() {
+  constexpr Duration kWriteIntervalPerLp = 40 * kMicrosecond;
+  const Time now = context_.get_running_time();
+  if (pending_closes_.empty() || now < next_close_time_) return;
+  std::vector<std::string> removed_sources;
+  for (const auto& [source, done] : pending_closes_) {
+    if (sources_.remove_source(source, now)) removed_sources.push_back(source);
   }
-  proposer_.confirm_leadership(std::move(done));
+  auto finish_closes = [closes = std::exchange(pending_closes_, {})] {
+    for (const auto& [source, done] : closes) done();
+  };
+  if (removed_sources.empty())
+    return proposer_.confirm_leadership(std::move(finish_closes));
+  next_close_time_ =
+      now + std::min(kWriteIntervalPerLp * context_.model.lp_count,
+                     context_.get_call_timeout() / 4);
+  write_sources(
+      [&](pb::ControlState& state) {
+        for (const std::string& source : removed_sources) {
+          erase_source(source, state);
+        }
+      },
+      std::move(finish_closes));
 }
 
 void HoldManager::supervise_sources(bool is_commit_stalled) {
+  apply_pending_closes();
   if (const auto stepped = clock_.get_stepped_time();
       stepped && sources_.confirms_clock_step(*stepped)) {
     clock_.accept_step();

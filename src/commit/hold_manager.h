@@ -2,6 +2,8 @@
 
 #include <functional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "cluster/control.pb.h"
@@ -31,8 +33,8 @@ class HoldManager {
   // Calls `done` once the register does not list `source`.
   void close_source(const std::string& source, std::function<void()> done);
 
-  // Follows a clock step that the sources confirm, and ends expired holds
-  // unless `is_commit_stalled`.
+  // Applies deferred closes, follows a clock step that the sources confirm, and
+  // ends expired holds unless `is_commit_stalled`.
   void supervise_sources(bool is_commit_stalled);
 
   // Adds the sources and the warnings about clocks. Returns whether every
@@ -40,6 +42,7 @@ class HoldManager {
   bool add_status(pb::ClusterStatus& status) const;
 
  private:
+  void apply_pending_closes();
   void write_sources(absl::FunctionRef<void(pb::ControlState&)> update_holders,
                      std::function<void()> done);
 
@@ -47,6 +50,8 @@ class HoldManager {
   Proposer& proposer_;
   ClusterClock& clock_;
   SourceTable& sources_;
+  std::vector<std::pair<std::string, std::function<void()>>> pending_closes_;
+  Time next_close_time_ = kMinTime;
 };
 
 }  // namespace twinwarp

@@ -44,6 +44,28 @@ TEST_F(WaveTest, DoesNotCommitAReadingThatIsNotDurable) {
   EXPECT_EQ(read_commit_point(0).value(), held_time_);
 }
 
+TEST_F(WaveTest, ABurstOfClosesReleasesTheCommitPoint) {
+  constexpr int kSourceCount = 50;
+  for (int index = 0; index < kSourceCount; ++index) {
+    ASSERT_TRUE(write_batch(5, {.source = std::to_string(index),
+                                .watermark = held_time_})
+                    .ok());
+  }
+  ASSERT_EQ(read_status(0).sources_size(), kSourceCount + 1);
+  int closed_count = 0;
+  const pb::ClusterStatus status = read_status(0);
+  for (const pb::SourceStatus& source : status.sources()) {
+    get_cluster().get_service(5).close_source(
+        source.name(), [&](const absl::Status& result) {
+          closed_count += result.ok() ? 1 : 0;
+        });
+  }
+  get_cluster().run_for(4 * kStep);
+  EXPECT_EQ(closed_count, kSourceCount + 1);
+  EXPECT_EQ(read_status(0).sources_size(), 0);
+  EXPECT_GT(read_commit_point(0).value(), held_time_);
+}
+
 TEST_F(WaveTest, AnAdmittedWatermarkEndsWithItsEpoch) {
   get_cluster().get_network().cut_links(5, {6, 7});
   submit_batch(5, create_batch(held_time_ + 1));
