@@ -31,6 +31,7 @@ std::size_t get_weight(const AdmissionQueue::Request& request) {
 void AdmissionQueue::add_request(Request request, Time now) {
   request.arrival_time = now;
   if (requests_.empty() && undurable_count_ < kMaxUndurableReadingCount &&
+      request.release_time <= now &&
       find_restriction(request) == pb::FlowLimit::NONE) {
     return admit_request(request, now);
   }
@@ -51,9 +52,10 @@ void AdmissionQueue::release_readings(std::size_t reading_count) {
 
 bool AdmissionQueue::admit_next_request(Time now) {
   if (undurable_count_ >= kMaxUndurableReadingCount) return false;
-  const auto find_request = [this](bool accepts_holder) {
+  const auto find_request = [this, now](bool accepts_holder) {
     return std::ranges::find_if(requests_, [&](const auto& entry) {
       return (accepts_holder || entry.second.holder.empty()) &&
+             entry.second.release_time <= now &&
              find_restriction(entry.second) == pb::FlowLimit::NONE;
     });
   };

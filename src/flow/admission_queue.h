@@ -33,6 +33,8 @@ class AdmissionQueue {
     // an admission, release_readings must follow.
     std::function<void(pb::FlowLimit::Reason)> decide;
     Time arrival_time = 0;
+    // Only close_time admits the request before this running time.
+    Time release_time = kMinTime;
   };
 
   // A writer without a hold has `retry_duration` to repeat a refused request.

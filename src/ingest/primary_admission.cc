@@ -56,6 +56,12 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
     queued.oldest_time = std::min(queued.oldest_time, reading.time);
     queued.newest_time = std::max(queued.newest_time, reading.time);
   }
+  if (const Time now = context_.get_running_time();
+      message.is_holding() && !view_.flow) {
+    queued.release_time =
+        now + pacer_.record_request(queued.holder, queued.reading_count, now,
+                                    clock_.get_time());
+  }
   queued.decide =
       [this, source = message.source(),
        request = std::move(request)](pb::FlowLimit::Reason reason) mutable {
@@ -225,6 +231,7 @@ void PrimaryAdmission::tick() {
   const Time now = context_.get_running_time();
   queue_.refuse_requests(now - kMaxQueueDuration, now);
   fail_requests(now - kRequestTimeout);
+  schedule_admission();
 }
 
 void PrimaryAdmission::fail_requests(Time start_time) {

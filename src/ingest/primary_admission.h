@@ -11,6 +11,7 @@
 #include "cluster/control.pb.h"
 #include "commit/cluster_clock.h"
 #include "commit/watermark_shortcut.h"
+#include "flow/admission_pacer.h"
 #include "flow/admission_queue.h"
 #include "ingest/batch.h"
 #include "ingest/gate_sources.h"
@@ -105,6 +106,7 @@ class PrimaryAdmission {
   const std::function<void(const Reading&)> on_admitted_;
   ResendPlanner resend_planner_;
   AdmissionQueue queue_;
+  AdmissionPacer pacer_;
   WatermarkShortcut shortcut_{context_, view_};
   bool is_admission_scheduled_ = false;
   bool has_ended_ = false;
