@@ -1,0 +1,49 @@
+# The tail of the large plant's lag
+
+## Problem
+
+At 1,000,000 readings/s on 80 one-core machines, the lag was 371 ms at the median and
+[1,513 ms at p99](ingest-cost.md#the-large-plant). The next run, with another node as the coordinator, reached 9.7 s
+within a minute and changed epoch several times, while the median node was more than half idle.
+
+## Method
+
+We read `/v1/status` three times a second, and listed the sources with the oldest watermarks. Gateways are numbered in the
+order of LPs, so the list names the slow node. Each machine logged its idle time, steal time and threads' CPU time every second.
+Eighteen feeds, with 1,000 gateways, ran on three machines with eight cores, and used about 42% of a core each.
+
+The machines differ by up to a factor of two, and lose up to a fifth of their time to the host when they are busy. One lost 30
+to 50% throughout, and stayed in all runs. Their network is tunneled, so a packet costs more than on hardware.
+
+## Causes
+
+| Cause | Evidence | Remedy |
+|---|---|---|
+| The coordinator got 2,500 copies of watermarks a second. That is the rate limit, and a quarter of the watermarks, so they could not advance the minimum. | No idle time on it. Flow control named node 79, whose replica it is. | A node that keeps exceeding its share sends none. |
+| A control node also held LPs, one of them with a hot sensor. | Gateways 24 to 60 were the oldest in most samples over 400 ms. Their node 4 was 12% idle, and the median node 40%. | The control nodes hold no LPs. |
+| Each of a primary's 130 requests a second had its own appends and replies. | A saturated node's protocol thread used only 30% of the core. | Requests are admitted in groups, every 25 ms. |
+| Each close of a source wrote the register, with the placement of 5,000 LPs. | When the feeds ended, the coordinator had no idle time and was relieved twice. | Closes share a write, at most one in 150 ms for this plant. |
+
+## Each change
+
+Each row adds to the one above. The last four are one run, whose variant changed every 10 s, with two periods for each.
+They also leave out the first second of a period.
+
+| Build | Lag p50, ms | Tail, ms | Median node's spare time |
+|---|---|---|---|
+| Before | Rising | 9,700 after 60 s | |
+| No useless copies; 50 s | 315 | p95 714, p99 860, maximum 992 | |
+| No LPs on control nodes | 299, 247 | p90 443, 391; maximum 541, 582 | 47% |
+| **Group admission** | 269, 274 | p90 337, 370; maximum 475, 455 | 57% |
+| Not built: that, and a wave every 30 ms | 306, 289 | p90 401, 335; maximum 526, 404 | 59% |
+| Not built: such waves without groups | 296, 276 | p90 430, 402; maximum 598, 540 | 48% |
+
+Control nodes are dedicated only from 32 nodes and 16 LPs for each node. The reference plant's 80 gateways each write to one of
+80 nodes, and would write to two of 75. Groups need 80 requests and 8,000 readings a second at one primary, from holders that
+average at most 15 requests a second, since a writer that waits for each response would be slowed down. These thresholds are
+reasoned, not tuned.
+
+## Wrong guesses
+
+We suspected the generators, sealing, memory and the rolling forecast. The forecast runs on 35 to 40 nodes at idle priority, and
+none of them was among the saturated ones; we did not run without it. A profile of node 4 had no function of ours above 2%.
