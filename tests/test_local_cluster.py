@@ -75,6 +75,7 @@ def test_existing_directory_is_never_changed_or_recreated(start_cluster, tmp_pat
         ("--nodes", 5, "--nodes=5 differs"),
         ("--seed", 9, "--seed=9 differs"),
         ("--lateness", "3s", "lateness=3s differs"),
+        ("--max-hold", "3s", "was created with 10s; omit the option"),
     ]:
         assert expected in get_failure_message(*command, option, value)
     cluster.erase_node_disk(0)

@@ -87,10 +87,10 @@ absl::Status prepare_restart(LocalNodes& nodes,
   }
   const ClusterConfig stored = nodes.get_config();
   const auto reject_option = [&](std::string_view option,
-                                 std::string_view stored_value) {
-    return absl::FailedPreconditionError(fmt::format(
-        "{} differs from the existing cluster in \"{}\", which has {}", option,
-        nodes.get_directory().string(), stored_value));
+                                 std::string_view description) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} differs from the existing cluster in \"{}\", which {}",
+                    option, nodes.get_directory().string(), description));
   };
   if (!options.plant_file.empty()) {
     TWINWARP_ASSIGN_OR_RETURN(const std::string plant_text,
@@ -100,12 +100,12 @@ absl::Status prepare_restart(LocalNodes& nodes,
         read_file(nodes.get_directory() / kPlantHashFile));
     if (compute_sha256(plant_text) != hash) {
       return reject_option("--plant=" + options.plant_file.string(),
-                           "a plant file with SHA-256 " + hash);
+                           "has a plant file with SHA-256 " + hash);
     }
   }
   if (options.node_count.value_or(stored.nodes.size()) != stored.nodes.size()) {
     return reject_option(fmt::format("--nodes={}", *options.node_count),
-                         fmt::format("{} nodes", stored.nodes.size()));
+                         fmt::format("has {} nodes", stored.nodes.size()));
   }
   json document = nodes.get_document();
   document.merge_patch(options.config_changes);
@@ -113,7 +113,7 @@ absl::Status prepare_restart(LocalNodes& nodes,
   const ClusterConfig& requested = nodes.get_config();
   if (requested.seed != stored.seed) {
     return reject_option(fmt::format("--seed={}", requested.seed),
-                         fmt::format("seed {}", stored.seed));
+                         fmt::format("has seed {}", stored.seed));
   }
   for (const SettingField& field : kSettingFields) {
     const Duration value = get_setting(requested.settings, field);
@@ -121,7 +121,9 @@ absl::Status prepare_restart(LocalNodes& nodes,
     if (value == stored_value) continue;
     return reject_option(
         fmt::format("{}={}", field.name, format_duration(value)),
-        format_duration(stored_value));
+        fmt::format("was created with {}; omit the option to keep the current "
+                    "value, and see `twinwarp cluster set --help`",
+                    format_duration(stored_value)));
   }
   return absl::OkStatus();
 }
