@@ -23,6 +23,8 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Choosing whom to evict under partial cuts](broken-links.md)
 - [A timeout never licenses a guess](cold-start.md)
 - [Releasing a copy](copy-release.md)
+- [Repair as a bulk path](repair.md)
+- [Drains and joins](planned-moves.md)
 - [The node process is crash-only](crash-only-node.md)
 - [Moving LPs off a slow node](slow-nodes.md)
 - [Static placement or load-driven migration](load-migration.md)

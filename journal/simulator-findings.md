@@ -122,6 +122,14 @@ Seeds 6,000,000 to 6,199,999, with all but that last fix, had 24 failures, of wh
 | 2 | A holding source gets `too_late` (6093783, 6169971). | In 6169971, 5 s after a power loss, while its backlog is committed. The cause is not known. |
 | 1 | A segment has no copy (6080107). | Two machines stopped early, an upgrade cut the power, and `is_history_complete` then saw no running node and let a third disk be old. Probably three faults, and so a mistake of the simulator. |
 
+## Other runs of fresh seeds
+
+| Run | Result |
+|---|---|
+| `--seed 8000000 --count 10000` at commit `9d44865`: 116,000 faults, 1,989 declarations, 8.5 million readings, 2,672 what-ifs | 9,997 pass. One failed by a mistake of a simulated source. One lagged with the small engine budget, and one lost a what-if that a repaired node had not copied yet. |
+| `--seed 9000000 --count 7000` at commit `3a950ce` | All pass. |
+| `--nodes 250 --count 4` and `--nodes 1000 --count 8` at commit `8e054be` | All pass. A seed with 1,000 nodes takes about 38 s and up to 2 GB. |
+
 ## A mutation that only a seed detected
 
 `keep_switches_in_memory` had no scripted test. At `5a014c2`, 2,000 seeds no longer detected it. The
