@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/check.h"
@@ -18,6 +19,7 @@ namespace {
 
 constexpr Duration kSupervisionInterval = 20 * kMillisecond;
 constexpr int kMaxRecoveryTimeoutExponent = 8;
+constexpr unsigned kMinFailedRecoveryCount = 4;
 // How long a planned move waits for the commit point to catch up.
 constexpr Duration kMaxCatchUpWait = 2 * kSecond;
 // A relieved coordinator resigns once its epoch has run this long.
@@ -337,6 +339,7 @@ void Coordinator::activate_epoch() {
                  format_time(proposer_.get_commit_time()));
     state_.blocking_cause = {};
     state_.recovery_timeout_count = 0;
+    state_.failed_recovery_count = 0;
     state_.pacing_end_time =
         std::max(state_.pacing_end_time,
                  context_.get_running_time() + get_pacing_duration());
@@ -381,6 +384,13 @@ void Coordinator::supervise_epoch() {
   has_ended_ = should_resign_ || is_retry_due || has_timed_out ||
                membership_.get_highest_epoch() > configuration_.epoch() ||
                supervise_membership(age);
+  // This node's own links may be what ends each recovery. It tries for longer
+  // each time, in case they are not.
+  if (has_ended_ && phase_ == Phase::kRecovering) {
+    const unsigned count = ++state_.failed_recovery_count;
+    should_resign_ |=
+        count >= kMinFailedRecoveryCount && std::has_single_bit(count);
+  }
 }
 
 bool Coordinator::supervise_membership(Duration phase_age) {

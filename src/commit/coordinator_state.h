@@ -35,6 +35,8 @@ struct CoordinatorState {
   BlockingCause blocking_cause;
   // The recoveries that timed out since the last activation.
   int recovery_timeout_count = 0;
+  // The recoveries that a failure has ended since the last activation.
+  unsigned failed_recovery_count = 0;
   // The last epoch in which every replica was seen to have all its history.
   std::uint64_t complete_epoch = 0;
   // See CommitDriver.
