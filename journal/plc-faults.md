@@ -43,7 +43,7 @@ its limit, each passage evicts the ID that is expected next, whose sighting then
 
 Not corrected, when the line keeps running while all tags are bad. After 2 h, a model that is 20% faster has shipped
 13 jobs too many, and readers continue from there. With only a source reader and a final counter, nothing tells how
-many bodies entered, and 5 to 15 too many remain.
+many bodies entered, and 5 to 15 too many remain. [reader-sequences.md](reader-sequences.md) has the later work on the jobs.
 
 ## Clock offsets
 

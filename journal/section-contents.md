@@ -80,4 +80,5 @@ frequent counter and a closed section of at least four slots.
 
 With readers only and all situations together, small plants miss the targets: output up to about 3% and
 work in progress up to about 7% off. If a line keeps running while all its tags are bad for hours, jobs
-that a faster model shipped stay counted when readers are downstream.
+that a faster model shipped stay counted when readers are downstream. [reader-sequences.md](reader-sequences.md)
+has the later work on both.

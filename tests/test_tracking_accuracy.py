@@ -148,6 +148,18 @@ def test_lost_reads_do_not_reduce_the_output(results):
         assert scores[accuracy.OUTPUT_ERROR] <= 15
 
 
+def test_lost_reads_do_not_repeat_the_jobs_of_a_sparse_counter(results):
+    for scores in results[accuracy.Case("readers+line-counters", Sampling.SPARSE)]:
+        assert scores[accuracy.AREA_JOB_ERROR] <= 2
+
+
+def test_unread_bodies_are_not_withdrawn_as_duplicates():
+    case = accuracy.Case("readers", Sampling.SPARSE)
+    results = accuracy.score_cases(PLANT, [case], [1, 4], hours=48, process_count=2)
+    # Model version 2, which withdrew no duplicates, had a mean error of 7 jobs.
+    assert statistics.mean(x[accuracy.OUTPUT_ERROR] for x in results[case]) <= 7
+
+
 @pytest.mark.parametrize(
     "sensor_set, metric, min_share",
     [

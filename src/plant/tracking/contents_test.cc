@@ -57,6 +57,12 @@ class PaintLine {
     return twin;
   }
 
+  // The line keeps running while all sensors have bad quality.
+  void set_outage(Duration begin_time, Duration end_time) {
+    outage_begin_time_ = begin_time;
+    outage_end_time_ = end_time;
+  }
+
   // The bodies that have arrived at the object `index` by `time`.
   int count_arrivals(int index, Duration time) const {
     return static_cast<int>(
@@ -110,7 +116,9 @@ class PaintLine {
     for (int body = 0; body < 700; ++body) {
       const Duration time = get_arrival_time(body, index + is_counter);
       if (time <= 0 || time > kEndTime) continue;
-      if (is_reader) {
+      if (time >= outage_begin_time_ && time < outage_end_time_) {
+        twin.add_reading(time, name, Value::from_bad_quality());
+      } else if (is_reader) {
         twin.add_reading(time, name, read_id(object, body));
       } else {
         twin.add_reading(
@@ -122,6 +130,8 @@ class PaintLine {
 
   Duration first_time_;
   Duration travel_time_;
+  Duration outage_begin_time_ = 0;
+  Duration outage_end_time_ = 0;
 };
 
 std::vector<Json> create_gates(std::initializer_list<const char*> readers,
@@ -202,6 +212,51 @@ TEST(ContentsTest, SkippedMisreadAndFailedReadsKeepOutputAndLocations) {
       }
     }
   }
+}
+
+// The released model ends a job every 50 s, and the line one every 60 s.
+TEST(ContentsTest, CountersCorrectTheOutputAfterAnOutageOfARunningLine) {
+  PaintLine truth(0);
+  truth.set_outage(3 * kHour, 5 * kHour);
+  for (const auto& sensors :
+       {create_gates({"in", "seal", "check"}, {"load", "seal", "check"}),
+        create_gates({"in", "check"}, {"load", "seal", "check"}),
+        create_gates({"in", "seal", "check"}, {"seal"}),
+        create_gates({"in", "check"}, {"load"}),
+        create_gates({"in", "check"}, {"check"})}) {
+    SCOPED_TRACE(Json(sensors).dump());
+    truth.expect_convergence(*truth.create_twin(sensors));
+  }
+}
+
+// The source supplies a part without a real ID 20 bodies after each error. That
+// part must not get the unknown ID that the error causes.
+TEST(ContentsTest, UnknownIdDoesNotNameTheLaterPartOfAFailedRead) {
+  const PaintLine truth(0);
+  for (const char* value : {"", "X{}"}) {
+    SCOPED_TRACE(fmt::format("value={}", value));
+    const auto twin = truth.create_twin(
+        create_gates({"in", "seal", "check"}, {}),
+        [&](std::string_view reader, int index) -> std::string {
+          if (reader == "in" && index % 50 == 45) return "NOREAD";
+          return PaintLine::inject_errors("in", value)(reader, index);
+        });
+    truth.expect_convergence(*twin);
+    EXPECT_EQ(twin->get_totals().withdrawn, 0);
+    EXPECT_EQ(twin->get_state("seal")["gates"][0]["written_off_count"], 0);
+  }
+}
+
+// The failed read admits the next body, which is sighted one cycle later.
+TEST(ContentsTest, BodyThatPassedOnTheFailedReadOfASkippedBodyReturns) {
+  const PaintLine truth(0);
+  truth.expect_convergence(
+      *truth.create_twin(create_gates({"in", "seal", "check"}, {}),
+                         [](std::string_view reader, int index) -> std::string {
+                           if (index % 50 != 25 || reader == "check")
+                             return PaintLine::read_exactly(reader, index);
+                           return reader == "in" ? "" : "NOREAD";
+                         }));
 }
 
 TEST(ContentsTest, LevelSetsTheContentBetweenCounters) {

@@ -198,20 +198,26 @@ void update_former_count(Step& step, const CounterChange& change,
 std::int64_t withdraw_unread_parts(Step& step, std::int64_t max_count,
                                    bool sends_requests) {
   std::int64_t total = 0;
-  step.get_view().visit_records<UnreadPartsRecord>(
-      [&](ObjectIndex source, const UnreadPartsRecord& record) {
-        const std::int64_t count =
-            std::clamp<std::int64_t>(max_count - total, 0, record.count);
-        total += count;
-        if (!sends_requests) return;
-        for (std::int64_t index = 0;
-             index < std::min(count, kMaxWithdrawalCount); ++index) {
-          request_withdrawal(
-              step,
-              PartId::generate_id(source, record.last_serial_number - index));
-        }
-      });
-  step.erase_all_records<UnreadPartsRecord>();
+  while (total < max_count) {
+    ObjectIndex source = kNoObject;
+    const auto* const found = step.get_view().search_records<UnreadPartsRecord>(
+        [&](ObjectIndex key, const UnreadPartsRecord& record) {
+          source = key;
+          return record.count > 0;
+        });
+    if (found == nullptr) break;
+    const UnreadPartsRecord record = *found;
+    const std::int64_t count = std::min(max_count - total, record.count);
+    step.modify_record(found) = {record.last_serial_number - count,
+                                 record.count - count};
+    total += count;
+    for (std::int64_t index = 0;
+         sends_requests && index < std::min(count, kMaxWithdrawalCount);
+         ++index) {
+      request_withdrawal(
+          step, PartId::generate_id(source, record.last_serial_number - index));
+    }
+  }
   return total;
 }
 
@@ -229,15 +235,19 @@ void record_unread_part(Step& step, GateKind kind, PartId id) {
 }
 
 // The debt that a counter leaves on its return is first of all the parts that
-// only a released source had supplied.
+// only a released source had supplied. A later counter settles its debt by
+// holding parts back, unless its object's reader admits one for each sighting.
 void write_off_unread_parts(Step& step, std::int64_t increase) {
   if (step.get_view().find_record<FormerCountRecord>() != nullptr) return;
-  const bool is_first_gate = step.get_object().section.follows_source_reader;
+  const bool sends_requests =
+      step.get_object().section.follows_source_reader ||
+      (step.get_object().has_body_id_sensor && increase > 0);
   const std::int64_t debt =
       modify_gate(step, kCompletionGate).get_debt() - increase;
   const std::int64_t count = withdraw_unread_parts(
-      step, is_first_gate || increase == 0 ? debt : 0, is_first_gate);
+      step, sends_requests || increase == 0 ? debt : 0, sends_requests);
   modify_gate(step, kCompletionGate).written_off_count += count;
+  step.erase_all_records<UnreadPartsRecord>();
 }
 
 // Returns whether the reading reports a part.
@@ -323,13 +333,14 @@ void erase_passage(Step& step, const PassageRecord* found) {
   }
 }
 
+// Called before a passage is appended, because a sighting needs the newest one.
 void limit_passages(Step& step, std::size_t max_real_count) {
   const StateView state = step.get_view();
   const std::size_t count = state.count_records<PassageRecord>();
-  if (count <= kMaxPassageCount) return;
+  if (count < kMaxPassageCount) return;
   if (const auto* const oldest = state.search_records<PassageRecord>(
           [&](std::uint32_t, const PassageRecord& passage) {
-            return count > max_real_count ||
+            return count >= max_real_count ||
                    !is_real_id(step.get_plant(), passage.id);
           })) {
     erase_passage(step, oldest);
@@ -414,6 +425,7 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
     const GateRecord gate = modify_gate(step, kind);
     const bool is_unchanged = parse_body_id(reading.value) == gate.last_id;
     withdraw_unread_parts(step, is_unchanged ? gate.passed_count : 0, true);
+    step.erase_all_records<UnreadPartsRecord>();
   }
   const bool reports_part =
       kind == kReaderGate
@@ -462,7 +474,10 @@ void count_completion(Step& step, bool is_pulled) {
 }
 
 void count_passage(Step& step, PartId id) {
-  if (step.get_object().type == ObjectType::kSource) {
+  const ObjectDefinition& object = step.get_object();
+  if (object.type == ObjectType::kSource ||
+      (object.section.follows_counter && object.section.is_counted &&
+       !object.has_completion_sensor)) {
     record_unread_part(step, kReaderGate, id);
   }
   const StateView state = step.get_view();
@@ -470,17 +485,20 @@ void count_passage(Step& step, PartId id) {
                          state.find_record<SightingRecord>() == nullptr;
   const auto* const gate = state.find_record<GateRecord>(kReaderGate);
   if (gate != nullptr) ++step.modify_record(gate).passed_count;
-  step.append_record(PassageRecord{id, is_forced});
   limit_passages(step,
                  gate != nullptr ? kMaxRealPassageCount : kMaxPassageCount);
+  step.append_record(PassageRecord{id, is_forced});
   if (is_forced) count_contradiction(step, kReaderGate);
 }
 
-void confirm_passage(Step& step, PartId id) {
+void write_off_earlier_passages(Step& step, PartId id) {
   while (step.get_view().find_record<PassageRecord>()->id != id) {
     erase_passage(step, step.get_view().find_record<PassageRecord>());
   }
-  step.erase_record(step.get_view().find_record<PassageRecord>());
+}
+
+void confirm_passage(Step& step, PartId id) {
+  step.erase_record(step.get_view().find_record_by_id<PassageRecord>(id));
   step.erase_record(step.get_view().find_record<SightingRecord>());
   if (step.get_object().type == ObjectType::kSource &&
       modify_gate(step, kReaderGate).status != GateStatus::kBadQuality) {
@@ -492,6 +510,11 @@ void write_off_passage(Step& step, PartId id) {
   step.erase_record(step.get_view().find_record_by_id<PassageRecord>(id));
   ++modify_gate(step, kReaderGate).written_off_count;
   record_discrepancy(step, Discrepancy::kUnconfirmedPassage, id);
+}
+
+void withdraw_early_part(Step& step) {
+  if (step.get_object().has_completion_sensor) return;
+  withdraw_unread_parts(step, 1, true);
 }
 
 void discard_evidence(Step& step, GateKind kind) {

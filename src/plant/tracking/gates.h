@@ -21,11 +21,16 @@ bool changes_gate(const StateView& state, const SensorDefinition& sensor,
 void apply_gate_reading(Step& step, const SensorDefinition& sensor,
                         const Reading& reading);
 
-// Matches the oldest sighting with the passage of `id`. Parts that passed
-// before it are no longer expected to be sighted.
+// The parts that passed before `id` are no longer expected to be sighted.
+void write_off_earlier_passages(Step& step, PartId id);
+// Matches the oldest sighting with the passage of `id`.
 void confirm_passage(Step& step, PartId id);
 // The part `id`, which has passed, is not expected to be sighted.
 void write_off_passage(Step& step, PartId id);
+// Called when this reader adopts a body. If a counter has counted every part
+// into its section, that body is one of the parts that passed too early while
+// the reader was released. Withdraws the newest of those, if there is one.
+void withdraw_early_part(Step& step);
 // Gives up one part's evidence.
 void discard_evidence(Step& step, GateKind kind);
 // Counts a part that a gate's sensor should have reported and did not.

@@ -137,7 +137,9 @@ TEST(GateTest, IncreaseIsBoundedByTheTimeSinceThePreviousSample) {
 }
 
 // The line has one job a minute, and stands still while all tags are bad.
-void check_plc_outage(const std::vector<Json>& sensors, Duration outage) {
+// The reader at "seal" fails for the body `failed_read_index`.
+void check_plc_outage(const std::vector<Json>& sensors, Duration outage,
+                      int failed_read_index = -1) {
   constexpr Duration kStopTime = 2 * kHour;
   const Json oven = {{"name", "oven"},
                      {"type", "conveyor"},
@@ -156,9 +158,12 @@ void check_plc_outage(const std::vector<Json>& sensors, Duration outage) {
     if (is_counter) plant.add_reading(1, name, 0);
     for (int index = 0; index < 600; ++index) {
       const Duration time = offsets.at(name) * kSecond + index * kMinute;
-      const Value value = is_counter
-                              ? Value::from_number(index + 1)
-                              : Value::from_string(fmt::format("VIN{}", index));
+      const std::string id =
+          name == "seal.body_id" && index == failed_read_index
+              ? "NOREAD"
+              : fmt::format("VIN{}", index);
+      const Value value =
+          is_counter ? Value::from_number(index + 1) : Value::from_string(id);
       plant.add_reading(time < kStopTime ? time : time + outage, name, value);
       if (time >= kStopTime || time + kMinute < kStopTime) continue;
       plant.add_reading(kStopTime, name, Value::from_bad_quality());
@@ -184,6 +189,12 @@ TEST(GateTest,
                       create_sensor("seal", "body_id")},
                      outage);
   }
+}
+
+TEST(GateTest, FailedReadAfterAPlcOutageKeepsTheEarlierPassages) {
+  check_plc_outage(
+      {create_sensor("in", "body_id"), create_sensor("seal", "body_id")},
+      20 * kMinute, 92);
 }
 
 TEST(GateTest, PolledCompletionBitCountsItsRisingEdges) {

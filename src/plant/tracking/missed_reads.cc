@@ -1,5 +1,9 @@
 #include "plant/tracking/missed_reads.h"
 
+#include <algorithm>
+#include <vector>
+
+#include "absl/container/flat_hash_set.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/gates.h"
 
@@ -18,18 +22,42 @@ constexpr std::int64_t kMaxAge = 400;
 constexpr std::size_t kMaxRecordCount = 32;
 constexpr std::size_t kMaxSectionLength = 1000;
 
+// Above this MissedReadRecord::count, no overtaken body is a duplicate.
+constexpr std::int64_t kMaxIncidentalMissCount = 8;
+
+// The overtaken bodies that no possible duplicate explains, minus those that
+// one does. It stays between 0 and kMaxRecordCount.
+struct MissedReadRecord {
+  static constexpr std::uint16_t kKind = 59;
+
+  std::int64_t count = 0;
+};
+
+void add_missed_reads(Step& step, std::int64_t increment) {
+  std::int64_t& count = step.upsert_record<MissedReadRecord>().count;
+  count = std::clamp<std::int64_t>(count + increment, 0, kMaxRecordCount);
+}
+
+// Attributes an overtaken body to a possible duplicate, if there is one.
+bool consume_duplicate(Step& step) {
+  if (step.get_view().copy_record<SequenceRecord>().duplicate_count == 0)
+    return false;
+  --step.upsert_record<SequenceRecord>().duplicate_count;
+  add_missed_reads(step, -1);
+  return true;
+}
+
 std::int64_t count_sightings(const Step& step) {
   return step.get_view().copy_record<GateRecord>(kReaderGate).sensor_count;
 }
 
-}  // namespace
-
-bool is_order_fixed(const Step& step) {
+// Whether the order is fixed, and `excluded` is not on the way to this reader.
+bool is_serial_section(const Step& step, ObjectIndex excluded) {
   const ObjectDefinitions& objects = step.get_plant().objects;
   const ObjectDefinition* object = &objects[step.get_index()];
   for (std::size_t length = 0; length < kMaxSectionLength; ++length) {
     const Link* const input = find_only_input(*object);
-    if (input == nullptr) return false;
+    if (input == nullptr || input->peer == excluded) return false;
     object = &objects[input->peer];
     if (object->outputs.size() > 1 || object->parameters.batch_size > 1 ||
         object->type == ObjectType::kInspection) {
@@ -40,12 +68,38 @@ bool is_order_fixed(const Step& step) {
   return false;
 }
 
+}  // namespace
+
+bool is_order_fixed(const Step& step) {
+  return is_serial_section(step, kNoObject);
+}
+
+bool has_passed_early(const Step& step, ObjectIndex holder) {
+  // A counter here would count the returning body twice.
+  if (step.get_object().has_completion_sensor ||
+      !is_serial_section(step, holder)) {
+    return false;
+  }
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  std::vector<ObjectIndex> queue = {step.get_index()};
+  absl::flat_hash_set<ObjectIndex> downstream;
+  for (std::size_t next = 0; next < std::min(queue.size(), kMaxSectionLength);
+       ++next) {
+    for (const Link& link : objects[queue[next]].outputs) {
+      if (!objects[link.peer].is_in_side_branch &&
+          downstream.insert(link.peer).second) {
+        queue.push_back(link.peer);
+      }
+    }
+  }
+  return downstream.contains(holder) && !downstream.contains(step.get_index());
+}
+
 void record_overtaking(Step& step, PartId id, std::uint32_t withdrawn_units) {
   if (withdrawn_units > 0) {
-    auto& sequence = step.upsert_record<SequenceRecord>();
-    if (sequence.duplicate_count > 0) {
-      --sequence.duplicate_count;
-    } else if (sequence.sink != kNoObject && is_real_id(step.get_plant(), id)) {
+    const SequenceRecord sequence = step.upsert_record<SequenceRecord>();
+    if (!consume_duplicate(step) && sequence.sink != kNoObject &&
+        is_real_id(step.get_plant(), id)) {
       step.send_message(sequence.sink, 0,
                         {.kind = MessageKind::kRecall,
                          .flag = true,
@@ -85,6 +139,10 @@ void count_possible_duplicate(Step& step) {
   if (count < kMaxRecordCount) ++count;
 }
 
+void count_missed_read(Step& step) {
+  if (!consume_duplicate(step)) add_missed_reads(step, 1);
+}
+
 bool is_surplus_part(const Step& step, const PartId& id) {
   const StateView state = step.get_view();
   if (!step.get_object().is_main_flow_reader ||
@@ -102,7 +160,10 @@ bool is_surplus_part(const Step& step, const PartId& id) {
   const auto sequence = state.copy_record<SequenceRecord>();
   const bool has_not_passed =
       (counter != nullptr && counter->sampling_interval == 0) ||
-      sequence.duplicate_count > 0 || sequence.sink != kNoObject;
+      (sequence.duplicate_count > 0 &&
+       state.copy_record<MissedReadRecord>().count <=
+           kMaxIncidentalMissCount) ||
+      sequence.sink != kNoObject;
   return record != nullptr && (is_anonymous || has_not_passed) &&
          count_sightings(step) - record->sighting_count >=
              (is_order_fixed(step) ? kMinAgeInOrder : kMinAgeOutOfOrder);

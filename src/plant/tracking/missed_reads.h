@@ -11,6 +11,10 @@ namespace twinwarp::plant {
 // Whether all bodies come here from the previous reader, and in its order.
 bool is_order_fixed(const Step& step);
 
+// Whether a sighted body that the model has at `holder` has passed this reader
+// too early: the order is fixed, and only the main flow leads there.
+bool has_passed_early(const Step& step, ObjectIndex holder);
+
 // This reader has given `id` to another part in exchange for a sighted one.
 // `withdrawn_units` is not 0 if its holder has withdrawn that part.
 void record_overtaking(Step& step, PartId id, std::uint32_t withdrawn_units);
@@ -20,6 +24,10 @@ bool erase_overtaken_record(Step& step, PartId id);
 // This reader has adopted a body or guessed its ID. If bodies can change their
 // order, the model may have that body further upstream, under another ID.
 void count_possible_duplicate(Step& step);
+
+// This reader has let an overtaken body pass as unread. While that happens more
+// often than possible duplicates explain, it withdraws no body as a duplicate.
+void count_missed_read(Step& step);
 
 // Whether the part `id`, which a sighted body is overtaking, does not exist: no
 // reader has seen it, or a counter here shows that it has not passed unread.

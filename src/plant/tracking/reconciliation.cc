@@ -111,6 +111,11 @@ std::optional<std::uint32_t> find_unsighted_part(Step& step) {
 
 void confirm_sighting(Step& step, PartId passed_id) {
   erase_overtaken_record(step, modify_sighting(step).id);
+  const SightingRecord sighting = modify_sighting(step);
+  // A failed read or a single unknown ID may be for an earlier passage.
+  if (sighting.stage <= SightingStage::kLocated || !is_in_sequence(step)) {
+    write_off_earlier_passages(step, passed_id);
+  }
   confirm_passage(step, passed_id);
   reset_attempt(step);
 }
@@ -296,11 +301,18 @@ void handle_lookup_reply(Step& step, const Message& reply) {
   if (update.stage == SightingStage::kLocated &&
       modify_sighting(step).stage == SightingStage::kNew) {
     step.upsert_record<SequenceRecord>().absent_id_count = 0;
+    // The ID sequence now determines the content of the section.
+    if (!step.get_object().has_completion_sensor)
+      step.erase_all_records<UnreadPartsRecord>();
   }
   SightingRecord& sighting = modify_sighting(step);
   sighting.holder = update.holder;
   sighting.stage = update.stage;
-  if (update.stage == SightingStage::kLocated) return;
+  if (update.stage == SightingStage::kLocated) {
+    // An exchange would put the next ID behind the reader too, and so on.
+    sighting.needs_relocation |= has_passed_early(step, update.holder);
+    return;
+  }
   if (const auto* const record =
           step.get_view().find_record<SequenceRecord>()) {
     ++step.modify_record(record).absent_id_count;
@@ -401,6 +413,7 @@ bool fetch_part(Step& step, const SightingRecord& sighting) {
       if (sighting.id == kFailedReadId)
         modify_sighting(step).id = create_next_id(step);
       enter_part(step, modify_sighting(step).id);
+      withdraw_early_part(step);
       if (sighting.holder == kNoObject ||
           sighting.holder !=
               step.get_view().copy_record<SequenceRecord>().sink) {
@@ -459,6 +472,55 @@ bool may_precede_source_reading(const Step& step) {
          step.get_view().copy_record<TotalsRecord>().adopted_units > 0;
 }
 
+// Whether the next part is the body of an unknown ID. In a fixed order, a part
+// without a real ID further upstream cannot have overtaken it.
+bool is_next_part_sighted(Step& step) {
+  return is_in_sequence(step) && is_order_fixed(step);
+}
+
+// Finds the part for `sighting`, whose ID has not passed this reader.
+bool match_sighting(Step& step, const SightingRecord& sighting) {
+  const std::optional<std::uint32_t> position = find_unsighted_part(step);
+  if (is_additional_part(step, sighting.stage)) {
+    mark_adoptable(step);
+    return true;
+  }
+  if (sighting.stage == SightingStage::kUnknown && is_next_part_sighted(step)) {
+    modify_sighting(step).stage = SightingStage::kMisread;
+    return true;
+  }
+  const bool is_unread = sighting.stage == SightingStage::kUnread;
+  if (is_unread && !step.get_object().section.follows_counter &&
+      is_next_part_sighted(step)) {
+    mark_adoptable(step);
+    return true;
+  }
+  // After a start, a part far upstream must not get the ID.
+  if ((is_unread || sighting.stage == SightingStage::kUnknown) &&
+      (!position ||
+       is_real_id(step.get_plant(), step.get_slot(*position).part.id))) {
+    // The counters on its way have counted the body, so the source supplies it.
+    if (is_unread && step.get_object().section.follows_counter) {
+      modify_attempt(step).level = Level::kPartCount;
+    }
+    if (position || is_in_sequence(step) || is_unread ||
+        !is_content_undetermined(step, kReaderGate)) {
+      return run_search(step, SearchKind::kName, true, sighting.id);
+    }
+  }
+  if (position && sighting.stage != SightingStage::kAdoptable) {
+    const PartId id = step.get_slot(*position).part.id;
+    if (is_presumed_missed(step, id)) {
+      erase_overtaken_record(step, id);
+      write_off_passage(step, id);
+      count_missed_read(step);
+      return true;
+    }
+    return identify_part(step, sighting, *position);
+  }
+  return fetch_part(step, sighting);
+}
+
 bool serve_sighting(Step& step) {
   const StateView state = step.get_view();
   const SightingRecord sighting = *state.find_record<SightingRecord>();
@@ -481,35 +543,15 @@ bool serve_sighting(Step& step) {
   if (step.get_object().type == ObjectType::kSource) {
     return serve_source_sighting(step, sighting);
   }
-  const std::optional<std::uint32_t> position = find_unsighted_part(step);
-  if (is_additional_part(step, sighting.stage)) {
-    mark_adoptable(step);
+  // The line is catching up with the bodies that passed the released reader.
+  if (const auto* const oldest = state.find_record<PassageRecord>();
+      oldest != nullptr && oldest->was_forced == 0 &&
+      sighting.id == kFailedReadId && is_in_sequence(step) &&
+      is_real_id(step.get_plant(), oldest->id)) {
+    confirm_sighting(step, oldest->id);
     return true;
   }
-  const bool is_unread = sighting.stage == SightingStage::kUnread;
-  // After a start, a part far upstream must not get the ID.
-  if ((is_unread || sighting.stage == SightingStage::kUnknown) &&
-      (!position ||
-       is_real_id(step.get_plant(), step.get_slot(*position).part.id))) {
-    // The counters on its way have counted the body, so the source supplies it.
-    if (is_unread && step.get_object().section.follows_counter) {
-      modify_attempt(step).level = Level::kPartCount;
-    }
-    if (position || is_in_sequence(step) || is_unread ||
-        !is_content_undetermined(step, kReaderGate)) {
-      return run_search(step, SearchKind::kName, true, sighting.id);
-    }
-  }
-  if (position && sighting.stage != SightingStage::kAdoptable) {
-    const PartId id = step.get_slot(*position).part.id;
-    if (is_presumed_missed(step, id)) {
-      erase_overtaken_record(step, id);
-      write_off_passage(step, id);
-      return true;
-    }
-    return identify_part(step, sighting, *position);
-  }
-  return fetch_part(step, sighting);
+  return match_sighting(step, sighting);
 }
 
 bool serve_evidence(Step& step) {
