@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kDemandDuration = 3 * kMinute;
 // Leaves 20 s for the recordings until the previous baselines are too old.
 constexpr Duration kEnsembleRefreshPeriod = 40 * kSecond;
+// After a request that cannot use the ensemble, which recordings would slow.
+constexpr Duration kRefreshDeferral = 10 * kSecond;
 // Applies after a live change.
 constexpr Duration kMinEnsembleRefreshPeriod = 20 * kSecond;
 constexpr std::size_t kMinLargeClusterThreadCount = 60;
@@ -29,15 +31,16 @@ bool is_unstarted(const BaselineReference& entry) {
 
 void Ensemble::record_demand(const pb::ScenarioRequest& request,
                              bool is_recorded) {
+  const Time now = context_.get_monotonic_time();
   if (!request.allows_earlier_fork() ||
       request.seed() != context_.twin.get_genesis().seed() ||
       request.engine() != pb::ScenarioRequest::AUTOMATIC ||
       estimate_run_duration(context_, request.horizon()) <=
           context_.baseline_threshold ||
       !directory_.fits_cache(request.horizon())) {
+    next_refresh_time_ = std::max(next_refresh_time_, now + kRefreshDeferral);
     return;
   }
-  const Time now = context_.get_monotonic_time();
   if (now >= demand_end_time_) {
     next_refresh_time_ = now + (is_recorded ? kEnsembleRefreshPeriod : 0);
   } else if (2 * request.replication_count() < demand_.replication_count()) {
