@@ -63,10 +63,10 @@ jobs stays at 1.4%, against 0.6% in version 2.
 
 ## Remaining misses
 
-Four of 195 cases (three small plants, 24 h, seeds 31 and 32) exceed 1% in output, all on the plant that ends
+Three of 195 cases (three small plants, 24 h, seeds 31 and 32) exceed 1% in output, all on the plant that ends
 at its inspection.
 
-- In two (1.0% and 1.6%), the scored interval begins 10 minutes after the outage, while the sink is still
+- In one (1.0%), the scored interval begins 10 minutes after the outage, while the sink is still
   offsetting jobs. The correction itself counts as the error; the final total is within a few jobs.
 - In two (1.1%), the last counter counts inspections, and the model samples which of them are rework. Counters
   alone do not determine that. With levels they do, but a level corrects the content and not the jobs.
