@@ -6,7 +6,7 @@ nothing frees the saved states.
 
 **Decision.** The live timeline has a fixed horizon: 1 s past wall-clock, and at most 5 s past the closed
 time. Hours ahead are the forecast's job, which forks committed state and never sees a reading. The
-adaptive window of what-ifs has nothing to gain here, since wall-clock and not GVT sets the pace.
+adaptive window of what-ifs has nothing to gain while wall-clock and not GVT sets the pace.
 
 A reading beyond the horizon stays in the replica's tail and enters the engine when the horizon passes
 it. The engine's memory is so independent of the length of a stall. In a ten-minute stall of three
@@ -25,3 +25,34 @@ engine's queue at once. With a small budget the queue left no room for saved sta
 at GVT could run: one instant per commit round. The simulator found it (seed 59 of that version: 8 s
 committed in 84 s). The horizon now advances one step at a time, only when the engine has run out of
 events, and GVT reports are capped at it.
+
+## A rollback storm in a catch-up
+
+We had overlooked that GVT does set the pace after an outage. Each node then ran up to 10 s past GVT
+without the others' events. The generated plants hide this, since few events cross their LPs. In
+`examples/car-plant.json` under the checker's random readings, seven nodes kept up with a lag of 0.1 s,
+but after a power cut fell further behind for as long as we watched, 180 s.
+
+While more than 1 s is closed and not final, `CatchUpWindow` now limits how far past GVT a node runs. It
+halves when an advance of GVT cost more than a threshold of undone events and half of those executed, and
+otherwise grows by an eighth. We did not use `OptimismWindow`: it starts at 1 µs and stays near GVT's
+advance, which would add waves to every catch-up.
+
+Seven nodes on one four-core machine, that plant, the checker's clients at 2,000 readings/s, all nodes
+killed for 12 s. One run each, on separate machines, whose speeds differ.
+
+| Minimum width, threshold | Lag after 3 s | After 6 s | After 18 s | Undone events after 3 s |
+|---|---|---|---|---|
+| af517d9 | 12.1 s | 12.6 s | 16.8 s | 5.6 million |
+| No window | 13.6 s | 14.5 s | 15.2 s | 2.6 million |
+| 10 ms, 200 | 0.1 s | 0.1 s | 0.1 s | 0.6 million |
+| 30 ms, 200 | 4.2 s | 0.3 s | 0.1 s | 0.4 million |
+| 100 ms, 200 | 3.4 s | 0.1 s | 0.0 s | 0.5 million |
+| 300 ms, 200 | 4.2 s | 0.0 s | 0.1 s | 0.9 million |
+| 10 ms, 1,000 | 3.3 s | 0.1 s | 0.1 s | 0.8 million |
+| 30 ms, 1,000 | 1.5 s | 0.1 s | 0.1 s | 0.9 million |
+| **100 ms, 1,000** | 0.4 s | 0.0 s | 0.0 s | 1.0 million |
+| 30 ms, 3,000 | 0.2 s | 0.0 s | 0.0 s | 2.0 million |
+
+The constants matter little here. We chose 100 ms because a large cluster's waves are slower, and a
+catch-up advances by at most one width in each.

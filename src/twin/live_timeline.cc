@@ -136,6 +136,12 @@ bool LiveTimeline::advance_horizon() {
   return true;
 }
 
+Time LiveTimeline::get_execution_limit() const {
+  return context_.has_unbounded_optimism || closed_time_ - final_time_ <= kLead
+             ? horizon_
+             : std::min(horizon_, final_time_ + window_.get_width());
+}
+
 Time LiveTimeline::get_batch_end_time() const {
   const Time closable_time =
       std::clamp(clock_.get_time() - context_.get_settings().lateness(),
@@ -173,7 +179,8 @@ bool LiveTimeline::run_slice() {
   for (std::size_t count = 0; has_work && count < kMaxSliceEventCount &&
                               context_.clock.get_monotonic_time() < end_time;
        ++count) {
-    has_work = engine_.run_events(horizon_, 1) == 1 || advance_horizon();
+    has_work =
+        engine_.run_events(get_execution_limit(), 1) == 1 || advance_horizon();
   }
   engine_.flush_batches([this](WorkerIndex receiver, std::string messages) {
     pb::EventBatch batch;
@@ -224,6 +231,7 @@ bool LiveTimeline::release_through(Time time) {
   TWINWARP_CHECK(time < get_unbatched_time());
   engine_.commit_through(time, nullptr);
   final_time_ = time;
+  window_.record_advance(engine_.get_statistics());
   return true;
 }
 

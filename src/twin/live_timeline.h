@@ -10,6 +10,7 @@
 #include "kernel/time_warp_engine.h"
 #include "membership/peer_monitor.h"
 #include "replication/log_writer.h"
+#include "twin/catch_up_window.h"
 #include "twin/problem_recorder.h"
 #include "twin/twin.pb.h"
 
@@ -60,6 +61,8 @@ class LiveTimeline {
  private:
   // Adds one step of readings to the engine, if it may run that far.
   bool advance_horizon();
+  // The time through which events may be executed now.
+  Time get_execution_limit() const;
   // The earliest time for which a history batch has yet to be written.
   Time get_unbatched_time() const;
   // The time to which the next history batch extends.
@@ -84,6 +87,7 @@ class LiveTimeline {
   // The earlier horizons after covered_time_, with the events executed in each.
   std::deque<std::pair<Time, std::uint64_t>> steps_;
   std::uint64_t step_start_count_ = 0;
+  CatchUpWindow window_;
   ProblemRecorder problems_;
   TimeWarpEngine engine_;
   std::map<NodeIndex, std::uint64_t> sent_counts_;
