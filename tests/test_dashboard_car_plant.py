@@ -99,7 +99,9 @@ def test_stop_blocks_the_area_before_it_and_starves_the_next(api, browser):
 
 
 def test_mark_is_in_the_outline_that_has_the_name_of_its_area(running_api, browser):
-    commit_changes(running_api, {"object": "sanding-2", "stop_for": "1h"})
+    stop_time = commit_changes(running_api, {"object": "sanding-2", "stop_for": "1h"})
+    # The page truncates `at` to milliseconds.
+    running_api.cluster.wait_for_commit(stop_time + MILLISECOND)
     at = running_api.get_json("/v1/commit")["commit_point"]
     try:
         # The first two sizes show bars, and the last one objects.
