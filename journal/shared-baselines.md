@@ -53,6 +53,19 @@ and the median differential run took 0.6, 2.9 or 9.7 s depending on the station.
 **Wrong guess 2 (B): spend spare nodes on the first replication.** It ran on 34 nodes and still took 12 s. The others
 waited for their recordings, 28 s, and then ran differentially for up to 16 s. C runs them in full beside the recordings.
 
+## Results, coupled plant
+
+| Commit b7ac1ff | Target, s | Seconds | Lag p99, and in the pause before, ms |
+|---|---|---|---|
+| Five single runs with an area stop, alone | 5 | 3.9-4.4 | 195, 210 |
+| 30 pairs, nothing cached | 20 | 81; first estimate 25 | 221, 232 |
+| 30 pairs, 8 s after those | 20 | 50; first estimate 0.8 | 269, 196 |
+| Shift change | 100 | Median 84, maximum 121; 14 of 20 within the target | 232, 243 |
+| Five single runs during it | 10 | 7.4-21.9 | |
+
+Three of those single runs got only 6 or 12 workers. We have not traced that, nor the 56 s from the first estimate to the end of
+the uncached request.
+
 ## Why the targets are missed
 
 The scheduler logged the wall time of each run in B's shift change.
@@ -78,4 +91,4 @@ Only cached baselines can approach 8 s, but keeping 30 fresh occupies 15 to 23 o
 and 2.9 s (C), a p95 of 5.9 and 5.1 s, and a lag p99 of 282 and 250 ms. Without one, on other machines, these were 2.3 s, 3.0 s and
 about 190 ms. At first any request with the default seed kept 30 baselines fresh for 15 minutes. Now it keeps only its own
 number, for 3 minutes, and each request that cannot use them defers the renewal by 10 s. The price is that the first planner after a pause
-waits for the recordings.
+waits for the recordings. The main job has not been measured after a replicated request since these changes.
