@@ -116,7 +116,7 @@ The cluster held 1,000,000/s, and the replay of a 3 s sample gave the same diges
 The largest node grew from 1.1 to 1.3 GB. The coordinator's machine was 93% busy, and the generators 75% with up to 30% of
 their time lost to the host, so the second row cannot separate the cluster's limit from theirs.
 
-Two events are not explained: commit time stalled for 3.7 s in the last seconds of the first run, and one node was
-evicted for 4 s just after it, during the verification.
+Commit time stalled for 3.7 s in the last seconds of the first run, and one node was
+evicted for 4 s just after it, during the verification. [The tail of the lag](large-plant-lag.md) continues from here.
 
 Every node still holds the whole plant. Only the peak while loading it fell, from 2.07 to 1.17 GB.

@@ -43,7 +43,31 @@ Control nodes are dedicated only from 32 nodes and 16 LPs for each node. The ref
 average at most 15 requests a second, since a writer that waits for each response would be slowed down. These thresholds are
 reasoned, not tuned.
 
+## Result
+
+One run each, on a new cluster, with `lateness` 0 and otherwise the defaults, after 35 s for the feeds to start.
+
+| Rate | Duration | Lag p50, p95, p99 and maximum, ms | Refused | Epoch changes |
+|---|---|---|---|---|
+| 1,000,000/s | 600 s | 247; 308; 407; 714 | 0.069% | None |
+
+The replay of one second, with 999,821 readings, gave the cluster's digest. It took 75 to 90 s. The largest node grew from 1,110
+to 1,195 MiB, and the feeds' acknowledgements had a p99 of 46 to 91 ms.
+
+## When all feeds end
+
+The stall at the end of earlier runs reproduces when 1,000 sources close within ten seconds. Shared writes did not remove it.
+
+| Closes | Highest lag | What happened |
+|---|---|---|
+| One write each | 16.3 s | The coordinator was relieved twice. Fifteen sources held until `max_hold`, and at least three of them had been closed with success. |
+| Shared writes, during a `verify` | 4.4 s | The coordinator kept up. An inner node of the tree was suspected, and the next epoch took 2.3 s. |
+
+Two causes are likely, and neither is traced. Every write of closes makes all nodes register their sources again, so all gateways
+wait, and then hedge on new connections at once. And a hedged request that is still in progress can register a source after its
+close. Waves that name the closed sources would avoid the first, and a watermark in each registration the second.
+
 ## Wrong guesses
 
-We suspected the generators, sealing, memory and the rolling forecast. The forecast runs on 35 to 40 nodes at idle priority, and
-none of them was among the saturated ones; we did not run without it. A profile of node 4 had no function of ours above 2%.
+We suspected the generators, sealing, memory and the rolling forecast. The forecast runs at idle priority, and the
+saturated nodes that we examined had no part in it; we did not run without it. A profile of node 4 had no function of ours above 2%.
