@@ -175,3 +175,12 @@ Two runs of 100,800, and the first 200 seeds between them:
 | 10 | No election succeeds with two voters cut off | One voter knew a higher generation of another, which only an accept request would have told. Proposers now send a notice. |
 | 13035109 | A reading is not in the archived history | The simulator's: with spread boundaries, the segment after a version switch was still unsealed when the archive was read. |
 | 13036693 | Commit stops behind a source | See [repair.md](repair.md#evicted-sources). |
+
+## Seeds from 14,000,000 and 15,000,000
+
+One of 100,800 failed at d0e0dfc. In 14087569 the coordinator's links were slow and another voter was paused, so each recovery
+ended in suspicions for 50 s. A coordinator now resigns after 4, 8, 16 and so on failed recoveries in a row. That seed still
+needs 20 s from its quorum to an epoch, and the rule has no scripted test.
+
+At a5b838d, all 100,800 from 15,000,000 passed. The three runs before had 3, 2 and 1 failures, each with another cause, so rarer
+faults probably remain.

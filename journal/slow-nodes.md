@@ -34,3 +34,9 @@ A simulated thread is busy for 10 us after each task and for a configurable time
 advances meanwhile, so that time slices end as they do in a process. With a clock that stands still within a slice, 4,096
 expensive events would look like a pause. The overload seeds raise the cost of an event until the busiest node needs one to
 five cores.
+
+## Result
+
+Single local runs. With ten busy loops on the core of each of five nodes for 20 s, the earlier detectors relieved three nodes,
+and this rule none. A node with 10% of a CPU and 50 ms of delay is still relieved: the lag reached 1.1 s
+(`bench/failures.py slow-node --objects 3000 --rate 3000`).
