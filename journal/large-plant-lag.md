@@ -50,18 +50,21 @@ One run each, on a new cluster, with `lateness` 0 and otherwise the defaults, af
 | Rate | Duration | Lag p50, p95, p99 and maximum, ms | Refused | Epoch changes |
 |---|---|---|---|---|
 | 1,000,000/s | 600 s | 247; 308; 407; 714 | 0.069% | None |
+| 1,500,000/s | 60 s | 315; 671; 912; 1,170 | 0.057% | None |
 
-The replay of one second, with 999,821 readings, gave the cluster's digest. It took 75 to 90 s. The largest node grew from 1,110
+2,000,000/s was not run again. In the first run, the replay of one second, with 999,821 readings, gave the cluster's digest. It took 75 to 90 s. The largest node grew from 1,110
 to 1,195 MiB, and the feeds' acknowledgements had a p99 of 46 to 91 ms.
 
 ## When all feeds end
 
-The stall at the end of earlier runs reproduces when 1,000 sources close within ten seconds. Shared writes did not remove it.
+The stall at the end of earlier runs reproduces when 1,000 sources close within ten seconds. With shared writes it
+occurred in one run of two.
 
 | Closes | Highest lag | What happened |
 |---|---|---|
 | One write each | 16.3 s | The coordinator was relieved twice. Fifteen sources held until `max_hold`, and at least three of them had been closed with success. |
 | Shared writes, during a `verify` | 4.4 s | The coordinator kept up. An inner node of the tree was suspected, and the next epoch took 2.3 s. |
+| Shared writes, at 1,500,000/s | 0.4 s in status samples | No epoch change. |
 
 Two causes are likely, and neither is traced. Every write of closes makes all nodes register their sources again, so all gateways
 wait, and then hedge on new connections at once. And a hedged request that is still in progress can register a source after its
