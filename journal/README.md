@@ -115,6 +115,8 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Model checking the register and recovery](model-checking.md)
 - [The black-box checker](black-box-checker.md)
 - [Baseline](baseline.md)
+- [Against release af517d9](release-comparison.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [From 5 to 1,000 machines](scale.md)
 - [One mechanism for each job](layout.md)
 - [Build time and CI time](build-time.md)
