@@ -7,6 +7,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 
 - [Commit in one wave, on history that is written ahead](write-ahead-commit.md)
 - [Where the commit lag went at af517d9](commit-trace.md)
+- [The tail of the large plant's lag](large-plant-lag.md)
 - [Reading the commit point, and writing the register](commit-read.md)
 - [The commit round on real machines](commit-round.md)
 - [A Paxos register of our own, on five fixed nodes](control-register.md)
@@ -23,8 +24,6 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Choosing whom to evict under partial cuts](broken-links.md)
 - [A timeout never licenses a guess](cold-start.md)
 - [Releasing a copy](copy-release.md)
-- [Repair as a bulk path](repair.md)
-- [Drains and joins](planned-moves.md)
 - [The node process is crash-only](crash-only-node.md)
 - [Moving LPs off a slow node](slow-nodes.md)
 - [Static placement or load-driven migration](load-migration.md)
@@ -32,6 +31,8 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Changing settings on a running cluster](changeable-settings.md)
 - [Backup and restore](backup.md)
 - [Renewing certificates, and what an ingest token may read](credential-renewal.md)
+- [Drains and joins](planned-moves.md)
+- [Repair as a bulk path](repair.md)
 
 ## Ingest and overload
 
@@ -58,6 +59,8 @@ describes the code of its time. The [docs](../docs) describe the present.
 
 ## What-ifs
 
+- [Sharing baselines among planners](shared-baselines.md)
+- [Keeping replications when the scheduler fails](saved-replications.md)
 - [Exact-differential simulation](differential-simulation.md)
 - [Cache blocking on one core](cache-blocking.md)
 - [The baseline cache of a node](baseline-cache.md)
@@ -86,6 +89,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 
 - [How counters and ID readers correct the twin](tracking.md)
 - [The content of a section, and the identity of its parts](section-contents.md)
+- [Readers after outages and bad reads](reader-sequences.md)
 - [PLC restarts, outages and clock offsets](plc-faults.md)
 - [Why a counted station is silent](silent-stations.md)
 - [The status of a robot](robot-status.md)
@@ -115,8 +119,8 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Model checking the register and recovery](model-checking.md)
 - [The black-box checker](black-box-checker.md)
 - [Baseline](baseline.md)
-- [Against release af517d9](release-comparison.md)
-- [Figures of earlier releases](earlier-figures.md)
 - [From 5 to 1,000 machines](scale.md)
 - [One mechanism for each job](layout.md)
 - [Build time and CI time](build-time.md)
+- [Figures of earlier releases](earlier-figures.md)
+- [Against release af517d9](release-comparison.md)
