@@ -212,6 +212,16 @@ result within its 140 s limit. No run on an idle machine exists.
 The large plant on the same five nodes, one request each: one object 8 ms, a summary
 0.17 s at the commit point and 0.50 s earlier, KPIs 0.8 s.
 
+## Dashboard, commit af517d9
+
+The dashboard in headless Chromium with software rendering, zooming from the whole
+plant to single objects and back, in a page of 1280 by 640 pixels on a busy machine:
+
+| Objects | First map | Median frame | p99 frame |
+|---|---|---|---|
+| 60,000; three runs | 0.49 s (0.44-0.64) | 1.8 ms | 7.3 ms (7.0-7.9) |
+| 750,000; one run, with the cluster overloaded | 9.7 s | 4.2 ms | 14 ms |
+
 ## One-core nodes and TLS
 
 Five nodes on an idle server, each pinned to one core; the reference plant and

@@ -2,6 +2,51 @@
 
 The current figures are in [docs/performance.md](../docs/performance.md), which also describes the hardware and the commands.
 
+## The main job
+
+The same 80 machines ran af517d9, 8602c94 and the floor in turn, for 45 s each, with 20 planners. `verify` agreed in all six runs.
+
+| | af517d9 | 8602c94 |
+|---|---|---|
+| Lag p50, ms | 222, 222, 227 | 172, 175, 180 |
+| Lag p99, ms | 284, 268, 286 | 206, 215, 276 |
+| Own share, median of p50 and of p99, ms | 77; 139 | 30; 70 |
+| Refused, % | 0.077, 0.078, 0.080 | 0.133, 0.127, 0.118 |
+| Acknowledgement p99, ms | 27, 23, 23 | 24, 23, 32 |
+| What-if wait p50, s | 3.5, 3.6, 3.5 | 2.3, 2.2, 2.3 |
+| What-if wait p95, s | 7.1, 4.6, 4.0 | 2.7, 2.7, 2.9 |
+| Largest sampled node, MiB | 196, 206, 204 | 256, 273, 272 |
+
+The *floor* is a throwaway Python program with only the packets and syncs of a one-pass round, every 10 ms: down a tree, a sync
+on each node and its two replicas, up again, and a sync on three voters. Its lag p50 and p99 were 23.6 and 60 ms, then 23.4 and 55 ms.
+The third run gave 86 and 1,181 ms, but we had copied a new build to all machines during it. Its replacement, 13 minutes later,
+gave 23.0 and 66 ms.
+
+The published rows are from ea48290, which ran next on those machines and did not alternate with these two. Its lag p99, in the
+order of the runs, was 214, 498, 368, 278, 297, 254, 228, 248 and 197 ms. From the second run on that falls almost steadily, whatever
+the workload, so we suspect the hosts. Its median wait was 2.1, 2.7 and 3.4 s. We did not separate the machines' share of that from
+the scheduler's changes between the two commits.
+
+## Queries
+
+Five machines under the feed, one client, alternately; each run's median in ms.
+
+| Read | af517d9 | 8602c94 |
+|---|---|---|
+| One object at a random time | 9.3, 8.8, 8.5 | 6.5, 6.4, 5.8 |
+| One object at the commit point | 16, 17, 16 | 9.4, 7.5, 7.5 |
+| Summary at the commit point | 136, 104, 112 | 129, 68, 158 |
+| Summary at a random time | 218, 221, 231 | 783, 920, 749 |
+| A body's trace | 266, 279, 310 | 986, 879, 1,184 |
+| KPIs of an interval | 468, 643, 492 | 1,611, 1,187, 2,320 |
+| Export of 30 s, where it finished in time | 9,100; 13,300 | 18,100, in a separate run |
+
+Whole-plant reads of the past are 3.5 times slower there. That is probably the price of [the query share](query-flow-control.md),
+which also applies to a single client.
+
+Not explained: on 80 machines, 2,000 reads of one object twice did not finish within 50 s. Each attempt began just after we had
+terminated the previous benchmark. On a later cluster these reads took 6 ms, as they had before.
+
 ## Kernel
 
 The kernel got hooks for differential simulation and indexed snapshots, and processes got the new [pacer](round-pacing.md).
