@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/check.h"
@@ -18,12 +17,6 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kSupervisionInterval = 20 * kMillisecond;
-constexpr int kMaxRecoveryTimeoutExponent = 8;
-constexpr unsigned kMinFailedRecoveryCount = 4;
-// How long a planned move waits for the commit point to catch up.
-constexpr Duration kMaxCatchUpWait = 2 * kSecond;
-// A relieved coordinator resigns once its epoch has run this long.
-constexpr Duration kRelievedResignationDelay = 3 * kSecond;
 
 }  // namespace
 
@@ -40,28 +33,15 @@ Coordinator::Coordinator(const NodeContext& context, CoordinatorState& state)
 
 void Coordinator::finish_election() {
   switch_model_version(context_, proposer_, [this] {
-    enter_phase(Phase::kCheckingHealth);
+    machine_.finish_election(context_.get_running_time());
     membership_.start_health_check(proposer_.get_state().configuration());
   });
 }
 
 void Coordinator::tick() {
   proposer_.tick();
-  if (phase_ == Phase::kElecting || has_ended()) return;
-  if (phase_ == Phase::kCheckingHealth) {
-    membership_.send_probes(false);
-    clock_.follow_median(context_.get_quorum_size());
-    // Each clock needs two samples, which are a heartbeat apart.
-    const bool awaits_clock = !clock_.is_synchronized() &&
-                              context_.get_running_time() - phase_start_time_ <
-                                  2 * context_.get_call_timeout();
-    if (membership_.is_coordinator_cut_off()) {
-      has_ended_ = should_resign_ = true;
-    } else if (!awaits_clock && membership_.is_health_check_finished()) {
-      start_recovery();
-    }
-    return;
-  }
+  if (!is_elected() || has_ended()) return;
+  if (machine_.get_phase() == Phase::kCheckingHealth) return check_health();
   if (const Time now = context_.get_running_time();
       now >= next_supervision_time_ ||
       membership_.has_suspects(configuration_.epoch())) {
@@ -101,7 +81,7 @@ void Coordinator::change_settings(const pb::SettingsChange& change,
   request_settings(context_, proposer_, change,
                    [this, reply = std::move(reply)](
                        const absl::StatusOr<pb::Settings>& settings) {
-                     has_ended_ |= settings.ok();
+                     if (settings.ok()) machine_.end_epoch();
                      reply(settings);
                    });
 }
@@ -159,7 +139,7 @@ void Coordinator::handle_report(const pb::Report& report) {
       std::min(report.max_delay(), context_.get_failure_timeout()),
       context_.get_running_time());
   if (driver_) return driver_->handle_report(report);
-  TWINWARP_CHECK(phase_ == Phase::kRecovering);
+  TWINWARP_CHECK(report.wave() == 0);
   if (report.problems().empty()) return activate_epoch();
   BlockingCause cause{
       fmt::format("{}", fmt::join(report.problems(), "; ")),
@@ -190,72 +170,23 @@ void Coordinator::handle_watermarks() {
   if (driver_ && !has_ended()) driver_->advance_round();
 }
 
-pb::ClusterStatus Coordinator::get_status() const {
-  pb::ClusterStatus status;
-  *status.mutable_configuration() = proposer_.get_state().configuration();
-  status.set_commit_point(driver_ ? driver_->get_commit_time()
-                                  : proposer_.get_commit_time());
-  status.set_now(clock_.get_time());
-  status.set_confirmed(true);
-  *status.mutable_settings() =
-      get_newest_settings(context_, proposer_.get_state());
-  status.set_eviction_count(membership_.get_eviction_count());
-  const std::vector<NodeIndex> voters = proposer_.get_responsive_voters();
-  status.mutable_voters()->Assign(voters.begin(), voters.end());
-  *status.mutable_drained_nodes() = proposer_.get_state().drained_nodes();
-  for (const pb::LostNode& lost : proposer_.get_state().lost_nodes()) {
-    status.add_lost_nodes(lost.index());
+void Coordinator::check_health() {
+  membership_.send_probes(false);
+  clock_.follow_median(context_.get_quorum_size());
+  // Each clock needs two samples, which are a heartbeat apart.
+  if (machine_.check_health(
+          {.is_cut_off = membership_.is_coordinator_cut_off(),
+           .is_finished = membership_.is_health_check_finished(),
+           .is_clock_synchronized = clock_.is_synchronized(),
+           .clock_timeout = 2 * context_.get_call_timeout()},
+          context_.get_running_time())) {
+    start_recovery();
   }
-  const bool are_sources_current = holds_.add_status(status);
-  if (!driver_ || !driver_->get_report()) {
-    // Whoever waits for 0 before stopping a node must keep waiting.
-    status.set_missing_segment_count(context_.model.lp_count);
-    status.set_holding_commit(describe_recovery());
-    const std::vector<NodeIndex>& awaited = state_.blocking_cause.awaited_nodes;
-    status.mutable_awaited_nodes()->Assign(awaited.begin(), awaited.end());
-    return status;
-  }
-  const pb::Report& report = *driver_->get_report();
-  status.set_holding_commit(driver_->describe_limit());
-  *status.mutable_flow_limit() = driver_->get_flow_limit();
-  status.set_missing_segment_count(report.missing_segment_count());
-  status.set_committed_event_count(report.committed_event_count());
-  status.set_rolled_back_count(report.rolled_back_count());
-  *status.mutable_failed_objects() = report.failed_objects();
-  status.set_failed_object_count(report.failed_object_count());
-  *status.mutable_disagreements() = report.disagreements();
-  status.set_disagreement_count(report.disagreement_count());
-  status.mutable_warnings()->MergeFrom(report.problems());
-  add_warnings(status);
-
-  bool is_healthy = are_sources_current && !driver_->is_stalled() &&
-                    !membership_.has_suspects(configuration_.epoch()) &&
-                    report.missing_segment_count() == 0 &&
-                    status.now() - status.commit_point() <
-                        std::max(kCurrentSourceLag,
-                                 context_.get_settings().lateness() + kSecond);
-  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
-    is_healthy &= !is_participant(configuration_, voter) ||
-                  std::binary_search(voters.begin(), voters.end(), voter);
-  }
-  status.set_healthy(is_healthy);
-  return status;
-}
-
-std::string Coordinator::describe_recovery() const {
-  const std::string& cause = state_.blocking_cause.description;
-  return cause.empty() ? fmt::format("epoch {} is being recovered",
-                                     proposer_.get_ballot())
-                       : "stopped: " + cause;
-}
-
-void Coordinator::enter_phase(Phase phase) {
-  phase_ = phase;
-  phase_start_time_ = context_.get_running_time();
 }
 
 void Coordinator::start_recovery() {
   const pb::Configuration& previous = proposer_.get_state().configuration();
+  TWINWARP_CHECK(previous.epoch() < proposer_.get_ballot());
   configuration_.set_epoch(proposer_.get_ballot());
   configuration_.set_coordinator(context_.get_index());
   *configuration_.mutable_settings() = context_.get_settings();
@@ -290,14 +221,13 @@ void Coordinator::start_recovery() {
             context_.get_replica_count(), configuration_);
   set_epoch_ends(previous, proposer_.get_value(), state_.complete_epoch,
                  configuration_);
-  enter_phase(Phase::kRecovering);
 
   pb::Directive directive;
   directive.set_epoch(configuration_.epoch());
   directive.set_commit_time(proposer_.get_commit_time());
   directive.set_now(clock_.get_time());
   directive.set_healthy_delay(
-      context_.backoff.update_healthy_delay(phase_start_time_));
+      context_.backoff.update_healthy_delay(context_.get_running_time()));
   pb::Directive::Recover recover;
   *recover.mutable_previous() = previous;
   *recover.mutable_batch_counts() = proposer_.get_value().batch_counts();
@@ -315,12 +245,11 @@ void Coordinator::block_epoch(BlockingCause cause, bool should_resign) {
     spdlog::error("no epoch can start: {}", cause.description);
   }
   state_.blocking_cause = std::move(cause);
-  resigns_if_blocked_ = should_resign;
-  enter_phase(Phase::kBlocked);
+  machine_.block_epoch(should_resign, context_.get_running_time());
 }
 
 void Coordinator::activate_epoch() {
-  enter_phase(Phase::kActive);
+  machine_.finish_recovery(context_.get_running_time());
   const auto set_configuration = [this](pb::ControlState& state) {
     *state.mutable_configuration() = configuration_;
     auto& lost_nodes = *state.mutable_lost_nodes();
@@ -334,16 +263,16 @@ void Coordinator::activate_epoch() {
         lost_nodes.end());
   };
   proposer_.write_state(set_configuration, [this] {
-    spdlog::info("epoch {} is active: coordinator={} commit_time={}",
+    machine_.finish_activation(proposer_.get_commit_time(),
+                               context_.get_running_time());
+    spdlog::info("epoch {} is active: coordinator={} commit_time={} {}",
                  configuration_.epoch(), context_.get_index(),
-                 format_time(proposer_.get_commit_time()));
+                 format_time(proposer_.get_commit_time()),
+                 machine_.describe_phase_durations());
     state_.blocking_cause = {};
-    state_.recovery_timeout_count = 0;
-    state_.failed_recovery_count = 0;
     state_.pacing_end_time =
         std::max(state_.pacing_end_time,
                  context_.get_running_time() + get_pacing_duration());
-    initial_commit_time_ = proposer_.get_commit_time();
     holds_.start_epoch();
     driver_.emplace(context_, proposer_, clock_, state_.sources,
                     state_.reopen_end_time, state_.pacing_end_time);
@@ -365,48 +294,29 @@ Duration Coordinator::get_pacing_duration() const {
 void Coordinator::supervise_epoch() {
   clock_.follow_median(context_.get_quorum_size());
   if (driver_) supervise_commit();
-  const bool is_blocked = phase_ == Phase::kBlocked;
-  membership_.send_probes(is_blocked);
-  const Duration age = context_.get_running_time() - phase_start_time_;
-  const bool is_retry_due = is_blocked && age > kBlockedRetryInterval;
-  const bool has_timed_out =
-      phase_ == Phase::kRecovering &&
-      age > kRecoveryTimeout << std::min(state_.recovery_timeout_count,
-                                         kMaxRecoveryTimeoutExponent);
-  state_.recovery_timeout_count += has_timed_out ? 1 : 0;
-  // A slow coordinator would delay every round.
-  const bool is_slow =
-      driver_ && age > kRelievedResignationDelay &&
-      find_member(configuration_, context_.get_index())->state() ==
-          pb::Member::RELIEVED;
-  should_resign_ = is_slow || (is_retry_due && resigns_if_blocked_) ||
-                   membership_.is_coordinator_cut_off();
-  has_ended_ = should_resign_ || is_retry_due || has_timed_out ||
-               membership_.get_highest_epoch() > configuration_.epoch() ||
-               supervise_membership(age);
-  // This node's own links may be what ends each recovery. It tries for longer
-  // each time, in case they are not.
-  if (has_ended_ && phase_ == Phase::kRecovering) {
-    const unsigned count = ++state_.failed_recovery_count;
-    should_resign_ |=
-        count >= kMinFailedRecoveryCount && std::has_single_bit(count);
-  }
+  membership_.send_probes(machine_.get_phase() == Phase::kBlocked);
+  const pb::Member& self = *find_member(configuration_, context_.get_index());
+  machine_.supervise_epoch({.is_cut_off = membership_.is_coordinator_cut_off(),
+                            .is_relieved = self.state() == pb::Member::RELIEVED,
+                            .needs_new_epoch = membership_.get_highest_epoch() >
+                                                   configuration_.epoch() ||
+                                               supervise_membership()},
+                           context_.get_running_time());
 }
 
-bool Coordinator::supervise_membership(Duration phase_age) {
+bool Coordinator::supervise_membership() {
   const std::set<NodeIndex> excluded = get_excluded_nodes();
+  const bool is_blocked = machine_.get_phase() == Phase::kBlocked;
   // Only a new epoch drops the tails of a move that is no longer needed.
-  if (!membership_.needs_new_epoch(configuration_, excluded,
-                                   phase_ == Phase::kBlocked) &&
+  if (!membership_.needs_new_epoch(configuration_, excluded, is_blocked) &&
       !move_) {
     return false;
   }
   auto members = membership_.plan_members(configuration_, excluded);
-  if (!members || phase_ == Phase::kBlocked) return true;
-  // Consecutive moves must not add up their stalls.
+  if (!members || is_blocked) return true;
   if (!driver_ || !driver_->get_report() ||
-      (driver_->get_commit_time() - initial_commit_time_ < phase_age &&
-       phase_age < kMaxCatchUpWait)) {
+      !machine_.may_start_move(driver_->get_commit_time(),
+                               context_.get_running_time())) {
     return false;
   }
   if (!move_ || !move_->has_members(*members)) {
@@ -457,34 +367,6 @@ std::set<NodeIndex> Coordinator::get_excluded_nodes() const {
     excluded.insert(lost.index());
   }
   return excluded;
-}
-
-void Coordinator::add_warnings(pb::ClusterStatus& status) const {
-  if (context_.get_replica_count() == 1) {
-    status.add_warnings(kOneNodeWarning);
-  }
-  if (status.missing_segment_count() > 0) {
-    status.add_warnings(
-        fmt::format("{} history segments lack a copy on a current replica",
-                    status.missing_segment_count()));
-  }
-  const std::set<NodeIndex> drained = get_drained_nodes();
-  for (const NodeIndex node : status.lost_nodes()) {
-    if (!drained.contains(node)) {
-      status.add_warnings(fmt::format("node {} is declared lost", node));
-    }
-  }
-  for (const pb::Member& member : configuration_.members()) {
-    if (member.state() == pb::Member::RELIEVED) {
-      status.add_warnings(fmt::format(
-          "node {} has no LPs because it is slow or its disk is full",
-          member.index()));
-    } else if (member.state() == pb::Member::EVICTED &&
-               (!drained.contains(member.index()) ||
-                member.index() < context_.get_voter_count())) {
-      status.add_warnings(fmt::format("node {} is evicted", member.index()));
-    }
-  }
 }
 
 }  // namespace twinwarp

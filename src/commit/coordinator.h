@@ -18,15 +18,23 @@ namespace twinwarp {
 // Leads one epoch: wins its ballot, chooses members and placement, has every LP
 // recovered, activates the epoch in the register and runs commit rounds. Any
 // change of membership ends it, and a new Coordinator starts the next epoch.
+// It does the I/O for a CoordinatorMachine.
 class Coordinator {
  public:
   Coordinator(const NodeContext& context, CoordinatorState& state);
 
   void tick();
-  bool has_ended() const { return has_ended_ || proposer_.has_failed(); }
+  bool has_ended() const {
+    return machine_.get_outcome() != Outcome::kPending ||
+           proposer_.has_failed();
+  }
   // Whether the epoch ended by choice, with the voters' support intact.
-  bool should_continue() const { return has_ended_ && !should_resign_; }
-  bool has_resigned() const { return should_resign_; }
+  bool should_continue() const {
+    return machine_.get_outcome() == Outcome::kContinue;
+  }
+  bool has_resigned() const {
+    return machine_.get_outcome() == Outcome::kResign;
+  }
   bool has_ballot() const { return proposer_.has_ballot(); }
   // Whether the epoch is activated; the functions below require it.
   bool is_running() const { return driver_.has_value(); }
@@ -48,23 +56,18 @@ class Coordinator {
   void handle_watermarks();
   void handle_admitted_watermark(NodeIndex sender,
                                  const pb::AdmittedWatermark& watermark);
-  bool is_elected() const { return phase_ != Phase::kElecting; }
+  bool is_elected() const { return machine_.get_phase() != Phase::kElecting; }
   // These require is_elected().
   void declare_lost(NodeIndex node, Callback<pb::Empty> reply);
   pb::ClusterStatus get_status() const;
   std::string describe_recovery() const;
 
  private:
-  enum class Phase {
-    kElecting,
-    kCheckingHealth,
-    kRecovering,
-    kBlocked,
-    kActive
-  };
+  using Phase = CoordinatorMachine::Phase;
+  using Outcome = CoordinatorMachine::Outcome;
 
   void finish_election();
-  void enter_phase(Phase phase);
+  void check_health();
   void start_recovery();
   // `should_resign`: another control node may not have this problem.
   void block_epoch(BlockingCause cause, bool should_resign);
@@ -73,7 +76,7 @@ class Coordinator {
   Duration get_pacing_duration() const;
   void supervise_epoch();
   // Returns whether the epoch should end for a change of membership.
-  bool supervise_membership(Duration phase_age);
+  bool supervise_membership();
   void supervise_commit();
   void request_set_aside() const;
   std::set<NodeIndex> get_drained_nodes() const;
@@ -85,18 +88,13 @@ class Coordinator {
   CoordinatorState& state_;
   Membership& membership_;
   ClusterClock& clock_;
-  Phase phase_ = Phase::kElecting;
-  Time phase_start_time_ = 0;
+  CoordinatorMachine machine_{state_.recovery_attempts,
+                              context_.get_running_time()};
   Time next_supervision_time_ = 0;
-  bool resigns_if_blocked_ = false;
-  bool has_ended_ = false;
-  bool should_resign_ = false;
   pb::Configuration configuration_;
   Proposer proposer_;
   HoldManager holds_{context_, proposer_, clock_, state_.sources};
   std::optional<CommitDriver> driver_;
-  // The commit time at the activation.
-  Time initial_commit_time_ = 0;
   std::optional<PlannedMove> move_;
   SlowNodeDetector slow_nodes_;
 };

@@ -7,6 +7,7 @@
 #include "cluster/cluster_view.h"
 #include "cluster/node_context.h"
 #include "commit/cluster_clock.h"
+#include "commit/coordinator_machine.h"
 #include "commit/source_table.h"
 #include "membership/membership.h"
 
@@ -33,10 +34,7 @@ struct CoordinatorState {
   Membership membership;
   SourceTable sources;
   BlockingCause blocking_cause;
-  // The recoveries that timed out since the last activation.
-  int recovery_timeout_count = 0;
-  // The recoveries that a failure has ended since the last activation.
-  unsigned failed_recovery_count = 0;
+  RecoveryAttempts recovery_attempts;
   // The last epoch in which every replica was seen to have all its history.
   std::uint64_t complete_epoch = 0;
   // See CommitDriver.

@@ -33,35 +33,31 @@ Epoch::Epoch(const NodeContext& context, NodeState& state,
       recover_(std::move(recover)),
       statistics_(statistics),
       initial_statistics_(statistics),
+      machine_(recover_.commit_time(), context.clock.get_monotonic_time()),
       monitor_(context, get_configuration()),
       tree_(context, get_configuration()),
-      recovery_client_(context, recover_, monitor_),
-      waves_{{0, context.clock.get_monotonic_time(), recover_.commit_time()}} {
+      recovery_client_(context, recover_, monitor_) {
   watch_partners();
   tree_.forward_directive(compressed);
   start_recovery();
 }
 
 Duration Epoch::get_max_delay(const pb::Directive::Wave& wave) const {
-  return context_.clock.get_monotonic_time() -
-         get_wave(wave.answered_number()).arrival_time;
+  return machine_.get_max_delay(wave, context_.clock.get_monotonic_time());
 }
 
 void Epoch::handle_directive(const pb::Directive& directive) {
   tree_.forward_directive(directive);
   const pb::Directive::Wave& wave = directive.wave();
-  // This shows that the parent has received another report.
-  if (!active_ || waves_.front().number < wave.answered_number()) {
+  const Time arrival_time = context_.clock.get_monotonic_time();
+  const auto actions = machine_.receive_wave(directive, arrival_time);
+  if (actions.confirms_report) {
     monitor_.record_reply(get_parent());
-    state_.view.round_time = context_.clock.get_monotonic_time();
+    state_.view.round_time = arrival_time;
   }
-  while (waves_.front().number < wave.answered_number()) waves_.pop_front();
-  if (waves_.back().close_time == recover_.commit_time() &&
-      wave.close_time() > recover_.commit_time()) {
+  if (actions.starts_commit_attempt) {
     context_.backoff.record_attempt(recover_.commit_time());
   }
-  waves_.push_back(
-      {wave.number(), context_.clock.get_monotonic_time(), wave.close_time()});
   if (const Time now = context_.get_running_time();
       wave.has_lost_messages() && now >= next_probe_time_) {
     next_probe_time_ = now + context_.get_failure_timeout();
@@ -77,7 +73,7 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   state_.replicas.record_commit_time(directive.commit_time());
   context_.backoff.record_commit(directive.commit_time());
   is_history_complete_ = directive.is_history_complete();
-  if (!active_) {
+  if (actions.activates_epoch) {
     view.configuration = get_configuration();
     view.parent = get_parent();
     active_.emplace(*this);
@@ -99,6 +95,7 @@ void Epoch::handle_report(NodeIndex child, const pb::Report& report) {
 
 void Epoch::handle_batch(NodeIndex sender, const pb::EventBatch& batch) {
   // The sender has seen the activation, which followed this node's recovery.
+  TWINWARP_CHECK(timeline_ != nullptr);
   timeline_->receive_batch(sender, batch);
 }
 
@@ -140,9 +137,8 @@ bool Epoch::run_slice() {
   if (!has_work && std::exchange(has_new_readings_, false)) {
     timeline_->write_history_ahead(active_->writer);
   }
-  while (reported_wave_ < waves_.back().number) {
-    report_wave(get_wave(++reported_wave_));
-  }
+  // A wave is reported after a slice, which usually finishes its work.
+  while (const auto wave = machine_.take_unreported_wave()) report_wave(*wave);
   return has_work;
 }
 
@@ -164,7 +160,6 @@ void Epoch::watch_partners() {
 }
 
 void Epoch::start_recovery() {
-  recovering_count_ = 1;
   if (const absl::Status status =
           check_commit_time(recover_.commit_time(), context_.get_index(),
                             state_.replicas.get_commit_time());
@@ -180,7 +175,7 @@ void Epoch::start_recovery() {
                             recover_.commit_time());
   for (const LpIndex lp :
        list_primary_lps(get_configuration(), context_.get_index())) {
-    ++recovering_count_;
+    machine_.start_recovery_step();
     recoveries_.emplace_back(
         recovery_client_, lp,
         std::bind_front(&Epoch::restore_recovered_lp, this, lp));
@@ -205,8 +200,8 @@ void Epoch::finish_lp_recovery(const absl::Status& status) {
   if (!status.ok() && recovery_report_.problems_size() < kMaxProblemCount) {
     recovery_report_.add_problems(std::string(status.message()));
   }
-  if (--recovering_count_ > 0) return;
-  if (recovery_report_.problems().empty()) {
+  if (!machine_.finish_recovery_step(status.ok())) return;
+  if (machine_.get_phase() == ParticipantMachine::Phase::kRecovered) {
     Snapshot snapshot = merge_snapshots(std::move(snapshots_));
     snapshot.time = recover_.commit_time();
     timeline_ = std::make_unique<LiveTimeline>(context_, get_configuration(),

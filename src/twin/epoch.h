@@ -1,11 +1,10 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <list>
 #include <optional>
 
+#include "commit/participant_machine.h"
 #include "commit/tree_reducer.h"
 #include "ingest/primary_admission.h"
 #include "membership/load_meter.h"
@@ -36,7 +35,7 @@ class Epoch {
 
   // False after a lost wave; only a new epoch repairs that.
   bool is_next_wave(const pb::Directive::Wave& wave) const {
-    return wave.number() == waves_.back().number + 1;
+    return machine_.is_next_wave(wave);
   }
   // Bounds the time since the coordinator sent `wave`, which is the next one.
   Duration get_max_delay(const pb::Directive::Wave& wave) const;
@@ -70,16 +69,8 @@ class Epoch {
     LoadMeter load;
   };
 
-  struct Wave {
-    std::uint64_t number = 0;
-    // Monotonic.
-    Time arrival_time = 0;
-    Time close_time = 0;
-  };
+  using Wave = ParticipantMachine::Wave;
 
-  const Wave& get_wave(std::uint64_t number) const {
-    return waves_.at(number - waves_.front().number);
-  }
   const pb::Configuration& get_configuration() const {
     return recover_.recover().next();
   }
@@ -96,6 +87,7 @@ class Epoch {
   const pb::Directive recover_;
   NodeStatistics& statistics_;
   const NodeStatistics initial_statistics_;
+  ParticipantMachine machine_;
   PeerMonitor monitor_;
   TreeReducer tree_;
 
@@ -103,16 +95,11 @@ class Epoch {
   // One for each LP of which this node is the primary.
   std::list<LpRecovery> recoveries_;
   std::vector<Snapshot> snapshots_;
-  std::size_t recovering_count_ = 0;
   pb::Report recovery_report_;
 
   // Null until the LPs are recovered.
   std::unique_ptr<LiveTimeline> timeline_;
   std::optional<Active> active_;
-  // From the last one that every node has answered. Number 0 is the recovery.
-  std::deque<Wave> waves_;
-  // A wave is reported after the next slice, which usually finishes its work.
-  std::uint64_t reported_wave_ = 0;
   // The latest time that was reported.
   Time reported_time_ = kMinTime;
   // Readings were written since the last slice that finished its work.
