@@ -130,6 +130,16 @@ void NodeIncarnation::add_metrics(MetricWriter& writer) {
   writer.add_gauge("scenario_duty_ratio",
                    "The share of time for which a what-if thread may run.",
                    executor_.get_duty());
+  const ThreadExecutor::Times& times = executor_.get_times();
+  for (const auto& [state, duration] :
+       {std::pair{"running", times.running.load()},
+        {"preempted", times.preempted.load()},
+        {"paused", times.paused.load()}}) {
+    writer.add_counter("scenario_thread_seconds_total",
+                       "The time for which what-if threads had a task.",
+                       static_cast<double>(duration) / kSecond,
+                       {{"state", state}});
+  }
   writer.add_gauge("peer_connections", "Open connections with other nodes.",
                    network_->get_connection_count());
 }

@@ -6,7 +6,6 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
-#include <ctime>
 #include <memory>
 
 #include "base/check.h"
@@ -17,12 +16,6 @@ namespace {
 
 // The queues grow beyond this capacity on demand.
 constexpr std::size_t kInitialQueueCapacity = 256;
-
-Duration read_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * kSecond + time.tv_nsec;
-}
 
 }  // namespace
 
@@ -67,7 +60,7 @@ void ThreadExecutor::run_completions() {
 
 void ThreadExecutor::record_tick(Duration interval) {
   const Time now = clock_.get_monotonic_time();
-  const Duration cpu_time = read_thread_cpu_time();
+  const Duration cpu_time = get_thread_cpu_time();
   const Duration length = now - std::exchange(last_tick_time_, now);
   const Duration busy_duration =
       cpu_time - std::exchange(last_tick_cpu_time_, cpu_time);
@@ -90,11 +83,19 @@ void ThreadExecutor::run_thread() {
     eventfd_t unit = 0;
     if (eventfd_read(submission_descriptor_, &unit) != 0) continue;
     submitted_tasks_.consume_one([&](Task* task) {
-      std::this_thread::sleep_for(std::chrono::nanoseconds(
-          pauses.get_resume_time() - clock_.get_monotonic_time()));
+      const Time ready_time = clock_.get_monotonic_time();
+      std::this_thread::sleep_for(
+          std::chrono::nanoseconds(pauses.get_resume_time() - ready_time));
       const Time start_time = clock_.get_monotonic_time();
+      const Duration start_cpu_time = get_thread_cpu_time();
       task->work();
-      pauses.record_task(start_time, clock_.get_monotonic_time(), duty_);
+      const Duration cpu_time = get_thread_cpu_time() - start_cpu_time;
+      const Time end_time = clock_.get_monotonic_time();
+      pauses.record_task(start_time, end_time, duty_);
+      times_.paused += start_time - ready_time;
+      times_.running += cpu_time;
+      times_.preempted +=
+          std::max<Duration>(end_time - start_time - cpu_time, 0);
       completed_tasks_.push(task);
       eventfd_write(completion_descriptor_, 1);
     });

@@ -17,6 +17,15 @@ namespace twinwarp {
 // so it never waits for a thread that the kernel does not schedule.
 class ThreadExecutor : public Executor {
  public:
+  // Sums over all threads.
+  struct Times {
+    std::atomic<Duration> running = 0;
+    // Within tasks, while another thread had the core.
+    std::atomic<Duration> preempted = 0;
+    // Between tasks, to keep to the duty.
+    std::atomic<Duration> paused = 0;
+  };
+
   explicit ThreadExecutor(std::size_t thread_count);
   // Waits for the tasks that are executing; drops the others and all
   // completions.
@@ -36,6 +45,7 @@ class ThreadExecutor : public Executor {
   // The threads pause between tasks as far as these calls come late.
   void record_tick(Duration interval);
   double get_duty() const { return duty_; }
+  const Times& get_times() const { return times_; }
 
  private:
   void run_thread();
@@ -50,6 +60,7 @@ class ThreadExecutor : public Executor {
   const SystemClock clock_;
   DutyController duty_controller_;
   std::atomic<double> duty_ = duty_controller_.get_duty();
+  Times times_;
   // Submitted, and not passed to run_completions yet.
   std::size_t pending_count_ = 0;
   Time last_tick_time_ = clock_.get_monotonic_time();

@@ -1,6 +1,7 @@
 #include "scenario/scheduler/run_monitor.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "scenario/membership.h"
 #include "scenario/run/run_host.h"
@@ -34,6 +35,14 @@ RunMonitor::RunMonitor(ScenarioContext& context,
 }
 
 RunMonitor::~RunMonitor() {
+  spdlog::debug(
+      "run ended: id={} seed={} node={} workers={} differential={} copied={} "
+      "progress={:.2f} start_ms={} total_ms={}",
+      specification_.request().id(), specification_.request().seed(),
+      nodes_.front(), nodes_.size(), status_.is_differential(),
+      specification_.baseline_use().has_source_node(), status_.progress(),
+      std::max<Duration>(first_progress_time_ - start_time_, 0) / kMillisecond,
+      get_age() / kMillisecond);
   pb::RunPoll poll;
   poll.set_run_id(run_id_);
   poll.set_aborts(true);
