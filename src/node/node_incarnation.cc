@@ -1,6 +1,7 @@
 #include "node/node_incarnation.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 
 #include <boost/asio/post.hpp>
 
@@ -89,6 +90,10 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
 }
 
 void NodeIncarnation::attach_service(TwinService& service) {
+  // The loaded plant keeps its huge pages. The first access to a new one can
+  // stall a virtual machine for tens of milliseconds; see
+  // journal/what-if-duty.md.
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   scenarios_.emplace(
       ScenarioOptions{.incarnation = incarnation_,
                       .memory_budget_bytes = config_.memory_budget_bytes / 2,
