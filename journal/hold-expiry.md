@@ -75,3 +75,23 @@ register is too small for them, and a source name beside each reading in the log
 reading. So the primary sends changes to the replicas within 250 ms, each stores them, and every node
 repeats what it knows at each epoch. A gate whose source changed in the last 250 ms before a crash is
 known again with its next reading.
+
+## A closed source that held again
+
+When 1,000 gateways closed, fifteen sources held until `max_hold`, some of them after a successful `DELETE`. Each
+close made every node forget which sources hold. All requests then waited for a registration, were hedged, and the
+losing copy registered its source after the close.
+
+| Option | Flaw |
+|---|---|
+| Refuse registrations for some seconds after a close | A gateway that restarts at once is acknowledged without a hold, or waits |
+| Ignore watermarks up to the last one before the close | The same, for a gateway that restarts with a larger allowance |
+| Compare the request's arrival with the close, in cluster time | A node's clock trails the coordinator's by the delay of a wave |
+| Ignore a request whose connection is closed | A proxy keeps it open, and the simulator has no sockets |
+| **Ignore a request that arrived before its node learned of the close, or that repeats a recent watermark exactly** | A new coordinator knows neither. A repeat is current for only 2 s. |
+
+The first half is exact, because the response to `DELETE` waits until every node of the epoch has learned of it.
+
+Waves now name the released sources, so the others stay registered. That exposed another fault: a node compared only
+the number of releases, and a new coordinator can reuse a number whose write was lost. A node that has missed an epoch
+now forgets all holders.

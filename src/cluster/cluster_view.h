@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/time.h"
@@ -32,6 +33,20 @@ struct ClusterView {
     commit_point.set_time(time);
   }
 
+  // Call for each wave, before `configuration` is that of the wave's epoch.
+  void record_released_sources(const pb::Directive& directive,
+                               std::uint64_t previous_epoch) {
+    const bool may_have_missed_release =
+        directive.epoch() != configuration.epoch() &&
+        (previous_epoch != configuration.epoch() ||
+         directive.source_version() != source_version);
+    if (may_have_missed_release) holders.clear();
+    for (const std::string& source : directive.wave().released_sources()) {
+      holders.erase(source);
+    }
+    source_version = directive.source_version();
+  }
+
   // History before this time may be deleted.
   Time get_retention_floor(const pb::Settings& settings) const {
     return twinwarp::get_retention_floor(settings, commit_point.time());
@@ -47,6 +62,8 @@ struct ClusterView {
   // a later one.
   WaveId confirmed_wave;
   std::uint64_t source_version = 0;
+  // Some of the sources that hold at source_version or were registered since.
+  std::set<std::string> holders;
   // Of the last wave.
   std::optional<pb::FlowDirective> flow;
   std::string limiting_source;

@@ -231,6 +231,9 @@ void CommitDriver::announce_losses(pb::Directive::Wave& wave) {
     announced_losses_.try_emplace(source, close_time_);
     wave.add_lost_sources(source);
   }
+  for (std::string& source : sources_.take_released_sources()) {
+    wave.add_released_sources(std::move(source));
+  }
 }
 
 void CommitDriver::start_wave() {

@@ -44,8 +44,13 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
   result.set_source_version(proposer_.get_state().source_version());
   const auto& holders = proposer_.get_state().sources();
   std::vector<std::string> added_sources;
-  for (const std::string& source : request.sources()) {
+  for (const pb::HoldRequest::Entry& entry : request.entries()) {
+    const std::string& source = entry.source();
     if (std::binary_search(holders.begin(), holders.end(), source)) continue;
+    if (sources_.precedes_close(entry, proposer_.get_ballot())) {
+      result.add_closed_sources(source);
+      continue;
+    }
     if (holders.size() + std::ssize(added_sources) >= kMaxHolderCount) {
       result.add_refused_sources(source);
       continue;
@@ -71,15 +76,18 @@ void HoldManager::close_source(const std::string& source,
   apply_pending_closes();
 }
 
-// Each write sends the whole placement to every voter, and makes every node
-// register its sources again, so the closes of a burst share writes.
+// Each write sends the whole placement to every voter, so the closes of a burst
+// share writes.
 void HoldManager::apply_pending_closes() {
   constexpr Duration kWriteIntervalPerLp = 40 * kMicrosecond;
   const Time now = context_.get_running_time();
   if (pending_closes_.empty() || now < next_close_time_) return;
   std::vector<std::string> removed_sources;
   for (const auto& [source, done] : pending_closes_) {
-    if (sources_.remove_source(source, now)) removed_sources.push_back(source);
+    if (sources_.close_source(source, proposer_.get_state().source_version(),
+                              now)) {
+      removed_sources.push_back(source);
+    }
   }
   auto finish_closes = [closes = std::exchange(pending_closes_, {})] {
     for (const auto& [source, done] : closes) done();

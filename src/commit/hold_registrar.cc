@@ -10,35 +10,42 @@
 
 namespace twinwarp {
 
-HoldRegistrar::HoldRegistrar(const NodeContext& context,
-                             const ClusterView& view, const ClusterClock& clock)
+HoldRegistrar::HoldRegistrar(const NodeContext& context, ClusterView& view,
+                             const ClusterClock& clock)
     : context_(context),
       view_(view),
       clock_(clock),
       queued_([](Holds& total, Holds part) {
-        total.sources.merge(part.sources);
+        std::ranges::move(part.entries, std::back_inserter(total.entries));
         std::ranges::move(part.waiters, std::back_inserter(total.waiters));
       }) {
   context.messenger.register_service<
       pb::RelayedHolds, pb::HoldReply>([this](Peer, pb::RelayedHolds& request,
                                               Callback<pb::HoldReply> reply) {
-    const auto& sources = request.holds().sources();
-    queued_.add_part({{sources.begin(), sources.end()}, {std::move(reply)}});
+    const auto& entries = request.holds().entries();
+    queued_.add_part({{entries.begin(), entries.end()}, {std::move(reply)}});
     send_request();
   });
 }
 
-void HoldRegistrar::register_source(const std::string& source, Time watermark,
+pb::HoldRequest::Entry HoldRegistrar::create_entry(const std::string& source,
+                                                   Time watermark) const {
+  pb::HoldRequest::Entry entry;
+  entry.set_source(source);
+  entry.set_watermark(watermark);
+  entry.set_epoch(view_.configuration.epoch());
+  entry.set_source_version(view_.source_version);
+  return entry;
+}
+
+void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
                                     Duration timeout, StatusCallback done) {
-  if (holders_version_ < view_.source_version) {
-    holders_version_ = view_.source_version;
-    holders_.clear();
-  }
+  const std::string& source = entry.source();
   if (!clock_.is_synchronized()) {
     return done(absl::UnavailableError(fmt::format(
         "node {} does not know the cluster's time yet", context_.get_index())));
   }
-  if (holders_.contains(source) || !is_current(watermark)) {
+  if (view_.holders.contains(source) || !is_current(entry.watermark())) {
     return done(absl::OkStatus());
   }
   const auto pending = std::make_shared<StatusCallback>(std::move(done));
@@ -52,10 +59,13 @@ void HoldRegistrar::register_source(const std::string& source, Time watermark,
           "source \"{}\" cannot hold the commit point: {} sources already do",
           source, kMaxHolderCount)));
     }
-    if (reply->source_version() >= holders_version_) holders_.insert(source);
+    if (reply->source_version() >= view_.source_version &&
+        std::ranges::count(reply->closed_sources(), source) == 0) {
+      view_.holders.insert(source);
+    }
     done(absl::OkStatus());
   };
-  queued_.add_part({{source}, {handle_reply}});
+  queued_.add_part({{entry}, {handle_reply}});
   context_.tasks.schedule_timer(timeout, [handle_reply] {
     handle_reply(
         absl::UnavailableError("the coordinator did not answer in time"));
@@ -74,9 +84,8 @@ void HoldRegistrar::send_request() {
   Holds holds = queued_.take_total();
   sent_waiters_ = std::move(holds.waiters);
   pb::RelayedHolds request;
-  for (const std::string& source : holds.sources) {
-    request.mutable_holds()->add_sources(source);
-  }
+  request.mutable_holds()->mutable_entries()->Add(holds.entries.begin(),
+                                                  holds.entries.end());
   if (!view_.is_connected) {
     return finish_request(absl::UnavailableError(fmt::format(
         "node {} cannot reach the coordinator", context_.get_index())));

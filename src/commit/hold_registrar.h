@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -17,14 +16,17 @@ namespace twinwarp {
 // once.
 class HoldRegistrar {
  public:
-  HoldRegistrar(const NodeContext& context, const ClusterView& view,
+  HoldRegistrar(const NodeContext& context, ClusterView& view,
                 const ClusterClock& clock);
 
-  // Calls `done`, possibly at once, when `source` is in the register or
-  // `watermark` is not current. Fails with kUnavailable,
-  // within `timeout`, if it should be repeated.
-  void register_source(const std::string& source, Time watermark,
-                       Duration timeout, StatusCallback done);
+  // Describes a request of `source` that arrives now.
+  pb::HoldRequest::Entry create_entry(const std::string& source,
+                                      Time watermark) const;
+  // Calls `done`, possibly at once, when the source is in the register, was
+  // closed after the request, or has no current watermark. Fails with
+  // kUnavailable, within `timeout`, if it should be repeated.
+  void register_source(const pb::HoldRequest::Entry& entry, Duration timeout,
+                       StatusCallback done);
 
   // Whether `watermark` is close enough to wall-clock to start a hold.
   bool is_current(Time watermark) const;
@@ -35,7 +37,7 @@ class HoldRegistrar {
  private:
   // Requests for holds, and who waits for their reply.
   struct Holds {
-    std::set<std::string> sources;
+    std::vector<pb::HoldRequest::Entry> entries;
     std::vector<Callback<pb::HoldReply>> waiters;
   };
 
@@ -43,11 +45,8 @@ class HoldRegistrar {
   void finish_request(const absl::StatusOr<pb::HoldReply>& reply);
 
   const NodeContext& context_;
-  const ClusterView& view_;
+  ClusterView& view_;
   const ClusterClock& clock_;
-  // The sources known to hold at holders_version_.
-  std::set<std::string> holders_;
-  std::uint64_t holders_version_ = 0;
   // One request is outstanding at a time.
   std::uint64_t request_id_ = 0;
   std::vector<Callback<pb::HoldReply>> sent_waiters_;

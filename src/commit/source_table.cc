@@ -24,6 +24,16 @@ constexpr Duration kRegressionTolerance = 250 * kMillisecond;
 // The least decrease in lag that counts as catching up.
 constexpr Duration kMinimumProgress = 100 * kMillisecond;
 
+void add_recent_watermark(Time watermark, std::vector<Time>& watermarks) {
+  // An older one of a source that sends 16 requests a second is not current.
+  constexpr std::size_t kMaxRecentWatermarkCount = 32;
+  if (std::ranges::count(watermarks, watermark) > 0) return;
+  if (watermarks.size() == kMaxRecentWatermarkCount) {
+    watermarks.erase(watermarks.begin());
+  }
+  watermarks.push_back(watermark);
+}
+
 pb::SourceStatus create_source_status(const std::string& name, Time watermark,
                                       bool is_holding, const char* state) {
   pb::SourceStatus status;
@@ -51,8 +61,12 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
     // The last epoch may have lost the readings of an admitted watermark.
     set_limit(entry, std::max(entry.second.watermark, commit_time));
     if (entry.second.watermark >= commit_time) continue;
-    entry.second = {.watermark = commit_time, .limit = entry.second.limit};
+    entry.second = {.watermark = commit_time,
+                    .limit = entry.second.limit,
+                    .recent_watermarks = entry.second.recent_watermarks};
   }
+  // The register may have lost the writes that had these versions.
+  for (auto& [name, closed] : closed_sources_) closed.source_version = 0;
   lost_sources_ = std::move(lost_sources);
   for (const pb::SourceStatus& lost : lost_sources_) {
     // The round that commits a later time has logged the loss.
@@ -73,24 +87,46 @@ bool SourceTable::add_holder(const std::string& source, Time commit_time,
   restart_hold(entry->second, running_time);
   erase_lost_source(source);
   non_holders_.erase(source);
+  closed_sources_.erase(source);
   unlogged_losses_.erase(source);
   return true;
 }
 
-bool SourceTable::remove_source(const std::string& source, Time running_time) {
+bool SourceTable::close_source(const std::string& source,
+                               std::uint64_t source_version,
+                               Time running_time) {
   non_holders_.erase(source);
-  if (close_times_.size() < kMaxHolderCount)
-    close_times_[source] = running_time;
   const auto holder = holders_.find(source);
-  if (holder == holders_.end()) return erase_lost_source(source);
+  if (holder == holders_.end()) {
+    if (closed_sources_.size() < kMaxHolderCount) {
+      closed_sources_[source].close_time = running_time;
+    }
+    return erase_lost_source(source);
+  }
+  closed_sources_[source] = {running_time, source_version + 1,
+                             std::move(holder->second.recent_watermarks)};
+  released_sources_.push_back(source);
   erase_holder(holder);
   return true;
+}
+
+// A lower watermark is no evidence: a source that starts again may allow for
+// more disorder, and must hold.
+bool SourceTable::precedes_close(const pb::HoldRequest::Entry& request,
+                                 std::uint64_t epoch) const {
+  const auto found = closed_sources_.find(request.source());
+  if (found == closed_sources_.end()) return false;
+  const ClosedSource& closed = found->second;
+  return (request.epoch() == epoch &&
+          request.source_version() < closed.source_version) ||
+         std::ranges::count(closed.recent_watermarks, request.watermark()) > 0;
 }
 
 void SourceTable::record_admitted_watermark(const std::string& source,
                                             Time watermark) {
   if (const auto holder = holders_.find(source);
       holder != holders_.end() && watermark > holder->second.limit) {
+    add_recent_watermark(watermark, holder->second.recent_watermarks);
     set_limit(*holder, watermark);
   }
 }
@@ -99,9 +135,16 @@ void SourceTable::record_report(const std::string& source,
                                 const SourceReport& report, Time running_time) {
   const auto found = holders_.find(source);
   if (found == holders_.end()) {
-    if (report.is_unregistered && !close_times_.contains(source) &&
-        (non_holders_.size() < kMaxNonHolderCount ||
-         non_holders_.contains(source))) {
+    if (const auto closed = closed_sources_.find(source);
+        closed != closed_sources_.end()) {
+      // A close can overtake the last report, which travels up the tree.
+      if (report.watermark) {
+        add_recent_watermark(*report.watermark,
+                             closed->second.recent_watermarks);
+      }
+    } else if (report.is_unregistered &&
+               (non_holders_.size() < kMaxNonHolderCount ||
+                non_holders_.contains(source))) {
       non_holders_[source] = {report, running_time};
     }
     return;
@@ -112,6 +155,9 @@ void SourceTable::record_report(const std::string& source,
         std::max(holder.wait_end_time, running_time + report.wait_duration);
   }
   if (!report.watermark && !report.clock_time) return;
+  if (report.watermark) {
+    add_recent_watermark(*report.watermark, holder.recent_watermarks);
+  }
   holder.clock_time = report.clock_time;
   if (report.clock_time && *report.clock_time < holder.watermark &&
       holder.has_reported) {
@@ -141,6 +187,7 @@ bool SourceTable::expire_holders(Time now, Time running_time) {
         create_source_status(name, holder.watermark, false,
                              has_wrong_clock ? "wrong_clock" : "expired"));
     unlogged_losses_.insert(name);
+    released_sources_.push_back(name);
     has_expired = true;
     entry = erase_holder(entry);
   }
@@ -151,8 +198,8 @@ bool SourceTable::expire_holders(Time now, Time running_time) {
   std::erase_if(non_holders_, [running_time](const auto& entry) {
     return entry.second.report_time < running_time - kNonHolderLifetime;
   });
-  std::erase_if(close_times_, [running_time](const auto& entry) {
-    return entry.second < running_time - kDelayedRequestLifetime;
+  std::erase_if(closed_sources_, [running_time](const auto& entry) {
+    return entry.second.close_time < running_time - kDelayedRequestLifetime;
   });
   TWINWARP_CHECK(limits_.size() == holders_.size());
   return has_expired;

@@ -56,8 +56,18 @@ class SourceTable {
   // Returns false if `source` already holds.
   bool add_holder(const std::string& source, Time commit_time,
                   Time running_time);
-  // Returns false if `source` neither held nor was lost.
-  bool remove_source(const std::string& source, Time running_time);
+  // Returns false if `source` neither held nor was lost. `source_version` is
+  // that of the register before the close.
+  bool close_source(const std::string& source, std::uint64_t source_version,
+                    Time running_time);
+  // Whether the request arrived before its source was closed, or repeats one
+  // that did. `epoch` is the current one.
+  bool precedes_close(const pb::HoldRequest::Entry& request,
+                      std::uint64_t epoch) const;
+  // Returns the sources that have stopped holding since the last call.
+  std::vector<std::string> take_released_sources() {
+    return std::exchange(released_sources_, {});
+  }
 
   // Raises the limit of a holder until the next reset_sources.
   void record_admitted_watermark(const std::string& source, Time watermark);
@@ -110,6 +120,8 @@ class SourceTable {
     Time watermark = kMinTime;
     // The maximum of `watermark` and the admitted watermarks.
     Time limit = kMinTime;
+    // The last ones that it sent, which identify repeats of their requests.
+    std::vector<Time> recent_watermarks;
     // Whether `watermark` came from the source and not from the commit time.
     bool has_reported = false;
     // Since the last evaluation.
@@ -138,6 +150,12 @@ class SourceTable {
     SourceReport report;
     Time report_time = 0;
   };
+  struct ClosedSource {
+    Time close_time = 0;
+    // A node with a lower source_version has not learned of the close.
+    std::uint64_t source_version = 0;
+    std::vector<Time> recent_watermarks;
+  };
   using Holders = std::map<std::string, Holder>;
 
   static void restart_hold(Holder& holder, Time running_time);
@@ -159,7 +177,8 @@ class SourceTable {
   std::set<std::pair<Time, std::string_view>> limits_;
   std::vector<pb::SourceStatus> lost_sources_;
   std::map<std::string, NonHolder> non_holders_;
-  std::map<std::string, Time> close_times_;
+  std::map<std::string, ClosedSource> closed_sources_;
+  std::vector<std::string> released_sources_;
   std::set<std::string> unlogged_losses_;
 };
 

@@ -42,6 +42,11 @@ void ReadingRouter::submit_readings(IngestBatch batch,
     wait_reports_.emplace_back(
         context_.get_running_time() + kWaitReportInterval, submission);
   }
+  if (const IngestBatch& submitted = submission->batch;
+      has_watermark(submitted)) {
+    submission->hold = registrar_.create_entry(
+        submitted.source, submitted.get_watermark().value_or(kMinTime));
+  }
   start_submission(submission);
 }
 
@@ -75,10 +80,10 @@ void ReadingRouter::start_submission(
     route_part(std::move(part));
   };
   if (!has_watermark(submission->batch)) return start_routing(absl::OkStatus());
-  const Time watermark = submission->batch.get_watermark().value_or(kMinTime);
-  submission->is_unregistered = !registrar_.is_current(watermark);
-  registrar_.register_source(submission->batch.source, watermark,
-                             get_remaining_time(*submission), start_routing);
+  submission->is_unregistered =
+      !registrar_.is_current(submission->hold.watermark());
+  registrar_.register_source(submission->hold, get_remaining_time(*submission),
+                             start_routing);
 }
 
 void ReadingRouter::start_epoch() {

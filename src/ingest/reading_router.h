@@ -48,6 +48,8 @@ class ReadingRouter {
     bool is_watermark_forwarded = false;
     // As in SourceReport.
     bool is_unregistered = true;
+    // Of a batch with a watermark.
+    pb::HoldRequest::Entry hold;
   };
   // Some readings of a submission.
   struct Part {

@@ -1,3 +1,4 @@
+#include "commit/source_table.h"
 #include "ingest/disorder_watermark.h"
 #include "ingest/gate_sources.h"
 #include "scripted/source_fixture.h"
@@ -127,6 +128,65 @@ TEST_F(HoldTest, ANewCoordinatorHasExactlyTheSourcesThatWereNotClosed) {
     if (source.holding()) holders.push_back(source.name());
   }
   EXPECT_THAT(holders, ::testing::ElementsAre("b", "d"));
+}
+
+TEST_F(HoldTest, ARepeatedRequestDoesNotRegisterAClosedSource) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time first_watermark = send_heartbeat();
+  cluster.run_for(100 * kMillisecond);
+  const Time last_watermark = send_heartbeat();
+  ASSERT_TRUE(close_source().ok());
+  for (const Time watermark : {last_watermark, first_watermark}) {
+    ASSERT_TRUE(
+        write_batch(3, {.source = "gateway", .watermark = watermark}).ok());
+    EXPECT_EQ(read_source_state(), "");
+  }
+  ASSERT_TRUE(
+      write_batch(3, {.source = "gateway", .watermark = first_watermark - 1})
+          .ok());
+  EXPECT_EQ(read_source_state(), "current");
+}
+
+TEST_F(HoldTest, OnlyAClosedSourceHasToRegisterAgain) {
+  ScriptedCluster& cluster = start_cluster();
+  const auto measure_heartbeat = [&](const char* source) {
+    cluster.run_for(100 * kMillisecond);
+    const Time start_time = send_heartbeat(source);
+    return cluster.get_time() - start_time;
+  };
+  EXPECT_GT(measure_heartbeat("other"), 0);
+  send_heartbeat();
+  ASSERT_TRUE(close_source().ok());
+  EXPECT_EQ(measure_heartbeat("other"), 0);
+  EXPECT_GT(measure_heartbeat("gateway"), 0);
+  EXPECT_EQ(read_source_state(), "current");
+}
+
+TEST_F(HoldTest, ANodeThatMissedACloseRegistersTheSourceAgain) {
+  ClusterView view;
+  view.configuration.set_epoch(5);
+  view.holders = {"gateway"};
+  pb::Directive directive;
+  directive.set_epoch(15);
+  view.record_released_sources(directive, /*previous_epoch=*/5);
+  EXPECT_THAT(view.holders, ::testing::ElementsAre("gateway"));
+  view.record_released_sources(directive, /*previous_epoch=*/10);
+  EXPECT_THAT(view.holders, ::testing::IsEmpty());
+}
+
+TEST_F(HoldTest, OnlyARequestThatArrivedBeforeTheClosePrecedesIt) {
+  const pb::Settings settings;
+  SourceTable sources(settings);
+  sources.add_holder("gateway", kStartTime, 0);
+  sources.close_source("gateway", /*source_version=*/7, 0);
+  pb::HoldRequest::Entry request;
+  request.set_source("gateway");
+  request.set_epoch(5);
+  request.set_source_version(7);
+  EXPECT_TRUE(sources.precedes_close(request, /*epoch=*/5));
+  EXPECT_FALSE(sources.precedes_close(request, /*epoch=*/10));
+  request.set_source_version(8);
+  EXPECT_FALSE(sources.precedes_close(request, /*epoch=*/5));
 }
 
 TEST_F(HoldTest, StatusListsSourcesWhoseClocksAreAnHourOff) {

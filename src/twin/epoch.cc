@@ -69,7 +69,8 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   if (wave.confirmed_number() > 0) {
     view.confirmed_wave = {get_number(), wave.confirmed_number()};
   }
-  view.source_version = directive.source_version();
+  view.record_released_sources(directive,
+                               recover_.recover().previous().epoch());
   state_.replicas.record_commit_time(directive.commit_time());
   context_.backoff.record_commit(directive.commit_time());
   is_history_complete_ = directive.is_history_complete();
