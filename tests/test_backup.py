@@ -103,6 +103,33 @@ def test_restore_to_an_earlier_time(original, start_cluster):
     assert read_history(cluster, time, last_time)[1] == b""
 
 
+def test_restore_keeps_the_settings_of_cluster_set(start_cluster, tmp_path):
+    cluster = start_cluster("--max-hold", "7s")
+    create_backup(cluster, tmp_path / "backup")
+    max_holds = {f"gateway-{index}": "3s" for index in range(20)}
+    change = {"max_hold": "9s", "retention": "1h", "source_max_holds": max_holds}
+    assert cluster.send_until_decided("PATCH", "/v1/settings", change).status == 200
+    cluster.wait_for_commit(parse_time(cluster.get_json("/v1/status")["now"]) + SECOND)
+    expected = cluster.get_json("/v1/status")["settings"]
+    create_backup(cluster, tmp_path / "backup")
+
+    def restore_cluster(*options):
+        cluster.stop()
+        for node in range(5):
+            cluster.erase_node_disk(node)
+            run_twinwarp(
+                *("restore", "--config", cluster.directory / "node-config.json"),
+                *("--node", node, "--backup", tmp_path / "backup", *options),
+            )
+        cluster.start()
+        status = cluster.get_json("/v1/status")
+        assert status["source_max_holds"] == max_holds
+        return status["settings"]
+
+    assert restore_cluster("--label", "first") == expected
+    assert restore_cluster("--label", "second", "--file-settings")["max_hold"] == "7s"
+
+
 def flip_byte(path):
     contents = bytearray(path.read_bytes())
     contents[len(contents) // 2] ^= 1

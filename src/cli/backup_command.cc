@@ -72,6 +72,9 @@ void add_restore_command(CLI::App& app) {
         options->restore.time = get_or_throw(parse_time(text));
       },
       "The commit point to start from; default: the end of the backup");
+  command.add_flag(
+      "--file-settings", options->restore.uses_file_settings,
+      "Use the settings of --config although `cluster set` had changed them");
   command.callback([options] {
     throw_if_error(restore_node(
         get_or_throw(BackupArchive::open(options->directory)), options->restore,

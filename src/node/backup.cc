@@ -155,6 +155,8 @@ absl::StatusOr<BackupArchive> open_or_create(const BackupArchive& cluster) {
   // existing files keep their meaning.
   if (archive.ok() &&
       (archive->genesis.format_version() < cluster.genesis.format_version() ||
+       archive->genesis.settings().version() <
+           cluster.genesis.settings().version() ||
        get_newest_version(archive->genesis) <
            get_newest_version(cluster.genesis))) {
     archive->genesis = cluster.genesis;

@@ -40,7 +40,8 @@ absl::Status restore_cluster(LocalNodes& nodes,
         format_duration(get_setting(archive.genesis.settings(), field));
   }
   TWINWARP_RETURN_IF_ERROR(create_config(nodes, std::move(document), options));
-  const RestoreOptions restore = {.label = generate_token()};
+  const RestoreOptions restore = {.label = generate_token(),
+                                  .uses_file_settings = true};
   for (const NodeIndex node : nodes.list_nodes()) {
     absl::Status status =
         restore_node(archive, restore, nodes.get_config(), node);

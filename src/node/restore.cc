@@ -26,6 +26,22 @@ namespace fs = std::filesystem;
 // The restored disks are those of this epoch after a power cut.
 constexpr std::uint64_t kRestoredEpoch = 1;
 
+pb::Settings choose_restored_settings(const BackupArchive& archive,
+                                      const RestoreOptions& options,
+                                      pb::Settings settings) {
+  const pb::Settings& saved = archive.genesis.settings();
+  // A backup of the restored cluster keeps the changes too.
+  settings.set_version(saved.version());
+  // The configuration file has no such field.
+  *settings.mutable_source_max_holds() = saved.source_max_holds();
+  if (saved.version() == 0 || options.uses_file_settings) return settings;
+  settings.set_lateness(saved.lateness());
+  settings.set_max_hold(saved.max_hold());
+  settings.set_failure_timeout(saved.failure_timeout());
+  settings.set_retention(saved.retention());
+  return settings;
+}
+
 absl::Status check_compatibility(const BackupArchive& archive, Time time,
                                  const pb::Settings& settings) {
   const auto [first_time, last_time] = archive.interval;
@@ -46,6 +62,7 @@ absl::Status check_compatibility(const BackupArchive& archive, Time time,
   const Duration limit = std::max(age, archive.genesis.settings().retention());
   if (first_time > std::max(archive.genesis.start_time(),
                             archive.genesis.settings().retention_floor()) &&
+      settings.retention() != archive.genesis.settings().retention() &&
       (settings.retention() == 0 || settings.retention() > limit)) {
     return absl::InvalidArgumentError(fmt::format(
         "retention={} must be positive and at most {}, because the backup "
@@ -63,7 +80,8 @@ absl::Status check_compatibility(const BackupArchive& archive, Time time,
 
 pb::Genesis create_restored_genesis(const BackupArchive& archive, Time time,
                                     const std::string& label,
-                                    const ClusterConfig& config) {
+                                    const ClusterConfig& config,
+                                    const pb::Settings& settings) {
   pb::Genesis genesis = archive.genesis;
   genesis.set_format_version(kFormatVersion);
   // The new cluster makes its own switch if the state at `time` needs one.
@@ -71,14 +89,18 @@ pb::Genesis create_restored_genesis(const BackupArchive& archive, Time time,
       genesis.switches().begin() + find_version(genesis, time),
       genesis.switches().end());
   genesis.set_node_count(config.nodes.size());
-  *genesis.mutable_settings() = config.settings;
+  *genesis.mutable_settings() = settings;
   if (archive.interval.first_time > genesis.start_time()) {
     genesis.mutable_settings()->set_retention_floor(
         archive.interval.first_time);
   }
+  // The order in which a map is serialized differs between processes.
+  genesis.mutable_settings()->clear_source_max_holds();
   const std::string hash = compute_sha256(
       fmt::format("{} {} {}", time, label, genesis.SerializeAsString()));
   genesis.set_cluster_id(std::stoull(hash.substr(0, 16), nullptr, 16) | 1);
+  *genesis.mutable_settings()->mutable_source_max_holds() =
+      settings.source_max_holds();
   return genesis;
 }
 
@@ -185,7 +207,9 @@ absl::Status restore_node(const BackupArchive& archive,
                           const ClusterConfig& config, NodeIndex node) {
   TWINWARP_RETURN_IF_ERROR(check_node_index(config, node));
   const Time time = options.time.value_or(archive.interval.last_time);
-  TWINWARP_RETURN_IF_ERROR(check_compatibility(archive, time, config.settings));
+  const pb::Settings settings =
+      choose_restored_settings(archive, options, config.settings);
+  TWINWARP_RETURN_IF_ERROR(check_compatibility(archive, time, settings));
   const fs::path& data_directory = config.nodes[node].data_directory;
   TWINWARP_RETURN_IF_ERROR(create_directories_durably(data_directory));
   TWINWARP_ASSIGN_OR_RETURN(const FileDescriptor lock,
@@ -198,7 +222,7 @@ absl::Status restore_node(const BackupArchive& archive,
   }
 
   const pb::Genesis genesis =
-      create_restored_genesis(archive, time, options.label, config);
+      create_restored_genesis(archive, time, options.label, config, settings);
   pb::ControlState state = create_control_state(config, archive.lp_count);
   *state.mutable_switches() = genesis.switches();
   WriteBatch batch;

@@ -15,10 +15,13 @@ struct RestoreOptions {
   std::string label;
   // The commit point to start from; by default the end of the backup.
   std::optional<Time> time;
+  // Ignores what `cluster set` had changed in the backup's cluster.
+  bool uses_file_settings = false;
 };
 
 // Creates the database of `node` in a new cluster that has the plant, seed and
-// history of `archive`, and the nodes and settings of `config`. The node must
+// history of `archive`, and the nodes and settings of `config`. If `cluster
+// set` was used, the changeable settings are those of `archive`. The node must
 // have no database, and has none if this fails.
 absl::Status restore_node(const BackupArchive& archive,
                           const RestoreOptions& options,
