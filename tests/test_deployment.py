@@ -288,6 +288,11 @@ def test_nodes_join_at_addresses_that_the_others_do_not_list(deployment, monkeyp
         ({}, {"address": "twin0.example:7400"}, "requires credentials"),
         ({}, {"address": "127.0.0.1"}, 'nodes[0].address="127.0.0.1"'),
         ({"credentials": "missing"}, {}, "must be https://host:port"),
+        (
+            {"credentials": "missing", "unbounded_optimism": True},
+            {"listen": "0.0.0.0", "url": "https://127.0.0.1:7480"},
+            "unbounded_optimism=true: this field is for fault tests",
+        ),
         ({"format": 2}, {}, "format=2"),
         ({"setings": {}}, {}, "setings={}: unknown field"),
         ({"settings": {"lateness": "-1s"}}, {}, 'settings.lateness="-1s"'),

@@ -206,6 +206,23 @@ absl::Status check_distinct_addresses(const std::vector<NodeConfig>& nodes) {
   return absl::OkStatus();
 }
 
+void read_fault_switches(FieldReader& reader, ClusterConfig& config) {
+  config.slow_lp.lp = reader.read_integer("slow_lp", 0, 0, UINT32_MAX);
+  config.slow_lp.event_time =
+      reader.read_duration("slow_event_time", 0, 0, kSecond);
+  config.has_unbounded_optimism = reader.read_flag("unbounded_optimism");
+  if (std::ranges::all_of(config.nodes, is_loopback_host,
+                          &NodeConfig::listen_host))
+    return;
+  const char* const reason =
+      "this field is for fault tests, and requires every node to listen on "
+      "loopback";
+  if (config.slow_lp.event_time > 0)
+    reader.reject_field("slow_event_time", reason);
+  if (config.has_unbounded_optimism)
+    reader.reject_field("unbounded_optimism", reason);
+}
+
 }  // namespace
 
 Duration get_setting(const pb::Settings& settings, const SettingField& field) {
@@ -270,10 +287,6 @@ absl::StatusOr<ClusterConfig> parse_cluster_config(
       "forecast_horizon", config.forecast_horizon, 0, 24 * kHour);
   config.baseline_threshold = reader.read_duration(
       "baseline_threshold", config.baseline_threshold, 0, 24 * kHour);
-  config.slow_lp.lp = reader.read_integer("slow_lp", 0, 0, UINT32_MAX);
-  config.slow_lp.event_time =
-      reader.read_duration("slow_event_time", 0, 0, kSecond);
-  config.has_unbounded_optimism = reader.read_flag("unbounded_optimism");
   if (const json* settings = reader.find_field("settings")) {
     read_settings(FieldReader(*settings, "settings", status), config.settings);
   }
@@ -295,6 +308,7 @@ absl::StatusOr<ClusterConfig> parse_cluster_config(
         base_directory /
         absl::StrReplaceAll(node.data_directory.string(), {{"{index}", index}});
   }
+  read_fault_switches(reader, config);
   reader.reject_unknown_fields();
   TWINWARP_RETURN_IF_ERROR(status);
   TWINWARP_RETURN_IF_ERROR(check_distinct_addresses(config.nodes));
