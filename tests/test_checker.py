@@ -260,6 +260,22 @@ def test_expects_verify_to_count_from_the_version_switch(tmp_path):
     assert list_failed_checks(tmp_path, run, history) == set()
 
 
+@pytest.mark.parametrize("unreplayed_count", [5, 6, 7])
+def test_counts_feed_readings_of_unsampled_objects_before_a_switch(
+    tmp_path, unreplayed_count
+):
+    run, history = create_valid_run()
+    run["history"].response |= {
+        "is_complete": False,
+        "replay_from": 12 * SECOND,
+        "unreplayed_count": unreplayed_count,
+    }
+    run["verify"].response["reading_count"] = 2
+    run["feed"].response["acknowledged"] = 6
+    expected = set() if unreplayed_count == 6 else {"P2 feed count"}
+    assert list_failed_checks(tmp_path, run, history) == expected
+
+
 def test_rejects_export_that_differs_from_verify(tmp_path):
     run, history = create_valid_run()
     assert list_failed_checks(tmp_path, run, history[:-1]) == {"P3 replay"}

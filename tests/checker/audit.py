@@ -64,11 +64,15 @@ class Audit:
             exports = [self._fetch_readings(start, end, name) for name in objects]
             lines = heapq.merge(*exports, key=lambda line: json.loads(line)["time"])
         else:
-            lines = self._stream_readings()
+            lines = self._stream_readings(end)
         with gzip.open(self._recorder.history_path, "wb", compresslevel=3) as file:
             file.writelines(lines)
         note: dict[str, Any] = {"from": start, "to": end, "is_complete": not objects}
         note["replay_from"] = self._get_replay_start()
+        if objects:
+            # Neither the export nor `verify` has all readings before a switch.
+            unreplayed_lines = self._stream_readings(note["replay_from"])
+            note["unreplayed_count"] = sum(1 for _ in unreplayed_lines)
         self._recorder.add_note("history", note)
 
     def verify_history(self) -> None:
@@ -113,9 +117,9 @@ class Audit:
         paths = [f"/v1/objects/{name}?at={time}" for name in names]
         self.repeat_queries([f"/v1/summary?at={time}", *paths])
 
-    def _stream_readings(self) -> Iterator[bytes]:
-        for after in range(self._start_time, self._end_time, _EXPORT_INTERVAL):
-            through = min(after + _EXPORT_INTERVAL, self._end_time)
+    def _stream_readings(self, end: int) -> Iterator[bytes]:
+        for after in range(self._start_time, end, _EXPORT_INTERVAL):
+            through = min(after + _EXPORT_INTERVAL, end)
             yield from self._fetch_readings(after, through, None)
 
     def _fetch_readings(

@@ -58,3 +58,7 @@ class History:
                 self.values[identity] = value
         for series in self.series.values():
             series.sort(key=lambda entry: entry[:2])
+        # The readings of the whole plant through `replay_start_time`.
+        self.unreplayed_count: int = interval.get(
+            "unreplayed_count", self.reading_count - self.replayed_count
+        )

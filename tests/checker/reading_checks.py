@@ -162,6 +162,6 @@ def check_feed_count(record: Record, writes: Writes, history: History) -> Iterat
         highest = lowest + feed["unacknowledged"]
         count = verification.get("reading_count", 0) - len(history.values)
         count -= len(list_own_resends(writes, history))
-        count += history.reading_count - history.replayed_count
+        count += history.unreplayed_count
         if count < lowest or (feed["is_only_feed"] and count > highest):
             yield f"history has {count} feed readings, outside [{lowest}, {highest}]"
