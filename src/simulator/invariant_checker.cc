@@ -75,6 +75,7 @@ void InvariantChecker::record_commit_point(const Invocation& invocation,
 }
 
 void InvariantChecker::record_submission(const IngestBatch& batch) {
+  resends_.record_submission(batch);
   for (const Reading& reading : batch.readings) {
     std::vector<Value>& values =
         readings_[reading.get_identity()].submitted_values;
@@ -103,6 +104,7 @@ void InvariantChecker::record_admissions(const Invocation& invocation,
   Time& write_commit_point = write_commit_points_[invocation.node];
   write_commit_point = std::max(write_commit_point, result.commit_point);
   record_committed_time(invocation.node, result.commit_point);
+  resends_.record_result(batch, result);
   for (std::size_t index = 0; index < batch.readings.size(); ++index) {
     const Reading& reading = batch.readings[index];
     Admission admission = result.admissions[index];
@@ -217,6 +219,7 @@ void InvariantChecker::verify_history(std::vector<Reading> readings,
     if (!history.insert(reading).second) {
       throw Violation("P2: history has {} twice", format_reading(reading));
     }
+    if (reading.value.is_resent()) continue;
     // The record of a lost hold.
     if (reading.sequence == kLostHoldSequence &&
         reading.value == Value::from_bad_quality() &&
@@ -231,6 +234,7 @@ void InvariantChecker::verify_history(std::vector<Reading> readings,
                       format_reading(reading));
     }
   }
+  resends_.verify_history(history);
   verify_outcomes(history);
   verify_reading_answers(history, end_time);
   verify_summary_answers(history, end_time);

@@ -11,6 +11,7 @@
 #include "ingest/batch.h"
 #include "simulator/history_functions.h"
 #include "simulator/parameters.h"
+#include "simulator/resend_checker.h"
 
 namespace twinwarp::simulator {
 
@@ -53,6 +54,9 @@ class InvariantChecker {
   // Readings after `held_since` come from a source that holds the commit point.
   void record_admissions(const Invocation& invocation, const IngestBatch& batch,
                          const IngestResult& result, Time held_since);
+
+  // See ResendChecker::stop_recording.
+  Time stop_recording_resends() { return resends_.stop_recording(); }
 
   void record_query(const Invocation& invocation, const HistoryQuery& query,
                     const absl::StatusOr<HistoryResult>& result);
@@ -105,6 +109,7 @@ class InvariantChecker {
   std::map<NodeIndex, Time> write_commit_points_;
   std::function<void()> commit_observer_ = [] {};
   std::map<Identity, ReadingRecord> readings_;
+  ResendChecker resends_{model_};
   std::vector<Answer<Reading>> reading_answers_;
   std::multimap<Time, Answer<LpSummary>> summary_answers_;
 };

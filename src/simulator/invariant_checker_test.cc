@@ -53,6 +53,33 @@ class InvariantCheckerTest : public ::testing::Test {
   Reading reading_{.time = kReadingTime, .value = Value::from_number(1)};
 };
 
+TEST_F(InvariantCheckerTest, ChecksResends) {
+  const IngestBatch batch{.readings = {reading_},
+                          .resend_options = {.resends_late_states = true}};
+  const Reading resend{kEndTime, 0, 7,
+                       reading_.value.with_original_time(kReadingTime)};
+  EXPECT_THAT([&] { verify_history({resend}); },
+              throws_violation("no client requested"));
+
+  checker_.record_submission(batch);
+  IngestResult result{{Admission::kTooLate}, kEndTime};
+  checker_.record_admissions(checker_.begin_invocation(0), batch, result,
+                             kMaxTime);
+  EXPECT_THAT([&] { verify_history({}); }, throws_violation("neither resent"));
+
+  result.resends = {{0, resend.time, resend.sequence}};
+  checker_.record_admissions(checker_.begin_invocation(0), batch, result,
+                             kMaxTime);
+  EXPECT_THAT([&] { verify_history({}); },
+              throws_violation("lacks the reported resend"));
+  EXPECT_NO_THROW(verify_history({resend}));
+
+  const Reading newer{.time = kReadingTime + 1, .value = Value::from_number(2)};
+  checker_.record_submission({.readings = {newer}});
+  const std::vector<Reading> history = {newer, resend};
+  EXPECT_THAT([&] { verify_history(history); }, throws_violation("supersedes"));
+}
+
 TEST_F(InvariantCheckerTest, AcceptsACorrectRecord) {
   record_outcome(Admission::kAccepted);
   record_outcome(Admission::kDuplicate);

@@ -89,6 +89,11 @@ Parameters draw_parameters(std::uint32_t node_count, Random& random) {
   parameters.fault_phase_duration = random.draw_uniform(kSecond, 4 * kSecond);
   parameters.mean_fault_interval =
       random.draw_log_uniform(100 * kMillisecond, 800 * kMillisecond);
+  // Beyond the fault model, history must end before the data is lost.
+  parameters.requests_resends =
+      !parameters.exceeds_fault_model() && random.draw_one_in(3);
+  parameters.changes_settings =
+      random.draw_one_in(parameters.has_retention() ? 2 : 5);
   return parameters;
 }
 

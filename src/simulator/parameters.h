@@ -43,6 +43,10 @@ struct Parameters {
   bool uses_plant = false;
   // Requires uses_plant.
   bool runs_scenarios = false;
+  // The writer without a hold asks for resends of its late readings.
+  bool requests_resends = false;
+  // While faults are injected.
+  bool changes_settings = false;
   pb::Settings settings;
   std::size_t memory_budget_bytes = 0;
   NetworkOptions network;

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/settings.h"
 #include "simulator/copy_checker.h"
 #include "simulator/data_loss.h"
 #include "simulator/fault_injector.h"
@@ -14,6 +15,7 @@
 #include "simulator/power_loss.h"
 #include "simulator/reader.h"
 #include "simulator/segment_archive.h"
+#include "simulator/settings_changer.h"
 #include "simulator/writers.h"
 
 namespace twinwarp::simulator {
@@ -85,6 +87,8 @@ class Simulation {
       checker_.verify_history(history, end_time);
     }
     report_.reading_count = history.size();
+    report_.resend_count =
+        std::ranges::count_if(history, &Value::is_resent, &Reading::value);
     return complete_report();
   }
 
@@ -226,6 +230,9 @@ class Simulation {
   void run_with_faults() {
     begin_phase("faults");
     injector_.start_injection();
+    if (parameters_.changes_settings) {
+      settings_changer_.start_actions(2 * parameters_.mean_fault_interval);
+    }
     environment_.run_for(parameters_.fault_phase_duration);
     // Otherwise few faults would strike while a stopped cluster resumes.
     if (random_.draw_one_in(2)) {
@@ -233,6 +240,7 @@ class Simulation {
       environment_.run_for(random_.draw_index(kSecond / 2));
     }
     injector_.stop_injection();
+    settings_changer_.stop_actions();
     if (parameters_.profile == Profile::kFaultModel && random_.draw_one_in(3)) {
       begin_phase("lasting faults");
       wait_for_commit(environment_.get_time());
@@ -240,6 +248,8 @@ class Simulation {
     begin_phase("healing");
     injector_.end_all_faults();
     wait_for_repair();
+    wait_until("an acknowledged settings change is not in effect on every node",
+               [this] { return settings_changer_.have_nodes_converged(); });
   }
 
   // Machines stay away after a power loss until the status names them.
@@ -283,7 +293,8 @@ class Simulation {
     wait_until("a scenario did not finish",
                [this] { return !planner_.has_unfinished_scenarios(); });
     wait_for_commit(
-        std::max(environment_.get_time(), plain_writer_.get_last_time()));
+        std::max({environment_.get_time(), plain_writer_.get_last_time(),
+                  checker_.stop_recording_resends()}));
     wait_until("the commit lag did not return below 2s", [this] {
       return environment_.get_time() - checker_.get_commit_point() <
              kMaxHealthyLag;
@@ -317,15 +328,16 @@ class Simulation {
 
   // The answers of the reader are checked against the result.
   std::vector<Reading> read_expiring_history(Time end_time) {
-    const pb::Settings& settings = parameters_.settings;
     const auto result = cluster_.wait_for_result<HistoryResult>(
         kLivenessTimeout,
-        [&settings](TwinService& service, Callback<HistoryResult> done) {
+        [](TwinService& service, Callback<HistoryResult> done) {
+          const pb::Settings& settings = service.get_genesis().settings();
           const Time time =
               std::max(service.get_statistics().commit_point, kSimulationStart);
           service.query_history(
               {kReadingsFunction, "",
-               std::max(kSimulationStart, time - settings.retention()), time},
+               std::max(kSimulationStart, get_retention_floor(settings, time)),
+               time},
               std::move(done));
         });
     if (!result.ok()) {
@@ -431,6 +443,7 @@ class Simulation {
     report_.restarted_run_count = planner_.count_restarted_runs();
     report_.declaration_count =
         injector_.get_operator().get_declaration_count();
+    report_.settings_change_count = settings_changer_.get_change_count();
     report_.fault_count = injector_.get_fault_count();
     for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
       const NodeStatistics statistics =
@@ -452,6 +465,7 @@ class Simulation {
   Reader reader_;
   PlainWriter plain_writer_;
   Planner planner_;
+  SettingsChanger settings_changer_{cluster_, checker_};
   std::vector<std::unique_ptr<HoldingSource>> sources_;
   SimulationReport report_;
 };

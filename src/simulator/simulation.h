@@ -26,6 +26,8 @@ struct SimulationReport {
   std::uint64_t scenario_count = 0;
   std::uint64_t restarted_run_count = 0;
   std::uint64_t version_switch_count = 0;
+  std::uint64_t resend_count = 0;
+  std::uint64_t settings_change_count = 0;
 };
 
 // Runs a cluster under load and faults. The outcome depends only on the seed

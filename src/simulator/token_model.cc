@@ -44,6 +44,8 @@ std::size_t count_tokens(std::size_t state_size) {
   return (state_size - sizeof(State)) / sizeof(std::uint64_t);
 }
 
+bool reports_state(SensorIndex sensor) { return sensor % 2 == 0; }
+
 class TokenModel : public Model {
  public:
   TokenModel(ObjectIndex object_count, ModelVersion version)
@@ -53,6 +55,10 @@ class TokenModel : public Model {
 
   ObjectIndex get_reading_receiver(SensorIndex sensor) const override {
     return sensor % object_count_;
+  }
+
+  bool is_state_sensor(SensorIndex sensor) const override {
+    return reports_state(sensor);
   }
 
   void initialize_object(EventContext& context) const override {
@@ -159,11 +165,12 @@ void migrate_tokens(ModelVersion from, Snapshot& snapshot) {
   }
 }
 
-Value draw_value(SensorIndex /*sensor*/, Random& random) {
+Value draw_value(SensorIndex sensor, Random& random) {
   switch (random.draw_index(12)) {
     case 0:
       return Value::from_boolean(random.draw_one_in(2));
     case 1:
+      if (reports_state(sensor)) return Value::from_number(0);
       return Value::from_string(
           std::string(random.draw_index(Value::kMaxStringSize + 1), 'x'));
     case 2:

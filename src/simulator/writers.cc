@@ -144,6 +144,9 @@ absl::Status HoldingSource::add_derived_watermark(const TwinService& service,
 void PlainWriter::perform_action() {
   Random& random = get_random();
   IngestBatch batch;
+  if (get_cluster().get_parameters().requests_resends) {
+    batch.resend_options = {random.draw_one_in(2), random.draw_one_in(4)};
+  }
   for (int count = 1 + random.draw_index(4); count > 0; --count) {
     if (sent_readings_.empty() || !random.draw_one_in(3)) {
       batch.readings.push_back(sent_readings_.emplace_back(draw_new_reading()));
@@ -194,7 +197,16 @@ Reading PlainWriter::draw_new_reading() {
   return draw_reading(draw_rounded_time(time), 0);
 }
 
-void PlainWriter::send_batch(const IngestBatch& batch, int retry_count) {
+void PlainWriter::send_batch(IngestBatch batch, int retry_count) {
+  // Known fault: a resend of bad quality supersedes a newer event or count at
+  // or before its time, because ResendPlanner cannot repeat that reading.
+  for (const Reading& reading : batch.readings) {
+    if (reading.value == Value::from_bad_quality() &&
+        !get_cluster().get_model().partitioned.model->is_state_sensor(
+            reading.sensor)) {
+      batch.resend_options = {};
+    }
+  }
   submit_batch(
       get_cluster().draw_node(), batch, [] { return kMaxTime; },
       [this, batch, retry_count](const absl::Status& status) {

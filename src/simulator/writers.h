@@ -53,7 +53,7 @@ class HoldingSource : public Client {
 };
 
 // Sends readings without a watermark: current, late and future ones, repeated
-// ones, and ones that conflict with earlier readings.
+// ones, and ones that conflict with earlier readings. It may ask for resends.
 class PlainWriter : public Client {
  public:
   using Client::Client;
@@ -65,7 +65,7 @@ class PlainWriter : public Client {
  private:
   void perform_action() override;
   Reading draw_new_reading();
-  void send_batch(const IngestBatch& batch, int retry_count);
+  void send_batch(IngestBatch batch, int retry_count);
 
   std::vector<Reading> sent_readings_;
   Time last_time_ = kMinTime;
