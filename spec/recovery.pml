@@ -1,8 +1,9 @@
 /*
  * The replicated log of one LP across three epochs: fencing, the union of
- * readings, void batches, aborted recoveries, paged installations, old and
- * empty disks, machines that are declared lost, and power loss of all. It
- * follows src/replication/{lp_recovery,replica_server}.cc.
+ * readings, void and tentative batches, aborted recoveries, paged installations,
+ * prefetched tails, old, empty and damaged disks, machines that are declared
+ * lost, and power loss of all. It follows src/replication/{lp_recovery,
+ * replica_server,tail_prefetcher,tentative_history}.cc.
  *
  * The control register is atomic here; register.pml checks it. History has one
  * instant, so the commit point is 0 or 1. Clients send one reading identity
@@ -22,9 +23,15 @@
 #elif defined(BROKEN_RECOVER_FROM_ANY_VALID_REPLICA) || \
     defined(BROKEN_RECOVER_WITHOUT_ONE_REPLICA)
 #define CASE_POWER_LOSS
+#elif defined(BROKEN_IGNORE_BATCH_COUNT)
+#define CASE_TENTATIVE_HISTORY
+#elif defined(BROKEN_KEEP_READINGS_OF_LOST_SOURCE)
+#define CASE_PREFETCH
+#elif defined(BROKEN_RECOVER_FROM_LOG_GAP)
+#define CASE_LOG_GAPS
 #endif
 
-#if defined(CASE_POWER_LOSS)
+#if defined(CASE_POWER_LOSS) || defined(CASE_TENTATIVE_HISTORY)
 /* Two disks may be old or empty after a power loss. */
 #define MAX_POWER_LOSS_COUNT 1
 #define MAY_LOSE_DISK (power_loss_count == 1 && disk_loss_count < 2)
@@ -46,6 +53,15 @@
 #define MAX_DECLARATION_COUNT 1
 #define MAY_DECLARE (current_epoch == 1)
 #define MAY_SET_DATA_ASIDE (current_epoch == 1)
+#elif defined(CASE_PREFETCH)
+#define MAX_POWER_LOSS_COUNT 0
+#define MAY_LOSE_DISK (disk_loss_count < 1)
+#define MAX_DECLARATION_COUNT 0
+#elif defined(CASE_LOG_GAPS)
+/* Beyond the fault model: all three logs may lose a record. */
+#define MAX_POWER_LOSS_COUNT 0
+#define MAY_LOSE_DISK false
+#define MAX_DECLARATION_COUNT 0
 #else
 /* Two disks may be old or empty while the other machines run. */
 #define MAX_POWER_LOSS_COUNT 0
@@ -73,8 +89,12 @@ typedef Log {
   byte epoch;
   /* 0 if absent, else the value 1 or 2. */
   byte reading;
-  /* The commit batch through time 1; 0 if absent. */
-  byte batch
+  /* The history through time 1, as of the last batch; 0 if absent. */
+  byte batch;
+  /* The batches since the installation. */
+  byte batch_count;
+  /* It ends at a lost record. */
+  bool has_gap
 };
 
 typedef Node {
@@ -102,7 +122,8 @@ typedef Primary {
   bool has_trusted_report;
   bool is_writing;
   byte reading;
-  byte batch
+  byte batch;
+  byte batch_count
 };
 Primary primaries[LAST_EPOCH + 1];
 
@@ -112,6 +133,8 @@ byte active_epoch = 1;
 byte active_replicas = 7;
 /* Non-zero if the commit point is 1. The register holds only that fact. */
 byte committed_batch;
+/* The batches of the active epoch that the commit depends on. */
+byte committed_batch_count;
 byte lost_nodes;
 
 /* The lost machines that have answered a probe with a new disk_id. */
@@ -119,6 +142,14 @@ byte has_new_disk;
 
 /* The nodes that have taken the first of the two pages of epoch 2's tail. */
 byte has_first_page;
+
+/* Node 3 may prefetch the readings of node 2 during epoch 1. */
+#define PREFETCH_SOURCE 2
+#define PREFETCH_TARGET 3
+/* It has, and neither node has restarted since. */
+bool is_prefetch_current;
+/* The source has reported a valid log to epoch 2 meanwhile. */
+bool has_source_report;
 
 /* The fault model's state. */
 byte faulty;
@@ -128,17 +159,31 @@ byte declaration_count;
 
 byte acknowledged_reading;
 
-inline assign_log(target, new_epoch, new_reading, new_batch) {
+inline assign_log(target, new_epoch, new_reading, new_batch, new_count) {
   target.epoch = new_epoch;
   target.reading = new_reading;
-  target.batch = new_batch
+  target.batch = new_batch;
+  target.batch_count = new_count;
+  target.has_gap = false
 }
 
-/* Serving: the primary admits a reading, or closes time 1 with a batch. */
+/*
+ * Serving: the primary admits a reading, or writes a history batch. A batch is
+ * tentative until it is committed: a reading may follow it, and then a batch
+ * that revokes it. The other cases omit that, which would multiply their states.
+ */
+
+#ifdef CASE_TENTATIVE_HISTORY
+#define IS_OPEN(e) \
+  (primaries[e].batch == 0 || primaries[e].batch != committed_batch)
+#else
+#define IS_OPEN(e) (primaries[e].batch == 0)
+#endif
 
 #define MAY_WRITE(e) \
-  (primaries[e].phase == SERVING && !primaries[e].is_writing && \
-   primaries[e].batch == 0)
+  (primaries[e].phase == SERVING && !primaries[e].is_writing && IS_OPEN(e))
+
+#define IS_BATCH_CURRENT(e) (primaries[e].batch == BATCH(e, primaries[e].reading))
 
 #define ADMIT_READING(e, value)                  \
   d_step {                                       \
@@ -149,7 +194,8 @@ inline assign_log(target, new_epoch, new_reading, new_batch) {
 
 #define WRITE_BATCH(e)                                   \
   d_step {                                               \
-    MAY_WRITE(e) ->                                      \
+    MAY_WRITE(e) && !IS_BATCH_CURRENT(e) ->              \
+    primaries[e].batch_count++;                          \
     primaries[e].batch = BATCH(e, primaries[e].reading); \
     primaries[e].is_writing = true                       \
   }
@@ -192,7 +238,10 @@ inline assign_log(target, new_epoch, new_reading, new_batch) {
 
 inline append_record(primary, target, n) {
   target.reading = primary.reading;
-  target.batch = (target.batch == 0 -> primary.batch : target.batch);
+  /* A batch revokes only those of its own epoch. */
+  target.batch = (target.batch == 0 || target.batch_count != 0
+                  -> primary.batch : target.batch);
+  target.batch_count = primary.batch_count;
   primary.replies = primary.replies | BIT(n);
   if
   :: primary.replies == primary.replicas ->
@@ -205,9 +254,10 @@ inline append_record(primary, target, n) {
 #define COMMIT_BATCH(e)                                                     \
   d_step {                                                                  \
     current_epoch == e && primaries[e].phase == SERVING &&                  \
-        primaries[e].batch != 0 && !primaries[e].is_writing &&              \
+        IS_BATCH_CURRENT(e) && !primaries[e].is_writing &&                  \
         committed_batch == 0 ->                                             \
     committed_batch = primaries[e].batch;                                   \
+    committed_batch_count = primaries[e].batch_count;                       \
     assert(acknowledged_reading == 0 ||                                     \
            READING_OF(committed_batch) == acknowledged_reading)             \
   }
@@ -240,12 +290,43 @@ inline append_record(primary, target, n) {
 #define IS_RECENT(log) (log.epoch >= active_epoch)
 #endif
 
-#ifdef BROKEN_ACCEPT_LOGS_WITHOUT_BATCHES
-#define IS_VALID(log) IS_RECENT(log)
+#ifdef BROKEN_TRUST_RESTARTED_REPLICA
+#define IS_TRUSTED(node) true
 #else
-#define IS_VALID(log) \
-  (IS_RECENT(log) && (committed_batch == 0 || log.batch != 0))
+#define IS_TRUSTED(node) (!node.has_restarted)
 #endif
+
+/* An old disk may have a batch that a later one revoked. */
+#ifdef BROKEN_IGNORE_BATCH_COUNT
+#define IS_FINAL(node) true
+#else
+#define IS_FINAL(node)                              \
+  (IS_TRUSTED(node) || node.log.batch_count == 0 || \
+   node.log.batch_count >= committed_batch_count)
+#endif
+
+#ifdef BROKEN_ACCEPT_LOGS_WITHOUT_BATCHES
+#define IS_VALID(node) IS_RECENT(node.log)
+#else
+#define IS_VALID(node)    \
+  (IS_RECENT(node.log) && \
+   (committed_batch == 0 || (node.log.batch != 0 && IS_FINAL(node))))
+#endif
+
+#ifdef BROKEN_RECOVER_FROM_LOG_GAP
+#define IS_COMPLETE(log) true
+#else
+#define IS_COMPLETE(log) (!log.has_gap)
+#endif
+
+/* The log has epoch 0, so it is not valid. */
+#define PREFETCH_TAIL                                                        \
+  d_step {                                                                   \
+    nodes[PREFETCH_TARGET].fence <= 1 && nodes[PREFETCH_SOURCE].fence == 1 && \
+        !nodes[PREFETCH_SOURCE].has_restarted ->                             \
+    nodes[PREFETCH_TARGET].log.reading = nodes[PREFETCH_SOURCE].log.reading; \
+    is_prefetch_current = true                                               \
+  }
 
 /*
  * The previous and the next replicas report. Any node may be a next replica of
@@ -256,21 +337,17 @@ inline append_record(primary, target, n) {
     primaries[current_epoch].phase == COLLECTING &&                  \
         AWAITS_REPLY(current_epoch, ALL_NODES, n) &&                 \
         (HAS(active_replicas | primaries[current_epoch].replicas, n) || \
-         IS_VALID(nodes[n].log)) ->                                  \
+         IS_VALID(nodes[n])) ->                                      \
     collect_report(primaries[current_epoch], nodes[n], n)            \
   }
-
-#ifdef BROKEN_TRUST_RESTARTED_REPLICA
-#define IS_TRUSTED(node) true
-#else
-#define IS_TRUSTED(node) (!node.has_restarted)
-#endif
 
 inline collect_report(primary, node, n) {
   node.fence = current_epoch;
   primary.replies = primary.replies | BIT(n);
   if
-  :: IS_VALID(node.log) ->
+  :: IS_VALID(node) ->
+     has_source_report = has_source_report ||
+         (n == PREFETCH_SOURCE && current_epoch == 2 && is_prefetch_current);
 #ifdef BROKEN_NO_UNION_OF_READINGS
      primary.reading =
          (primary.has_valid_report -> primary.reading : node.log.reading);
@@ -284,7 +361,8 @@ inline collect_report(primary, node, n) {
      /* A batch after the commit point is void. */
      primary.batch = (committed_batch != 0 -> node.log.batch : 0);
      primary.has_valid_report =
-         primary.has_valid_report || HAS(active_replicas, n);
+         primary.has_valid_report ||
+         (HAS(active_replicas, n) && IS_COMPLETE(node.log));
      primary.has_trusted_report =
          primary.has_trusted_report || IS_TRUSTED(node)
   :: else ->
@@ -353,12 +431,21 @@ inline finish_collection(primary) {
 #define INCOMPLETE_EPOCH 0
 #endif
 
+/* A prefetched reading may be unacknowledged, and lost with its source. */
+#ifdef BROKEN_KEEP_READINGS_OF_LOST_SOURCE
+#define KEEPS_READINGS(n) (n == PREFETCH_TARGET)
+#else
+#define KEEPS_READINGS(n) (n == PREFETCH_TARGET && has_source_report)
+#endif
+
 #define INSTALL_FIRST_PAGE(n)                                            \
   d_step {                                                               \
     (primaries[2].phase == INSTALLING || primaries[2].phase == SERVING) && \
         HAS(primaries[2].needs_tail, n) && IS_NEW_PAGE(n) &&             \
         ACCEPTS_PAGE(n) ->                                               \
-    assign_log(nodes[n].log, INCOMPLETE_EPOCH, 0, primaries[2].batch);   \
+    assign_log(nodes[n].log, INCOMPLETE_EPOCH,                           \
+               KEEPS_READINGS(n) * nodes[n].log.reading,                 \
+               primaries[2].batch, 0);                                   \
     nodes[n].has_restarted = false;                                      \
     has_first_page = has_first_page | BIT(n)                             \
   }
@@ -373,8 +460,12 @@ inline finish_collection(primary) {
 
 inline install_last_page(primary, node, n) {
   node.log.epoch = 2;
-  node.log.reading =
-      (HAS(primary.has_reading, n) -> node.log.reading : primary.reading);
+  node.log.batch_count = 0;
+  node.log.has_gap = false;
+  /* Pages only add readings, and all replicas must end with the same ones. */
+  node.log.reading = (HAS(primary.has_reading, n) || primary.reading == 0
+                      -> node.log.reading : primary.reading);
+  assert(node.log.reading == primary.reading);
   primary.has_reading = primary.has_reading & ~BIT(n);
 #ifndef BROKEN_KEEP_VOID_BATCHES
   node.log.batch = (primary.batch != 0 -> node.log.batch : 0);
@@ -406,6 +497,9 @@ inline activate_epoch(primary) {
   primary.replies = 0;
   active_epoch = current_epoch;
   active_replicas = primary.replicas;
+  committed_batch_count = 0;
+  is_prefetch_current = false;
+  has_source_report = false;
   /*
    * A machine is repaired if the incarnation that was installed still runs, and
    * a lost one only if it has set its data aside.
@@ -429,6 +523,7 @@ inline activate_epoch(primary) {
 inline restart_node(n) {
   nodes[n].fence = nodes[n].log.epoch;
   nodes[n].has_restarted = true;
+  is_prefetch_current = is_prefetch_current && n < PREFETCH_SOURCE;
   primaries[2].stale_reports =
       primaries[2].stale_reports |
       (primaries[2].phase == COLLECTING
@@ -437,20 +532,31 @@ inline restart_node(n) {
                                            : 0))
 }
 
-#define RESTART_WITH_LOG(n, new_epoch, new_reading, new_batch)       \
+#define RESTART_WITH_LOG(n, new_epoch, new_reading, new_batch, count) \
   d_step {                                                           \
     MAY_LOSE_DISK && FITS_FAULT_MODEL(n) && HAS(active_replicas, n) -> \
     disk_loss_count++;                                               \
     faulty = faulty | BIT(n);                                        \
-    assign_log(nodes[n].log, new_epoch, new_reading, new_batch);     \
+    assign_log(nodes[n].log, new_epoch, new_reading, new_batch, count); \
     restart_node(n)                                                  \
+  }
+
+/* The log ends before its reading and batches. */
+#define RESTART_WITH_LOG_GAP(n)                            \
+  d_step {                                                 \
+    disk_loss_count < 3 && HAS(active_replicas, n) &&      \
+        !nodes[n].log.has_gap ->                           \
+    disk_loss_count++;                                     \
+    assign_log(nodes[n].log, nodes[n].log.epoch, 0, 0, 0); \
+    nodes[n].log.has_gap = true;                           \
+    restart_node(n)                                        \
   }
 
 #define SET_DATA_ASIDE(n)                                                  \
   d_step {                                                                 \
     MAY_SET_DATA_ASIDE && HAS(lost_nodes & ~has_new_disk, n) ->            \
     has_new_disk = has_new_disk | BIT(n);                                  \
-    assign_log(nodes[n].log, 0, 0, 0);                                     \
+    assign_log(nodes[n].log, 0, 0, 0, 0);                                  \
     restart_node(n)                                                        \
   }
 
@@ -495,6 +601,21 @@ inline end_primary(primary) {
    (current_epoch == LAST_EPOCH && primaries[LAST_EPOCH].replies == 0))
 #endif
 
+#if defined(CASE_TENTATIVE_HISTORY)
+/* The old disk has only the first of two batches. */
+#define OPTIONAL_NODE_ACTIONS(n)                                             \
+  :: atomic {                                                                \
+       nodes[n].log.batch_count == 2 && MAY_LOSE_DISK &&                     \
+           FITS_FAULT_MODEL(n) && HAS(active_replicas, n) ->                 \
+       RESTART_WITH_LOG(n, nodes[n].log.epoch, 0,                            \
+                        BATCH(nodes[n].log.epoch, 0), 1)                     \
+     }
+#elif defined(CASE_LOG_GAPS)
+#define OPTIONAL_NODE_ACTIONS(n) :: RESTART_WITH_LOG_GAP(n)
+#else
+#define OPTIONAL_NODE_ACTIONS(n)
+#endif
+
 #define NODE_ACTIONS(n)                                               \
   :: APPEND_RECORD(1, n)                                              \
   :: APPEND_RECORD(2, n)                                              \
@@ -503,9 +624,11 @@ inline end_primary(primary) {
   :: INSTALL_LAST_PAGE(n)                                             \
   :: DECLARE_LOST(n)                                                  \
   :: SET_DATA_ASIDE(n)                                                \
-  :: RESTART_WITH_LOG(n, 0, 0, 0)                                     \
-  :: RESTART_WITH_LOG(n, nodes[n].log.epoch, 0, 0)                    \
-  :: RESTART_WITH_LOG(n, 1, primaries[1].reading, primaries[1].batch)
+  :: RESTART_WITH_LOG(n, 0, 0, 0, 0)                                  \
+  :: RESTART_WITH_LOG(n, nodes[n].log.epoch, 0, 0, 0)                 \
+  :: RESTART_WITH_LOG(n, 1, primaries[1].reading, primaries[1].batch, \
+                      primaries[1].batch_count)                       \
+  OPTIONAL_NODE_ACTIONS(n)
 
 /* The two values are symmetric, so epoch 1 sees only the first. */
 #define PRIMARY_ACTIONS(e) \
@@ -535,6 +658,10 @@ active proctype lp_log() {
   :: START_SECOND_EPOCH(0)
   :: START_SECOND_EPOCH(3)
   :: START_LAST_EPOCH
+#ifdef CASE_PREFETCH
+  :: PREFETCH_TAIL
+  :: START_SECOND_EPOCH(PREFETCH_SOURCE)
+#endif
   :: LOSE_POWER
   :: FINISH_COLLECTION(primaries[current_epoch])
   :: ACTIVATE_EPOCH(primaries[2])
