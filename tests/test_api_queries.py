@@ -161,7 +161,7 @@ def test_catalogs_describe_the_plant(line_api, fault_time):
     assert line_api.get_json("/v1/diagnostics")["deadlocks"] == []
 
 
-@pytest.mark.parametrize("name", ["plant", "sensors", "sensor-slots", "layout"])
+@pytest.mark.parametrize("name", ["plant", "sensors", "layout"])
 def test_compressed_catalog_equals_the_plain_one(line_api, name):
     plain, compressed, cached = (
         line_api.cluster.send_request(

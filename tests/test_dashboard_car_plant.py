@@ -183,18 +183,6 @@ def test_what_if_watches_a_body_in_any_case_or_suggests_it(api, browser):
     assert "0 of 1 runs" not in browser.wait_for_text(result, 'Did you mean "Vin7a"?')
 
 
-def test_inserted_station_is_listed_marked_and_found(running_api, browser):
-    browser.open_page(running_api.cluster.url)
-    browser.wait_for_text(DOWN, "None")
-    insertion = {"type": "station", "from": "sealer-2", "cycle_time": "30s"}
-    commit_changes(running_api, {"object": "spare-1", "insert": insertion})
-    commit_changes(running_api, {"object": "spare-1", "stop_for": "1h"})
-    browser.wait_for_text(DOWN, "spare-1")
-    assert "sealer" in list_marked_areas(browser)
-    browser.enter_text(SEARCH_FIELD, "Spare 1\n")
-    assert "area sealer" in browser.wait_for_text(select_card("spare-1"), "down")
-
-
 def test_alarm_names_its_station_and_value(running_api, browser):
     values = {"ecoat-oven.temperature": 201.5, "framing-4-robot-2.fault": 1}
     commit_readings(running_api, values)

@@ -330,10 +330,7 @@ def test_writers_need_only_an_ingest_token(deployment, tmp_path):
     )
     assert report["acknowledged"] > 900
 
-    # The sensor of a slot, on an object without declared sensors.
     readings = [json.loads(line) for line in recording.read_text().splitlines()]
-    readings.append(readings[0] | {"sensor": "spare-1:sensor1", "value": 1})
-    recording.write_text("\n".join(map(json.dumps, readings)))
     report = run_twinwarp_json(*feed, "--replay", recording, "--shift-to-now")
     assert report["acknowledged"] == len(readings)
 

@@ -91,32 +91,22 @@ def get_state(cluster, name, at):
     return cluster.get_json(f"/v1/objects/{name}?at={at}", node=2)["state"]
 
 
-def test_structural_changes_keep_history_and_equal_a_replay(example_cluster, tmp_path):
+def test_removals_keep_history_and_equal_a_replay(example_cluster, tmp_path):
     cluster = example_cluster
     before = cluster.get_commit_point()
     summary_before = cluster.get_json(f"/v1/summary?at={before}")
-    insertion = {"type": "buffer", "from": "body-store", "capacity": 5}
     changed = commit_change(
         cluster,
         tmp_path,
         [
-            {"object": "spare-1", "insert": insertion},
-            {"object": "spare-1", "add_sensor": {"slot": 1, "kind": "fault"}},
             {"object": "respot-b", "remove": True},
             {"sensor": "booth.fault", "remove": True},
         ],
     )
     body = get_state(cluster, "ecoat-oven", changed)["parts"][-1]["id"]
-    end = commit_readings(
-        cluster, {"spare-1:sensor1": 1, "booth.fault": 1, "skid-loading.body": body}
-    )
+    end = commit_readings(cluster, {"booth.fault": 1, "skid-loading.body": body})
 
-    assert get_state(cluster, "spare-1", changed - 1)["type"] == "spare"
-    spare = get_state(cluster, "spare-1", end)
-    assert (spare["type"], spare["status"]) == ("buffer", "down")
-    # The reader has pulled one part out of the full buffer, in spite of its fault.
-    assert spare["part_count"] == 4
-    assert spare["sensors"]["spare-1:sensor1"]["value"] == 1
+    assert "structure" not in get_state(cluster, "respot-b", changed - 1)
     assert get_state(cluster, "respot-b", end)["structure"]["removed"]
     assert get_state(cluster, "booth", end)["alarms"] == []
     assert get_state(cluster, "skid-loading", end)["parts"][0]["id"] == body
@@ -142,11 +132,11 @@ def test_structural_changes_keep_history_and_equal_a_replay(example_cluster, tmp
 
 
 def test_change_reports_what_was_not_applied(example_cluster, tmp_path):
-    insertion = {"type": "station", "from": "spare-9", "cycle_time": "5s"}
-    changes = [{"object": "spare-8", "insert": insertion}]
+    commit_change(example_cluster, tmp_path, [{"object": "respot-b", "remove": True}])
+    changes = [{"object": "respot-b", "set": {"cycle_time": "5m"}}]
     result = run_change(example_cluster, tmp_path, changes)
     assert result.returncode == 1
-    assert 'object="spare-8" rejected' in result.stderr
+    assert 'object="respot-b" rejected' in result.stderr
 
     late = example_cluster.get_commit_point()
     result = run_change(example_cluster, tmp_path, changes, "--time", late)

@@ -24,7 +24,6 @@ COUNTERS = ("held", "closed", "stuck", "stuck-end")
 PLANT = {
     "format": 1,
     "lp_count": 4,
-    "spare_objects": 0,
     "objects": [x for line in LINES.items() for x in create_line(*line)],
     "sensors": [{"name": "reader", "object": "read-in", "kind": "body_id"}]
     + [{"name": f"{x}.count", "object": x, "kind": "counter"} for x in COUNTERS],

@@ -67,20 +67,6 @@ void append_object(const plant::ObjectDefinition& object, std::string& text) {
   text += "]}";
 }
 
-void append_slot_object(const plant::ObjectDefinition& object,
-                        std::string& text) {
-  text += R"({"name":)";
-  append_json_string(text, object.name);
-  text += fmt::format(R"(,"lp":{}}})", object.lp);
-}
-
-ChunkGenerator generate_sensor_slots(const ApiContext& context) {
-  return generate_document(
-      R"({"objects":)",
-      std::span<const plant::ObjectDefinition>(context.plant.objects),
-      append_slot_object);
-}
-
 ChunkGenerator generate_sensors(const ApiContext& context) {
   return generate_document(
       R"({"sensors":)", std::span(context.plant.sensors),
@@ -111,8 +97,7 @@ ChunkGenerator generate_layout(const ApiContext& context) {
       fmt::format(R"({{"areas":{},"variants":{},"colors":{},"objects":)",
                   serialize_json(plant.areas), serialize_json(plant.variants),
                   serialize_json(plant.colors)),
-      std::span(plant.objects).first(plant.declared_object_count),
-      append_object);
+      std::span(plant.objects).first(plant.file_object_count), append_object);
 }
 
 ChunkGenerator generate_plant_file(const ApiContext& context) {
@@ -251,8 +236,6 @@ void add_document_route(ApiContext& context, const std::string& pattern,
 
 void add_catalog_routes(ApiContext& context) {
   add_document_route(context, "/v1/sensors", Role::kAny, generate_sensors);
-  add_document_route(context, "/v1/sensor-slots", Role::kAny,
-                     generate_sensor_slots);
   context.router.add_route(
       {.method = "GET",
        .pattern = "/v1/objects/{name}/sensors",

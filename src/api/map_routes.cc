@@ -39,10 +39,11 @@ std::string list_statuses(const PlantVersion& plant, const Snapshot& snapshot,
   std::string statuses;
   json inserted_objects = json::array();
   for (const ObjectState& state : snapshot.objects) {
-    if (state.object >= plant.get_definition().declared_object_count) {
-      if (!argument.empty()) append_if_inserted(plant, state, inserted_objects);
-      continue;
+    const auto& object = plant.get_definition().objects[state.object];
+    if (object.type == plant::ObjectType::kSpare && !argument.empty()) {
+      append_if_inserted(plant, state, inserted_objects);
     }
+    if (!object.is_declared()) continue;
     const std::string_view name = plant.get_status_name(state.bytes);
     // "starved" has the initial of "setup".
     const unsigned char letter = name == "setup" ? 'u' : name.front();
@@ -53,8 +54,8 @@ std::string list_statuses(const PlantVersion& plant, const Snapshot& snapshot,
 }
 
 json reduce_map(const PlantAnswer& answer) {
-  std::string letters(answer.plant->get_definition().declared_object_count,
-                      ' ');
+  const plant::PlantDefinition& plant = answer.plant->get_definition();
+  std::string letters(plant.objects.size(), ' ');
   std::vector<json> inserted_objects;
   for (std::string_view bytes : answer.results) {
     for (auto count = consume_record<std::uint64_t>(bytes); count > 0;
@@ -65,7 +66,9 @@ json reduce_map(const PlantAnswer& answer) {
     for (json& object : json::parse(bytes))
       inserted_objects.push_back(std::move(object));
   }
+  std::erase(letters, ' ');
   json body = {{"statuses", std::move(letters)}};
+  if (plant.revision > 0) body["revision"] = plant.revision;
   std::ranges::sort(inserted_objects, [](const json& left, const json& right) {
     return left["name"] < right["name"];
   });

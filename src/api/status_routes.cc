@@ -129,7 +129,7 @@ json describe_twin(const ApiContext& context, const pb::ClusterStatus& status) {
           {"seed", genesis.seed()},
           {"model_version", get_newest_model_version(genesis)},
           {"versions", describe_versions(genesis)},
-          {"object_count", context.plant.declared_object_count},
+          {"object_count", context.plant.file_object_count},
           {"tolerated_node_loss", genesis.node_count() == 1 ? 0 : 2},
           {"settings", describe_settings(status.settings())},
           {"source_max_holds", describe_source_max_holds(status.settings())},

@@ -9,11 +9,11 @@
 #include "base/cooperative_yield.h"
 
 namespace twinwarp {
+namespace {
 
-std::string compress_bytes(std::string_view bytes, int level) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>
-      context(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level);
+using Compressor = std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>;
+
+std::string create_frame(const Compressor& context, std::string_view bytes) {
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
   std::string compressed(ZSTD_compressBound(bytes.size()), '\0');
   const std::size_t size =
@@ -25,7 +25,32 @@ std::string compress_bytes(std::string_view bytes, int level) {
   return compressed;
 }
 
+}  // namespace
+
+std::string compress_bytes(std::string_view bytes, int level) {
+  thread_local const Compressor context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level);
+  return create_frame(context, bytes);
+}
+
+std::string compress_delta(std::string_view base, std::string_view bytes) {
+  const Compressor context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  const ZSTD_bounds bounds = ZSTD_cParam_getBounds(ZSTD_c_windowLog);
+  ZSTD_CCtx_setParameter(
+      context.get(), ZSTD_c_windowLog,
+      std::clamp(static_cast<int>(std::bit_width(base.size() + bytes.size())),
+                 bounds.lowerBound, bounds.upperBound));
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_enableLongDistanceMatching, 1);
+  ZSTD_CCtx_refPrefix(context.get(), base.data(), base.size());
+  return create_frame(context, bytes);
+}
+
 absl::StatusOr<std::string> decompress_bytes(std::string_view compressed) {
+  return decompress_delta({}, compressed);
+}
+
+absl::StatusOr<std::string> decompress_delta(std::string_view base,
+                                             std::string_view compressed) {
   count_work_steps(compressed.size() / 16);
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)>
       context(ZSTD_createDCtx(), ZSTD_freeDCtx);
@@ -35,6 +60,9 @@ absl::StatusOr<std::string> decompress_bytes(std::string_view compressed) {
     return absl::DataLossError("data has an invalid zstd frame header");
   }
   std::string bytes(size, '\0');
+  // It applies to one frame.
+  if (!base.empty())
+    ZSTD_DCtx_refPrefix(context.get(), base.data(), base.size());
   const std::size_t result =
       ZSTD_decompressDCtx(context.get(), bytes.data(), bytes.size(),
                           compressed.data(), compressed.size());

@@ -19,6 +19,11 @@ std::string compress_bytes(std::string_view bytes,
 // Fails with kDataLoss if `compressed` is damaged.
 absl::StatusOr<std::string> decompress_bytes(std::string_view compressed);
 
+// The same for `bytes` that resemble `base`, whose common parts take no space.
+std::string compress_delta(std::string_view base, std::string_view bytes);
+absl::StatusOr<std::string> decompress_delta(std::string_view base,
+                                             std::string_view compressed);
+
 // Splits concatenated results of compress_bytes, without decompressing them.
 absl::StatusOr<std::vector<std::string_view>> split_frames(
     std::string_view frames);

@@ -48,11 +48,9 @@ void check_applied(HttpClient& client, const Json& change, Time time) {
       "last_discrepancy", Json::object());
   if (last.value("kind", "") == "rejected_change" &&
       get_time_field(last, "time") == time) {
-    throw CommandError(fmt::format(
-        "object=\"{}\" rejected a change at time={}: it is removed, it is a "
-        "spare that is already or not yet inserted, or its type lacks the "
-        "parameter",
-        name, format_time(time)));
+    throw CommandError(
+        fmt::format("object=\"{}\" rejected a change at time={}: it is removed",
+                    name, format_time(time)));
   }
 }
 

@@ -9,6 +9,7 @@
 #include "history/codec.h"
 #include "kernel/sequential_engine.h"
 #include "model/live_plant.h"
+#include "model/version2/spares.h"
 #include "plant/file/plant_file.h"
 #include "plant/model/plant_model.h"
 #include "plant/model/sensors.h"
@@ -179,7 +180,9 @@ absl::StatusOr<ReplayResult> replay_history(HttpClient& client,
 
   TWINWARP_ASSIGN_OR_RETURN(const std::string text,
                             fetch_body(client, "/v1/plant"));
-  TWINWARP_ASSIGN_OR_RETURN(const auto definition, plant::parse_plant(text));
+  TWINWARP_ASSIGN_OR_RETURN(const auto definition,
+                            plant::parse_revision(text, nullptr));
+  if (!retired.empty()) version2::append_spares(*definition);
   const PartitionedModel live =
       create_live_plant(definition, status.value("seed", std::uint64_t{0}));
   TWINWARP_ASSIGN_OR_RETURN(

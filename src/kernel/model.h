@@ -55,6 +55,9 @@ class Model {
   virtual void handle_event(const Event& event,
                             EventContext& context) const = 0;
 
+  // False for a sensor that only other revisions of this model have.
+  virtual bool has_sensor(SensorIndex /*sensor*/) const { return true; }
+
   // Whether the silence of `sensor` is evidence. The outage of its source is
   // then logged as a reading with bad quality.
   virtual bool is_silence_significant(SensorIndex /*sensor*/) const {

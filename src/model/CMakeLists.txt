@@ -1,1 +1,6 @@
 twinwarp_add_layer(model DEPENDS twinwarp_history twinwarp_plant)
+
+if(TWINWARP_BUILD_TESTS)
+  target_compile_definitions(model_test PRIVATE
+    TWINWARP_EXAMPLES_DIRECTORY="${PROJECT_SOURCE_DIR}/examples")
+endif()

@@ -16,6 +16,16 @@ class PlantVersion;
 // events. Counts from 1.
 using ModelVersion = std::uint32_t;
 
+// Determines one revision of a cluster's model. Revision 0 is the definition
+// that the cluster began with. The protocol does not interpret the bytes.
+struct ModelSource {
+  std::string definition;
+  // One for each further revision.
+  std::vector<std::string> deltas;
+  ModelVersion first_model_version = 1;
+  std::uint64_t seed = 0;
+};
+
 // The model that this release runs, and the assignment of its objects to LPs.
 // LPs with nearby indexes tend to be placed on the same node.
 struct PartitionedModel {

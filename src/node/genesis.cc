@@ -7,6 +7,7 @@
 #include "base/system_clock.h"
 #include "cluster/version_history.h"
 #include "model/live_plant.h"
+#include "model/revision/plant_source.h"
 #include "node/secrets.h"
 #include "node/slow_plant_model.h"
 #include "plant/file/plant_file.h"
@@ -44,10 +45,10 @@ absl::StatusOr<PartitionedModel> load_genesis_model(const pb::Genesis& genesis,
         "unknown model_version={}; this release supports versions 1 to {}",
         version, plant::kModelVersion));
   }
-  TWINWARP_ASSIGN_OR_RETURN(std::string text,
-                            decompress_bytes(genesis.definition()));
-  TWINWARP_ASSIGN_OR_RETURN(const auto definition,
-                            plant::parse_plant(std::exchange(text, {})));
+  TWINWARP_ASSIGN_OR_RETURN(
+      const auto definition,
+      load_definition({.definition = genesis.definition(),
+                       .first_model_version = genesis.model_version()}));
 #ifdef TWINWARP_USES_TCMALLOC
   // The text and its parsed form took more than the definition.
   MallocExtension_ReleaseFreeMemory();

@@ -47,7 +47,8 @@ std::vector<ColumnSchema> list_object_columns() {
           {"calendar"},
           {"lp", kNumber},
           {"x", kMeters},
-          {"y", kMeters}};
+          {"y", kMeters},
+          {"renamed_from"}};
 }
 
 std::vector<ColumnSchema> list_sensor_columns() {
@@ -60,7 +61,8 @@ std::vector<ColumnSchema> list_sensor_columns() {
           {"effect", kKeyword},
           {"timeout", kDuration},
           {"debounce", kDuration},
-          {"vehicle", kNumber}};
+          {"vehicle", kNumber},
+          {"renamed_from"}};
 }
 
 }  // namespace

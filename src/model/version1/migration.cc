@@ -69,21 +69,6 @@ void migrate_reported_verdict(Step& step) {
                            .last_verdict = verdict});
 }
 
-void announce_parts(Step& step, const std::vector<Slot>& arriving_parts) {
-  for (const Slot& slot : arriving_parts) {
-    step.set_tracking_flag(plant::kHasAnnouncedParts, true);
-    step.append_record(plant::InTransitRecord{
-        .sent_id = slot.part.id,
-        .send_time = slot.arrival_time,
-        .identity = {.id = slot.part.id,
-                     .arrival_time = slot.arrival_time,
-                     .previous_object = slot.previous_object,
-                     .variant = slot.part.variant,
-                     .color = slot.part.color,
-                     .is_adopted = slot.part.is_adopted != 0}});
-  }
-}
-
 // Returns the message that completes the migration, if one is needed.
 std::optional<plant::ResumptionMessage> migrate_object(
     Step& step, const std::vector<Slot>& arriving_parts) {

@@ -154,8 +154,9 @@ void check_flow(PlantDraft& draft) {
   find_gate_dependents(plant);
   plant.area_profiles.resize(plant.areas.size());
   for (const ObjectDefinition& object : plant.objects) {
-    if (!object.can_hold_parts()) continue;
     AreaProfile& profile = plant.area_profiles[object.area];
+    profile.has_objects |= object.is_declared();
+    if (!object.can_hold_parts()) continue;
     profile.has_station |= is_station(object.type);
     profile.has_main_flow |= !object.is_feeder;
   }

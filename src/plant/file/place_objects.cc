@@ -90,24 +90,6 @@ void assign_lps(PlantDraft& draft) {
   }
 }
 
-// Skips a name that an object of the file has.
-void append_spares(PlantDraft& draft) {
-  PlantDefinition& plant = draft.plant;
-  plant.declared_object_count = plant.objects.size();
-  std::uint32_t number = 0;
-  for (std::uint64_t index = 0; index < draft.spare_count; ++index) {
-    std::string name;
-    do {
-      name = "spare-" + std::to_string(++number);
-    } while (plant.find_object(name));
-    plant.object_names.append_name(name);
-    plant.objects.push_back({.type = ObjectType::kSpare,
-                             .name = std::move(name),
-                             .lp = static_cast<std::uint32_t>(
-                                 index * plant.lp_count / draft.spare_count)});
-  }
-}
-
 // Each area becomes a band below the positioned objects, flowing rightward.
 void assign_positions(PlantDraft& draft) {
   PlantDefinition& plant = draft.plant;
@@ -116,7 +98,7 @@ void assign_positions(PlantDraft& draft) {
   for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
     if (draft.objects[index].has_position) {
       top = std::max(top, plant.objects[index].y + 2 * kGridMeters);
-    } else {
+    } else if (plant.objects[index].is_declared()) {
       areas[plant.objects[index].area].push_back(index);
     }
   }

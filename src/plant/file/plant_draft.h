@@ -41,7 +41,8 @@ struct PlantDraft {
   std::vector<PlantError> errors;
   std::uint16_t default_calendar = kNoIndex;
   std::optional<std::uint32_t> lp_count;
-  std::uint32_t spare_count = 0;
+  // Null for revision 0.
+  const pb::Numbering* numbering = nullptr;
   // Whether a calendar has used this machine's tzdata.
   bool has_loaded_time_zone = false;
 };
@@ -57,11 +58,12 @@ void check_flow(PlantDraft& draft);
 void find_gate_dependents(PlantDefinition& plant);
 void assign_lps(PlantDraft& draft);
 void assign_positions(PlantDraft& draft);
-void append_spares(PlantDraft& draft);
 
-// Reads "min", "max" and "effect".
-void read_analog_fields(FieldReader& reader, SensorDefinition& sensor,
-                        const ObjectDefinition& object);
+// These require a numbering. The first precedes the read functions. It moves
+// the entries to their indexes, and leaves an empty one for what has been
+// removed. The second replaces assign_lps.
+void arrange_entries(PlantDraft& draft);
+void inherit_object_fields(PlantDraft& draft);
 
 // Reads a field that names a calendar or is "none".
 std::optional<std::uint16_t> read_calendar_name(FieldReader& reader,

@@ -31,8 +31,9 @@ std::string describe_syntax_error(std::string_view text,
 }
 
 // Throws simdjson::simdjson_error for invalid JSON.
-PlantDraft read_draft(std::string_view text) {
+PlantDraft read_draft(std::string_view text, const pb::Numbering* numbering) {
   PlantDraft draft;
+  draft.numbering = numbering;
   const std::string rest =
       extract_sections(text, draft.object_section, draft.sensor_section);
   simdjson::dom::parser parser;
@@ -48,11 +49,15 @@ PlantDraft read_draft(std::string_view text) {
   if (!draft.errors.empty()) return draft;
   file.read_string("name");
   draft.lp_count = file.read_integer("lp_count", 1, 1000000);
-  draft.spare_count = file.read_integer("spare_objects", 0, kMaxSpareCount)
-                          .value_or(kDefaultSpareCount);
+  draft.plant.spare_count =
+      file.read_integer("spare_objects", 0, kMaxSpareCount)
+          .value_or(kDefaultSpareCount);
   if (const auto tolerance = file.read_duration("clock_tolerance")) {
     draft.plant.clock_tolerance = *tolerance;
   }
+  draft.plant.home_object_count = draft.plant.file_object_count =
+      draft.object_section.entries.size();
+  if (numbering != nullptr) arrange_entries(draft);
   read_calendars(file, draft);
   read_objects(file, draft);
   read_sensors(file, draft);
@@ -71,10 +76,11 @@ void mark_remote_devices(ObjectDefinitions& objects) {
   }
 }
 
-PlantDraft build_draft(std::string_view text) {
+PlantDraft build_draft(std::string_view text,
+                       const pb::Numbering* numbering = nullptr) {
   if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
   try {
-    PlantDraft draft = read_draft(text);
+    PlantDraft draft = read_draft(text, numbering);
     // A syntax error between two entries can look like a wrong entry.
     if (!draft.errors.empty() && !nlohmann::json::accept(text)) {
       throw simdjson::simdjson_error(simdjson::TAPE_ERROR);
@@ -89,10 +95,11 @@ PlantDraft build_draft(std::string_view text) {
   }
 }
 
-absl::StatusOr<PlantDraft> build_valid_draft(std::string_view text) {
-  PlantDraft draft = build_draft(text);
+absl::StatusOr<PlantDraft> build_valid_draft(
+    std::string_view text, const pb::Numbering* numbering = nullptr) {
+  PlantDraft draft = build_draft(text, numbering);
   if (draft.errors.empty()) {
-    assign_lps(draft);
+    numbering == nullptr ? assign_lps(draft) : inherit_object_fields(draft);
     mark_remote_devices(draft.plant.objects);
     assign_positions(draft);
     return draft;
@@ -131,12 +138,26 @@ std::vector<PlantError> validate_plant(std::string_view text) {
   return build_draft(text).errors;
 }
 
+absl::StatusOr<std::shared_ptr<PlantDefinition>> parse_revision(
+    std::string_view text, const pb::Numbering* numbering) {
+  absl::StatusOr<PlantDraft> draft = build_valid_draft(text, numbering);
+  if (!draft.ok()) return draft.status();
+  return std::make_shared<PlantDefinition>(std::move(draft->plant));
+}
+
 absl::StatusOr<std::shared_ptr<const PlantDefinition>> parse_plant(
     std::string_view text) {
-  absl::StatusOr<PlantDraft> draft = build_valid_draft(text);
-  if (!draft.ok()) return draft.status();
-  append_spares(*draft);
-  return std::make_shared<const PlantDefinition>(std::move(draft->plant));
+  return parse_revision(text, nullptr);
+}
+
+void pin_time_zones(const PlantDefinition& plant,
+                    nlohmann::ordered_json& file) {
+  for (std::size_t index = 0; index < plant.calendars.size(); ++index) {
+    auto& offsets = file["calendars"][index]["utc_offsets"] = nullptr;
+    for (const UtcOffset& entry : plant.calendars[index].utc_offsets) {
+      offsets.push_back({entry.begin / kSecond, entry.offset / kSecond});
+    }
+  }
 }
 
 absl::StatusOr<std::string> pin_plant(std::string_view text) {
@@ -152,12 +173,7 @@ absl::StatusOr<std::string> pin_plant(std::string_view text) {
   for (std::size_t index = 0; index < plant.objects.size(); ++index) {
     file["objects"][index]["lp"] = plant.objects[index].lp;
   }
-  for (std::size_t index = 0; index < plant.calendars.size(); ++index) {
-    auto& offsets = file["calendars"][index]["utc_offsets"] = nullptr;
-    for (const UtcOffset& entry : plant.calendars[index].utc_offsets) {
-      offsets.push_back({entry.begin / kSecond, entry.offset / kSecond});
-    }
-  }
+  pin_time_zones(plant, file);
   return file.dump();
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,6 +10,10 @@
 
 #include "absl/status/statusor.h"
 #include "plant/model/definition.h"
+
+namespace twinwarp::pb {
+class Numbering;
+}
 
 namespace twinwarp::plant {
 
@@ -37,6 +42,13 @@ std::vector<PlantError> validate_plant(std::string_view text);
 // mistakes, one on each line.
 absl::StatusOr<std::shared_ptr<const PlantDefinition>> parse_plant(
     std::string_view text);
+
+// The same for any revision of a plant. `numbering` is null for revision 0.
+absl::StatusOr<std::shared_ptr<PlantDefinition>> parse_revision(
+    std::string_view text, const pb::Numbering* numbering);
+
+// Writes the UTC offsets of `plant` into the calendars of its `file`.
+void pin_time_zones(const PlantDefinition& plant, nlohmann::ordered_json& file);
 
 // Returns `text` with everything that depends on this machine written into it:
 // the UTC offsets of its time zones and the automatic partitioning. A cluster

@@ -35,25 +35,34 @@ std::vector<double> read_weights(FieldReader& parent, std::string_view field,
   return weights;
 }
 
-// Reads the top-level field that declares the variants or the colors.
+// Reads the top-level field that declares the variants or the colors. The
+// `names` of earlier revisions stay, with weight 0 if the file lacks them.
 void read_attribute(FieldReader& file, std::string_view field,
                     std::vector<std::string>& names,
                     std::vector<double>& weights) {
   const std::optional<JsonElement> element = file.read_element(field);
-  names = {"default"};
-  weights = {1};
-  if (!element) return;
-  const auto keys = file.read_nested(field, *element).list_fields();
-  if (!element->is_object()) return;
-  if (keys.empty() || keys.size() > kMaxAttributeCount ||
-      std::any_of(keys.begin(), keys.end(), [](std::string_view key) {
-        return key.size() > kMaxAttributeNameSize;
-      })) {
-    return file.add_error(
-        field, "must map 1 to 255 names of at most 20 bytes to weights");
+  std::vector<std::string_view> keys;
+  if (element) keys = file.read_nested(field, *element).list_fields();
+  if (element && element->is_object() &&
+      (keys.empty() || keys.size() > kMaxAttributeCount ||
+       std::any_of(keys.begin(), keys.end(), [](std::string_view key) {
+         return key.size() > kMaxAttributeNameSize;
+       }))) {
+    file.add_error(field,
+                   "must map 1 to 255 names of at most 20 bytes to weights");
+    keys.clear();
   }
-  names.assign(keys.begin(), keys.end());
-  weights = read_weights(file, field, names);
+  const bool is_default = keys.empty();
+  if (is_default) keys = {"default"};
+  const std::vector<std::string> former_names = names;
+  for (const std::string_view key : keys) {
+    if (!find_name<std::size_t>(former_names, key)) names.emplace_back(key);
+  }
+  if (names.size() > kMaxAttributeCount) {
+    file.add_error(field, "exceeds 255 names, with those of earlier revisions");
+  }
+  for (const std::string& name : names) weights.push_back(name == "default");
+  if (!is_default) weights = read_weights(file, field, names);
 }
 
 class ObjectReader {
@@ -72,6 +81,9 @@ class ObjectReader {
     object_.name = reader_.read_name();
     if (!object_.name.empty() && plant_.find_object(object_.name) != index_) {
       reader_.add_error("name", "is already the name of another object");
+    }
+    if (const auto name = reader_.read_string("renamed_from")) {
+      plant_.object_history.declared_renames[index_] = *name;
     }
     reader_.require_field("type");
     const auto type = reader_.read_choice("type", kTypeNames);
@@ -332,7 +344,7 @@ class ObjectReader {
   }
 
   FieldReader reader_;
-  const PlantDefinition& plant_;
+  PlantDefinition& plant_;
   ObjectDefinition& object_;
   Parameters& parameters_;
   ObjectDraft& draft_;
@@ -362,17 +374,25 @@ void read_objects(FieldReader& file, PlantDraft& draft) {
     return file.add_error(
         "objects", fmt::format("must list 1 to {} objects", kMaxObjectCount));
   }
-  plant.objects.reserve(object_count + draft.spare_count);
+  plant.objects.reserve(object_count + plant.spare_count);
   plant.objects.resize(object_count);
   draft.objects.resize(object_count);
   for (ObjectIndex index = 0; index < object_count; ++index) {
+    if (!plant.objects[index].is_declared()) {
+      plant.object_names.append_hidden_name(plant.objects[index].name);
+      continue;
+    }
     std::string_view name;
     // read_object reports a missing name.
     std::ignore = draft.object_section.parse_entry(index)["name"].get(name);
     plant.object_names.append_name(name);
   }
   absl::flat_hash_map<std::string, AreaIndex> area_indexes;
+  for (const std::string& area : plant.areas) {
+    area_indexes.emplace(area, area_indexes.size());
+  }
   for (ObjectIndex index = 0; index < object_count; ++index) {
+    if (!plant.objects[index].is_declared()) continue;
     const std::string_view area =
         ObjectReader(draft, index).read_object(draft.default_calendar);
     const auto entry =

@@ -36,6 +36,23 @@ std::string_view find_unmet_requirement(SensorKind kind,
   }
 }
 
+void read_analog_fields(FieldReader& reader, SensorDefinition& sensor,
+                        const ObjectDefinition& object) {
+  constexpr double kMax = std::numeric_limits<double>::max();
+  sensor.min = reader.read_number("min", -kMax, kMax);
+  sensor.max = reader.read_number("max", -kMax, kMax);
+  if (sensor.min && sensor.max && *sensor.min > *sensor.max) {
+    reader.add_error("min", fmt::format("exceeds max={}", *sensor.max));
+  }
+  // An object that takes no time cannot be slowed.
+  const bool takes_time = object.parameters.process_time.mean > 0 ||
+                          object.type == ObjectType::kAgv;
+  const auto effect = reader.read_choice("effect", kAlarmEffectNames);
+  sensor.effect = effect
+                      ? static_cast<AlarmEffect>(*effect)
+                      : (takes_time ? AlarmEffect::kSlow : AlarmEffect::kStop);
+}
+
 void read_kind_fields(FieldReader& reader, SensorDefinition& sensor,
                       ObjectDefinition& object) {
   switch (sensor.kind) {
@@ -74,14 +91,17 @@ void read_kind_fields(FieldReader& reader, SensorDefinition& sensor,
   }
 }
 
-void read_sensor(FieldReader& reader, PlantDefinition& plant) {
-  const auto index = static_cast<SensorIndex>(plant.sensors.size());
-  SensorDefinition& sensor = plant.sensors.emplace_back();
+void read_sensor(FieldReader& reader, SensorIndex index,
+                 PlantDefinition& plant) {
+  SensorDefinition& sensor = plant.sensors[index];
   sensor.name = reader.read_name();
   if (!sensor.name.empty() && find_sensor(plant, sensor.name)) {
     reader.add_error("name", "is already the name of a sensor or a parameter");
   }
   plant.sensor_names.append_name(sensor.name);
+  if (const auto name = reader.read_string("renamed_from")) {
+    plant.sensor_history.declared_renames[index] = *name;
+  }
   reader.require_field("object");
   reader.require_field("kind");
   const auto object_index = read_object_name(reader, "object", plant);
@@ -114,32 +134,19 @@ void read_sensor(FieldReader& reader, PlantDefinition& plant) {
 
 }  // namespace
 
-void read_analog_fields(FieldReader& reader, SensorDefinition& sensor,
-                        const ObjectDefinition& object) {
-  constexpr double kMax = std::numeric_limits<double>::max();
-  sensor.min = reader.read_number("min", -kMax, kMax);
-  sensor.max = reader.read_number("max", -kMax, kMax);
-  if (sensor.min && sensor.max && *sensor.min > *sensor.max) {
-    reader.add_error("min", fmt::format("exceeds max={}", *sensor.max));
-  }
-  // An object that takes no time cannot be slowed.
-  const bool takes_time = object.parameters.process_time.mean > 0 ||
-                          object.type == ObjectType::kAgv;
-  const auto effect = reader.read_choice("effect", kAlarmEffectNames);
-  sensor.effect = effect
-                      ? static_cast<AlarmEffect>(*effect)
-                      : (takes_time ? AlarmEffect::kSlow : AlarmEffect::kStop);
-}
-
 void read_sensors(FieldReader& file, PlantDraft& draft) {
   // Checks the type of the field.
   file.read_array("sensors");
   FileSection& section = draft.sensor_section;
-  draft.plant.sensors.reserve(section.entries.size());
+  draft.plant.sensors.resize(section.entries.size());
   for (std::size_t index = 0; index < section.entries.size(); ++index) {
+    if (const auto& sensor = draft.plant.sensors[index]; sensor.is_removed) {
+      draft.plant.sensor_names.append_hidden_name(sensor.name);
+      continue;
+    }
     FieldReader reader(section.parse_entry(index), {"sensors", index},
                        draft.errors);
-    read_sensor(reader, draft.plant);
+    read_sensor(reader, index, draft.plant);
   }
 }
 

@@ -14,7 +14,7 @@ namespace twinwarp::plant {
 namespace {
 
 std::size_t count_components(const PlantDefinition& plant) {
-  const ObjectIndex object_count = plant.declared_object_count;
+  const ObjectIndex object_count = plant.objects.size();
   boost::disjoint_sets_with_storage<> sets(object_count);
   for (ObjectIndex index = 0; index < object_count; ++index) {
     const ObjectDefinition& object = plant.objects[index];
@@ -31,7 +31,7 @@ std::size_t count_components(const PlantDefinition& plant) {
 
 void check_structure(const PlantDefinition& plant,
                      const GeneratorOptions& options) {
-  EXPECT_EQ(plant.declared_object_count, options.object_count);
+  EXPECT_EQ(plant.objects.size(), options.object_count);
   EXPECT_EQ(plant.lp_count, options.lp_count);
   EXPECT_EQ(count_components(plant), 1);
   std::set<ObjectIndex> instrumented;
@@ -146,7 +146,7 @@ TEST(GeneratorTest, ReferencePlantHasEveryTypeAndTheRequiredTraffic) {
       remote_count += StateView(state.bytes).get_outputs()[output].sent_count;
     }
   }
-  EXPECT_EQ(types.size(), static_cast<std::size_t>(ObjectType::kSpare) + 1);
+  EXPECT_EQ(types.size(), static_cast<std::size_t>(ObjectType::kSpare));
   const std::uint64_t handoff_count = plant.get_totals().handoff_count;
   EXPECT_GE(handoff_count * (8 * kHour / kDuration), 25000000);
   // The share in the first minutes exceeds that of a shift, which must be 3%.

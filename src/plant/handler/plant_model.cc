@@ -8,8 +8,8 @@
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
 #include "plant/model/overrides.h"
+#include "plant/model/removal.h"
 #include "plant/model/sensors.h"
-#include "plant/model/structure.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/corrections.h"
 #include "plant/tracking/directory.h"
@@ -71,6 +71,7 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kSilenceProbe:
     case MessageKind::kWithdrawal:
     case MessageKind::kGateStatus:
+    case MessageKind::kUpstreamSearch:
     case MessageKind::kDownstreamSearch:
     case MessageKind::kSearchReply:
     case MessageKind::kPacing:
@@ -78,19 +79,9 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       return handle_tracking_message(step, event, message);
     case MessageKind::kResumption:
       return resume_tracking(step, event.payload.decode<ResumptionMessage>());
-    case MessageKind::kDivert:
-    case MessageKind::kAttach:
-    case MessageKind::kRelink:
     case MessageKind::kOutputStatus:
-      return handle_structure_message(step, event);
+      return update_output_status(step, message);
     default:
-      if (step.get_core().has_condition(kIsRevised) &&
-          intercept_link_message(step, event, message)) [[unlikely]] {
-        return;
-      }
-      if (message.kind == MessageKind::kUpstreamSearch) [[unlikely]] {
-        return handle_tracking_message(step, event, message);
-      }
       return handle_link_message(step, event, message);
   }
 }
@@ -138,10 +129,6 @@ void PlantModel::initialize_object(EventContext& context) const {
   context.modify_state<Core>() = core;
 
   Step step(*this, context);
-  if (object.type == ObjectType::kSpare) {
-    step.set_condition(kIsRemoved, true);
-    step.reload_object();
-  }
   initialize_credits(step);
   if (is_pool(object.type)) {
     step.append_record(LoanRecord{object.initial_loan_count});
@@ -171,6 +158,10 @@ void PlantModel::initialize_object(EventContext& context) const {
   advance_clocks(step);
   dispatch_message(step, event, message);
   advance_object(step);
+}
+
+bool PlantModel::has_sensor(SensorIndex sensor) const {
+  return plant::has_sensor(*definition_, sensor);
 }
 
 bool PlantModel::is_state_sensor(SensorIndex sensor) const {

@@ -173,7 +173,7 @@ void add_object_kpis(const PlantDefinition& definition, ObjectIndex index,
   if (is_station(object.type) && !object.is_device()) {
     totals.stations.push_back(
         {index, object.area, times[kWorking] + times[kDown] + times[kSetup]});
-  } else if (index >= definition.declared_object_count) {
+  } else if (definition.objects[index].type == ObjectType::kSpare) {
     totals.stations.push_back({index, object.area});
   }
 }
@@ -327,6 +327,7 @@ nlohmann::json convert_to_json(const PlantDefinition& definition,
                                const KpiReport& report) {
   nlohmann::json areas = nlohmann::json::object();
   for (std::size_t area = 0; area < report.areas.size(); ++area) {
+    if (!definition.area_profiles[area].has_objects) continue;
     areas[definition.areas[area]] =
         convert_to_json(definition, report.areas[area]);
   }

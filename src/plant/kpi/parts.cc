@@ -33,9 +33,7 @@ PartTotals count_parts(const PlantDefinition& definition,
     totals.shipped += record.shipped_units;
     totals.scrapped += record.scrapped_units;
     totals.withdrawn += state.copy_record<WithdrawalRecord>().unit_count;
-    for (const OutputState& output : state.get_outputs()) {
-      totals.handoff_count += output.sent_count;
-    }
+    totals.handoff_count += count_sent_parts(state);
     totals.discrepancy_count += state.copy_record<DiscrepancyRecord>().count;
     if (get_failure_code(object.bytes) != 0) ++totals.failed_object_count;
   }

@@ -79,11 +79,7 @@ void add_parts(const PlantDefinition& plant, ObjectIndex object,
   result["part_count"] = parts.size();
   result["parts"] = std::move(parts);
   const auto totals = state.copy_record<TotalsRecord>();
-  std::uint64_t departed_count = totals.shipped_count;
-  for (const OutputState& output : state.get_outputs()) {
-    departed_count += output.sent_count;
-  }
-  result["departed_count"] = departed_count;
+  result["departed_count"] = totals.shipped_count + count_sent_parts(state);
   result["scrapped_count"] = totals.scrapped_count;
 }
 
@@ -204,6 +200,7 @@ Json convert_state_to_json(const PlantDefinition& definition,
                  {"type", get_type_name(fields.type)},
                  {"area", definition.areas[fields.area]},
                  {"status", get_status_name(state)}};
+  if (fields.type == ObjectType::kRemoved) result["status"] = "removed";
   if (const std::uint32_t code = get_failure_code(state); code != 0) {
     result["failure_code"] = code;
   }

@@ -17,9 +17,9 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t kMaxReadingCount = 2000000;
-constexpr std::array<std::string_view, 11> kChangeFields = {
-    "object", "area",  "type",   "sensor", "after",     "stop_for",
-    "set",    "watch", "insert", "remove", "add_sensor"};
+constexpr std::array<std::string_view, 9> kChangeFields = {
+    "object",   "area", "type",  "sensor", "after",
+    "stop_for", "set",  "watch", "remove"};
 
 absl::Status create_field_error(std::string_view field, const Json& value,
                                 std::string_view reason) {
@@ -35,9 +35,8 @@ std::string get_text(const Json& json) {
 }
 
 struct Targets {
-  // From the plant file, or else the one that the change names.
   std::vector<ObjectIndex> objects;
-  // For a change by area or type, which inserted objects must match.
+  // For a change by area or type.
   std::optional<Selection> selection;
 };
 
@@ -72,16 +71,12 @@ absl::StatusOr<Targets> select_objects(const PlantDefinition& plant,
           fmt::format("must be one of {}", fmt::join(kTypeNames, ", ")));
     }
   }
-  if ((change.contains("insert") || change.contains("add_sensor"))) {
-    return absl::InvalidArgumentError(
-        "object: must name one object for insert and add_sensor");
-  }
   if (!area && !type && !change.contains("watch")) {
     return absl::InvalidArgumentError(
         "object: is required, unless area or type is given");
   }
   Targets targets = {.selection = selection};
-  for (ObjectIndex index = 0; index < plant.declared_object_count; ++index) {
+  for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
     if (selection.matches(plant.objects[index]))
       targets.objects.push_back(index);
   }
@@ -127,15 +122,11 @@ absl::StatusOr<std::vector<std::string>> format_mix(
   return texts;
 }
 
-absl::StatusOr<std::vector<Value>> convert_values(
-    const PlantDefinition& plant, const ObjectDefinition& object,
-    Parameter parameter, const Json& json) {
+absl::StatusOr<std::vector<Value>> convert_values(const PlantDefinition& plant,
+                                                  Parameter parameter,
+                                                  const Json& json) {
   std::vector<std::string> texts = {get_text(json)};
-  if (parameter == Parameter::kInsert) {
-    TWINWARP_ASSIGN_OR_RETURN(texts[0], format_insertion(plant, json));
-  } else if (parameter == Parameter::kAddSensor) {
-    TWINWARP_ASSIGN_OR_RETURN(texts[0], format_sensor_addition(object, json));
-  } else if (json.is_number()) {
+  if (json.is_number()) {
     return std::vector{Value::from_number(json.get<double>())};
   } else if (json.is_object() && parameter == Parameter::kVariantMix) {
     TWINWARP_ASSIGN_OR_RETURN(texts, format_mix(plant.variants, json));
@@ -161,8 +152,7 @@ std::string describe_parameters(const PlantDefinition& plant,
   for (const ObjectIndex object : objects) {
     for (std::size_t index = 0; index < kParameterNames.size(); ++index) {
       const auto parameter = static_cast<Parameter>(index);
-      if (parameter < Parameter::kSelection &&
-          has_parameter(plant.objects[object], parameter)) {
+      if (has_parameter(plant.objects[object], parameter)) {
         names.insert(kParameterNames[index]);
       }
     }
@@ -172,62 +162,19 @@ std::string describe_parameters(const PlantDefinition& plant,
       fmt::join(names, ", "));
 }
 
-// Returns whether an inserted object can match `selection` and have its
-// parameter.
-bool can_select_insertion(const Selection& selection) {
-  return std::ranges::any_of(kInsertableTypes, [&](std::string_view name) {
-    const ObjectDefinition object = {
-        .type = *find_name<ObjectType>(kTypeNames, name)};
-    return object.type == selection.type.value_or(object.type) &&
-           has_parameter(object, selection.parameter);
-  });
-}
-
-void append_reading(std::vector<Reading>& readings, Time time,
-                    ObjectIndex object, Parameter parameter,
-                    const Value& value) {
-  readings.push_back({time, get_parameter_sensor(object, parameter),
-                      static_cast<std::uint32_t>(readings.size()), value});
-}
-
-// Only its state tells what a spare has become, so each decides for itself.
-absl::Status append_spare_readings(const PlantDefinition& plant,
-                                   const Selection& selection,
-                                   const Value& value, Time time,
-                                   std::vector<Reading>& readings) {
-  for (ObjectIndex spare = plant.declared_object_count;
-       spare < plant.objects.size(); ++spare) {
-    const ObjectDefinition object = {
-        .type = selection.type.value_or(ObjectType::kBuffer)};
-    if (!has_parameter(plant.objects[spare], selection.parameter)) break;
-    TWINWARP_RETURN_IF_ERROR(
-        interpret_change(plant, object, {}, selection.parameter, value)
-            .status());
-    append_reading(readings, time, spare, Parameter::kSelection,
-                   Value::from_string(format_selection(selection)));
-    append_reading(readings, time, spare, Parameter::kSelectedValue, value);
-  }
-  return absl::OkStatus();
-}
-
-// Sets the parameter `name` on those of `targets` that have it. If none of the
-// plant file has it, that is an error unless the list `has_insertion`.
-absl::Status append_readings(const PlantDefinition& plant, Targets targets,
-                             std::string_view name, const Json& json, Time time,
-                             bool has_insertion,
+// Sets the parameter `name` on those of `targets` that have it.
+absl::Status append_readings(const PlantDefinition& plant,
+                             const Targets& targets, std::string_view name,
+                             const Json& json, Time time,
                              std::vector<Reading>& readings) {
-  Parameter parameter =
+  const Parameter parameter =
       find_name<Parameter>(kParameterNames, name).value_or(Parameter::kFork);
-  if (parameter >= Parameter::kSelection) parameter = Parameter::kFork;
-  auto& [objects, selection] = targets;
-  if (selection) selection->parameter = parameter;
-  const bool reaches_spares = selection && can_select_insertion(*selection);
-  if (objects.empty() && !(reaches_spares && has_insertion)) {
+  const auto& [objects, selection] = targets;
+  if (objects.empty()) {
     return absl::InvalidArgumentError(
         "the change selects no object of the plant file");
   }
-  const auto values = convert_values(
-      plant, plant.objects[objects.empty() ? 0 : objects[0]], parameter, json);
+  const auto values = convert_values(plant, parameter, json);
   const std::size_t initial_size = readings.size();
   for (const ObjectIndex index : objects) {
     const ObjectDefinition& object = plant.objects[index];
@@ -241,14 +188,10 @@ absl::Status append_readings(const PlantDefinition& plant, Targets targets,
       TWINWARP_RETURN_IF_ERROR(
           interpret_change(plant, object, object.parameters, parameter, value)
               .status());
-      append_reading(readings, time, index, parameter, value);
+      readings.push_back({time, get_parameter_sensor(index, parameter),
+                          static_cast<std::uint32_t>(readings.size()), value});
     }
     if (readings.size() > kMaxReadingCount) break;
-  }
-  if (reaches_spares && (has_insertion || readings.size() > initial_size)) {
-    TWINWARP_RETURN_IF_ERROR(values.status());
-    TWINWARP_RETURN_IF_ERROR(append_spare_readings(
-        plant, *selection, values->front(), time, readings));
   }
   if (readings.size() > kMaxReadingCount) {
     return absl::InvalidArgumentError(
@@ -281,10 +224,15 @@ absl::StatusOr<Json> rewrite_sensor_change(const PlantDefinition& plant,
 }
 
 absl::Status convert_change(const PlantDefinition& plant, const Json& change,
-                            Time time, bool has_insertion,
-                            std::vector<Reading>& readings) {
+                            Time time, std::vector<Reading>& readings) {
   for (const auto& item : change.items()) {
     if (find_name<std::size_t>(kChangeFields, item.key())) continue;
+    if (item.key() == "insert" || item.key() == "add_sensor") {
+      return create_field_error(
+          item.key(), item.value(),
+          "is no longer a change; edit the plant file, and give it to "
+          "`twinwarp plant apply` or `twinwarp what-if --plant`");
+    }
     return create_field_error(item.key(), item.value(),
                               fmt::format("is unknown; expected one of {}",
                                           fmt::join(kChangeFields, ", ")));
@@ -292,7 +240,7 @@ absl::Status convert_change(const PlantDefinition& plant, const Json& change,
   if (change.contains("sensor")) {
     TWINWARP_ASSIGN_OR_RETURN(const Json rewritten,
                               rewrite_sensor_change(plant, change));
-    return convert_change(plant, rewritten, time, has_insertion, readings);
+    return convert_change(plant, rewritten, time, readings);
   }
   TWINWARP_ASSIGN_OR_RETURN(const Targets targets,
                             select_objects(plant, change));
@@ -306,15 +254,14 @@ absl::Status convert_change(const PlantDefinition& plant, const Json& change,
   }
   const auto set_parameter = [&](const std::string& prefix,
                                  const std::string& name, const Json& json) {
-    const absl::Status status = append_readings(plant, targets, name, json,
-                                                time, has_insertion, readings);
+    const absl::Status status =
+        append_readings(plant, targets, name, json, time, readings);
     return status.ok() ? status
                        : create_field_error(prefix + name, json,
                                             std::string(status.message()));
   };
   const std::size_t initial_size = readings.size();
-  for (const char* const field :
-       {"stop_for", "watch", "insert", "remove", "add_sensor"}) {
+  for (const char* const field : {"stop_for", "watch", "remove"}) {
     if (change.contains(field))
       TWINWARP_RETURN_IF_ERROR(set_parameter("", field, change[field]));
   }
@@ -325,11 +272,10 @@ absl::Status convert_change(const PlantDefinition& plant, const Json& change,
   for (const auto& item : settings.items()) {
     TWINWARP_RETURN_IF_ERROR(set_parameter("set.", item.key(), item.value()));
   }
-  return readings.size() > initial_size
-             ? absl::OkStatus()
-             : absl::InvalidArgumentError(
-                   "stop_for: is required, unless set, watch, insert, remove "
-                   "or add_sensor is given");
+  return readings.size() > initial_size ? absl::OkStatus()
+                                        : absl::InvalidArgumentError(
+                                              "stop_for: is required, unless "
+                                              "set, watch or remove is given");
 }
 
 }  // namespace
@@ -338,17 +284,14 @@ absl::StatusOr<std::vector<Reading>> convert_changes(
     const PlantDefinition& definition, const Json& changes, Time fork_time) {
   if (!changes.is_array())
     return create_field_error("changes", changes, "must be an array");
-  const bool has_insertion =
-      std::any_of(changes.begin(), changes.end(),
-                  [](const Json& change) { return change.contains("insert"); });
   std::vector<Reading> readings;
   for (std::size_t index = 0; index < changes.size(); ++index) {
     const std::string field = fmt::format("changes[{}]", index);
     if (!changes[index].is_object()) {
       return create_field_error(field, changes[index], "must be an object");
     }
-    const absl::Status status = convert_change(
-        definition, changes[index], fork_time + 1, has_insertion, readings);
+    const absl::Status status =
+        convert_change(definition, changes[index], fork_time + 1, readings);
     if (!status.ok()) {
       return absl::InvalidArgumentError(field + "." +
                                         std::string(status.message()));

@@ -85,17 +85,8 @@ TEST(ChangesTest, ErrorsNameTheFieldAndTheValue) {
       {R"({"object":"booth","remove":1})", "remove=1: must be true or false"},
       {R"({"sensor":"nothing","remove":true})", R"(sensor="nothing")"},
       {R"({"sensor":"booth.fault"})", "requires remove"},
-      {R"({"object":"booth","add_sensor":{"slot":5,"kind":"fault"}})",
-       "slot=5"},
-      {R"({"area":"paint","add_sensor":{"slot":1,"kind":"fault"}})",
-       "one object"},
-      {R"({"object":"booth","insert":{}})", "insert={}: is not a parameter"},
-      {R"({"object":"spare-1","insert":{"type":"sink","from":"booth"}})",
-       R"(type="sink")"},
-      {R"({"object":"spare-1","insert":{"type":"buffer","from":"to-respot","capacity":1}})",
-       "to: is required"},
-      {R"({"object":"spare-1","insert":{"type":"buffer","from":"booth","to":"repair","capacity":1}})",
-       R"(to="repair")"},
+      {R"({"object":"booth","add_sensor":{"slot":1}})", "plant apply"},
+      {R"({"object":"spare-1","insert":{}})", "plant apply"},
   };
   for (const auto& [change, expected] : cases) {
     const auto readings = convert_changes(

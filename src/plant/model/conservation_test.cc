@@ -64,21 +64,6 @@ TEST(ConservationTest, EachPartIsInOneLocationUnderArbitraryReadings) {
   EXPECT_GT(sum.adopted, 30);
 }
 
-// Many of these insertions are simultaneous, and some follow each other.
-std::vector<Reading> draw_insertions(RandomRun& run) {
-  std::vector<Reading> readings;
-  for (ObjectIndex spare = run.plant.declared_object_count;
-       spare < run.plant.objects.size(); ++spare) {
-    const Time time =
-        kTestStartTime + (1 + run.random.draw_index(4)) * 5 * kSecond;
-    readings.push_back(
-        {time, get_parameter_sensor(spare, Parameter::kInsert), 0,
-         Value::from_string(run.random.draw_insertion(run.plant))});
-  }
-  std::sort(readings.begin(), readings.end(), ReadingOrder());
-  return readings;
-}
-
 // A plant stands still only in a reported deadlock, and a reported deadlock
 // never dissolves.
 TEST(LivenessTest, StandstillAndDeadlockReportAgree) {
@@ -89,7 +74,7 @@ TEST(LivenessTest, StandstillAndDeadlockReportAgree) {
     const PlantModel model(run.model.share_definition(), seed, Mode::kForecast);
     const Snapshot early =
         simulate_plant(model, create_initial_snapshot(model, kTestStartTime),
-                       draw_insertions(run), kEndTime)
+                       {}, kEndTime)
             .snapshot;
     ASSERT_NO_FATAL_FAILURE(check_credits(run.plant, early));
     const Snapshot late =

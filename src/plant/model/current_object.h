@@ -8,8 +8,9 @@
 
 namespace twinwarp::plant {
 
-// The definition of an object after the structural changes that its state
-// records (plant/model/structure.h). Costs nothing for an object without any.
+// The definition of an object after the removals (plant/model/removal.h) and
+// insertions (model/version2/spares.h) that its state records. Costs nothing
+// for an object without any.
 class CurrentObject {
  public:
   // `plant` must outlive this.
@@ -27,7 +28,10 @@ class CurrentObject {
   // is a slot that has not been defined.
   const SensorDefinition* find_sensor(SensorIndex sensor) const {
     if (revision_ != nullptr) return find_revised_sensor(sensor);
-    return sensor < plant_->sensors.size() ? &plant_->sensors[sensor] : nullptr;
+    return sensor < plant_->sensors.size() &&
+                   !plant_->sensors[sensor].is_removed
+               ? &plant_->sensors[sensor]
+               : nullptr;
   }
 
  private:

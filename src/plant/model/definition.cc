@@ -8,6 +8,7 @@ namespace twinwarp::plant {
 
 std::string_view get_type_name(ObjectType type) {
   if (type == ObjectType::kSpare) return "spare";
+  if (type == ObjectType::kRemoved) return "removed";
   return kTypeNames[static_cast<std::size_t>(type)];
 }
 
@@ -49,9 +50,20 @@ std::optional<ObjectIndex> PlantDefinition::find_object(
   return object_names.find_index(name);
 }
 
+std::optional<ObjectIndex> PlantDefinition::find_object(
+    std::string_view name, std::uint32_t name_revision) const {
+  return object_history.find_index(object_names, name, name_revision);
+}
+
+std::string_view PlantDefinition::get_object_name(
+    ObjectIndex object, std::uint32_t name_revision) const {
+  return object_history.get_name(object_names, object, name_revision);
+}
+
 std::optional<AreaIndex> PlantDefinition::find_area(
     std::string_view name) const {
-  return find_name<AreaIndex>(areas, name);
+  const auto area = find_name<AreaIndex>(areas, name);
+  return area && area_profiles[*area].has_objects ? area : std::nullopt;
 }
 
 std::optional<std::uint16_t> PlantDefinition::find_calendar(

@@ -13,6 +13,7 @@
 #include "kernel/huge_page_vector.h"
 #include "plant/model/calendar.h"
 #include "plant/model/distribution.h"
+#include "plant/model/name_history.h"
 #include "plant/model/name_table.h"
 
 namespace twinwarp::plant {
@@ -38,8 +39,10 @@ enum class ObjectType : std::uint8_t {
   kAgv,
   kAgvFleet,
   kCarrierPool,
-  // Reserved for insertion into the running plant; not in a plant file.
+  // These two are not in a plant file. See model/version2/spares.h.
   kSpare,
+  // Keeps the index and the totals of an object of an earlier revision.
+  kRemoved,
 };
 
 enum class SensorKind : std::uint8_t {
@@ -169,6 +172,8 @@ struct Changeover {
 // closed, because that gate reports it: an object or a robot of the gate's line
 // its failures, and the start of a side branch which parts enter it.
 struct GateDependent {
+  bool operator==(const GateDependent&) const = default;
+
   ObjectIndex object = 0;
   // The output to the side branch, or kNoIndex for failures.
   std::uint16_t output = kNoIndex;
@@ -200,6 +205,8 @@ using Links = absl::InlinedVector<Link, 1>;
 // A hand-off reads only the first two cache lines, which end within
 // `parameters`. See journal/plant-handler-speed.md.
 struct alignas(kCacheLineSize) ObjectDefinition {
+  // Whether the plant file has this object.
+  bool is_declared() const { return type < ObjectType::kSpare; }
   // Whether this is a robot that holds no parts and serves `station`.
   bool is_device() const { return station != kNoObject; }
   bool can_hold_parts() const {
@@ -252,6 +259,8 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   // Whether the flow can do without this object: each predecessor has another
   // successor, or it is a source, a sink or a device.
   bool is_avoidable = false;
+  // The last type of a removed object.
+  ObjectType former_type = ObjectType::kRemoved;
   std::vector<SensorIndex> sensors;
   // The robots that serve this station.
   std::vector<ObjectIndex> devices;
@@ -331,6 +340,8 @@ struct SensorDefinition {
   SensorKind kind = SensorKind::kAnalog;
   AlarmEffect effect = AlarmEffect::kSlow;
   SignalMode mode = SignalMode::kAutomatic;
+  // It only keeps the index of a sensor of an earlier revision.
+  bool is_removed = false;
   // The vehicle of a position sensor, from 0.
   std::uint16_t vehicle = 0;
   // A counter wraps to 0 after `max`.
@@ -350,19 +361,40 @@ struct AreaProfile {
   bool has_station = false;
   // Whether an object that is not a feeder holds parts.
   bool has_main_flow = false;
+  // False if only earlier revisions have the area.
+  bool has_objects = false;
 };
 
 // A validated and partitioned plant. Immutable once parse_plant returns it.
 struct PlantDefinition {
   std::optional<ObjectIndex> find_object(std::string_view name) const;
+  // These two require: name_revision <= revision.
+  std::optional<ObjectIndex> find_object(std::string_view name,
+                                         std::uint32_t name_revision) const;
+  std::string_view get_object_name(ObjectIndex object,
+                                   std::uint32_t name_revision) const;
+  // Returns the revision of the state and the readings at `time`.
+  std::uint32_t find_revision(Time time) const {
+    std::uint32_t found = revision;
+    for (auto end_time = revision_end_times.rbegin();
+         end_time != revision_end_times.rend() && time <= *end_time;
+         ++end_time) {
+      --found;
+    }
+    return found;
+  }
   std::optional<AreaIndex> find_area(std::string_view name) const;
   // Returns kNoIndex for "none".
   std::optional<std::uint16_t> find_calendar(std::string_view name) const;
   std::vector<std::uint32_t> list_object_lps() const;
 
-  // The objects of the plant file, followed by the spares.
+  // No revision changes the index of an object, sensor, area, variant or color,
+  // the LP of an object, or the object and the kind of a sensor.
   ObjectDefinitions objects;
-  ObjectIndex declared_object_count = 0;
+  // The number of declared objects.
+  std::size_t file_object_count = 0;
+  // The number of objects in revision 0, over which part IDs are spread.
+  ObjectIndex home_object_count = 0;
   // The declared sensors. See plant/model/sensors.h for the implicit ones.
   std::vector<SensorDefinition> sensors;
   // Not empty: an object without an area is in the area "plant".
@@ -384,6 +416,17 @@ struct PlantDefinition {
 
   NameTable object_names;
   NameTable sensor_names;
+
+  // The number of plant files that were applied after the first.
+  std::uint32_t revision = 0;
+  // The last instant of each earlier revision. Only a cluster's newest revision
+  // needs them, and gets them before any reader.
+  std::vector<Time> revision_end_times;
+  NameHistory object_history;
+  NameHistory sensor_history;
+  // Whether revision 0 has spares and sensor slots, and how many spares.
+  bool has_spares = false;
+  std::uint32_t spare_count = 0;
 };
 
 }  // namespace twinwarp::plant

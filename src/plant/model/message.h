@@ -50,16 +50,9 @@ enum class MessageKind : std::uint8_t {
   // The sender has sighted it. With `flag`, a body that has shipped returns.
   kLookup,
 
-  // See StructureMessage.
-  // From the spare `object`: lead the output `link` to it.
-  // The values 20 to 22 are those of model version 1.
-  kDivert = 23,
-  // The reply. With `flag`, it describes the link that the spare takes over.
-  kAttach,
-  // The sender of the input `link` is now `object`.
-  kRelink,
+  // The values 20 to 25 are those of earlier model versions.
   // `flag` is whether the receiver of the output `link` has been removed.
-  kOutputStatus,
+  kOutputStatus = 26,
 
   // The reply to kLookup: `link` is a SightingStage, and `number` the holder.
   kLookupReply,
@@ -118,22 +111,6 @@ struct LoanMessage {
   double position = 0;
 };
 
-struct StructureMessage {
-  MessageKind kind = MessageKind::kDivert;
-  bool flag = false;
-  std::uint16_t link = 0;
-  ObjectIndex object = 0;
-  // The rest is for kAttach.
-  AreaIndex area = 0;
-  std::uint32_t credit_count = 0;
-  OutputState::Request request = OutputState::Request::kNone;
-  CreditMode credit_mode = CreditMode::kBatched;
-  bool reserves_exit = false;
-  bool is_feeder = false;
-  std::uint8_t reserved = 0;
-};
-
-static_assert(sizeof(Message) == sizeof(Payload) && sizeof(LoanMessage) == 24 &&
-              std::has_unique_object_representations_v<StructureMessage>);
+static_assert(sizeof(Message) == sizeof(Payload) && sizeof(LoanMessage) == 24);
 
 }  // namespace twinwarp::plant

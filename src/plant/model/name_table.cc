@@ -18,14 +18,18 @@ std::uint32_t hash_name(std::string_view name) {
 }  // namespace
 
 bool NameTable::append_name(std::string_view name) {
-  if (2 * offsets_.size() > slots_.size()) double_slots();
+  while (2 * offsets_.size() > slots_.size()) double_slots();
   const std::uint32_t hash = hash_name(name);
   Slot& slot = slots_[find_slot(name, hash)];
   const bool is_new = slot.index == kEmpty;
   if (is_new) slot = {hash, static_cast<std::uint32_t>(offsets_.size() - 1)};
+  append_hidden_name(name);
+  return is_new;
+}
+
+void NameTable::append_hidden_name(std::string_view name) {
   names_ += name;
   offsets_.push_back(names_.size());
-  return is_new;
 }
 
 std::optional<std::uint32_t> NameTable::find_index(

@@ -26,6 +26,8 @@ class NameTable {
  public:
   // Returns false if an earlier index has `name`. That one is then found.
   bool append_name(std::string_view name);
+  // Appends a name that find_index does not find.
+  void append_hidden_name(std::string_view name);
 
   std::optional<std::uint32_t> find_index(std::string_view name) const;
   std::string_view get_name(std::uint32_t index) const {

@@ -14,8 +14,6 @@ inline constexpr std::array<std::string_view, 13> kTypeNames = {
     "source",     "sink",      "station",     "robot",    "assembly",
     "inspection", "buffer",    "conveyor",    "transfer", "oven",
     "agv",        "agv_fleet", "carrier_pool"};
-inline constexpr std::array<std::string_view, 5> kInsertableTypes = {
-    "station", "robot", "buffer", "conveyor", "oven"};
 inline constexpr std::array<std::string_view, 10> kSensorKindNames = {
     "analog",   "fault", "running", "cycle_complete", "counter",
     "presence", "count", "body_id", "verdict",        "agv_position"};

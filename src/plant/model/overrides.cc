@@ -4,7 +4,7 @@
 
 #include "plant/model/availability.h"
 #include "plant/model/ideal_time.h"
-#include "plant/model/structure.h"
+#include "plant/model/removal.h"
 #include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
@@ -18,8 +18,7 @@ void begin_forecast(Step& step) {
 }
 
 void apply_change(Step& step, const Parameters& parameters) {
-  if (step.get_core().has_condition(kIsRemoved) &&
-      step.get_object().type != ObjectType::kSpare) {
+  if (step.get_core().has_condition(kIsRemoved)) {
     return record_discrepancy(step, Discrepancy::kRejectedChange);
   }
   const bool has_new_mtbf = parameters.mtbf != step.get_parameters().mtbf;
@@ -52,54 +51,15 @@ void apply_change(Step& step, const PartId& id) {
   }
 }
 
-// An insertion in this instant is not complete yet, but is selected as well.
-std::optional<ObjectDefinition> describe_insertion(const Step& step) {
-  const auto* const insertion = step.get_view().find_record<InsertionRecord>();
-  if (insertion == nullptr) return std::nullopt;
-  ObjectDefinition object = {.type = insertion->type, .area = insertion->area};
-  if (insertion->is_attached) return object;
-  const ObjectDefinitions& objects = step.get_plant().objects;
-  const Links& outputs = objects[insertion->input.peer].outputs;
-  const std::size_t output = insertion->input.peer_link;
-  object.area = output < outputs.size() ? objects[outputs[output].peer].area
-                                        : step.get_plant().areas.size();
-  return object;
-}
-
-void queue_selection(Step& step, const Value& value) {
-  const Selection selection = parse_selection(value).value_or(Selection{});
-  const std::optional<ObjectDefinition> object = describe_insertion(step);
-  const bool is_removed = step.get_core().has_condition(kIsRemoved) &&
-                          step.get_object().type != ObjectType::kSpare;
-  const bool is_selected =
-      object && selection.matches(*object) &&
-      (!is_removed || selection.parameter == Parameter::kRemove) &&
-      has_parameter(*object, selection.parameter) &&
-      (selection.type || is_area_parameter(object->type, selection.parameter));
-  step.append_record(SelectionRecord{static_cast<std::uint64_t>(
-      is_selected ? selection.parameter : Parameter::kFork)});
-}
-
-// Returns Parameter::kFork if the value is for other objects.
-Parameter take_selected_parameter(Step& step) {
-  const auto* const record = step.get_view().find_record<SelectionRecord>();
-  if (record == nullptr) return Parameter::kFork;
-  const auto parameter = static_cast<Parameter>(record->parameter);
-  step.erase_record(record);
-  return parameter;
-}
-
 }  // namespace
 
 void apply_parameter_reading(Step& step, const Reading& reading) {
-  Parameter parameter = get_parameter(reading.sensor);
+  const Parameter parameter = get_parameter(reading.sensor);
   if (parameter == Parameter::kFork) return begin_forecast(step);
-  if (parameter == Parameter::kSelection) {
-    return queue_selection(step, reading.value);
-  }
-  if (parameter == Parameter::kSelectedValue) {
-    parameter = take_selected_parameter(step);
-    if (parameter == Parameter::kFork) return;
+  // A change by area sent these to every spare, used or not.
+  if (parameter == Parameter::kSelection ||
+      parameter == Parameter::kSelectedValue) {
+    return;
   }
   if (!has_parameter(step.get_object(), parameter)) {
     return record_discrepancy(step, Discrepancy::kRejectedChange);

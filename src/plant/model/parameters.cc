@@ -181,47 +181,39 @@ absl::Status update_parameters(const PlantDefinition& plant, ObjectType type,
   }
 }
 
+absl::StatusOr<RemovalChange> parse_removal(std::string_view text) {
+  if (text == "true" || text == "false") return RemovalChange{text == "true"};
+  return absl::InvalidArgumentError("must be true or false");
+}
+
+absl::StatusOr<SensorRemovalChange> parse_sensor_removal(
+    const PlantDefinition& plant, const ObjectDefinition& object,
+    std::string_view text) {
+  const std::pair<std::string, std::string> words =
+      absl::StrSplit(convert_to_absl(text), ' ');
+  TWINWARP_ASSIGN_OR_RETURN(const RemovalChange removal,
+                            parse_removal(words.second));
+  SensorIndex sensor = 0;
+  if (!absl::SimpleAtoi(words.first, &sensor) || is_parameter_sensor(sensor) ||
+      !has_sensor(plant, sensor) ||
+      plant.objects[get_sensor_object(plant, sensor)].name != object.name) {
+    return absl::InvalidArgumentError("must name a sensor of the object");
+  }
+  return SensorRemovalChange{sensor, removal.is_removed};
+}
+
 }  // namespace
-
-std::string format_selection(const Selection& selection) {
-  const auto format_index = [](auto index) {
-    return index ? std::to_string(static_cast<std::uint32_t>(*index)) : "-";
-  };
-  return fmt::format("{} {} {}", format_index(selection.area),
-                     format_index(selection.type),
-                     static_cast<std::uint32_t>(selection.parameter));
-}
-
-std::optional<Selection> parse_selection(const Value& value) {
-  const std::vector<std::string> words =
-      absl::StrSplit(convert_to_absl(get_text(value)), ' ');
-  std::uint32_t index = 0;
-  if (words.size() != 3 || !absl::SimpleAtoi(words[2], &index) ||
-      index >= static_cast<std::uint32_t>(Parameter::kSelection)) {
-    return std::nullopt;
-  }
-  Selection selection = {.parameter = static_cast<Parameter>(index)};
-  if (absl::SimpleAtoi(words[0], &index)) selection.area = index;
-  if (absl::SimpleAtoi(words[1], &index)) {
-    selection.type = static_cast<ObjectType>(index);
-  }
-  return selection;
-}
 
 bool has_parameter(const ObjectDefinition& object, Parameter parameter) {
   const ObjectType type = object.type;
   const bool is_spare = type == ObjectType::kSpare;
+  if (type == ObjectType::kRemoved) return false;
   switch (parameter) {
     case Parameter::kStopFor:
     case Parameter::kCalendar:
     case Parameter::kOvertime:
-    case Parameter::kAddSensor:
     case Parameter::kRemoveSensor:
       return true;
-    case Parameter::kInsert:
-    case Parameter::kSelection:
-    case Parameter::kSelectedValue:
-      return is_spare;
     case Parameter::kRemove:
       // Bypassing an object changes neither its loans nor the delay of a link.
       return object.is_avoidable ||
@@ -282,16 +274,8 @@ absl::StatusOr<ParameterChange> interpret_change(const PlantDefinition& plant,
       if (const auto id = PartId::parse_text(text)) return *id;
       return absl::InvalidArgumentError(
           fmt::format("must be a body ID of {}", PartId::kSyntax));
-    case Parameter::kInsert:
-      return parse_insertion(plant, text);
-    case Parameter::kSelection:
-    case Parameter::kSelectedValue:
-      // Their meaning depends on the state of the spare.
-      return current;
     case Parameter::kRemove:
       return parse_removal(text);
-    case Parameter::kAddSensor:
-      return parse_sensor_addition(text);
     case Parameter::kRemoveSensor:
       return parse_sensor_removal(plant, object, text);
     default:

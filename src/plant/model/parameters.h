@@ -10,7 +10,6 @@
 #include "kernel/reading.h"
 #include "plant/model/part_id.h"
 #include "plant/model/sensors.h"
-#include "plant/model/structure_values.h"
 
 namespace twinwarp::plant {
 
@@ -38,9 +37,6 @@ enum class Parameter : std::uint32_t {
   kRemove,
   kAddSensor,
   kRemoveSensor,
-  // A change by area or type reaches each spare as these two. The first has
-  // "AREA TYPE PARAMETER", as indexes or "-" for any. The second has the value,
-  // which applies if the spare has become such an object.
   kSelection,
   kSelectedValue,
 };
@@ -69,18 +65,21 @@ constexpr Parameter get_parameter(SensorIndex sensor) {
 
 struct Selection {
   bool matches(const ObjectDefinition& object) const {
-    return object.area == area.value_or(object.area) &&
+    return object.is_declared() && object.area == area.value_or(object.area) &&
            object.type == type.value_or(object.type);
   }
 
   std::optional<AreaIndex> area;
   std::optional<ObjectType> type;
-  Parameter parameter = Parameter::kFork;
 };
 
-// Convert the value of Parameter::kSelection.
-std::string format_selection(const Selection& selection);
-std::optional<Selection> parse_selection(const Value& value);
+// Whether only the readings of model versions 1 and 2 have `parameter`.
+constexpr bool is_retired(Parameter parameter) {
+  return parameter == Parameter::kInsert ||
+         parameter == Parameter::kAddSensor ||
+         parameter == Parameter::kSelection ||
+         parameter == Parameter::kSelectedValue;
+}
 
 // Whether a change of `parameter` for a whole area applies to `type`. Conveyors
 // and ovens keep running outside the shifts.
@@ -89,7 +88,7 @@ constexpr bool is_area_parameter(ObjectType type, Parameter parameter) {
 }
 
 // Whether users can set `parameter` on `object`, which excludes kFork. A spare
-// has the parameters of every type that it can become.
+// has the parameters of every type that it could become.
 bool has_parameter(const ObjectDefinition& object, Parameter parameter);
 
 struct StopChange {
@@ -100,10 +99,19 @@ struct WeightChange {
   std::uint32_t key = 0;
   double weight = 0;
 };
+// From the value "true" or "false".
+struct RemovalChange {
+  bool is_removed = true;
+};
+// From "SENSOR true" or "SENSOR false"; SENSOR is an index.
+struct SensorRemovalChange {
+  SensorIndex sensor = 0;
+  bool is_removed = true;
+};
 // The new parameters, or a change to something else. A PartId is to be watched.
 using ParameterChange =
-    std::variant<Parameters, StopChange, WeightChange, PartId, InsertionChange,
-                 RemovalChange, SensorAdditionChange, SensorRemovalChange>;
+    std::variant<Parameters, StopChange, WeightChange, PartId, RemovalChange,
+                 SensorRemovalChange>;
 
 // Interprets `value`, which may be relative to `current`. Whether it fails does
 // not depend on `current`. Requires: has_parameter(object, parameter).

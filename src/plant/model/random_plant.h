@@ -17,11 +17,14 @@ class RandomPlant {
   explicit RandomPlant(std::uint64_t seed) : random_(seed) {}
 
   // Whole seconds make simultaneous events common.
-  std::shared_ptr<const PlantDefinition> draw_definition() {
+  std::string draw_valid_file() {
     while (true) {
-      auto definition = parse_plant(draw_file().dump());
-      if (definition.ok()) return *std::move(definition);
+      std::string text = draw_file().dump();
+      if (validate_plant(text).empty()) return text;
     }
+  }
+  std::shared_ptr<const PlantDefinition> draw_definition() {
+    return unwrap_result(parse_plant(draw_valid_file()));
   }
 
   // Returns readings of every kind of sensor, implicit ones included, in
@@ -41,13 +44,6 @@ class RandomPlant {
     return readings;
   }
 
-  std::string draw_insertion(const PlantDefinition& plant) {
-    const char* const type = draw_text({"station", "buffer", "conveyor"});
-    const int sender = draw_index(plant.objects.size());
-    return fmt::format("{} {} {} 1 {}s", type, sender, draw_index(4) / 3,
-                       type[0] == 'b' ? 0 : 2);
-  }
-
   int draw_index(std::size_t count) { return random_() % count; }
 
  private:
@@ -64,22 +60,15 @@ class RandomPlant {
   SensorIndex draw_sensor(const PlantDefinition& plant) {
     const ObjectIndex object = draw_index(plant.objects.size());
     const int choice = draw_index(20);
-    if (choice > 4) return draw_index(plant.sensors.size());
-    if (choice == 4) return get_slot_sensor(object, 0);
+    if (choice > 3) return draw_index(plant.sensors.size());
     return get_parameter_sensor(
-        object, choice == 3 ? Parameter::kInsert
-                            : static_cast<Parameter>(
-                                  draw_index(kParameterNames.size())));
+        object, static_cast<Parameter>(draw_index(kParameterNames.size())));
   }
 
   std::string draw_change(const PlantDefinition& plant, Parameter parameter) {
     switch (parameter) {
-      case Parameter::kInsert:
-        return draw_insertion(plant);
       case Parameter::kRemove:
         return draw_text({"true", "false"});
-      case Parameter::kAddSensor:
-        return draw_text({"1 fault stop - -", "1 analog slow - 0.5"});
       case Parameter::kRemoveSensor:
         return fmt::format("{} true", draw_index(plant.sensors.size()));
       default:
@@ -93,7 +82,7 @@ class RandomPlant {
       return Value::from_string(draw_change(plant, get_parameter(sensor)));
     }
     if (draw_index(20) == 0) return Value::from_bad_quality();
-    switch (copy_sensor(plant, sensor).kind) {
+    switch (plant.sensors[sensor].kind) {
       case SensorKind::kBodyId:
         return Value::from_string(
             draw_index(3) == 0

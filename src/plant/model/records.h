@@ -2,8 +2,8 @@
 
 // The optional parts of an object's state. Each has a key, which is 0 unless
 // the comment says otherwise, and a size that is a multiple of 8. The values of
-// kKind are part of the stored format: 10, 14 and 15 are those of model
-// version 1. See also plant/model/tracking_records.h.
+// kKind are part of the stored format: 10, 14, 15, 23 and 30 are those of
+// earlier model versions. See also plant/model/tracking_records.h.
 
 #include <array>
 #include <cstdint>
@@ -127,7 +127,7 @@ struct VehicleRecord {
   std::uint32_t is_charging = 0;
 };
 
-// Turns a spare into an object of `type`.
+// Turns a spare into an object of `type`; see model/version2/spares.h.
 struct InsertionRecord {
   static constexpr std::uint16_t kKind = 20;
 
@@ -151,13 +151,6 @@ struct InputRecord {
   static constexpr std::uint16_t kKind = 22;
 
   Link link;
-};
-
-// When an output of this object last changed its receiver.
-struct RewiringRecord {
-  static constexpr std::uint16_t kKind = 23;
-
-  Time time = kMinTime;
 };
 
 // Marks the output whose index is the key: its receiver has been removed.
@@ -214,12 +207,20 @@ struct ComponentDebtRecord {
   std::int64_t count = 0;
 };
 
-// On a spare: the parameter that the next Parameter::kSelectedValue sets, or
-// Parameter::kFork if that change selects other objects.
-struct SelectionRecord {
-  static constexpr std::uint16_t kKind = 30;
+// The parts that left by outputs which only earlier revisions have.
+struct FormerOutputsRecord {
+  static constexpr std::uint16_t kKind = 100;
 
-  std::uint64_t parameter = 0;
+  std::uint64_t sent_count = 0;
+};
+
+// An event that a migration could not send, because it sees only one LP. The
+// key is the receiver. MessageKind::kResumption sends it.
+struct DeferredEventRecord {
+  static constexpr std::uint16_t kKind = 101;
+
+  Time time = 0;
+  Payload payload;
 };
 
 // On a device: the Activity that its station gives it.
@@ -229,6 +230,15 @@ struct StationActivityRecord {
   Activity activity = Activity::kStarved;
   std::array<std::uint8_t, 7> reserved{};
 };
+
+// Returns the number of parts that have left by an output.
+inline std::uint64_t count_sent_parts(const StateView& state) {
+  std::uint64_t count = state.copy_record<FormerOutputsRecord>().sent_count;
+  for (const OutputState& output : state.get_outputs()) {
+    count += output.sent_count;
+  }
+  return count;
+}
 
 // Returns the parameters of `object`, which comes from CurrentObject, with the
 // changes recorded in `state`.

@@ -25,43 +25,75 @@ std::string format_value(const Value& value) {
   }
 }
 
+bool has_slots(const PlantDefinition& definition, std::uint32_t revision) {
+  return definition.has_spares && revision == 0;
+}
+
+std::optional<SensorIndex> find_implicit_sensor(
+    const PlantDefinition& definition, std::string_view name,
+    std::uint32_t revision) {
+  const std::size_t separator = name.rfind(':');
+  if (separator == std::string_view::npos) return std::nullopt;
+  const auto object =
+      definition.find_object(name.substr(0, separator), revision);
+  if (!object) return std::nullopt;
+  name.remove_prefix(separator + 1);
+  if (const auto slot = find_name<std::uint32_t>(kSlotNames, name);
+      slot && has_slots(definition, revision)) {
+    return kFirstSlotSensor + *object * kSensorSlotCount + *slot;
+  }
+  const auto parameter = find_name<Parameter>(kParameterNames, name);
+  if (!parameter) return std::nullopt;
+  // The object may have had another type in an earlier revision.
+  const bool is_known =
+      has_parameter(definition.objects[*object], *parameter) ||
+      revision < definition.revision ||
+      (has_slots(definition, revision) && is_retired(*parameter));
+  if (!is_known) return std::nullopt;
+  return get_parameter_sensor(*object, *parameter);
+}
+
 }  // namespace
 
 std::optional<SensorIndex> find_sensor(const PlantDefinition& definition,
                                        std::string_view name) {
-  if (const auto sensor = definition.sensor_names.find_index(name)) {
-    return sensor;
-  }
-  const std::size_t separator = name.rfind(':');
-  if (separator == std::string_view::npos) return std::nullopt;
-  const auto object = definition.find_object(name.substr(0, separator));
-  if (!object) return std::nullopt;
-  name.remove_prefix(separator + 1);
-  if (const auto slot = find_name<std::uint32_t>(kSlotNames, name)) {
-    return get_slot_sensor(*object, *slot);
-  }
-  const auto parameter = find_name<Parameter>(kParameterNames, name);
-  if (!parameter || !has_parameter(definition.objects[*object], *parameter)) {
-    return std::nullopt;
-  }
-  return get_parameter_sensor(*object, *parameter);
+  return find_sensor(definition, name, definition.revision);
+}
+
+std::optional<SensorIndex> find_sensor(const PlantDefinition& definition,
+                                       std::string_view name,
+                                       std::uint32_t revision) {
+  const NameTable& names = definition.sensor_names;
+  const auto sensor =
+      revision == definition.revision
+          ? names.find_index(name)
+          : definition.sensor_history.find_index(names, name, revision);
+  return sensor ? sensor : find_implicit_sensor(definition, name, revision);
 }
 
 bool has_sensor(const PlantDefinition& definition, SensorIndex sensor) {
-  if (sensor < kFirstSlotSensor) return sensor < definition.sensors.size();
+  if (sensor < kFirstSlotSensor) {
+    return sensor < definition.sensors.size() &&
+           !definition.sensors[sensor].is_removed;
+  }
   const ObjectIndex object = get_sensor_object(definition, sensor);
   return object < definition.objects.size() &&
-         (!is_parameter_sensor(sensor) ||
-          has_parameter(definition.objects[object], get_parameter(sensor)));
+         (is_parameter_sensor(sensor)
+              ? has_parameter(definition.objects[object], get_parameter(sensor))
+              : has_slots(definition, definition.revision));
 }
 
 std::string get_sensor_name(const PlantDefinition& definition,
-                            SensorIndex sensor) {
+                            SensorIndex sensor, Time time) {
+  const std::uint32_t revision = definition.find_revision(time);
   if (sensor < kFirstSlotSensor) {
-    return std::string(definition.sensor_names.get_name(sensor));
+    return std::string(definition.sensor_history.get_name(
+        definition.sensor_names, sensor, revision));
   }
   return fmt::format(
-      "{}:{}", definition.objects[get_sensor_object(definition, sensor)].name,
+      "{}:{}",
+      definition.get_object_name(get_sensor_object(definition, sensor),
+                                 revision),
       is_parameter_sensor(sensor)
           ? kParameterNames[static_cast<std::size_t>(get_parameter(sensor))]
           : kSlotNames[sensor % kSensorSlotCount]);
@@ -73,13 +105,6 @@ ObjectIndex get_sensor_object(const PlantDefinition& definition,
   return is_parameter_sensor(sensor)
              ? get_parameter_object(sensor)
              : (sensor - kFirstSlotSensor) / kSensorSlotCount;
-}
-
-SensorDefinition copy_sensor(const PlantDefinition& definition,
-                             SensorIndex sensor) {
-  if (sensor < kFirstSlotSensor) return definition.sensors[sensor];
-  return {.object = get_sensor_object(definition, sensor),
-          .name = get_sensor_name(definition, sensor)};
 }
 
 absl::Status validate_value(const PlantDefinition& definition,

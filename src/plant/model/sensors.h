@@ -16,14 +16,9 @@ namespace twinwarp::plant {
 // here. The functions below accept all kinds.
 inline constexpr SensorIndex kFirstParameterSensor = 1U << 30;
 
-// Each object also has the sensors OBJECT:sensor1 and so on, which have no
-// effect until a change defines them.
+// See model/version2/spares.h.
 inline constexpr SensorIndex kFirstSlotSensor = 1U << 29;
 inline constexpr std::uint32_t kSensorSlotCount = 4;
-
-constexpr SensorIndex get_slot_sensor(ObjectIndex object, std::uint32_t slot) {
-  return kFirstSlotSensor + object * kSensorSlotCount + slot;
-}
 
 constexpr bool is_parameter_sensor(SensorIndex sensor) {
   return sensor >= kFirstParameterSensor;
@@ -31,19 +26,20 @@ constexpr bool is_parameter_sensor(SensorIndex sensor) {
 
 std::optional<SensorIndex> find_sensor(const PlantDefinition& definition,
                                        std::string_view name);
+// Uses the names of `revision`, which is at most definition.revision.
+std::optional<SensorIndex> find_sensor(const PlantDefinition& definition,
+                                       std::string_view name,
+                                       std::uint32_t revision);
 
-// Whether find_sensor can return `sensor`, which the functions below require.
+// Whether find_sensor can return `sensor`. The functions below require that of
+// any revision through definition.revision.
 bool has_sensor(const PlantDefinition& definition, SensorIndex sensor);
 
+// Returns the name at `time`.
 std::string get_sensor_name(const PlantDefinition& definition,
-                            SensorIndex sensor);
+                            SensorIndex sensor, Time time = kMaxTime);
 ObjectIndex get_sensor_object(const PlantDefinition& definition,
                               SensorIndex sensor);
-
-// A slot is described as an analog sensor without limits.
-// Requires: !is_parameter_sensor(sensor).
-SensorDefinition copy_sensor(const PlantDefinition& definition,
-                             SensorIndex sensor);
 
 // Returns an error that names the sensor and the value unless the sensor's kind
 // accepts `value`. The model ignores a reading that fails this check.

@@ -46,7 +46,7 @@ enum Condition : std::uint8_t {
   kHasOverrides = 32,
   // The state differs in structure from the plant file; see CurrentObject.
   kIsRevised = 64,
-  // Also set on a spare that has not been inserted.
+  // Also set on an unused spare, and for ObjectType::kRemoved.
   kIsRemoved = 128,
 };
 

@@ -9,10 +9,20 @@ void Step::reload_object() {
   object_ = CurrentObject(get_plant(), get_index(), get_view());
 }
 
-void Step::create_link_states() {
-  insert_bytes(sizeof(Core), sizeof(OutputState) + sizeof(InputState));
-  get_core().output_count = get_core().input_count = 1;
-  open_core();
+void Step::replace_link_states(std::span<const OutputState> outputs,
+                               std::span<const InputState> inputs) {
+  const std::size_t size = get_core().get_ring_offset() - sizeof(Core);
+  get_core().output_count = get_core().input_count = 0;
+  erase_bytes(sizeof(Core), size);
+  get_core().output_count = outputs.size();
+  get_core().input_count = inputs.size();
+  insert_bytes(sizeof(Core), outputs.size_bytes() + inputs.size_bytes());
+  for (std::size_t output = 0; output < outputs.size(); ++output) {
+    get_output(output) = outputs[output];
+  }
+  for (std::size_t input = 0; input < inputs.size(); ++input) {
+    get_input(input) = inputs[input];
+  }
 }
 
 void Step::grow_ring() {

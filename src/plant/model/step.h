@@ -34,10 +34,10 @@ class Step {
   const SensorDefinition* find_sensor(SensorIndex sensor) const {
     return object_.find_sensor(sensor);
   }
-  // Follows a structural change. Invalidates the results of the two above.
+  // Follows a removal. Invalidates the results of the two above.
   void reload_object();
-  // Adds the states of one output and one input to a spare.
-  void create_link_states();
+  void replace_link_states(std::span<const OutputState> outputs,
+                           std::span<const InputState> inputs);
 
   ObjectIndex get_index() const { return context_.get_object(); }
   Time get_time() const { return context_.get_time(); }
@@ -119,12 +119,17 @@ class Step {
     erase_bytes(get_view().get_offset(record) - sizeof(RecordHeader),
                 sizeof(RecordHeader) + sizeof(Record));
   }
-  template <typename Record>
-  void erase_all_records() {
-    while (const Record* const record = get_view().search_records<Record>(
-               [](std::uint32_t, const Record&) { return true; })) {
+  // Erases the records for which is_match(key, record) holds.
+  template <typename Record, typename Predicate>
+  void erase_records(Predicate is_match) {
+    while (const Record* const record =
+               get_view().search_records<Record>(is_match)) {
       erase_record(record);
     }
+  }
+  template <typename Record>
+  void erase_all_records() {
+    erase_records<Record>([](std::uint32_t, const Record&) { return true; });
   }
   // Returns the record with `key`, after creating it if there is none.
   template <typename Record>

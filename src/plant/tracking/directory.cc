@@ -199,13 +199,16 @@ void recall_shipped_part(Step& step, const PartId& id) {
 
 ObjectIndex get_home_object(const PlantDefinition& plant, const PartId& id) {
   const ObjectDefinition* const origin = find_origin(plant, id);
-  if (origin == nullptr) {
+  if (origin == nullptr || id.get_origin() >= plant.home_object_count) {
     return draw_random_bits(id.high, 0, Purpose::kRouting, id.low) %
-           plant.objects.size();
+           plant.home_object_count;
   }
-  if (origin->type != ObjectType::kSource) return id.get_origin();
+  if (origin->type != ObjectType::kSource &&
+      origin->former_type != ObjectType::kSource) {
+    return id.get_origin();
+  }
   return (id.get_origin() + id.get_serial_number() % kHomeSpread) %
-         plant.objects.size();
+         plant.home_object_count;
 }
 
 bool has_departure_record(const PlantDefinition& plant, const PartId& id) {

@@ -14,6 +14,7 @@
 
 namespace twinwarp::plant {
 
+// The result is the same in all revisions of `plant`.
 ObjectIndex get_home_object(const PlantDefinition& plant, const PartId& id);
 
 // Whether the home object of `id` keeps a DepartureRecord. A source without a

@@ -42,22 +42,14 @@ bool is_awaiting_reading(Step& step) {
 
 // Makes the model act on a gate that has closed, or no longer is.
 void apply_gate_status(Step& step, GateKind kind) {
-  const StateView state = step.get_view();
-  const bool has_completions = find_closed_gate(state, kCompletionGate);
-  const bool has_sightings = find_closed_gate(state, kReaderGate);
-  for (const GateDependent& dependent : step.get_object().gate_dependents) {
-    step.send_message(dependent.object, 0,
-                      {.kind = MessageKind::kGateStatus,
-                       .flag = has_completions ||
-                               (has_sightings && dependent.output != kNoIndex),
-                       .link = dependent.output});
-  }
+  notify_gate_dependents(step);
+  const bool is_closed = find_closed_gate(step.get_view(), kind);
   if (kind == kReaderGate) {
-    if (has_sightings) discard_source_part(step);
+    if (is_closed) discard_source_part(step);
     return;
   }
   schedule_failure(step);
-  if (!has_completions && is_awaiting_reading(step)) {
+  if (!is_closed && is_awaiting_reading(step)) {
     Slot& slot = step.modify_slot(0);
     slot.stage = Stage::kInProgress;
     slot.ready_clock = step.get_core().work_clock;
@@ -545,6 +537,19 @@ void check_gate_timeouts(Step& step) {
                          step.get_slot(0).part.id);
     }
     set_gate_status(step, kind, GateStatus::kTimedOut);
+  }
+}
+
+void notify_gate_dependents(Step& step) {
+  const StateView state = step.get_view();
+  const bool has_completions = find_closed_gate(state, kCompletionGate);
+  const bool has_sightings = find_closed_gate(state, kReaderGate);
+  for (const GateDependent& dependent : step.get_object().gate_dependents) {
+    step.send_message(dependent.object, 0,
+                      {.kind = MessageKind::kGateStatus,
+                       .flag = has_completions ||
+                               (has_sightings && dependent.output != kNoIndex),
+                       .link = dependent.output});
   }
 }
 

@@ -39,6 +39,8 @@ void count_contradiction(Step& step, GateKind kind);
 // Releases the gates whose timeout has expired.
 void check_gate_timeouts(Step& step);
 
+// Sends kGateStatus.
+void notify_gate_dependents(Step& step);
 // Handles kGateStatus.
 void update_gate_dependent(Step& step, ObjectIndex gate,
                            const Message& message);

@@ -190,7 +190,6 @@ TEST(DirectoryTest, EvictionTimesLeadToEveryDeparture) {
   constexpr int kBodyCount = 2000;
   Json file = Json::parse(format_series({create_station("weld", kSecond)},
                                         {create_sensor("in", "body_id")}));
-  file["spare_objects"] = 0;
   TestPlant plant(file.dump());
   std::map<Time, Snapshot> history;
   for (int index = 1; index <= kBodyCount; ++index) {

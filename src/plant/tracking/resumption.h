@@ -1,8 +1,8 @@
 #pragma once
 
 // The first event of an object whose state was migrated from an earlier model
-// version. A migration sees one LP, so it leaves what affects other objects to
-// this event.
+// version or revision. A migration sees one LP, so it leaves what affects other
+// objects to this event.
 
 #include <cstdint>
 #include <limits>
@@ -25,5 +25,9 @@ struct ResumptionMessage {
 static_assert(sizeof(ResumptionMessage) == 24);
 
 void resume_tracking(Step& step, const ResumptionMessage& message);
+
+// Adapts the tracking records to another revision of the plant, after their
+// link indexes. `former` is the object's previous definition.
+void revise_tracking(Step& step, const ObjectDefinition& former);
 
 }  // namespace twinwarp::plant

@@ -14,7 +14,7 @@
 
 namespace twinwarp::plant {
 
-// Begins like a Message, so that a rewired link can forward it.
+// Begins like a Message.
 struct SearchMessage {
   MessageKind kind = MessageKind::kUpstreamSearch;
   // Whether a pull brings a credit for `link`.

@@ -91,17 +91,14 @@ class WhatIfCase {
 
   Json draw_change() {
     const plant::ObjectDefinition& object =
-        definition_->objects[draw_below(definition_->declared_object_count)];
+        definition_->objects[draw_below(definition_->objects.size())];
     const Json choices = {
         {{"object", object.name}, {"stop_for", "90s"}},
         {{"object", object.name}, {"set", {{"cycle_time", "*1.5"}}}},
         {{"object", object.name}, {"set", {{"capacity", "+2"}}}},
         {{"object", object.name}, {"set", {{"count", "-1"}}}},
         {{"object", object.name}, {"remove", true}},
-        {{"area", definition_->areas[object.area]}, {"stop_for", "1m"}},
-        {{"object", "spare-1"},
-         {"insert",
-          {{"type", "buffer"}, {"from", object.name}, {"capacity", 2}}}}};
+        {{"area", definition_->areas[object.area]}, {"stop_for", "1m"}}};
     Json change = choices[draw_below(choices.size())];
     change["after"] = format_duration(draw_below(3) * sample_interval_ * 2 / 3);
     return change;

@@ -1,0 +1,122 @@
+#include "model/revision/difference.h"
+
+#include <map>
+#include <utility>
+
+#include "plant/numbering.pb.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+void add_difference(json entry, PlantDifference& difference) {
+  if (++difference.count > PlantDifference::kMaxListedCount) return;
+  difference.entries.push_back(std::move(entry));
+}
+
+// Leaves only the offsets that the other list lacks.
+void erase_common_offsets(json& from, json& to) {
+  if (!from.is_array() || !to.is_array()) return;
+  const auto subtract_offsets = [](json::array_t offsets, const json& others) {
+    std::erase_if(offsets, [&](const json& offset) {
+      return std::find(others.begin(), others.end(), offset) != others.end();
+    });
+    return offsets;
+  };
+  from = subtract_offsets(from, std::exchange(to, subtract_offsets(to, from)));
+}
+
+// `subject` has the fields "kind" and "name" of each resulting entry.
+void compare_field(json subject, const std::string& field, json from, json to,
+                   PlantDifference& difference) {
+  if (from == to || field == "renamed_from") return;
+  if (field == "lp" || field == "lp_count" || field == "initial_parts" ||
+      field == "spare_objects") {
+    if (!to.is_null()) difference.ignored_fields.insert(field);
+    return;
+  }
+  if (field == "utc_offsets") erase_common_offsets(from, to);
+  subject.update({{"change", field == "name" ? "renamed" : "changed"},
+                  {"field", field},
+                  {"from", std::move(from)},
+                  {"to", std::move(to)}});
+  add_difference(std::move(subject), difference);
+}
+
+// `from` is null for an added entry, and `to` for a removed one.
+void compare_entries(std::string_view kind, json from, json to,
+                     PlantDifference& difference) {
+  json subject = {{"kind", kind}, {"name", (to.is_null() ? from : to)["name"]}};
+  if (from.is_null() || to.is_null()) {
+    if (to.contains("initial_parts") && to["initial_parts"] > 0) {
+      difference.ignored_fields.insert("initial_parts");
+    }
+    subject["change"] = to.is_null() ? "removed" : "added";
+    return add_difference(std::move(subject), difference);
+  }
+  json fields = from;
+  fields.update(to);
+  for (const auto& field : fields.items()) {
+    compare_field(subject, field.key(), from[field.key()], to[field.key()],
+                  difference);
+  }
+}
+
+// Returns `size` entries by index, with "null" for those that are absent.
+std::vector<std::string_view> sort_by_index(
+    const std::vector<std::string_view>& entries,
+    const pb::Numbering::Table& table, std::size_t size) {
+  std::vector<std::string_view> sorted(size, "null");
+  for (int position = 0, index = 0; position < std::ssize(entries);
+       ++position) {
+    index = table.index_steps().empty() ? position
+                                        : index + table.index_steps(position);
+    sorted[index] = entries[position];
+  }
+  return sorted;
+}
+
+}  // namespace
+
+PlantDifference compare_plant_files(const PlantFileParts& current,
+                                    const pb::Numbering& current_numbering,
+                                    const PlantFileParts& edited,
+                                    const pb::Numbering& edited_numbering) {
+  PlantDifference difference;
+  json from = current.fields;
+  json to = edited.fields;
+  std::map<std::string, std::pair<json, json>> calendars;
+  for (const json& entry : from["calendars"])
+    calendars[entry["name"]].first = entry;
+  for (const json& entry : to["calendars"])
+    calendars[entry["name"]].second = entry;
+  from.erase("calendars");
+  to.erase("calendars");
+  compare_entries("plant", from, to, difference);
+  if (edited_numbering.has_spares() && edited_numbering.revision() == 1) {
+    compare_entries("plant", {{"name", "spare objects and sensor slots"}}, {},
+                    difference);
+  }
+  for (const auto& [name, versions] : calendars) {
+    compare_entries("calendar", versions.first, versions.second, difference);
+  }
+  const auto compare_sections = [&](std::string_view kind, auto entries,
+                                    auto get_table) {
+    const pb::Numbering::Table& table = (edited_numbering.*get_table)();
+    const std::size_t size = table.index_steps_size() + table.removed_size();
+    const auto former =
+        sort_by_index(current.*entries, (current_numbering.*get_table)(), size);
+    const auto next = sort_by_index(edited.*entries, table, size);
+    for (std::size_t index = 0; index < size; ++index) {
+      if (former[index] == next[index]) continue;
+      compare_entries(kind, json::parse(former[index]),
+                      json::parse(next[index]), difference);
+    }
+  };
+  compare_sections("object", &PlantFileParts::objects, &pb::Numbering::objects);
+  compare_sections("sensor", &PlantFileParts::sensors, &pb::Numbering::sensors);
+  return difference;
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,95 @@
+#include "model/revision/plant_edit.h"
+
+#include <fmt/format.h>
+
+#include "base/compression.h"
+#include "base/status.h"
+#include "model/revision/numbering.h"
+#include "model/revision/plant_source.h"
+#include "plant/file/file_section.h"
+
+namespace twinwarp {
+namespace {
+
+// Requires: `text` is a valid plant file without a byte order mark.
+PlantFileParts split_plant_file(std::string_view text) {
+  plant::FileSection objects;
+  plant::FileSection sensors;
+  auto fields =
+      nlohmann::ordered_json::parse(extract_sections(text, objects, sensors));
+  fields.erase("objects");
+  fields.erase("sensors");
+  return {std::move(fields), std::move(objects.entries),
+          std::move(sensors.entries)};
+}
+
+std::string join_plant_file(const PlantFileParts& parts) {
+  std::string fields = parts.fields.dump();
+  fields.pop_back();
+  return fmt::format(R"({},"objects":[{}],"sensors":[{}]}})", fields,
+                     fmt::join(parts.objects, ","),
+                     fmt::join(parts.sensors, ","));
+}
+
+// A downloaded plant file has the offsets of its time zones, which would
+// override an edited time_zone. Returns whether any were erased.
+bool erase_outdated_offsets(const PlantFileParts& current,
+                            PlantFileParts& edited) {
+  bool has_erased = false;
+  if (!edited.fields.contains("calendars")) return false;
+  for (auto former :
+       current.fields.value("calendars", nlohmann::ordered_json())) {
+    for (auto& calendar : edited.fields["calendars"]) {
+      if (calendar["name"] == former["name"] &&
+          calendar["time_zone"] != former["time_zone"] &&
+          calendar.contains("utc_offsets") &&
+          calendar["utc_offsets"] == former["utc_offsets"]) {
+        calendar.erase("utc_offsets");
+        has_erased = true;
+      }
+    }
+  }
+  return has_erased;
+}
+
+}  // namespace
+
+absl::StatusOr<PlantEdit> create_plant_edit(
+    const ModelSource& source, const plant::PlantDefinition& current,
+    std::string_view text) {
+  TWINWARP_ASSIGN_OR_RETURN(auto edited, plant::parse_plant(text));
+  const std::string edited_text = minify_json(text);
+  PlantFileParts edited_parts = split_plant_file(edited_text);
+  TWINWARP_ASSIGN_OR_RETURN(pb::RevisedPlant revised,
+                            read_revised_plant(source));
+  const std::string current_text = minify_json(revised.file());
+  const PlantFileParts current_parts = split_plant_file(current_text);
+  if (erase_outdated_offsets(current_parts, edited_parts)) {
+    TWINWARP_ASSIGN_OR_RETURN(
+        edited, plant::parse_plant(join_plant_file(edited_parts)));
+  }
+  plant::pin_time_zones(*edited, edited_parts.fields);
+
+  const auto find_declared_lp = [&](ObjectIndex position) {
+    const auto lp = nlohmann::json::parse(edited_parts.objects[position])["lp"];
+    return lp.is_number() ? std::optional(lp.get<std::uint32_t>())
+                          : std::nullopt;
+  };
+  const pb::Numbering current_numbering = revised.numbering();
+  TWINWARP_ASSIGN_OR_RETURN(
+      *revised.mutable_numbering(),
+      create_numbering(current, *edited, find_declared_lp));
+  edited.reset();
+  PlantEdit edit = {compare_plant_files(current_parts, current_numbering,
+                                        edited_parts, revised.numbering())};
+  if (edit.difference.count == 0) return edit;
+  revised.set_file(join_plant_file(edited_parts));
+  TWINWARP_ASSIGN_OR_RETURN(
+      edit.definition,
+      plant::parse_revision(revised.file(), &revised.numbering()));
+  TWINWARP_ASSIGN_OR_RETURN(const std::string base, read_delta_base(source));
+  edit.delta = compress_delta(base, revised.SerializeAsString());
+  return edit;
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,346 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "absl/strings/str_replace.h"
+#include "base/compression.h"
+#include "model/revision/migration.h"
+#include "model/revision/plant_edit.h"
+#include "model/revision/plant_source.h"
+#include "plant/model/invariants.h"
+#include "plant/model/random_plant.h"
+#include "plant/model/simulation.h"
+#include "plant/tracking/directory.h"
+
+namespace twinwarp::plant {
+namespace {
+
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// A live plant that goes through revisions.
+struct EditedPlant {
+  explicit EditedPlant(const std::string& text)
+      : file(json::parse(text)),
+        source{.definition = compress_bytes(unwrap_result(pin_plant(text))),
+               .first_model_version = kModelVersion},
+        plant(unwrap_result(load_definition(source))),
+        snapshot(create_initial_snapshot(create_model(), kTestStartTime)) {}
+
+  PlantModel create_model() const { return {plant, 1, Mode::kLive}; }
+
+  json& get_entry(std::string_view name, const char* section = "objects") {
+    return *std::ranges::find_if(
+        file[section].get_ref<json::array_t&>(),
+        [&](json& entry) { return entry["name"] == name; });
+  }
+  void erase_entry(std::string_view name, const char* section = "objects") {
+    std::erase(file[section].get_ref<json::array_t&>(),
+               json(get_entry(name, section)));
+  }
+
+  // Migrates each LP alone, as the replicas do.
+  PlantEdit apply_file() {
+    PlantEdit edit =
+        unwrap_result(create_plant_edit(source, *plant, file.dump(1)));
+    if (edit.delta.empty()) return edit;
+    const PlantModel former = create_model();
+    std::vector<Snapshot> lps =
+        split_snapshot(snapshot, plant->list_object_lps(), plant->lp_count);
+    source.deltas.push_back(edit.delta);
+    plant = unwrap_result(load_definition(source));
+    for (Snapshot& lp : lps) migrate_to_revision(former, create_model(), lp);
+    migrate_to_revision(former, create_model(), snapshot);
+    EXPECT_EQ(compute_digest(merge_snapshots(lps)), compute_digest(snapshot));
+    return edit;
+  }
+
+  // Returns the number of parts that were shipped meanwhile.
+  std::uint64_t run_for(Duration duration,
+                        const std::vector<Reading>& readings = {}) {
+    const std::uint64_t shipped_count = get_totals().shipped;
+    snapshot = simulate_plant(create_model(), snapshot, readings,
+                              snapshot.time + duration)
+                   .snapshot;
+    return get_totals().shipped - shipped_count;
+  }
+  void apply_changes(const char* changes) {
+    run_for(kSecond, unwrap_result(convert_changes(*plant, json::parse(changes),
+                                                   snapshot.time)));
+  }
+  void apply_reading(std::string_view sensor, const Value& value) {
+    run_for(kSecond, {{snapshot.time + 1, find_sensor(*plant, sensor).value(),
+                       0, value}});
+  }
+
+  PartTotals get_totals() const { return count_parts(*plant, snapshot); }
+  json get_state(std::string_view name) const {
+    const ObjectIndex object = plant->find_object(name).value();
+    return convert_state_to_json(*plant, object,
+                                 snapshot.objects[object].bytes);
+  }
+
+  json file;
+  ModelSource source;
+  std::shared_ptr<const PlantDefinition> plant;
+  Snapshot snapshot;
+};
+
+// "weld" limits it to 30 jobs per hour, so "queue" is full.
+EditedPlant start_line() {
+  EditedPlant line(format_plant_file(
+      R"({"name":"in","type":"source","interval":"30s","next":["queue"]},
+         {"name":"queue","type":"buffer","capacity":4,"initial_parts":2,"next":["weld"]},
+         {"name":"weld","type":"station","cycle_time":"2m","next":["out"]},
+         {"name":"gun","type":"robot","station":"weld"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"weld.fault","object":"weld","kind":"fault"},
+         {"name":"gun.fault","object":"gun","kind":"fault"})",
+      R"("calendar":"days","calendars":[{"name":"days","time_zone":"UTC",
+         "shifts":[{"start":"06:00","end":"22:00"}]}],)"));
+  line.run_for(kHour + kSecond);
+  return line;
+}
+
+TEST(RevisionTest, AnEquivalentFileIsNoRevision) {
+  EditedPlant line = start_line();
+  std::reverse(line.file["objects"].begin(), line.file["objects"].end());
+  line.get_entry("queue")["initial_parts"] = 3;
+  const PlantEdit edit = line.apply_file();
+  EXPECT_EQ(edit.difference.count, 0);
+  EXPECT_THAT(edit.difference.ignored_fields, ElementsAre("initial_parts"));
+  EXPECT_EQ(line.plant->revision, 0);
+}
+
+TEST(RevisionTest, AParallelStationDoublesTheOutput) {
+  EditedPlant line = start_line();
+  line.file["objects"].push_back(line.get_entry("weld"));
+  line.file["objects"].back()["name"] = "weld-2";
+  line.get_entry("queue")["next"].push_back("weld-2");
+  EXPECT_EQ(json(line.apply_file().difference.entries), R"([
+      {"kind":"object","name":"queue","change":"changed","field":"next",
+       "from":["weld"],"to":["weld","weld-2"]},
+      {"kind":"object","name":"weld-2","change":"added"}])"_json);
+  line.run_for(kSecond);
+  EXPECT_EQ(line.run_for(kHour), 60);
+  EXPECT_EQ(line.get_totals().withdrawn, 0);
+}
+
+TEST(RevisionTest, ThePartsOfARemovedObjectAreWithdrawn) {
+  EditedPlant line = start_line();
+  const json original = line.file;
+  const PartTotals before = line.get_totals();
+  line.erase_entry("queue");
+  line.get_entry("in")["next"] = {"weld"};
+  line.apply_file();
+  line.run_for(1);
+  EXPECT_EQ(line.get_totals().withdrawn, 4);
+  EXPECT_EQ(line.get_totals().entered, before.entered);
+  EXPECT_EQ(line.get_totals().handoff_count, before.handoff_count);
+  EXPECT_EQ(line.run_for(kHour), 30);
+  line.file = original;
+  line.apply_file();
+  EXPECT_EQ(line.run_for(kHour), 30);
+  EXPECT_EQ(line.get_state("queue")["part_count"], 4);
+  EXPECT_EQ(line.plant->objects.size(), 5);
+  EXPECT_EQ(line.plant->find_object("queue", 0), 1);
+  EXPECT_EQ(line.plant->find_object("queue", 1), std::nullopt);
+}
+
+TEST(RevisionTest, ASmallerCapacityWithdrawsTheNewestParts) {
+  EditedPlant line = start_line();
+  const json oldest = line.get_state("queue")["parts"][0];
+  line.get_entry("queue").update({{"capacity", 1}, {"initial_parts", 0}});
+  line.apply_file();
+  EXPECT_EQ(line.get_state("queue")["parts"], json::array({oldest}));
+  EXPECT_EQ(line.get_totals().withdrawn, 3);
+}
+
+TEST(RevisionTest, ARenameKeepsTheStateAndMayStayInTheFile) {
+  EditedPlant line = start_line();
+  line.apply_reading("gun.fault", Value::from_number(1));
+  line.get_entry("gun").update({{"name", "arm"}, {"renamed_from", "gun"}});
+  line.get_entry("gun.fault", "sensors")
+      .update({{"name", "arm.fault"},
+               {"object", "arm"},
+               {"renamed_from", "gun.fault"}});
+  line.file["objects"].push_back(
+      {{"name", "gun"}, {"type", "robot"}, {"station", "weld"}});
+  line.apply_file();
+  EXPECT_EQ(line.apply_file().difference.count, 0);
+  EXPECT_EQ(line.run_for(kHour), 0);
+  EXPECT_EQ(line.get_state("arm")["alarms"][0]["sensor"], "arm.fault");
+  EXPECT_EQ(line.get_state("gun")["alarms"].size(), 0);
+  EXPECT_EQ(find_sensor(*line.plant, "gun.fault", 0),
+            find_sensor(*line.plant, "arm.fault"));
+  EXPECT_EQ(find_sensor(*line.plant, "gun.fault"), std::nullopt);
+  EXPECT_EQ(find_sensor(*line.plant, "arm.fault", 0), std::nullopt);
+}
+
+TEST(RevisionTest, RefusesARenameFromAnUnknownName) {
+  EditedPlant line = start_line();
+  line.get_entry("in").update({{"name", "start"}, {"renamed_from", "inn"}});
+  EXPECT_THAT(create_plant_edit(line.source, *line.plant, line.file.dump())
+                  .status()
+                  .ToString(),
+              HasSubstr(R"(object "start": renamed_from="inn": no object)"));
+}
+
+TEST(RevisionTest, RemovingAFaultyRobotRestartsItsStation) {
+  EditedPlant line = start_line();
+  line.apply_reading("gun.fault", Value::from_number(1));
+  line.erase_entry("gun");
+  line.erase_entry("gun.fault", "sensors");
+  line.apply_file();
+  EXPECT_EQ(line.run_for(kHour), 30);
+}
+
+TEST(RevisionTest, AChangeStaysUnlessTheFileSetsTheSameParameter) {
+  EditedPlant line = start_line();
+  line.apply_changes(
+      R"([{"object":"weld","set":{"cycle_time":"3m","mttr":"9m"}},
+                         {"sensor":"weld.fault","remove":true}])");
+  line.get_entry("weld")["cycle_time"] = "1m";
+  line.apply_file();
+  line.apply_reading("weld.fault", Value::from_number(1));
+  EXPECT_EQ(line.get_state("weld")["parameters"]["cycle_time"], "1m");
+  EXPECT_EQ(line.get_state("weld")["parameters"]["mttr"], "9m");
+  EXPECT_EQ(line.get_state("weld")["status"], "working");
+}
+
+TEST(RevisionTest, HolidaysAndTimeZonesApplyAtOnce) {
+  EditedPlant line = start_line();
+  line.file["calendars"][0]["holidays"] = {"2027-01-04"};
+  line.apply_file();
+  EXPECT_EQ(line.run_for(22 * kHour), 0);
+  // The stored file has the offsets of UTC. It is 05:00 there.
+  line.file =
+      json::parse(unwrap_result(read_revised_plant(line.source)).file());
+  line.file["calendars"][0]["time_zone"] = "Europe/Berlin";
+  line.apply_file();
+  EXPECT_EQ(line.run_for(30 * kMinute), 15);
+}
+
+TEST(RevisionTest, PartsKeepAColorThatIsNoLongerBuilt) {
+  EditedPlant line = start_line();
+  line.file["colors"] = {{"red", 1}};
+  line.apply_file();
+  line.run_for(5 * kMinute);
+  EXPECT_EQ(line.get_state("weld")["parts"][0]["color"], "default");
+  line.run_for(kHour);
+  EXPECT_EQ(line.get_state("weld")["parts"][0]["color"], "red");
+}
+
+TEST(RevisionTest, UnaffectedObjectsKeepTheirBytes) {
+  EditedPlant factory(read_example("car-plant"));
+  factory.run_for(2 * kHour);
+  factory.file["description"] = "first";
+  factory.apply_file();
+  const std::uint64_t digest = compute_digest(factory.snapshot);
+  factory.file["description"] = "second";
+  EXPECT_LT(factory.apply_file().delta.size(), 500);
+  EXPECT_EQ(factory.plant->revision, 2);
+  EXPECT_EQ(compute_digest(factory.snapshot), digest);
+}
+
+// Each part is in the directory at its location.
+void check_directory(const PlantDefinition& plant, const Snapshot& snapshot) {
+  if (!plant.has_body_id_sensors) return;
+  visit_parts(snapshot, [&](ObjectIndex object, const Slot& slot, Holding) {
+    const PartId& id = slot.part.id;
+    const auto* const record =
+        StateView(snapshot.objects[get_home_object(plant, id)].bytes)
+            .find_record_by_id<DirectoryRecord>(id);
+    ASSERT_NE(record, nullptr) << id.format_text();
+    ASSERT_EQ(record->location, object) << id.format_text();
+  });
+}
+
+// Replaces the file by one with some or all entries of another random plant.
+void edit_randomly(RandomPlant& random, json& file) {
+  for (json edited;;) {
+    const json other = json::parse(random.draw_valid_file());
+    edited = random.draw_index(8) == 0 ? other : file;
+    for (int count = 0; count < 2; ++count) {
+      const int index = random.draw_index(RandomPlant::kObjectCount);
+      edited["objects"][index] = other["objects"][index];
+    }
+    edited["sensors"] = other["sensors"];
+    if (random.draw_index(2) == 0) edited["sensors"] = file["sensors"];
+    std::string text = edited.dump();
+    // A new name removes an object and adds another.
+    const std::string name =
+        edited["objects"][random.draw_index(edited["objects"].size())]["name"];
+    if (random.draw_index(2) == 0) {
+      absl::StrReplaceAll({{'"' + name + '"', '"' + name + "x\""}}, &text);
+    }
+    edited = json::parse(text);
+    const std::vector<PlantError> errors = validate_plant(text);
+    for (const PlantError& error : errors) {
+      if (error.section == "sensors") edited["sensors"][*error.index] = nullptr;
+    }
+    std::erase(edited["sensors"].get_ref<json::array_t&>(), json());
+    if (edited["sensors"].empty() || !validate_plant(edited.dump()).empty())
+      continue;
+    file = edited;
+    return;
+  }
+}
+
+TEST(RevisionTest, RandomEditsConservePartsLoansAndCredits) {
+  PartTotals sum;
+  for (std::uint64_t seed = 0; seed < 150; ++seed) {
+    RandomPlant random(seed);
+    EditedPlant live(random.draw_valid_file());
+    for (int round = 0; round < 6; ++round) {
+      SCOPED_TRACE(fmt::format("seed={} round={}", seed, round));
+      for (const Duration duration :
+           {kMillisecond, 2 * kSecond - kMillisecond, 30 * kSecond}) {
+        std::vector<Reading> readings =
+            random.draw_readings(*live.plant, duration / kSecond, duration);
+        for (Reading& reading : readings)
+          reading.time += live.snapshot.time - kTestStartTime - kMicrosecond;
+        live.run_for(duration, readings);
+        for (const auto check : {check_parts, check_capacities, check_loans,
+                                 check_credits, check_directory}) {
+          ASSERT_NO_FATAL_FAILURE(check(*live.plant, live.snapshot));
+        }
+      }
+      edit_randomly(random, live.file);
+      live.apply_file();
+    }
+    sum += live.get_totals();
+  }
+  EXPECT_GT(sum.shipped, 500);
+  EXPECT_GT(sum.withdrawn, 500);
+}
+
+TEST(RevisionTest, ARevisedPlantStandsStillOnlyInAReportedDeadlock) {
+  int running_count = 0;
+  for (std::uint64_t seed = 0; seed < 150; ++seed) {
+    RandomPlant random(seed);
+    json file = json::parse(random.draw_valid_file());
+    EditedPlant live(file.dump());
+    for (int round = 0; round < 3; ++round) {
+      edit_randomly(random, file);
+      live.file = file;
+      live.file.erase("sensors");
+      live.apply_file();
+      live.run_for(round < 2 ? 20 * kSecond : 5 * kMinute);
+    }
+    const std::uint64_t handoff_count = live.get_totals().handoff_count;
+    live.run_for(5 * kMinute);
+    if (live.get_totals().handoff_count > handoff_count) {
+      ++running_count;
+      continue;
+    }
+    EXPECT_FALSE(
+        find_deadlocks(*live.plant, list_waits(*live.plant, live.snapshot))
+            .empty())
+        << "seed=" << seed;
+  }
+  EXPECT_GT(running_count, 15);
+}
+
+}  // namespace
+}  // namespace twinwarp::plant

@@ -1,0 +1,24 @@
+#include "model/version2/spares.h"
+
+#include <string>
+#include <utility>
+
+namespace twinwarp::version2 {
+
+void append_spares(plant::PlantDefinition& plant) {
+  std::uint32_t number = 0;
+  for (std::uint64_t index = 0; index < plant.spare_count; ++index) {
+    plant::ObjectDefinition& spare = plant.objects.emplace_back();
+    spare.type = plant::ObjectType::kSpare;
+    spare.lp = index * plant.lp_count / plant.spare_count;
+    // Skips a name that an object of the file has.
+    do {
+      spare.name = "spare-" + std::to_string(++number);
+    } while (plant.find_object(spare.name));
+    plant.object_names.append_name(spare.name);
+  }
+  plant.has_spares = true;
+  plant.home_object_count = plant.objects.size();
+}
+
+}  // namespace twinwarp::version2

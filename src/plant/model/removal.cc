@@ -1,0 +1,76 @@
+#include "plant/model/removal.h"
+
+#include "plant/model/availability.h"
+#include "plant/model/ideal_time.h"
+#include "plant/model/jobs.h"
+#include "plant/model/tracking_hooks.h"
+
+namespace twinwarp::plant {
+namespace {
+
+template <typename Record>
+void set_marker(Step& step, std::uint32_t key, bool is_present) {
+  if (is_present) {
+    step.upsert_record<Record>(key);
+  } else if (const auto* record = step.get_view().find_record<Record>(key)) {
+    step.erase_record(record);
+  }
+}
+
+// Starts or ends sampled failures as the remaining sensors require.
+void refresh_object(Step& step) {
+  const bool had_fault_sensor = step.get_object().has_fault_sensor;
+  step.reload_object();
+  if (step.get_object().has_fault_sensor != had_fault_sensor) {
+    schedule_failure(step);
+  }
+  clear_removed_sensors(step);
+}
+
+}  // namespace
+
+void clear_removed_sensors(Step& step) {
+  step.erase_records<ActiveSensorRecord>([&](SensorIndex sensor, const auto&) {
+    return step.find_sensor(sensor) == nullptr;
+  });
+  erase_removed_gates(step);
+  update_conditions(step);
+}
+
+void send_output_status(Step& step, bool is_closed) {
+  for (const Link& link : step.get_object().inputs) {
+    step.send_over_link(
+        link, {.kind = MessageKind::kOutputStatus, .flag = is_closed});
+  }
+}
+
+void apply_change(Step& step, const RemovalChange& change) {
+  if (step.get_object().type == ObjectType::kSpare) {
+    return record_discrepancy(step, Discrepancy::kRejectedChange);
+  }
+  if (step.get_core().has_condition(kIsRemoved) == change.is_removed) return;
+  checkpoint_ideal_time(step);
+  step.set_condition(kIsRemoved, change.is_removed);
+  discard_source_part(step);
+  refresh_object(step);
+  schedule_failure(step);
+  update_shift(step);
+  if (step.get_object().is_avoidable)
+    send_output_status(step, change.is_removed);
+}
+
+void apply_change(Step& step, const SensorRemovalChange& change) {
+  set_marker<RemovedSensorRecord>(step, change.sensor, change.is_removed);
+  refresh_object(step);
+}
+
+void update_output_status(Step& step, const Message& message) {
+  set_marker<ClosedOutputRecord>(step, message.link, message.flag);
+  step.reload_object();
+  // An inserted spare has no other output, so its sender must avoid it.
+  if (!step.get_plant().objects[step.get_index()].is_declared()) {
+    send_output_status(step, message.flag);
+  }
+}
+
+}  // namespace twinwarp::plant
