@@ -37,7 +37,8 @@ FeedGateways::FeedGateways(boost::asio::io_context& io_context,
     gateways_.push_back(
         {.writer = std::make_unique<ReadingWriter>(
              client, fmt::format("{}-{}", options_.source_prefix, index),
-             [this](const WriteResult& result) { handle_result(result); })});
+             std::bind_front(&FeedGateways::handle_result, this,
+                             gateways_.size()))});
   }
 }
 
@@ -47,11 +48,28 @@ void FeedGateways::enable_resending() {
   }
 }
 
-void FeedGateways::register_sources(Time watermark, StatusCallback done) {
-  for (Gateway& gateway : gateways_) {
-    gateway.writer->flush_readings(get_watermark(watermark));
+void FeedGateways::register_sources(Time max_time, StatusCallback done) {
+  if (!options_.is_holding) return done(absl::OkStatus());
+  done_ = std::move(done);
+  timer_.expires_after(std::chrono::nanoseconds(0));
+  send_heartbeat(max_time);
+}
+
+// The first sources hold the commit point while the others register, so their
+// watermarks must advance meanwhile.
+void FeedGateways::send_heartbeat(Time max_time) {
+  ReadingWriter& writer = *gateways_[next_gateway_ % gateways_.size()].writer;
+  if (is_stop_requested_ || !writer.get_status().ok()) {
+    return wait_for_writers(&ReadingWriter::close_source, std::move(done_));
   }
-  wait_for_writers(&ReadingWriter::wait_until_idle, std::move(done));
+  if (registered_count_ == gateways_.size()) {
+    return std::exchange(done_, nullptr)(absl::OkStatus());
+  }
+  ++next_gateway_;
+  writer.flush_readings(
+      get_watermark(std::min(clock_.get_wall_time(), max_time)));
+  schedule_tick(std::min(options_.flush_interval, kSecond),
+                [this, max_time] { send_heartbeat(max_time); });
 }
 
 void FeedGateways::send_stream(ReadingStream& stream,
@@ -83,13 +101,18 @@ void FeedGateways::handle_tick() {
     wait_for_writers(&ReadingWriter::close_source, std::move(done_));
     return;
   }
-  const std::chrono::nanoseconds interval(options_.flush_interval);
+  schedule_tick(options_.flush_interval, [this] { handle_tick(); });
+}
+
+void FeedGateways::schedule_tick(Duration interval,
+                                 std::function<void()> tick) {
+  const std::chrono::nanoseconds period(interval);
   // After a pause of this process, each gateway makes up one flush.
   timer_.expires_at(
-      std::max(timer_.expiry(), std::chrono::steady_clock::now() - interval) +
-      interval / static_cast<std::int64_t>(gateways_.size()));
-  timer_.async_wait([this](boost::system::error_code error) {
-    if (!error) handle_tick();
+      std::max(timer_.expiry(), std::chrono::steady_clock::now() - period) +
+      period / std::ssize(gateways_));
+  timer_.async_wait([tick = std::move(tick)](boost::system::error_code error) {
+    if (!error) tick();
   });
 }
 
@@ -157,7 +180,11 @@ void FeedGateways::release_readings(Gateway& gateway, Time time) {
   statistics_.sent_count += entries.size();
 }
 
-void FeedGateways::handle_result(const WriteResult& result) {
+void FeedGateways::handle_result(std::size_t gateway_index,
+                                 const WriteResult& result) {
+  if (!std::exchange(gateways_[gateway_index].has_response, true)) {
+    ++registered_count_;
+  }
   statistics_.add_result(result);
   for (const OutgoingReading& resend : result.resends) {
     if (!is_distinct(resend)) continue;

@@ -57,8 +57,9 @@ class FeedGateways {
   // See ReadingWriter::enable_resending.
   void enable_resending();
 
-  // Registers the sources. No reading at or before `watermark` may follow.
-  void register_sources(Time watermark, StatusCallback done);
+  // Sends heartbeats until all sources are registered. No reading may follow
+  // that is at or before both `max_time` and the call of `done`.
+  void register_sources(Time max_time, StatusCallback done);
 
   // Sends the readings of `stream`, and closes the sources once it is exhausted
   // or a writer fails. `observe` sees each distinct reading once.
@@ -78,6 +79,7 @@ class FeedGateways {
     GatewayQueue queue;
     std::unique_ptr<ReadingWriter> writer;
     bool has_backlog = false;
+    bool has_response = false;
   };
 
   struct Route {
@@ -86,10 +88,13 @@ class FeedGateways {
   };
 
   Route find_route(SensorIndex sensor) const;
+  void send_heartbeat(Time max_time);
   void handle_tick();
+  // Schedules the next gateway's turn, of one for each in `interval`.
+  void schedule_tick(Duration interval, std::function<void()> tick);
   void advance_stream(Time now);
   void release_readings(Gateway& gateway, Time time);
-  void handle_result(const WriteResult& result);
+  void handle_result(std::size_t gateway_index, const WriteResult& result);
   std::optional<Time> get_watermark(Time time) const;
   void wait_for_writers(void (ReadingWriter::*operation)(StatusCallback),
                         StatusCallback done);
@@ -103,6 +108,7 @@ class FeedGateways {
   // For each declared sensor.
   std::vector<Route> sensor_routes_;
   std::size_t next_gateway_ = 0;
+  std::size_t registered_count_ = 0;
   std::mt19937_64 random_{std::random_device()()};
 
   ReadingStream* stream_ = nullptr;

@@ -105,7 +105,8 @@ class Feed {
     if (!recording_ || options_.is_shifted_to_now) {
       gateways_.enable_resending();
     }
-    client_.start_routing(list_sensor_lps(*definition_));
+    // Each reading names its LP.
+    client_.start_routing({});
     return absl::OkStatus();
   }
 
@@ -118,14 +119,13 @@ class Feed {
       stop_feed();
     });
     start_time_ = clock_.get_wall_time();
-    Time watermark = start_time_;
-    if (recording_ && !options_.is_shifted_to_now) {
-      watermark = std::min(watermark, recording_->get_next_time() - 1);
-    }
+    const Time max_time = recording_ && !options_.is_shifted_to_now
+                              ? recording_->get_next_time() - 1
+                              : kMaxTime;
     start_drain_timer();
     // Otherwise all gateways would connect to the one node of --url.
-    client_.await_routing([this, watermark] {
-      gateways_.register_sources(watermark, [this](const absl::Status& status) {
+    client_.await_routing([this, max_time] {
+      gateways_.register_sources(max_time, [this](const absl::Status& status) {
         if (status.ok() && !is_stopping_) return start_sending();
         finish_feed(status);
       });
@@ -195,6 +195,7 @@ class Feed {
   }
 
   void start_sending() {
+    is_sending_ = true;
     drain_timer_.cancel();
     // Every source now holds the commit point before this time.
     start_time_ = clock_.get_wall_time();
@@ -231,7 +232,7 @@ class Feed {
   void stop_feed() {
     if (std::exchange(is_stopping_, true)) return;
     if (sensors_) sensors_->stop_at(clock_.get_wall_time());
-    if (recording_) gateways_.request_stop();
+    if (recording_ || !is_sending_) gateways_.request_stop();
     start_drain_timer();
   }
 
@@ -303,6 +304,7 @@ class Feed {
   Time recording_start_time_ = 0;
   std::uint64_t invalid_row_count_ = 0;
   IgnoredCounts ignored_;
+  bool is_sending_ = false;
   bool is_stopping_ = false;
   absl::Status status_;
 };
