@@ -6,12 +6,13 @@
 #include <vector>
 
 #include "kernel/reading.h"
+#include "storage/storage.h"
 
 namespace twinwarp {
 
-// A sorted array of readings, which can be packed to about a third of its size.
-// Reading a packed chunk caches the decoded array, so only one thread may do
-// that. A copy is never packed.
+// A sorted array of readings, which can be packed to about a third of its size,
+// and then spilled to disk. Reading a packed chunk caches the decoded array, so
+// only one thread may do that. A copy is never packed.
 class ReadingChunk {
  public:
   ReadingChunk() = default;
@@ -42,13 +43,17 @@ class ReadingChunk {
     return packed_ ? packed_->last_reading : readings_.back();
   }
   bool is_packed() const { return packed_ != nullptr; }
-  // Requires: is_packed().
+  // The memory in use. Requires: is_packed().
   std::size_t get_packed_bytes() const {
-    return sizeof(Packed) + packed_->columns.size();
+    constexpr std::size_t kSpilledHandleBytes = 64;
+    return sizeof(Packed) + (packed_->spilled_columns
+                                 ? kSpilledHandleBytes
+                                 : packed_->columns.size());
   }
 
   // Requires: not empty, and not packed.
-  void pack_in_place();
+  // Spills it too, unless `storage` is null.
+  void pack_in_place(Storage* storage);
   void drop_cache() {
     if (!readings_.empty() && packed_) readings_ = std::vector<Reading>();
   }
@@ -59,8 +64,9 @@ class ReadingChunk {
   struct Packed {
     std::size_t reading_count = 0;
     Reading last_reading;
-    // A serialized pb::Readings.
+    // One of the two has a serialized pb::Readings.
     std::string columns;
+    std::unique_ptr<SpilledBytes> spilled_columns;
   };
 
   std::vector<Reading> decode_readings() const;

@@ -69,7 +69,7 @@ std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
       chunks_.emplace_back().modify_readings().reserve(kChunkCapacity);
     }
     Chunk& chunk = chunks_.back();
-    chunk.modify_readings().push_back(reading);
+    modify_chunk(chunks_.end() - 1).push_back(reading);
     return {{&chunk, chunk.size() - 1}, true};
   }
   auto chunk = chunks_.begin() + (next.chunk_ - chunks_.data());
@@ -77,7 +77,7 @@ std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
   if (chunk->size() == kChunkCapacity) {
     constexpr std::size_t kSplitIndex = kChunkCapacity / 2;
     Chunk upper_half;
-    std::vector<Reading>& lower_half = chunk->modify_readings();
+    std::vector<Reading>& lower_half = modify_chunk(chunk);
     upper_half.modify_readings().reserve(kChunkCapacity);
     upper_half.modify_readings().assign(lower_half.begin() + kSplitIndex,
                                         lower_half.end());
@@ -89,7 +89,7 @@ std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
       index -= kSplitIndex;
     }
   }
-  std::vector<Reading>& readings = chunk->modify_readings();
+  std::vector<Reading>& readings = modify_chunk(chunk);
   readings.insert(readings.begin() + index, reading);
   return {{&*chunk, index}, true};
 }
@@ -98,7 +98,7 @@ std::size_t ReadingSet::erase(const Reading& key) {
   const const_iterator found = find(key);
   if (found == end()) return 0;
   const auto chunk = chunks_.begin() + (found.chunk_ - chunks_.data());
-  std::vector<Reading>& readings = chunk->modify_readings();
+  std::vector<Reading>& readings = modify_chunk(chunk);
   readings.erase(readings.begin() + found.index_);
   if (readings.empty()) chunks_.erase(chunk);
   --size_;
@@ -108,6 +108,7 @@ std::size_t ReadingSet::erase(const Reading& key) {
 std::vector<ReadingChunk> ReadingSet::erase_prefix(const_iterator last) {
   const auto last_chunk = chunks_.begin() + (last.chunk_ - chunks_.data());
   size_ -= count_before(last);
+  packed_chunk_count_ = 0;
   if (last.index_ > 0) {
     std::vector<Reading>& readings = last_chunk->modify_readings();
     readings.erase(readings.begin(), readings.begin() + last.index_);
@@ -119,19 +120,24 @@ std::vector<ReadingChunk> ReadingSet::erase_prefix(const_iterator last) {
 }
 
 ReadingSet::PackedSize ReadingSet::pack_through(Time time,
-                                                std::size_t& chunk_allowance) {
-  PackedSize total;
-  for (Chunk& chunk : chunks_) {
-    if (chunk.back().time > time) break;
-    if (!chunk.is_packed()) {
-      if (chunk_allowance == 0) continue;
-      --chunk_allowance;
-      chunk.pack_in_place();
-    }
-    total.reading_count += chunk.size();
-    total.byte_count += chunk.get_packed_bytes();
+                                                std::size_t& chunk_allowance,
+                                                Storage* storage) {
+  std::size_t& count = packed_chunk_count_;
+  if (count == 0 || count > chunks_.size() || !chunks_[count - 1].is_packed()) {
+    count = 0;
+    packed_size_ = {};
   }
-  return total;
+  for (; count < chunks_.size(); ++count) {
+    Chunk& chunk = chunks_[count];
+    if (!chunk.is_packed()) {
+      if (chunk_allowance == 0 || chunk.back().time > time) break;
+      --chunk_allowance;
+      chunk.pack_in_place(storage);
+    }
+    packed_size_.reading_count += chunk.size();
+    packed_size_.byte_count += chunk.get_packed_bytes();
+  }
+  return packed_size_;
 }
 
 ReadingSet::const_iterator find_reading_after(const ReadingSet& readings,

@@ -87,7 +87,7 @@ class ReadingSet {
   void insert(Iterator first, Iterator last) {
     for (; first != last; ++first) insert(*first);
   }
-  void clear() { chunks_.clear(); }
+  void clear() { *this = {}; }
   std::size_t erase(const Reading& key);
   // Erases [begin(), last). Returns the whole chunks in it, since freeing
   // thousands takes milliseconds.
@@ -98,14 +98,24 @@ class ReadingSet {
     std::size_t byte_count = 0;
   };
   // Packs the chunks that end by `time`, and subtracts their number from
-  // `chunk_allowance` until that is 0. Returns the size of all packed ones.
-  PackedSize pack_through(Time time, std::size_t& chunk_allowance);
+  // `chunk_allowance` until that is 0. Spills them unless `storage` is null.
+  // Returns the size of the packed prefix.
+  PackedSize pack_through(Time time, std::size_t& chunk_allowance,
+                          Storage* storage = nullptr);
   void drop_caches() {
     for (Chunk& chunk : chunks_) chunk.drop_cache();
   }
 
  private:
+  std::vector<Reading>& modify_chunk(std::vector<Chunk>::iterator chunk) {
+    if (chunk->is_packed()) packed_chunk_count_ = 0;
+    return chunk->modify_readings();
+  }
+
   std::vector<Chunk> chunks_;
+  // Of a prefix of chunks_. Valid only if its last chunk is packed.
+  std::size_t packed_chunk_count_ = 0;
+  PackedSize packed_size_;
   // Undefined while chunks_ is empty, which keeps a moved-from set valid.
   std::size_t size_ = 0;
 };

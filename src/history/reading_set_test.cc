@@ -6,12 +6,15 @@
 #include <random>
 #include <set>
 
+#include "storage/memory_storage.h"
+
 namespace twinwarp {
 namespace {
 
 TEST(ReadingSetTest, MatchesAnOrderedSet) {
   for (const std::uint32_t disorder : {1, 50, 5000}) {
     std::mt19937 random(disorder);
+    MemoryStorage storage;
     ReadingSet actual;
     std::set<Reading, ReadingOrder> expected;
     for (Time time = 0; time < 5000; ++time) {
@@ -32,7 +35,8 @@ TEST(ReadingSetTest, MatchesAnOrderedSet) {
       }
       if (time % 100 == 99) {
         std::size_t chunk_allowance = 1000;
-        const auto packed = actual.pack_through(time, chunk_allowance);
+        const auto packed = actual.pack_through(
+            time, chunk_allowance, time % 200 == 99 ? &storage : nullptr);
         ASSERT_EQ(packed.reading_count, expected.size());
         ASSERT_LT(packed.byte_count, expected.size() * sizeof(Reading) / 2);
         ASSERT_TRUE(std::ranges::equal(ReadingSet(actual), expected));
@@ -46,6 +50,16 @@ TEST(ReadingSetTest, MatchesAnOrderedSet) {
     }
     EXPECT_TRUE(std::ranges::equal(actual, expected));
   }
+}
+
+TEST(ReadingSetTest, SpilledReadingsTakeLittleMemory) {
+  MemoryStorage storage;
+  ReadingSet readings;
+  for (Time time = 0; time < 10'000; ++time) readings.insert({.time = time});
+  std::size_t chunk_allowance = 1000;
+  const auto packed = readings.pack_through(5000, chunk_allowance, &storage);
+  EXPECT_NEAR(packed.reading_count, 4900, 100);
+  EXPECT_LT(packed.byte_count, 2 * packed.reading_count);
 }
 
 }  // namespace

@@ -56,6 +56,7 @@ void ReplicaStore::replay_log() {
       }
       record.clear_entries();
       record_ = std::move(record);
+      limit_memory();
     }
     ++sequence_;
     return true;

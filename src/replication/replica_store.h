@@ -11,6 +11,7 @@
 #include "history/segment_sealer.h"
 #include "history/segment_store.h"
 #include "replication/replication.pb.h"
+#include "replication/tail_memory.h"
 
 namespace twinwarp {
 
@@ -90,9 +91,10 @@ class ReplicaStore {
   void extend_replica(pb::Reset reset);
   void drop_replica(LpIndex lp);
 
-  // For changes of their representation only. Null without a replica of `lp`.
-  ReadingSet* find_tail_readings(LpIndex lp) {
-    return replicas_[lp] ? &replicas_[lp]->tail.readings : nullptr;
+  // Does one short step of TailMemory, and returns the bytes of the tails.
+  std::size_t limit_memory() {
+    tail_memory_.pack_excess(reading_count_, get_commit_time());
+    return tail_memory_.get_used_bytes(reading_count_);
   }
 
   // Whether seal_segments would seal any.
@@ -137,6 +139,10 @@ class ReplicaStore {
   // Indexed by LP.
   std::vector<std::optional<Replica>> replicas_;
   std::size_t reading_count_ = 0;
+  TailMemory tail_memory_{context_, [this](LpIndex lp) {
+                            return replicas_[lp] ? &replicas_[lp]->tail.readings
+                                                 : nullptr;
+                          }};
   // The next record, and who waits for it.
   pb::LogRecord record_;
   std::uint64_t sequence_ = 0;

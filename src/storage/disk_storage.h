@@ -14,6 +14,7 @@
 #include "base/lifetime.h"
 #include "storage/database.h"
 #include "storage/segment_directory.h"
+#include "storage/spill_files.h"
 #include "storage/storage.h"
 
 namespace twinwarp {
@@ -51,6 +52,9 @@ class DiskStorage : public Storage {
             absl::FunctionRef<bool(std::string_view, std::string_view)> visit)
       override;
   DiskSpace get_space() override;
+  std::unique_ptr<SpilledBytes> spill_bytes(std::string_view bytes) override {
+    return spill_files_.spill_bytes(bytes);
+  }
   void verify_segments(VerifyRequest request,
                        std::function<void(VerifyResult)> done) override;
 
@@ -106,6 +110,8 @@ class DiskStorage : public Storage {
   std::map<std::uint64_t, std::function<void()>> callbacks_;
   std::deque<std::function<void(VerifyResult)>> verify_callbacks_;
   absl::Status failure_;
+  SpillFiles spill_files_{directory_,
+                          std::bind_front(&DiskStorage::throw_if_failed, this)};
   DiskSpace space_;
   std::chrono::steady_clock::time_point space_expiry_time_;
 

@@ -20,6 +20,37 @@ std::string get_segment_key(std::uint64_t lp, std::uint64_t index) {
   return encode_key(kSegmentPrefix, {lp, index});
 }
 
+TEST_F(DiskStorageTest, SpilledBytesKeepTheirFilesOnlyWhileInUse) {
+  ASSERT_TRUE(reopen_storage().ok());
+  const auto list_unnamed_files = [this] {
+    std::vector<fs::path> files;
+    for (const fs::path& path : fs::directory_iterator("/proc/self/fd")) {
+      std::error_code ignored;
+      if (fs::read_symlink(path, ignored)
+              .string()
+              .starts_with((directory / "#").string())) {
+        files.push_back(path);
+      }
+    }
+    return files;
+  };
+  std::map<char, std::unique_ptr<SpilledBytes>> spilled;
+  for (char letter = 'a'; letter <= 'z'; ++letter) {
+    spilled[letter] = storage->spill_bytes(std::string(300'000, letter));
+    if (!spilled[letter]) GTEST_SKIP() << "the file system lacks O_TMPFILE";
+  }
+  for (const auto& [letter, bytes] : spilled) {
+    ASSERT_EQ(bytes->read_bytes(), std::string(300'000, letter));
+  }
+  EXPECT_GT(list_unnamed_files().size(), 1);
+  spilled.erase(spilled.find('b'), spilled.end());
+  ASSERT_EQ(list_unnamed_files().size(), 1);
+
+  flip_bit(list_unnamed_files().front(), 1000);
+  EXPECT_THROW(spilled['a']->read_bytes(), StorageError);
+  EXPECT_FALSE(storage->get_failure().ok());
+}
+
 TEST_F(DiskStorageTest, MatchesAnOrderedMapAcrossRestarts) {
   std::mt19937 random(1);
   const auto draw_key = [&] {

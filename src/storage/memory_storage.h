@@ -29,6 +29,15 @@ class MemoryStorage : public Storage {
   }
   DiskSpace get_space() override { return {}; }
 
+  std::unique_ptr<SpilledBytes> spill_bytes(std::string_view bytes) override {
+    struct Copy : SpilledBytes {
+      explicit Copy(std::string_view original) : bytes(original) {}
+      std::string read_bytes() const override { return bytes; }
+      std::string bytes;
+    };
+    return std::make_unique<Copy>(bytes);
+  }
+
   using Storage::notify_damage_listeners;
 
   void sync_writes() {

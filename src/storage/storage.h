@@ -71,6 +71,15 @@ struct VerifyResult {
   std::uint64_t read_bytes = 0;
 };
 
+// Bytes that were moved out of memory, until this object is destroyed.
+class SpilledBytes {
+ public:
+  virtual ~SpilledBytes() = default;
+
+  // Fails like Storage::read. Requires: the Storage still exists.
+  virtual std::string read_bytes() const = 0;
+};
+
 // A node's ordered key-value store. All calls and callbacks are on the protocol
 // thread. The first byte of a key names its owner; see docs/formats.md.
 //
@@ -106,6 +115,13 @@ class Storage {
 
   // Cheap; may be a second old.
   virtual DiskSpace get_space() = 0;
+
+  // Copies `bytes` to temporary disk space, which no restart finds. Returns
+  // null if there is none.
+  virtual std::unique_ptr<SpilledBytes> spill_bytes(
+      std::string_view /*bytes*/) {
+    return nullptr;
+  }
 
   // Calls `done` later. The default suits a store that has no cache.
   virtual void verify_segments(VerifyRequest request,

@@ -41,7 +41,8 @@ LiveTwin::LiveTwin(const NodeContext& context)
 void LiveTwin::tick() {
   participant_.tick();
   router_.tick();
-  tail_memory_.tick();
+  state_.memory.set_usage(MemoryConsumer::kTails,
+                          state_.replicas.limit_memory());
   state_.gate_sources.tick();
   state_.queries.tick(TwinNode::kTickInterval);
   coordinator_.tick();

@@ -8,7 +8,6 @@
 #include "commit/coordinator_client.h"
 #include "ingest/reading_router.h"
 #include "ingest/series_registry.h"
-#include "ingest/tail_memory.h"
 #include "twin/participant.h"
 #include "twin/twin_service.h"
 
@@ -92,8 +91,6 @@ class LiveTwin : public TwinService {
   HoldRegistrar registrar_;
   WatermarkRelay relay_;
   ReadingRouter router_;
-  TailMemory tail_memory_{context_.model.lp_count, state_.replicas,
-                          state_.memory};
   Participant participant_;
   SeriesRegistry series_registry_{context_};
 };
