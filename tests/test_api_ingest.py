@@ -1,5 +1,8 @@
 """POST /v1/readings, sources, parameter changes and the refusal log."""
 
+import ctypes
+import gzip
+import json
 import time
 
 import pytest
@@ -28,6 +31,40 @@ def start_holding(api, name):
         return (source := find_source(api, name)) and source["holding"]
 
     wait_until(send_heartbeat)
+
+
+def compress_zstd(data, declares_size=True):
+    library = ctypes.CDLL("libzstd.so.1")
+    library.ZSTD_createCCtx.restype = ctypes.c_void_p
+    context = ctypes.c_void_p(library.ZSTD_createCCtx())
+    content_size_flag = 200
+    library.ZSTD_CCtx_setParameter(context, content_size_flag, declares_size)
+    output = ctypes.create_string_buffer(len(data) + 100)
+    size = library.ZSTD_compress2(context, output, len(output), data, len(data))
+    library.ZSTD_freeCCtx(context)
+    return output.raw[:size]
+
+
+@pytest.mark.parametrize(
+    "encoding, compress",
+    [
+        ("gzip", gzip.compress),
+        ("zstd", compress_zstd),
+        ("zstd", lambda data: compress_zstd(data, declares_size=False)),
+        ("zstd", lambda data: compress_zstd(data[:9]) + compress_zstd(data[9:])),
+    ],
+)
+def test_compressed_body_is_decoded_up_to_the_size_limit(line_api, encoding, compress):
+    def post_body(body):
+        headers = {"Content-Encoding": encoding}
+        return line_api.send_request("POST", "/v1/readings", body, headers=headers)
+
+    for size in (0, 16 << 20):
+        reading = create_reading("absent", get_future_time(), 1)
+        text = json.dumps({"readings": [reading]}).encode().ljust(size)
+        assert list_refusals(post_body(compress(text))) == [(0, "unknown_sensor")]
+    check_error(post_body(compress(text + b" ")), 413, "too_large", encoding)
+    check_error(post_body(compress(text)[:-1]), 400, "invalid", encoding)
 
 
 def test_readings_are_stored_exactly_and_exported_in_time_order(line_api):

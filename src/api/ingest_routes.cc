@@ -4,20 +4,35 @@
 
 #include "api/readings_parser.h"
 #include "api/routes.h"
+#include "formats/inflate.h"
 #include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {
 
-// A body of this size takes about 0.2 ms to parse.
-constexpr std::size_t kMaxInlineBodyBytes = 64 << 10;
+// A body of this size takes about 0.8 ms to parse.
+constexpr std::size_t kMaxInlineBodyBytes = 256 << 10;
+
+// Fails with kResourceExhausted if the decoded body exceeds `max_bytes`.
+absl::StatusOr<IngestRequest> decode_request(
+    const std::string& body, std::string_view encoding, std::size_t max_bytes,
+    const plant::PlantDefinition& plant) {
+  if (encoding == "identity") return parse_readings_request(body, plant);
+  TWINWARP_ASSIGN_OR_RETURN(const std::string text,
+                            encoding == "zstd"
+                                ? inflate_zstd_bytes(body, max_bytes)
+                                : inflate_bytes(body, max_bytes));
+  return parse_readings_request(text, plant);
+}
 
 absl::Status post_readings(ApiContext& context, HttpRequest& request,
                            const Responder& responder) {
-  if (const auto encoding = request.find_header("content-encoding");
-      encoding && *encoding != "identity") {
-    return absl::InvalidArgumentError(fmt::format(
-        "Content-Encoding={} is not supported here", quote_text(*encoding)));
+  const std::string encoding(
+      request.find_header("content-encoding").value_or("identity"));
+  if (encoding != "identity" && encoding != "zstd" && encoding != "gzip") {
+    return absl::InvalidArgumentError(
+        fmt::format("Content-Encoding={} must be zstd, gzip or identity",
+                    quote_text(encoding)));
   }
   TWINWARP_ASSIGN_OR_RETURN(const std::optional<FlowHeaders> flow,
                             parse_flow_headers(request));
@@ -29,18 +44,30 @@ absl::Status post_readings(ApiContext& context, HttpRequest& request,
       return status;
     }
   }
-  const bool is_cpu_intensive = request.body.size() > kMaxInlineBodyBytes;
-  context.workers.run_task_if_cpu_intensive(
-      is_cpu_intensive,
-      [&plant = context.plant, body = std::move(request.body)] {
-        return parse_readings_request(body, plant);
+  const auto submit_request =
+      [&context, responder,
+       is_holding = flow.has_value()](absl::StatusOr<IngestRequest> parsed) {
+        if (absl::IsResourceExhausted(parsed.status())) {
+          return responder.send_response(create_error_response(
+              413, "too_large", std::string(parsed.status().message())));
+        }
+        if (!parsed.ok()) return responder.send_error(parsed.status());
+        parsed->is_holding = is_holding;
+        context.admission.handle_request(*std::move(parsed), responder);
+      };
+  if (request.body.size() <= kMaxInlineBodyBytes) {
+    auto parsed = decode_request(request.body, encoding, kMaxInlineBodyBytes,
+                                 context.plant);
+    if (!absl::IsResourceExhausted(parsed.status())) {
+      submit_request(std::move(parsed));
+      return absl::OkStatus();
+    }
+  }
+  context.workers.run_task(
+      [&plant = context.plant, body = std::move(request.body), encoding] {
+        return decode_request(body, encoding, kMaxIngestBodyBytes, plant);
       },
-      responder.on_result<IngestRequest>(
-          [&context, responder,
-           is_holding = flow.has_value()](IngestRequest parsed) {
-            parsed.is_holding = is_holding;
-            context.admission.handle_request(std::move(parsed), responder);
-          }));
+      submit_request);
   return absl::OkStatus();
 }
 

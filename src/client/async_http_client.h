@@ -21,6 +21,8 @@ struct ClientRequest {
   std::vector<std::pair<std::string, std::string>> headers;
   // If set, receives a 2xx body piece by piece instead of ClientResponse::body.
   std::function<absl::Status(std::string_view piece)> consume_body;
+  // The route accepts `body` with Content-Encoding zstd.
+  bool allows_compression = false;
 };
 
 // One keep-alive HTTP(S) connection, opened on demand, with at most one request

@@ -4,6 +4,7 @@
 #include <list>
 #include <utility>
 
+#include "base/compression.h"
 #include "base/retry_policy.h"
 
 namespace twinwarp {
@@ -35,6 +36,17 @@ constexpr Duration kMaxRetryAfter = 5 * kSecond;
 constexpr std::size_t kMaxAttemptCount = 3;
 constexpr std::size_t kMaxIdleConnectionCount = 16;
 
+// Takes about a quarter of the CPU time that the saved bytes cost a network and
+// TLS. See journal/ingest-cost.md.
+void compress_body(ClientRequest& request) {
+  constexpr std::size_t kMinCompressedBytes = 1500;
+  // A lower level leaves the digits without entropy coding.
+  constexpr int kRequestCompressionLevel = 1;
+  if (request.body.size() < kMinCompressedBytes) return;
+  request.body = compress_bytes(request.body, kRequestCompressionLevel);
+  request.headers.emplace_back("Content-Encoding", "zstd");
+}
+
 bool is_undecided(const ClientResponse& response) {
   return response.status == 429 || response.status >= 500;
 }
@@ -53,7 +65,14 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
             client.options_.hedge_delay,
             SteadyClock::now() < client.overload_end_time_
                 ? kOverloadHedgeDelay
-                : std::min(4 * client.smoothed_latency_, kMaxHedgeDelay))) {}
+                : std::min(4 * client.smoothed_latency_, kMaxHedgeDelay))),
+        transfer_delay_(std::ssize(request_.body) * kHedgeDelayPerByte) {
+    // Only a cluster on loopback addresses has no TLS.
+    if (request_.allows_compression &&
+        client.options_.urls.front().starts_with("https:")) {
+      compress_body(request_);
+    }
+  }
 
   void start_attempt(Endpoint endpoint) {
     // The oldest attempt is kept: on a slow cluster it finishes first.
@@ -67,9 +86,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
         request_, [this, attempt](absl::StatusOr<ClientResponse> response) {
           handle_response(attempt, std::move(response));
         });
-    schedule_attempt(hedge_delay_ +
-                     static_cast<Duration>(request_.body.size()) *
-                         kHedgeDelayPerByte);
+    schedule_attempt(hedge_delay_ + transfer_delay_);
   }
 
  private:
@@ -155,6 +172,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
   boost::asio::steady_timer timer_;
   std::shared_ptr<bool> timer_token_;
   Duration hedge_delay_;
+  const Duration transfer_delay_;
   RetrySchedule retry_schedule_{kRequestRetryPolicy};
 };
 

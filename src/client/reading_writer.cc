@@ -183,7 +183,8 @@ void ReadingWriter::send_request(Request& request,
       .method = "POST",
       .target = "/v1/readings",
       .body = encode_batch(source_, watermark, resends_late_states_,
-                           request.readings)};
+                           request.readings),
+      .allows_compression = true};
   if (watermark_) {
     // The commit point may wait for the watermark, however new the readings
     // are.

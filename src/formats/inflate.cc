@@ -3,7 +3,11 @@
 #include <fmt/format.h>
 #define ZLIB_CONST
 #include <zlib.h>
+#include <zstd.h>
+#include <zstd_errors.h>
 
+#include <algorithm>
+#include <memory>
 #include <vector>
 
 #include "absl/cleanup/cleanup.h"
@@ -40,6 +44,34 @@ absl::StatusOr<std::string> inflate_bytes(std::string_view input,
     }
   }
   return output;
+}
+
+absl::StatusOr<std::string> inflate_zstd_bytes(std::string_view input,
+                                               std::size_t max_bytes) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)>
+      context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  // A frame need not declare its size, and further frames may follow. Streaming
+  // would allocate a window whose size the sender chooses.
+  std::size_t capacity = ZSTD_getFrameContentSize(input.data(), input.size());
+  if (capacity >= ZSTD_CONTENTSIZE_ERROR)
+    capacity = std::min(8 * input.size(), max_bytes);
+  while (capacity <= max_bytes) {
+    std::string output(capacity, '\0');
+    const std::size_t size = ZSTD_decompressDCtx(
+        context.get(), output.data(), capacity, input.data(), input.size());
+    if (ZSTD_isError(size) == 0) {
+      output.resize(size);
+      return output;
+    }
+    if (ZSTD_getErrorCode(size) != ZSTD_error_dstSize_tooSmall) {
+      return absl::InvalidArgumentError(fmt::format(
+          "body is not valid zstd data: {}", ZSTD_getErrorName(size)));
+    }
+    if (capacity == max_bytes) break;
+    capacity = std::min(4 * capacity + input.size(), max_bytes);
+  }
+  return absl::ResourceExhaustedError(
+      fmt::format("body exceeds the limit of {} bytes after zstd", max_bytes));
 }
 
 }  // namespace twinwarp

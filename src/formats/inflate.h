@@ -13,4 +13,8 @@ namespace twinwarp {
 absl::StatusOr<std::string> inflate_bytes(std::string_view input,
                                           std::size_t max_bytes);
 
+// The same for zstd frames.
+absl::StatusOr<std::string> inflate_zstd_bytes(std::string_view input,
+                                               std::size_t max_bytes);
+
 }  // namespace twinwarp
