@@ -32,9 +32,13 @@ struct QueryContext {
   SegmentStore& segments;
   ReplicaStore& replicas;
   SegmentLoader& loader;
-  QueryShareController share;
-  QueryScheduler point_scheduler{node.tasks, WorkClass::kPointQuery, share};
-  QueryScheduler plant_scheduler{node.tasks, WorkClass::kPlantQuery, share};
+  QueryShareController point_share;
+  QueryShareController plant_share{kPlantQueryPolicy};
+  QueryShareController flood_share{kQueryFloodPolicy};
+  QueryScheduler point_scheduler{node.tasks, WorkClass::kPointQuery,
+                                 point_share};
+  QueryScheduler plant_scheduler{node.tasks, WorkClass::kPlantQuery,
+                                 plant_share, &flood_share};
   std::map<std::string, RegisteredFunction> functions;
   std::uint64_t last_cursor = 0;
   // Of the unsent pages and the cached results.

@@ -16,6 +16,10 @@ constexpr Duration kMaxShortQueueDuration = 20 * kSecond;
 constexpr Duration kMaxChargedStepDuration = 5 * kMillisecond;
 // Keeps one long task of a worker from timing out the other queries.
 constexpr Duration kMaxQueryPause = kSecond;
+constexpr std::size_t kMinFloodJobCount = 8;
+// Outlasts the gaps that the roots' backoff leaves in a flood.
+constexpr Duration kFloodReleaseDelay = 2 * kSecond;
+constexpr Duration kFloodBurstDuration = 5 * kMillisecond;
 constexpr int kAveragedItemCount = 256;
 
 }  // namespace
@@ -41,6 +45,8 @@ void QueryScheduler::Job::post_step(std::function<void()> step) {
   if (scheduler_.work_class_ == WorkClass::kPointQuery) {
     priority_ = {kMinTime, ++scheduler_.last_sequence_};
   }
+  if (scheduler_.get_job_count() >= kMinFloodJobCount)
+    scheduler_.record_flood();
   scheduler_.add_step(priority_, std::move(step));
 }
 
@@ -68,6 +74,10 @@ void QueryScheduler::charge_time(Duration duration) {
 void QueryScheduler::pause_for(Duration duration) {
   refill_budget();
   budget_ = std::min(budget_, -convert_to_budget(duration));
+}
+
+void QueryScheduler::record_flood() {
+  flood_end_time_ = tasks_.get_running_time() + kFloodReleaseDelay;
 }
 
 bool QueryScheduler::is_full() const {
@@ -113,19 +123,18 @@ void QueryScheduler::run_next_step() {
 }
 
 Duration QueryScheduler::convert_to_budget(Duration elapsed) const {
-  return static_cast<Duration>(static_cast<double>(elapsed) *
-                               share_.get_share());
+  return static_cast<Duration>(static_cast<double>(elapsed) * get_share());
 }
 
 Duration QueryScheduler::convert_to_elapsed(Duration budget) const {
-  return static_cast<Duration>(static_cast<double>(budget) /
-                               share_.get_share());
+  return static_cast<Duration>(static_cast<double>(budget) / get_share());
 }
 
 void QueryScheduler::refill_budget() {
   const Time now = tasks_.get_running_time();
   const Duration elapsed = now - std::exchange(refill_time_, now);
-  budget_ = std::min(kQueryBurstDuration, budget_ + convert_to_budget(elapsed));
+  budget_ = std::min(is_flooded() ? kFloodBurstDuration : kQueryBurstDuration,
+                     budget_ + convert_to_budget(elapsed));
 }
 
 }  // namespace twinwarp

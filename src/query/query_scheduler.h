@@ -44,11 +44,14 @@ class QueryScheduler {
     const std::list<Time>::iterator arrival_time_;
   };
 
+  // `flood_share`, unless null, replaces `share` while many queries compete.
   QueryScheduler(TaskQueue& tasks, WorkClass work_class,
-                 const QueryShareController& share)
+                 const QueryShareController& share,
+                 const QueryShareController* flood_share = nullptr)
       : tasks_(tasks),
         work_class_(work_class),
         share_(share),
+        flood_share_(flood_share),
         refill_time_(tasks.get_running_time()) {}
 
   // Queues a step that belongs to no Job, ahead of all whole-plant jobs.
@@ -57,7 +60,12 @@ class QueryScheduler {
   void charge_time(Duration duration);
   // Discards the budget, and that of the next `duration`.
   void pause_for(Duration duration);
+  // Selects the flood share for a while, as many jobs do.
+  void record_flood();
 
+  double get_share() const {
+    return (is_flooded() ? *flood_share_ : share_).get_share();
+  }
   bool is_full() const;
   // Whether a new job would wait so long that it should be refused.
   bool has_backlog() const;
@@ -70,6 +78,9 @@ class QueryScheduler {
   void schedule_next_step();
   void run_next_step();
   void refill_budget();
+  bool is_flooded() const {
+    return flood_share_ != nullptr && refill_time_ < flood_end_time_;
+  }
   // Convert between elapsed time and this class's share of it.
   Duration convert_to_budget(Duration elapsed) const;
   Duration convert_to_elapsed(Duration budget) const;
@@ -77,6 +88,8 @@ class QueryScheduler {
   TaskQueue& tasks_;
   const WorkClass work_class_;
   const QueryShareController& share_;
+  const QueryShareController* const flood_share_;
+  Time flood_end_time_ = kMinTime;
   std::map<Priority, std::function<void()>> steps_;
   // Of the jobs, in ascending order.
   std::list<Time> arrival_times_;

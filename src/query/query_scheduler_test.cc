@@ -60,6 +60,26 @@ TEST_F(QuerySchedulerTest, RunsABurstAndThenItsShare) {
               5);
 }
 
+TEST_F(QuerySchedulerTest, UsesTheFloodShareOnlyWhileManyQueriesCompete) {
+  const QueryShareController share(kPlantQueryPolicy);
+  const QueryShareController flood_share(kQueryFloodPolicy);
+  QueryScheduler scheduler(get_tasks(), WorkClass::kPlantQuery, share,
+                           &flood_share);
+  const auto measure_share = [this] {
+    run_for(5 * kSecond);
+    const std::size_t initial_count = get_trace().size();
+    run_for(kSecond);
+    return static_cast<double>(get_trace().size() - initial_count) / 1000;
+  };
+  std::deque<QueryScheduler::Job> jobs;
+  for (int index = 0; index < 20; ++index) {
+    post_steps(jobs.emplace_back(scheduler, index, 100'000), 'a', 100'000);
+  }
+  EXPECT_NEAR(measure_share(), flood_share.get_share(), 0.01);
+  while (jobs.size() > 2) jobs.pop_back();
+  EXPECT_NEAR(measure_share(), share.get_share(), 0.01);
+}
+
 TEST_F(QuerySchedulerTest, RunsNoStepDuringAPause) {
   const QueryShareController share;
   QueryScheduler scheduler(get_tasks(), WorkClass::kPlantQuery, share);

@@ -68,6 +68,7 @@ absl::StatusOr<Quota::Reservation> QueryService::reserve_memory(
       return reservation;
     }
   }
+  context_.plant_scheduler.record_flood();
   return create_overload_error(fmt::format(
       "node {} has no memory for this query: it needs {} bytes, and those in "
       "progress have {} of at most {}, a quarter of memory_budget",
@@ -77,8 +78,13 @@ absl::StatusOr<Quota::Reservation> QueryService::reserve_memory(
 
 void QueryService::tick(Duration tick_interval) {
   const Time now = context_.node.get_running_time();
-  context_.share.record_tick_delay(now - std::exchange(tick_time_, now) -
-                                   tick_interval);
+  const Duration delay = now - std::exchange(tick_time_, now) - tick_interval;
+  for (QueryShareController* share :
+       {&context_.point_share, &context_.plant_share, &context_.flood_share}) {
+    share->record_tick_delay(delay);
+  }
+  // Readings that wait leave no idle time.
+  if (context_.view.flow) context_.plant_scheduler.record_flood();
   memory_.set_usage(MemoryConsumer::kQueries,
                     result_bytes_.get_used_amount() + context_.buffered_bytes);
   if (context_.view.is_connected) {

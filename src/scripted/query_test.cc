@@ -60,7 +60,7 @@ class QueryTest : public ClusterFixture {
     for (; duration > 0; duration -= kInterval) {
       scheduler.post_step([&scheduler] {
         scheduler.charge_time(
-            static_cast<Duration>(kInterval * kMaxQueryShare));
+            static_cast<Duration>(kInterval * scheduler.get_share()));
       });
     }
   }
