@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/bind_executor.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/beast/core.hpp>
@@ -15,6 +16,7 @@
 
 #include "absl/strings/ascii.h"
 #include "flow/overload_error.h"
+#include "http/handshake_pacer.h"
 #include "http/limits.h"
 #include "http/request_parsing.h"
 
@@ -83,8 +85,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (!group_->tls_context) return read_header();
     tls_stream_.emplace(stream_, *group_->tls_context);
     set_timeout(kTransferTimeout);
-    tls_stream_->async_handshake(asio::ssl::stream_base::server,
-                                 continue_with(&Connection::read_header));
+    tls_stream_->async_handshake(
+        asio::ssl::stream_base::server,
+        asio::bind_executor(HandshakePacer::Executor{group_->handshake_pacer},
+                            continue_with(&Connection::read_header)));
   }
 
  private:

@@ -15,12 +15,15 @@ class context;
 
 namespace twinwarp {
 
+class HandshakePacer;
+
 // What the connections of one HttpServer share.
 struct ConnectionGroup {
   // Null after the server's destruction.
   RequestDispatcher* dispatcher = nullptr;
   // Null for plain HTTP.
   std::shared_ptr<boost::asio::ssl::context> tls_context;
+  HandshakePacer* handshake_pacer = nullptr;
   absl::flat_hash_set<boost::asio::ip::tcp::socket*> sockets;
   Quota request_bytes{kMaxBufferedBodyBytes};
   Quota response_bytes{kMaxBufferedResponseBytes};

@@ -8,6 +8,7 @@
 #include <chrono>
 #include <utility>
 
+#include "http/handshake_pacer.h"
 #include "http/http_connection.h"
 #include "http/limits.h"
 
@@ -71,6 +72,8 @@ HttpServer::HttpServer(asio::io_context& io_context,
                        RequestDispatcher& dispatcher)
     : listener_(std::make_shared<Listener>(io_context)) {
   listener_->group->dispatcher = &dispatcher;
+  listener_->group->handshake_pacer =
+      &asio::use_service<HandshakePacer>(io_context);
 }
 
 HttpServer::~HttpServer() { listener_->close_sockets(); }
