@@ -25,7 +25,7 @@ constexpr Duration kMaxWindowLength = 30 * kSecond;
 constexpr std::size_t kMinWindowReadingCount = 4096;
 constexpr std::size_t kChunkReadingCount = 1024;
 // An estimate for encrypting and sending one line.
-constexpr Duration kLineTransferDuration = kMicrosecond / 2;
+constexpr Duration kLineTransferDuration = kMicrosecond;
 constexpr int kMaxAttemptCount = 10;
 constexpr Duration kRetryDelay = 200 * kMillisecond;
 
@@ -113,7 +113,9 @@ Window merge_window(const HistoryResult& lps, Time end_time) {
 
 std::string format_lines(const plant::PlantDefinition& plant,
                          std::span<const Reading> readings) {
+  constexpr std::size_t kTypicalLineBytes = 128;
   std::string lines;
+  lines.reserve(readings.size() * kTypicalLineBytes);
   for (const Reading& reading : readings) {
     lines += R"({"sensor":)";
     append_json_string(lines, plant::get_sensor_name(plant, reading.sensor));

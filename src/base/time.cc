@@ -2,15 +2,64 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
+#include <cstdint>
+#include <optional>
 
 #include "absl/time/time.h"
 
 namespace twinwarp {
 
-std::string format_time(Time time) {
+namespace {
+
+// The date and whole second of "2027-01-08T13:00:00.123456789Z".
+constexpr std::size_t kSecondPrefixSize = 20;
+constexpr std::size_t kFormattedTimeSize = 30;
+
+// Consecutive times of an export or a request mostly share their second, whose
+// conversion takes ten times as long as that of the fraction.
+struct FormattedSecond {
+  Time time = 0;
+  std::string text = "1970-01-01T00:00:00.000000000Z";
+};
+thread_local FormattedSecond last_second;
+
+std::string format_whole_time(Time time) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E9SZ", absl::FromUnixNanos(time),
                           absl::UTCTimeZone());
+}
+
+// Returns false for a time near or beyond the ends of the positive range.
+bool cache_second(Time time) {
+  if (time < 0 || time > kMaxTime - kSecond) return false;
+  if (const Time second = time - time % kSecond; second != last_second.time) {
+    last_second = {second, format_whole_time(second)};
+  }
+  return true;
+}
+
+std::optional<Time> parse_in_cached_second(std::string_view text) {
+  if (text.size() != kFormattedTimeSize || text.back() != 'Z' ||
+      !last_second.text.starts_with(text.substr(0, kSecondPrefixSize))) {
+    return std::nullopt;
+  }
+  std::uint32_t fraction = 0;
+  if (std::from_chars(&text[kSecondPrefixSize], &text.back(), fraction).ptr !=
+      &text.back()) {
+    return std::nullopt;
+  }
+  return last_second.time + fraction;
+}
+
+}  // namespace
+
+std::string format_time(Time time) {
+  if (!cache_second(time)) return format_whole_time(time);
+  std::string text = last_second.text;
+  const fmt::format_int digits(time % kSecond);
+  std::copy_n(digits.data(), digits.size(), &text.back() - digits.size());
+  return text;
 }
 
 absl::StatusOr<Time> parse_time(std::string_view text) {
@@ -18,6 +67,8 @@ absl::StatusOr<Time> parse_time(std::string_view text) {
   const char* const end = text.data() + text.size();
   const auto integer = std::from_chars(text.data(), end, nanoseconds);
   if (integer.ec == std::errc() && integer.ptr == end) return nanoseconds;
+  if (const std::optional<Time> time = parse_in_cached_second(text))
+    return *time;
 
   // RFC 3339 allows a space in place of the "T".
   constexpr std::size_t kDateSize = 10;
@@ -32,7 +83,9 @@ absl::StatusOr<Time> parse_time(std::string_view text) {
         "nanoseconds since the Unix epoch, in the years 1678 to 2261",
         text));
   }
-  return absl::ToUnixNanos(parsed);
+  const Time time = absl::ToUnixNanos(parsed);
+  if (text.size() == kFormattedTimeSize) cache_second(time);
+  return time;
 }
 
 std::string format_duration(Duration duration) {

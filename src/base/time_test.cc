@@ -5,6 +5,8 @@
 
 #include <random>
 
+#include "absl/time/time.h"
+
 namespace twinwarp {
 namespace {
 
@@ -14,6 +16,20 @@ TEST(TimeTest, ParsesOffsetsAndIntegers) {
   EXPECT_EQ(*parse_time("1970-01-01T01:00:01.5+01:00"), 1500 * kMillisecond);
   EXPECT_EQ(*parse_time("-7"), -7);
   EXPECT_EQ(format_time(kSecond + 1), "1970-01-01T00:00:01.000000001Z");
+}
+
+TEST(TimeTest, ConvertsTimesThatShareTheirSecond) {
+  for (const Time start_time : {-2 * kSecond, 1'800'000'000 * kSecond}) {
+    for (Duration offset = 0; offset < 5 * kSecond; offset += offset / 3 + 1) {
+      const Time time = start_time + offset;
+      const std::string expected =
+          absl::FormatTime("%Y-%m-%dT%H:%M:%E9SZ", absl::FromUnixNanos(time),
+                           absl::UTCTimeZone());
+      ASSERT_EQ(parse_time(expected).value(), time);
+      ASSERT_EQ(format_time(time), expected);
+      ASSERT_FALSE(parse_time(std::string(expected).replace(25, 1, "x")).ok());
+    }
+  }
 }
 
 TEST(TimeTest, RefusesTimesWithoutOffsetOrOutOfRange) {
