@@ -16,13 +16,14 @@ from checker.audit import run_verify
 from commit_sampler import CommitSampler
 from harness.client import MILLISECOND, SECOND, Client, Endpoints, get_time
 from harness.deployment import Deployment, add_deployment_options, open_deployment
-from harness.feed import list_feed_arguments, run_feed
+from harness.feed import list_feed_arguments
 from harness.workers import Workers
 from local_cluster import wait_until
 from node_sampler import NodeSampler
 from output_check import compare_output
 from percentiles import compute_percentiles
 from planners import Planners
+from sharded_feed import run_sharded_feed
 
 
 def parse_options() -> argparse.Namespace:
@@ -33,6 +34,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--rate", type=int, default=30000, help="readings/s; 0 starts no feed"
     )
+    parser.add_argument("--shards", type=int, default=1, help="feed processes")
     parser.add_argument("--feed-options", default="", help="for `twinwarp feed`")
     parser.add_argument(
         "--check-output",
@@ -105,7 +107,9 @@ def run_benchmark(deployment: Deployment, options: argparse.Namespace) -> Any:
     feed_options = shlex.split(options.feed_options)
     with contextlib.ExitStack() as stack:
         if options.rate:
-            feed = run_feed(deployment.endpoints, options.rate, *feed_options)
+            feed = run_sharded_feed(
+                deployment.endpoints, options.rate, options.shards, *feed_options
+            )
             report["feed"] = stack.enter_context(feed)
         report |= measure_load(deployment.endpoints, options)
     print(f"before verify: {json.dumps(report)}", file=sys.stderr)

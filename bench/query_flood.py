@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
 
-from commit_sampler import CommitSampler
+from commit_sampler import SAMPLE_INTERVAL, CommitSampler
 from harness.client import MILLISECOND, SECOND, Client, Endpoints, get_time
 from harness.deployment import Deployment, add_deployment_options, open_deployment
 from harness.feed import run_feed
@@ -142,8 +142,13 @@ def measure_phase(
     answers = [outcome for outcome in outcomes if outcome.status == 200]
     sizes = [answer.size for answer in answers if answer.is_timely]
     lags = sampler.list_lags(start, end)
+    samples_per_second = SECOND // SAMPLE_INTERVAL
     return nodes | {
         "commit_lag_ms": compute_percentiles(lags, MILLISECOND),
+        "max_lag_ms_by_second": [
+            max(lags[index : index + samples_per_second]) // MILLISECOND
+            for index in range(0, len(lags), samples_per_second)
+        ],
         "longest_stall_ms": sampler.list_stalls(start, end)[0][0] // MILLISECOND,
         "answers_per_s": round(len(sizes) / flood.duration, 1),
         "answer_mib_per_s": round(sum(sizes) / 2**20 / flood.duration, 1),

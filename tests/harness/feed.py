@@ -21,7 +21,15 @@ def run_feed(
     endpoints: Endpoints, rate: int, *options: str
 ) -> Iterator[dict[str, Any]]:
     """Yields, once the feed holds the commit point, a report filled on exit."""
-    command = [str(BINARY), *list_feed_arguments(endpoints, rate, *options), "--json"]
+    with run_feeds(endpoints, rate, [list(options)]) as reports:
+        yield reports[0]
+
+
+@contextlib.contextmanager
+def run_feeds(
+    endpoints: Endpoints, rate: int, option_lists: list[list[str]]
+) -> Iterator[list[dict[str, Any]]]:
+    """Starts and stops several feeds together. Yields once the first one holds."""
     client = Client(endpoints)
 
     def list_holding_sources() -> set[str]:
@@ -29,17 +37,23 @@ def run_feed(
         return {source["name"] for source in sources if source["holding"]}
 
     def has_started() -> bool:
-        if process.poll() is not None:
-            raise RuntimeError(f"{command} exited with {process.returncode}")
+        for process in processes:
+            if process.poll() is not None:
+                raise RuntimeError(f"{process.args!r} exited with {process.returncode}")
         return bool(list_holding_sources() - other_sources)
 
     other_sources = list_holding_sources()
-    report: dict[str, Any] = {"is_only_feed": not other_sources}
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-        try:
-            wait_until(has_started, 300)
-            yield report
+    reports = [{"is_only_feed": not other_sources} for _ in option_lists]
+    processes: list[subprocess.Popen[bytes]] = []
+    with contextlib.ExitStack() as stack:
+        for options in option_lists:
+            command = [str(BINARY), *list_feed_arguments(endpoints, rate, *options)]
+            process = subprocess.Popen([*command, "--json"], stdout=subprocess.PIPE)
+            processes.append(stack.enter_context(process))
+            stack.callback(process.kill)
+        wait_until(has_started, 300)
+        yield reports
+        for process in processes:
             process.send_signal(signal.SIGINT)
+        for process, report in zip(processes, reports):
             report.update(json.loads(process.communicate(timeout=180)[0]))
-        finally:
-            process.kill()
