@@ -1,5 +1,6 @@
 #include "kernel/event_context.h"
 
+#include <algorithm>
 #include <cstring>
 #include <stdexcept>
 
@@ -15,15 +16,19 @@ void EventContext::resize_state(std::size_t size) {
 }
 
 void EventContext::fail_object(std::uint32_t code) {
-  if (get_failure_code(state_->get_bytes()) != 0) return;
+  if (has_failed()) return;
   if (log_ != nullptr) log_->save_bytes(*state_, 0, sizeof(code));
   std::memcpy(state_->get_data(), &code, sizeof(code));
 }
 
 void EventContext::grow_outputs() {
-  const std::size_t output_count = outputs_.size();
-  outputs_.resize(2 * output_count + 1);
-  next_output_ = &outputs_[output_count];
+  const std::size_t output_count = get_outputs().size();
+  const bool is_default_buffer = first_output_ == outputs_.data();
+  outputs_.resize(std::max(outputs_.size(), 2 * output_count + 1));
+  if (!is_default_buffer) std::ranges::copy(get_outputs(), outputs_.begin());
+  first_output_ = outputs_.data();
+  next_output_ = first_output_ + output_count;
+  output_limit_ = first_output_ + outputs_.size();
 }
 
 void EventContext::throw_out_of_range() {

@@ -54,7 +54,7 @@ class EventContext {
   }
 
   // Like read_state, but writable. Every write must go through this function or
-  // modify_state_array, which is what lets an engine undo it. The cost of a
+  // one of the next three, which is what lets an engine undo it. The cost of a
   // call is proportional to sizeof(Field).
   template <typename Field>
   Field& modify_state(std::size_t offset = 0) {
@@ -70,11 +70,24 @@ class EventContext {
   template <typename Field>
   std::span<Field> modify_state_array(std::size_t offset, std::size_t count) {
     Field* fields = locate_fields<Field>(offset, count);
-    if (log_ != nullptr) {
-      log_->save_bytes(*state_, kStateHeaderSize + offset,
-                       count * sizeof(Field));
-    }
+    declare_modified(fields, count * sizeof(Field));
     return {fields, count};
+  }
+
+  // These two check no bounds. Requires: the bytes are within the state.
+  template <typename Field>
+  Field& modify_field(const Field& field) {
+    declare_modified(&field, sizeof(Field));
+    return const_cast<Field&>(field);
+  }
+  void declare_modified(const void* bytes, std::size_t size) {
+    if (log_ == nullptr) return;
+    log_->save_bytes(
+        *state_, static_cast<const char*>(bytes) - state_->get_data(), size);
+  }
+  // A byte may be written after declare_modified has covered it.
+  std::byte* get_state_data() const {
+    return reinterpret_cast<std::byte*>(state_->get_data()) + kStateHeaderSize;
   }
 
   // Truncates the state or extends it with zero bytes. A size above
@@ -95,7 +108,7 @@ class EventContext {
         [[unlikely]] {
       return fail_object(kZeroDelayFailure);
     }
-    if (next_output_ == std::to_address(outputs_.end())) [[unlikely]] {
+    if (next_output_ == output_limit_) [[unlikely]] {
       grow_outputs();
     }
     *next_output_++ = {time,          time_,    depth,  object_,
@@ -111,17 +124,24 @@ class EventContext {
   // `send_count` is the number of events already sent at event.time.
   void begin_event(const Event& event, StateBuffer& state,
                    std::uint32_t send_count) {
+    begin_event(event, state, send_count, outputs_);
+  }
+  // The outputs go to `buffer` if they all fit.
+  void begin_event(const Event& event, StateBuffer& state,
+                   std::uint32_t send_count, std::span<Event> buffer) {
     state_ = &state;
     object_ = event.receiver;
     time_ = event.time;
     depth_ = event.depth;
     send_count_ = send_count;
-    next_output_ = outputs_.data();
+    first_output_ = next_output_ = buffer.data();
+    output_limit_ = std::to_address(buffer.end());
   }
+  bool has_failed() const { return get_failure_code(state_->get_bytes()) != 0; }
   std::uint32_t get_send_count() const { return send_count_; }
   // The events sent since begin_event.
   std::span<const Event> get_outputs() const {
-    return {outputs_.data(), next_output_};
+    return {first_output_, next_output_};
   }
 
  private:
@@ -146,10 +166,12 @@ class EventContext {
   std::uint32_t send_count_ = 0;
   ObjectIndex object_count_;
   ExecutionLog* log_;
-  // Filled up to next_output_. In a large handler, GCC compiles emplace_back to
-  // a slow `rep stos`.
+  // The default buffer. In a large handler, GCC compiles emplace_back to a slow
+  // `rep stos`.
   std::vector<Event> outputs_;
+  Event* first_output_ = nullptr;
   Event* next_output_ = nullptr;
+  Event* output_limit_ = nullptr;
 };
 
 }  // namespace twinwarp

@@ -17,11 +17,8 @@ namespace twinwarp {
 
 // What an engine should prefetch for an event of an object, besides its state.
 struct AccessHint {
-  static constexpr std::size_t kConstantsSize = 128;
-
-  // The start of the kConstantsSize immutable bytes that its handler reads
-  // most.
-  const void* constants = nullptr;
+  // Addresses in the immutable cache lines that its handler reads most.
+  std::array<const void*, 3> constants{};
   // The usual receivers of its zero-delay events, or the object itself.
   std::array<ObjectIndex, 2> neighbors{};
 };
@@ -81,20 +78,25 @@ class Model {
   }
 };
 
-// Executes `event` on `state` unless the object has failed. The outputs are
-// left in `context`. `send_count` is as in EventContext::begin_event.
+// Executes `event`, which `context` has begun, unless the object has failed.
 inline void invoke_handler(const Model& model, const Event& event,
-                           StateBuffer& state, std::uint32_t send_count,
                            EventContext& context) {
-  count_work_steps();
-  context.begin_event(event, state, send_count);
-  if (get_failure_code(state.get_bytes()) != 0) [[unlikely]]
+  if (context.has_failed()) [[unlikely]]
     return;
   try {
     model.handle_event(event, context);
   } catch (const std::logic_error&) {
     context.fail_object(kHandlerFailure);
   }
+}
+
+// Begins and executes `event`. The outputs are left in `context`.
+inline void invoke_handler(const Model& model, const Event& event,
+                           StateBuffer& state, std::uint32_t send_count,
+                           EventContext& context) {
+  count_work_steps();
+  context.begin_event(event, state, send_count);
+  invoke_handler(model, event, context);
 }
 
 // Returns the initial cut of `objects`, which are sorted.

@@ -31,8 +31,7 @@ class Prefetcher {
     if (run.size() > kEventDistance) {
       const QueueEntry& entry = run[kEventDistance];
       prefetch_bytes<sizeof(Item)>(&queue.get_item(entry));
-      __builtin_prefetch(&objects[entry.object]);
-      if (!hints_.empty()) __builtin_prefetch(&hints_[entry.object]);
+      prefetch_addresses(entry.object, objects);
     }
     if (run.size() > kReceiverDistance) {
       const std::uint32_t receiver = run[kReceiverDistance].object;
@@ -53,22 +52,25 @@ class Prefetcher {
     }
   }
 
-  // Loads the constants and most of the state of an object at once.
+  // Loads the constants and the start of the state of an object at once.
   template <typename Object>
   [[gnu::always_inline]] void prefetch_whole_object(
       std::uint32_t index, const Object* objects) const {
-    const std::string_view state =
-        objects[index].state.get_bytes().substr(0, kMaxWholeStateSize);
-    for (std::size_t offset = 0; offset < state.size();
-         offset += kCacheLineSize) {
-      __builtin_prefetch(&state[offset]);
+    if (hints_.empty()) {
+      return __builtin_prefetch(objects[index].state.get_data());
     }
-    if (hints_.empty()) return;
-    prefetch_bytes<AccessHint::kConstantsSize>(hints_[index].constants);
+    prefetch_object(index, objects);
+  }
+
+  // Loads what prefetch_whole_object reads.
+  template <typename Object>
+  [[gnu::always_inline]] void prefetch_addresses(std::uint32_t index,
+                                                 const Object* objects) const {
+    __builtin_prefetch(&objects[index]);
+    if (!hints_.empty()) __builtin_prefetch(&hints_[index]);
   }
 
  private:
-  static constexpr std::size_t kMaxWholeStateSize = 16 * kCacheLineSize;
   // In events of the sorted run.
   static constexpr std::size_t kEventDistance = 12;
   static constexpr std::size_t kReceiverDistance = 5;
@@ -87,7 +89,10 @@ class Prefetcher {
   [[gnu::always_inline]] void prefetch_object(std::uint32_t index,
                                               const Object* objects) const {
     prefetch_bytes<kStatePrefixSize>(objects[index].state.get_data());
-    prefetch_bytes<AccessHint::kConstantsSize>(hints_[index].constants);
+#pragma GCC unroll 3
+    for (const void* address : hints_[index].constants) {
+      __builtin_prefetch(address);
+    }
   }
 
   // With the engine's indexes as neighbors. Empty if the model gives no hints.

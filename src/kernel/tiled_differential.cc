@@ -78,7 +78,7 @@ void TiledEngine::Implementation::open_tile(TileIndex index,
   tile.next_input =
       std::ranges::lower_bound(tile.recorded_inputs, limit, KeyOrder()) -
       tile.recorded_inputs.begin();
-  remaining_event_count_ -= std::ssize(tile.recorded_inputs);
+  event_count_limit_ -= std::ssize(tile.recorded_inputs);
 }
 
 void TiledEngine::Implementation::push_marker(TileIndex index) {
@@ -139,16 +139,13 @@ void TiledEngine::Implementation::restore_tile(TileIndex index,
     load_state(tile.objects[position], checkpoint.states.at(position),
                segment.end_time);
   }
-  remaining_event_count_ -= kEventsPerRestoredObject * std::ssize(tile.objects);
+  event_count_limit_ -= kEventsPerRestoredObject * std::ssize(tile.objects);
   headers_[index].event_count = record.get_totals().event_count;
   headers_[index].is_active = true;
   tile.reading_digest = record.get_totals().reading_digest;
   tile.activation_time = limit.time;
-  for (const Event& event : checkpoint.local_events) {
-    replay_queue_.push_item(event, event.receiver);
-  }
   replay_tile(
-      index,
+      checkpoint.local_events,
       std::span(tile.recorded_inputs).first(is_at_end ? 0 : tile.next_input),
       limit);
   for (const ObjectIndex object : tile.objects) {
@@ -157,35 +154,46 @@ void TiledEngine::Implementation::restore_tile(TileIndex index,
   }
 }
 
-// Executes `inputs` and the events of replay_queue_ before `limit`, and passes
-// the later ones to the tile's group.
-void TiledEngine::Implementation::replay_tile(TileIndex index,
-                                              std::span<const Event> inputs,
-                                              const Event& limit) {
-  InstantQueue instants;
-  const auto push_next_input = [&] {
-    if (inputs.empty()) return;
-    replay_queue_.push_item(inputs.front(), inputs.front().receiver);
-    inputs = inputs.subspan(1);
+// Executes a tile's `inputs`, which precede `limit`, and its local events
+// before `limit`. Passes the later ones to its group.
+void TiledEngine::Implementation::replay_tile(
+    std::span<const Event> local_events, std::span<const Event> inputs,
+    const Event& limit) {
+  EventList later;
+  for (const Event& event : local_events) later.push_event(event);
+  Time end_time = kMinTime;
+  const auto route = [&](const Event& output, TileIndex sender,
+                         TileIndex receiver) {
+    if (sender != receiver) return;
+    if (output.time <= end_time) return replay_queue_.push_item(output);
+    later.push_event(output);
   };
-  push_next_input();
-  while (const Event* event = pop_earliest(instants, replay_queue_, kMaxTime)) {
-    if (event->get_key() >= limit.get_key()) {
-      push_event(*event);
-      continue;
+  while (true) {
+    const Time start_time = std::min(
+        later.earliest_time, inputs.empty() ? kMaxTime : inputs[0].time);
+    if (start_time > limit.time) break;
+    end_time = start_time + std::min(lookahead_, limit.time - start_time);
+    later.earliest_time = start_time;
+    later.fill_window(end_time, replay_queue_);
+    for (; !inputs.empty() && inputs[0].time <= end_time;
+         inputs = inputs.subspan(1)) {
+      replay_queue_.push_item(inputs[0]);
     }
-    --remaining_event_count_;
-    invoke_event(*event, objects_[event->receiver]);
-    if (get_sender_tile(*event) != index) push_next_input();
-    for (const Event& output : context_.get_outputs()) {
-      if (objects_[output.receiver].tile != index) continue;
-      if (output.depth > 0 && !instants.is_full()) {
-        instants.push_event(output);
-      } else {
-        replay_queue_.push_item(output, output.receiver);
+    const std::uint64_t start_count = executed_count_;
+    while (const Event* event =
+               pop_earliest(replay_instants_, replay_queue_, end_time)) {
+      if (event->time == limit.time && event->get_key() >= limit.get_key()) {
+        push_event(*event);
+        continue;
       }
+      execute_events(event,
+                     event->time < limit.time &&
+                         replay_queue_.find_first_until(event->time) == nullptr,
+                     replay_instants_, route);
     }
+    count_work_steps((executed_count_ - start_count) / kEventsPerWorkStep);
   }
+  for (const Event& event : later.events) push_event(event);
 }
 
 // Activates a tile at time_, and queues the recorded inputs that are pending.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 #include "base/check.h"
 #include "kernel/tiled_implementation.h"
@@ -13,6 +14,7 @@ namespace {
 constexpr std::size_t kMaxSmallGroupSize = 256;
 // The last restart puts all tiles into one group, which cannot fail.
 constexpr std::uint32_t kMaxRestartCount = 3;
+constexpr std::uint64_t kEventBatchSize = 1024;
 constexpr std::size_t kMinStateChunkSize = std::size_t{32} << 10;
 constexpr std::size_t kMaxStateChunkSize = std::size_t{2} << 20;
 
@@ -130,7 +132,7 @@ void TiledEngine::Implementation::send_across_tiles(const Event& event,
   if (crosses_groups || is_single_group_) merge_groups(sender, receiver);
   if (crosses_groups && event.time <= window_end_time_) {
     has_causality_error_ = true;
-    remaining_event_count_ = 0;
+    event_count_limit_ = 0;
   }
 }
 
@@ -202,62 +204,68 @@ void TiledEngine::Implementation::begin_window(Time end_time) {
     assign_groups(has_reading);
   }
   group_index_ = 0;
-  remaining_event_count_ -= 1 + std::ssize(groups_) / 32;
+  event_count_limit_ -= 1 + std::ssize(groups_) / 32;
 }
 
 void TiledEngine::Implementation::enter_group(Group& group) {
   entered_group_ = &group;
+  if (group_index_ + 2 < groups_.size()) {
+    __builtin_prefetch(groups_[group_index_ + 2].objects.data());
+  }
   upcoming_objects_ = {};
   if (&group != &groups_.back()) {
     const Group& next = groups_[group_index_ + 1];
     if (next.queue == nullptr && next.earliest_time <= window_end_time_) {
       upcoming_objects_ = next.objects;
-      __builtin_prefetch(next.objects.data());
+      for (const ObjectIndex object : next.objects | std::views::take(4)) {
+        prefetcher_.prefetch_addresses(object, objects_.data());
+      }
       for (const Event& event : next.events) __builtin_prefetch(&event);
     }
   }
-  group.earliest_time = kMaxTime;
-  std::erase_if(group.events, [&](const Event& event) {
-    if (event.time > window_end_time_) {
-      group.earliest_time = std::min(group.earliest_time, event.time);
-      return false;
+  group.fill_window(window_end_time_, window_queue_);
+}
+
+void TiledEngine::Implementation::EventList::fill_window(Time end_time,
+                                                         WindowQueue& queue) {
+  queue.begin_window(std::exchange(earliest_time, kMaxTime), end_time);
+  auto kept_end = events.begin();
+  for (const Event& event : events) {
+    if (event.time <= end_time) {
+      queue.push_item(event);
+    } else {
+      earliest_time = std::min(earliest_time, event.time);
+      *kept_end++ = event;
     }
-    window_queue_.push_item(event, get_receiver(event));
-    return true;
-  });
+  }
+  events.erase(kept_end, events.end());
 }
 
 // Returns whether the group has reached the end of the window.
 template <typename Queue>
 bool TiledEngine::Implementation::run_group(Queue& queue) {
   constexpr bool kIsLarge = std::is_same_v<Queue, EventQueue<Event>>;
-  const Time end_time = window_end_time_;
-  while (remaining_event_count_ > 0) {
+  const auto route = [&](const Event& output, TileIndex sender,
+                         TileIndex receiver) {
+    if (sender != receiver) send_across_tiles(output, sender, receiver);
+    if ((kIsLarge && sender == receiver) || output.time <= window_end_time_) {
+      queue.push_item(output, output.receiver);
+    } else {
+      push_event(output);
+    }
+  };
+  while (has_event_budget()) {
     if (instants_.is_empty()) prefetch_upcoming(queue);
-    const Event* event = pop_earliest(instants_, queue, end_time);
+    const Event* event = pop_earliest(instants_, queue, window_end_time_);
     if (event == nullptr) return true;
-    --remaining_event_count_;
-    Object& object = objects_[get_receiver(*event)];
-    if (event->receiver >= kMarkerFlag || !headers_[object.tile].is_active)
-        [[unlikely]] {
+    if (event->receiver >= kMarkerFlag ||
+        !headers_[objects_[event->receiver].tile].is_active) [[unlikely]] {
+      --event_count_limit_;
       event = resolve_event(*event);
       if (event == nullptr) continue;
     }
-    invoke_event(*event, object);
-    for (const Event& output : context_.get_outputs()) {
-      const TileIndex tile = objects_[output.receiver].tile;
-      if (tile != object.tile) send_across_tiles(output, object.tile, tile);
-      if (output.depth > 0 && !instants_.is_full()) {
-        if constexpr (kIsLarge) {
-          prefetcher_.prefetch_whole_object(output.receiver, objects_.data());
-        }
-        instants_.push_event(output);
-      } else if (output.time <= end_time || (kIsLarge && tile == object.tile)) {
-        queue.push_item(output, output.receiver);
-      } else {
-        push_event(output);
-      }
-    }
+    execute_events(event, queue.find_first_until(event->time) == nullptr,
+                   instants_, route);
   }
   return false;
 }
@@ -293,10 +301,15 @@ TiledEngine::~TiledEngine() = default;
 
 bool TiledEngine::run_toward(Time end_time, std::uint64_t max_event_count) {
   Implementation& engine = *implementation_;
-  engine.remaining_event_count_ = std::min<std::uint64_t>(
-      max_event_count, std::numeric_limits<std::int64_t>::max());
-  while (engine.remaining_event_count_ > 0) {
-    if (engine.time_ < engine.window_end_time_) {
+  engine.event_count_limit_ = engine.executed_count_;
+  while (!engine.has_causality_error_) {
+    if (!engine.has_event_budget()) {
+      if (max_event_count == 0) return false;
+      const std::uint64_t count = std::min(max_event_count, kEventBatchSize);
+      max_event_count -= count;
+      engine.event_count_limit_ += count;
+      count_work_steps(count / Implementation::kEventsPerWorkStep);
+    } else if (engine.time_ < engine.window_end_time_) {
       engine.continue_window();
       time_ = std::max(time_, engine.time_);
     } else if (is_differential() &&
@@ -311,7 +324,7 @@ bool TiledEngine::run_toward(Time end_time, std::uint64_t max_event_count) {
       return true;
     }
   }
-  if (engine.has_causality_error_) restart_run();
+  restart_run();
   return false;
 }
 

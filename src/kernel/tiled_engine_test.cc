@@ -226,20 +226,23 @@ TEST(TiledEngineTest, ChangeRemovesARecordedEventThatViolatesTheLookahead) {
   EXPECT_EQ(changed.get_state(0).back(), 0);
 }
 
-TEST(WindowQueueTest, KeepsKeyOrderWhenSortedAndWhenAHeap) {
+TEST(WindowQueueTest, KeepsKeyOrderWithAndWithoutSharedBuckets) {
   std::mt19937 random(1);
   WindowQueue queue;
-  std::set<decltype(Event().get_key())> expected;
-  for (std::uint32_t index = 0; index < 20'000; ++index) {
-    const Event event = {.time = static_cast<Time>(random() % 50),
-                         .index = index};
-    queue.push_item(event, 0);
-    expected.insert(event.get_key());
-    for (const std::size_t max_size = index / 1000 % 4 * 40;
-         expected.size() > max_size; expected.erase(expected.begin())) {
-      ASSERT_EQ(queue.pop_first(queue.find_first()).get_key(),
-                *expected.begin());
+  for (const Time duration : {1, 50, 4096, 4097, 1'000'000}) {
+    queue.begin_window(-7, duration - 8);
+    std::set<decltype(Event().get_key())> expected;
+    for (std::uint32_t index = 0; index <= 2000; ++index) {
+      const Event event = {.time = static_cast<Time>(random() % duration) - 7,
+                           .index = index};
+      queue.push_item(event);
+      expected.insert(event.get_key());
+      for (; expected.size() > 2000 - index; expected.erase(expected.begin())) {
+        ASSERT_EQ(queue.pop_first_until(kMaxTime)->get_key(),
+                  *expected.begin());
+      }
     }
+    EXPECT_EQ(queue.pop_first_until(kMaxTime), nullptr);
   }
 }
 

@@ -24,6 +24,8 @@ class TiledEngine::Implementation {
   // Set in Event::receiver of a marker: a queue entry that stands for the next
   // recorded input of a tile. Its payload is a Tile::marker_number.
   static constexpr ObjectIndex kMarkerFlag = 1U << 31;
+  // See count_work_steps.
+  static constexpr std::uint64_t kEventsPerWorkStep = 4;
 
   // Event::send_time and Event::index, which order the events of one sender.
   using SendPosition = std::pair<Time, std::uint32_t>;
@@ -62,10 +64,22 @@ class TiledEngine::Implementation {
     std::vector<Event> local_events;
   };
 
-  struct Group {
-    // A small group keeps its events unsorted, and a large one in `queue`.
+  // Unsorted events that are due after the current window.
+  struct EventList {
+    void push_event(const Event& event) {
+      earliest_time = std::min(earliest_time, event.time);
+      events.push_back(event);
+    }
+    // Moves the events of the window from earliest_time to `end_time` into
+    // `queue`, which is empty.
+    void fill_window(Time end_time, WindowQueue& queue);
+
     Time earliest_time = kMaxTime;
     std::vector<Event> events;
+  };
+
+  // A small group keeps its events in the list, and a large one in `queue`.
+  struct Group : EventList {
     std::unique_ptr<EventQueue<Event>> queue;
     std::vector<ObjectIndex> objects;
   };
@@ -77,19 +91,48 @@ class TiledEngine::Implementation {
     return event.is_reading() ? kExternalTile : objects_[event.sender].tile;
   }
 
-  // Leaves the outputs in context_.
-  [[gnu::always_inline]] void invoke_event(const Event& event, Object& object) {
-    ++executed_count_;
-    ++headers_[object.tile].event_count;
-    if (event.is_reading()) [[unlikely]] {
-      tiles_[object.tile].reading_digest +=
-          hash_reading(convert_to_reading(event));
+  // Executes `event`, whose tile is active. If `is_last_queued`, no other queue
+  // has an event at its time, and `instants` is executed too. Calls
+  // route(output, sender_tile, receiver_tile) for each output that `instants`
+  // does not take.
+  template <typename Router>
+  [[gnu::always_inline]] void execute_events(const Event* event,
+                                             bool is_last_queued,
+                                             InstantQueue& instants,
+                                             Router route) {
+    if (event->is_reading()) [[unlikely]] {
+      tiles_[objects_[event->receiver].tile].reading_digest +=
+          hash_reading(convert_to_reading(*event));
     }
-    invoke_handler(model_, event, object.state,
-                   object.last_time == event.time ? object.send_count : 0,
-                   context_);
-    object.last_time = event.time;
-    object.send_count = context_.get_send_count();
+    for (;; event = &instants.pop_first()) {
+      Object& object = objects_[event->receiver];
+      ++executed_count_;
+      ++headers_[object.tile].event_count;
+      const bool is_same_instant =
+          std::exchange(object.last_time, event->time) == event->time;
+      context_.begin_event(*event, object.state,
+                           object.send_count * std::uint32_t{is_same_instant},
+                           instants.get_free_space());
+      invoke_handler(model_, *event, context_);
+      object.send_count = context_.get_send_count();
+      for (const Event& output : context_.get_outputs()) {
+        const TileIndex tile = objects_[output.receiver].tile;
+        if (output.depth > 0) {
+          if (tile == object.tile && !instants.is_full()) [[likely]] {
+            instants.push_event(output);
+            continue;
+          }
+          is_last_queued = false;
+        }
+        route(output, object.tile, tile);
+      }
+      if (instants.is_empty() || !is_last_queued) return;
+    }
+  }
+
+  // Besides events, run_toward counts other work of the same duration.
+  bool has_event_budget() const {
+    return static_cast<std::int64_t>(executed_count_) < event_count_limit_;
   }
 
   // These are called once for each delayed event.
@@ -98,8 +141,8 @@ class TiledEngine::Implementation {
   }
   [[gnu::always_inline]] void prefetch_upcoming(WindowQueue& /*queue*/) {
     if (upcoming_objects_.empty()) return;
-    if (upcoming_objects_.size() > 2) {
-      __builtin_prefetch(&objects_[upcoming_objects_[2]]);
+    if (upcoming_objects_.size() > 4) {
+      prefetcher_.prefetch_addresses(upcoming_objects_[4], objects_.data());
     }
     prefetcher_.prefetch_whole_object(upcoming_objects_[0], objects_.data());
     upcoming_objects_ = upcoming_objects_.subspan(1);
@@ -132,8 +175,8 @@ class TiledEngine::Implementation {
   void push_marker(TileIndex index);
   const Event* resolve_event(Event event);
   void restore_tile(TileIndex index, const Event& limit);
-  void replay_tile(TileIndex index, std::span<const Event> inputs,
-                   const Event& limit);
+  void replay_tile(std::span<const Event> local_events,
+                   std::span<const Event> inputs, const Event& limit);
   void activate_tile(TileIndex index, const Event& limit);
   void detach_next_tile();
   void record_input(const Event& event, Tile& tile);
@@ -171,7 +214,7 @@ class TiledEngine::Implementation {
   std::span<const ObjectIndex> upcoming_objects_;
   WindowQueue window_queue_;
   InstantQueue instants_;
-  std::int64_t remaining_event_count_ = 0;
+  std::int64_t event_count_limit_ = 0;
   std::uint64_t executed_count_ = 0;
 
   // Null once every tile is detached from it.
@@ -181,6 +224,7 @@ class TiledEngine::Implementation {
   // taken from the recording.
   std::vector<SendPosition> first_simulated_sends_;
   WindowQueue replay_queue_;
+  InstantQueue replay_instants_;
   TileIndex detached_tile_count_ = 0;
   TileIndex encoded_tile_count_ = 0;
   // The end of the last recorded segment.

@@ -2,132 +2,176 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
+#include <span>
 #include <tuple>
 #include <utility>
 #include <vector>
 
 #include "kernel/event.h"
 #include "kernel/huge_page_vector.h"
-#include "kernel/time_buckets.h"
 
 namespace twinwarp {
 
-// Like EventQueue, for the few events of a small group within one window.
+// Like EventQueue, for the few events of a small group within one window: a
+// calendar queue with far more buckets than events, and a bitmap of the
+// occupied ones. Its usual path has no comparison that the processor could
+// mispredict. Events that share a bucket are ordered by a binary heap.
 class WindowQueue {
  public:
+  // Requires: the queue is empty. Until the next call, all events are from
+  // `start_time` to `end_time`.
+  void begin_window(Time start_time, Time end_time) {
+    start_time_ = start_time;
+    shift_ = std::bit_width(static_cast<std::uint64_t>(end_time - start_time) /
+                            kBucketCount);
+    drained_bucket_count_ = 0;
+  }
+
   [[gnu::always_inline]] void push_item(const Event& event,
-                                        std::uint32_t object) {
-    if (free_slots_.empty()) [[unlikely]] {
-      free_slots_.push_back(pool_.size());
-      pool_.emplace_back();
+                                        std::uint32_t /*object*/ = 0) {
+    if (free_slot_ == kNoSlot) [[unlikely]] {
+      add_slot();
     }
-    const std::uint32_t slot = free_slots_.back();
-    free_slots_.pop_back();
+    const std::uint64_t bucket = (event.time - start_time_) >> shift_;
+    const std::uint32_t slot = free_slot_;
+    std::uint32_t& next_slot = next_slots_[slot];
+    free_slot_ = next_slot;
     pool_[slot] = event;
-    const QueueEntry entry = {event.time, slot, object};
-    const HeapOrder is_later{pool_.data()};
-    if (is_heap_ || entries_.size() - head_ == kMaxSortedCount) [[unlikely]] {
-      return push_to_heap(entry);
+    if (bucket < drained_bucket_count_) [[unlikely]] {
+      return push_to_heap(slot);
     }
-    QueueEntry* position = &entries_.emplace_back();
-    for (const QueueEntry* const first = &entries_[head_];
-         position != first && is_later(position[-1], entry); --position) {
-      *position = position[-1];
-    }
-    *position = entry;
+    std::uint64_t& word = occupied_buckets_[bucket / kWordSize];
+    const std::uint64_t bit = std::uint64_t{1} << bucket % kWordSize;
+    next_slot = (word & bit) != 0 ? buckets_[bucket] : kNoSlot;
+    buckets_[bucket] = slot;
+    word |= bit;
+    occupied_words_ |= std::uint64_t{1} << bucket / kWordSize;
   }
 
-  const QueueEntry* find_first() const {
-    return entries_.empty() ? nullptr : &entries_[head_];
+  // Returns the earliest event if it is at or before `time`, or null. Requires:
+  // `time` is that of the last popped event.
+  const Event* find_first_until(Time time) const {
+    return !heap_.empty() && pool_[heap_[0]].time <= time ? &pool_[heap_[0]]
+                                                          : nullptr;
   }
 
-  [[gnu::always_inline]] const Event& pop_first(const QueueEntry* first) {
-    const std::uint32_t slot = first->slot;
-    if (is_heap_) [[unlikely]] {
-      pop_from_heap();
-    } else if (++head_ == entries_.size() || head_ == kMaxHead) {
-      erase_popped_entries();
-    }
-    free_slots_.push_back(slot);
-    return pool_[slot];
-  }
-
-  const Event& get_item(const QueueEntry& entry) const {
-    return pool_[entry.slot];
+  // Returns null if the queue is empty. The result is valid until the next
+  // push_item.
+  [[gnu::always_inline]] const Event* pop_first_until(Time /*end_time*/) {
+    if (!heap_.empty()) return release_slot(pop_from_heap());
+    if (occupied_words_ == 0) return nullptr;
+    const std::size_t word_index = __builtin_ctzll(occupied_words_);
+    std::uint64_t& word = occupied_buckets_[word_index];
+    const std::size_t bucket = word_index * kWordSize + __builtin_ctzll(word);
+    word &= word - 1;
+    occupied_words_ &= occupied_words_ - (word == 0 ? 1 : 0);
+    drained_bucket_count_ = bucket + 1;
+    const std::uint32_t slot = buckets_[bucket];
+    return release_slot(next_slots_[slot] == kNoSlot ? slot
+                                                     : drain_bucket(slot));
   }
 
  private:
   struct HeapOrder {
-    bool operator()(const QueueEntry& later, const QueueEntry& earlier) const {
-      if (later.time != earlier.time) [[likely]] {
-        return earlier.time < later.time;
-      }
-      return pool[earlier.slot].get_key() < pool[later.slot].get_key();
+    bool operator()(std::uint32_t later, std::uint32_t earlier) const {
+      return pool[earlier].get_key() < pool[later].get_key();
     }
 
     const Event* pool;
   };
 
-  static constexpr std::size_t kMaxSortedCount = 64;
-  static constexpr std::size_t kMaxHead = 256;
+  static constexpr std::size_t kWordSize = 64;
+  static constexpr std::size_t kBucketCount = kWordSize * kWordSize;
+  static constexpr std::uint32_t kNoSlot = ~0U;
 
-  void erase_popped_entries() {
-    entries_.erase(entries_.begin(),
-                   entries_.begin() + std::exchange(head_, 0));
+  const Event* release_slot(std::uint32_t slot) {
+    next_slots_[slot] = std::exchange(free_slot_, slot);
+    return &pool_[slot];
   }
 
-  [[gnu::noinline]] void push_to_heap(QueueEntry entry) {
-    erase_popped_entries();
-    is_heap_ = true;
-    entries_.push_back(entry);
-    std::ranges::push_heap(entries_, HeapOrder{pool_.data()});
+  [[gnu::noinline]] void add_slot() {
+    free_slot_ = pool_.size();
+    pool_.emplace_back();
+    next_slots_.push_back(kNoSlot);
   }
 
-  [[gnu::noinline]] void pop_from_heap() {
-    std::ranges::pop_heap(entries_, HeapOrder{pool_.data()});
-    entries_.pop_back();
-    is_heap_ = !entries_.empty();
+  // Returns the earliest slot of the list, and moves the others to the heap.
+  [[gnu::noinline]] std::uint32_t drain_bucket(std::uint32_t earliest) {
+    for (std::uint32_t slot = next_slots_[earliest]; slot != kNoSlot;
+         slot = next_slots_[slot]) {
+      push_to_heap(HeapOrder{pool_.data()}(earliest, slot)
+                       ? std::exchange(earliest, slot)
+                       : slot);
+    }
+    return earliest;
+  }
+
+  [[gnu::noinline]] void push_to_heap(std::uint32_t slot) {
+    heap_.push_back(slot);
+    std::ranges::push_heap(heap_, HeapOrder{pool_.data()});
+  }
+
+  [[gnu::noinline]] std::uint32_t pop_from_heap() {
+    const std::uint32_t slot = heap_[0];
+    std::ranges::pop_heap(heap_, HeapOrder{pool_.data()});
+    heap_.pop_back();
+    return slot;
   }
 
   HugePageVector<Event> pool_;
-  std::vector<std::uint32_t> free_slots_;
-  // Sorted from head_ on. That is also a valid binary heap, which it becomes
-  // when it exceeds kMaxSortedCount.
-  std::vector<QueueEntry> entries_;
-  std::size_t head_ = 0;
-  bool is_heap_ = false;
+  // Links the slots of each bucket, and the free ones.
+  std::vector<std::uint32_t> next_slots_;
+  std::uint32_t free_slot_ = kNoSlot;
+  Time start_time_ = 0;
+  // A bucket spans 2^shift_ ns.
+  std::uint64_t shift_ = 0;
+  // The events of the first drained_bucket_count_ buckets are in heap_.
+  std::uint64_t drained_bucket_count_ = 0;
+  std::vector<std::uint32_t> heap_;
+  std::uint64_t occupied_words_ = 0;
+  std::array<std::uint64_t, kWordSize> occupied_buckets_{};
+  // The first slot of each occupied bucket.
+  std::array<std::uint32_t, kBucketCount> buckets_{};
 };
 
-// A sorted ring of the zero-delay events of one instant. They arrive nearly in
-// key order, so an insertion rarely moves any.
+// The zero-delay events of one instant, in key order. A handler writes its
+// outputs into the free space, and they arrive nearly in order, so most events
+// are never copied.
 class InstantQueue {
  public:
-  bool is_empty() const { return head_ == tail_; }
-  bool is_full() const { return tail_ - head_ == kCapacity; }
-  const Event& get_first() const { return events_[head_ % kCapacity]; }
-  // The result is valid until the next push_event.
-  const Event& pop_first() { return events_[head_++ % kCapacity]; }
+  InstantQueue() = default;
+  InstantQueue(const InstantQueue&) = delete;
+  InstantQueue& operator=(const InstantQueue&) = delete;
 
+  bool is_empty() const { return head_ == tail_; }
+  bool is_full() const { return tail_ == events_.end(); }
+  std::span<Event> get_free_space() { return {tail_, events_.end()}; }
+  const Event& get_first() const { return *head_; }
+  // The result is valid until reclaim_space.
+  const Event& pop_first() { return *head_++; }
+  // Requires: is_empty().
+  void reclaim_space() { head_ = tail_ = events_.data(); }
+
+  // `event` may be in the free space. Later positions there stay unchanged.
   [[gnu::always_inline]] void push_event(const Event& event) {
-    std::uint32_t index = tail_++;
-    for (; index != head_; --index) {
-      const Event& previous = events_[(index - 1) % kCapacity];
-      if (std::tie(previous.depth, previous.sender) <=
-          std::tie(event.depth, event.sender)) {
-        break;
-      }
-      events_[index % kCapacity] = previous;
+    Event* position = tail_++;
+    if (position != &event) *position = event;
+    for (; position != head_ && get_order(position[-1]) > get_order(*position);
+         --position) {
+      std::swap(position[-1], *position);
     }
-    events_[index % kCapacity] = event;
   }
 
  private:
-  static constexpr std::uint32_t kCapacity = 16;
+  static std::uint64_t get_order(const Event& event) {
+    return std::uint64_t{event.depth} << 32 | event.sender;
+  }
 
-  std::array<Event, kCapacity> events_;
-  std::uint32_t head_ = 0;
-  std::uint32_t tail_ = 0;
+  alignas(kCacheLineSize) std::array<Event, 64> events_;
+  Event* head_ = events_.data();
+  Event* tail_ = head_;
 };
 
 // Removes the earliest event of both queues and returns it, or returns null if
@@ -136,17 +180,16 @@ template <typename Queue>
 [[gnu::always_inline]] inline const Event* pop_earliest(InstantQueue& instants,
                                                         Queue& queue,
                                                         Time end_time) {
-  const QueueEntry* const first = queue.find_first();
-  if (!instants.is_empty()) {
+  if (instants.is_empty()) {
+    instants.reclaim_space();
+  } else {
     const Event& instant = instants.get_first();
-    if (first == nullptr || first->time > instant.time ||
-        instant.get_key() < queue.get_item(*first).get_key()) {
+    const Event* const other = queue.find_first_until(instant.time);
+    if (other == nullptr || instant.get_key() < other->get_key()) {
       return &instants.pop_first();
     }
-  } else if (first == nullptr || first->time > end_time) {
-    return nullptr;
   }
-  return &queue.pop_first(first);
+  return queue.pop_first_until(end_time);
 }
 
 }  // namespace twinwarp

@@ -1,5 +1,5 @@
-# The event handler is one translation unit, so that its steps are inlined. See
-# journal/plant-handler-speed.md.
+# The event handler is one translation unit, so that its rules can be
+# instantiated for each Profile and inlined. See journal/plant-handler-speed.md.
 set_source_files_properties(
   model/availability.cc model/flow.cc model/jobs.cc handler/plant_model.cc
   model/routing.cc

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "plant/file/plant_draft.h"
+#include "plant/model/object_profile.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -142,6 +143,7 @@ absl::StatusOr<std::shared_ptr<PlantDefinition>> parse_revision(
     std::string_view text, const pb::Numbering* numbering) {
   absl::StatusOr<PlantDraft> draft = build_valid_draft(text, numbering);
   if (!draft.ok()) return draft.status();
+  summarize_objects(draft->plant);
   return std::make_shared<PlantDefinition>(std::move(draft->plant));
 }
 

@@ -10,6 +10,7 @@
 #include "plant/model/overrides.h"
 #include "plant/model/removal.h"
 #include "plant/model/sensors.h"
+#include "plant/model/specialized_step.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/corrections.h"
 #include "plant/tracking/directory.h"
@@ -36,12 +37,15 @@ void initialize_credits(Step& step) {
   }
 }
 
+void handle_timer(AnyStep auto& step) {
+  step.get_core().timer_time = kMaxTime;
+  if (step.has_condition(kStopped)) update_conditions(step);
+}
+
 void dispatch_message(Step& step, const Event& event, const Message& message) {
   switch (message.kind) {
     case MessageKind::kTimer:
-      step.get_core().timer_time = kMaxTime;
-      if (step.get_core().has_condition(kStopped)) update_conditions(step);
-      return;
+      return handle_timer(step);
     case MessageKind::kShiftTimer:
       return update_shift(step);
     case MessageKind::kDebounceTimer:
@@ -102,6 +106,89 @@ void handle_reading(const PlantModel& model, const Reading& reading,
   advance_object(step);
 }
 
+bool is_stale_timer(const Event& event, MessageKind kind, const Core& core) {
+  return kind == MessageKind::kTimer && core.timer_time != event.time;
+}
+
+// Inlining pays; see journal/plant-handler-speed.md.
+[[gnu::flatten, gnu::noinline]] void handle_general_event(
+    const PlantModel& model, const Event& event, EventContext& context,
+    const ObjectSummary& /*summary*/) {
+  if (event.is_reading()) {
+    return handle_reading(model, convert_to_reading(event), context);
+  }
+  const auto message = event.payload.decode<Message>();
+  if (is_stale_timer(event, message.kind, context.read_state<Core>())) return;
+  Step step(model, context);
+  if (message.kind == MessageKind::kLocationUpdate ||
+      message.kind == MessageKind::kLookup) {
+    return handle_directory_message(step, event, message);
+  }
+  advance_clocks(step);
+  dispatch_message(step, event, message);
+  advance_object(step);
+}
+
+// Has the effect of handle_general_event.
+template <Profile kProfile, MessageKind kKind>
+[[gnu::flatten, gnu::noinline]] void handle_specialized_event(
+    const PlantModel& model, const Event& event, EventContext& context,
+    const ObjectSummary& summary) {
+  const Core& core = *reinterpret_cast<const Core*>(context.get_state_data());
+  if (core.has_condition(get_excluded_conditions(kProfile)) ||
+      core.has_tracking_flag(kIsTracked)) [[unlikely]] {
+    if constexpr (kProfile == Profile::kUndisturbed) {
+      return handle_general_event(model, event, context, summary);
+    } else {
+      return handle_specialized_event<Profile::kUndisturbed, kKind>(
+          model, event, context, summary);
+    }
+  }
+  if (is_stale_timer(event, kKind, core)) return;
+  SpecializedStep<kProfile> step(model, context, summary);
+  advance_clocks(step);
+  if constexpr (kKind == MessageKind::kTimer) {
+    handle_timer(step);
+  } else if constexpr (kKind >= MessageKind::kBorrow) {
+    handle_loan_message(step, event);
+  } else {
+    auto message = event.payload.decode<Message>();
+    message.kind = kKind;
+    handle_link_message(step, event, message);
+  }
+  advance_object(step);
+}
+
+using Handler = decltype(&handle_general_event);
+constexpr std::size_t kSpecializedKindLimit = 16;
+
+// The result is indexed by MessageKind.
+template <Profile kProfile, MessageKind... kKinds>
+constexpr auto list_handlers() {
+  std::array<Handler, kSpecializedKindLimit> handlers;
+  handlers.fill(handle_general_event);
+  ((handlers.at(static_cast<std::size_t>(kKinds)) =
+        handle_specialized_event<kProfile, kKinds>),
+   ...);
+  return handlers;
+}
+
+// Indexed by Profile.
+constexpr auto kHandlers = [] {
+  using enum MessageKind;
+  return std::array{
+      list_handlers<Profile::kLinearStation, kTimer, kPart, kCredit>(),
+      list_handlers<Profile::kLinearQueue, kTimer, kPart, kCredit>(),
+      list_handlers<Profile::kJunction, kTimer, kPart, kCredit, kRequest>(),
+      list_handlers<Profile::kUndisturbed, kTimer, kPart, kCredit, kRequest,
+                    kBorrow, kLend, kReturn>(),
+      list_handlers<Profile::kGeneral>()};
+}();
+
+Profile get_profile(const ObjectSummary& summary, Mode mode) {
+  return mode == Mode::kLive ? summary.live_profile : summary.forecast_profile;
+}
+
 }  // namespace
 
 PlantModel::PlantModel(std::shared_ptr<const PlantDefinition> definition,
@@ -139,25 +226,14 @@ void PlantModel::initialize_object(EventContext& context) const {
   step.send_message(step.get_index(), 1, {.kind = MessageKind::kTimer});
 }
 
-// Inlining pays; see journal/plant-handler-speed.md.
-[[gnu::flatten]] void PlantModel::handle_event(const Event& event,
-                                               EventContext& context) const {
-  if (event.is_reading()) {
-    return handle_reading(*this, convert_to_reading(event), context);
+void PlantModel::handle_event(const Event& event, EventContext& context) const {
+  const ObjectSummary& summary = definition_->summaries[event.receiver];
+  const auto kind = static_cast<std::size_t>(event.payload.bytes[0]);
+  if (event.is_reading() || kind >= kSpecializedKindLimit) [[unlikely]] {
+    return handle_general_event(*this, event, context, summary);
   }
-  const auto message = event.payload.decode<Message>();
-  if (message.kind == MessageKind::kTimer &&
-      context.read_state<Core>().timer_time != event.time) {
-    return;
-  }
-  Step step(*this, context);
-  if (message.kind == MessageKind::kLocationUpdate ||
-      message.kind == MessageKind::kLookup) {
-    return handle_directory_message(step, event, message);
-  }
-  advance_clocks(step);
-  dispatch_message(step, event, message);
-  advance_object(step);
+  const auto profile = static_cast<std::size_t>(get_profile(summary, mode_));
+  kHandlers[profile][kind](*this, event, context, summary);
 }
 
 bool PlantModel::has_sensor(SensorIndex sensor) const {
@@ -188,8 +264,18 @@ std::optional<AccessHint> PlantModel::get_access_hint(
   const auto get_neighbor = [object](const auto& links) {
     return links.empty() || links[0].delay > 0 ? object : links[0].peer;
   };
+  const ObjectSummary& summary = definition_->summaries[object];
+  const Profile profile = get_profile(summary, mode_);
+  std::array<const void*, 3> constants = {&summary, &summary, &summary};
+  if (profile == Profile::kJunction) {
+    constants = {&summary, &definition,
+                 definition.inputs.size() > 1 ? definition.inputs.data()
+                                              : definition.outputs.data()};
+  } else if (profile > Profile::kJunction) {
+    constants = {&summary, &definition, &definition.parameters};
+  }
   return AccessHint{
-      &definition,
+      constants,
       {get_neighbor(definition.inputs), get_neighbor(definition.outputs)}};
 }
 

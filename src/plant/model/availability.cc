@@ -19,32 +19,33 @@ Outlook get_stoppage_outlook(const Step& step) {
           end > step.get_time() ? end - step.get_time() : kMaxTime};
 }
 
-Outlook get_job_outlook(const Step& step) {
+Outlook get_job_outlook(const AnyStep auto& step) {
   const StateView state = step.get_view();
   const Core& core = state.get_core();
-  const Slot& slot = state.get_slot(0);
+  const Slot& slot = step.get_slot(0);
   if (slot.stage == Stage::kFinished) return {Activity::kBlocked};
   if (slot.stage == Stage::kLongOverdue) return {Activity::kDown};
   if (slot.stage == Stage::kWaiting) return {Activity::kStarved};
 
   Outlook outlook = {Activity::kWorking, slot.ready_clock - core.work_clock};
-  if (step.get_object().has_changeover) {
+  if (step.kHasSpecialRules && step.get_object().has_changeover) {
     const Duration setup_time =
         state.copy_record<SetupRecord>().end_clock - core.work_clock;
     if (setup_time > 0) {
       outlook = {Activity::kSetup, std::min(setup_time, outlook.delay)};
     }
   }
-  if (core.has_condition(kSlowed)) outlook.delay *= kSlowdownFactor;
+  if (step.has_condition(kSlowed)) outlook.delay *= kSlowdownFactor;
   return outlook;
 }
 
-Outlook get_outlook(const Step& step) {
+Outlook get_outlook(const AnyStep auto& step) {
   const StateView state = step.get_view();
   const Core& core = state.get_core();
-  if (core.has_condition(kStopped)) return get_stoppage_outlook(step);
-  if (core.has_condition(kOffShift)) return {Activity::kOffShift};
+  if (step.has_condition(kStopped)) return get_stoppage_outlook(step);
+  if (step.has_condition(kOffShift)) return {Activity::kOffShift};
   if (core.part_count > 0) return get_job_outlook(step);
+  if (!step.kHasSpecialRules) return {Activity::kStarved};
   const ObjectDefinition& object = step.get_object();
   if (object.is_device() && !core.has_condition(kIsRemoved)) {
     return {get_device_activity(
@@ -57,11 +58,11 @@ Outlook get_outlook(const Step& step) {
 
 // Whether Core::work_until_failure elapses. A device's does so also while its
 // station waits.
-bool is_exposed_to_failure(Step& step) {
+bool is_exposed_to_failure(AnyStep auto& step) {
   const Core& core = step.get_core();
   return core.activity == Activity::kWorking ||
-         (step.get_object().is_device() && core.is_running() &&
-          !core.has_condition(kIsRemoved));
+         (step.kHasSpecialRules && step.get_object().is_device() &&
+          core.is_running() && !core.has_condition(kIsRemoved));
 }
 
 Condition get_sensor_condition(const SensorDefinition& sensor) {
@@ -84,7 +85,7 @@ Duration compute_work_progress(const Core& core, Duration elapsed) {
   return core.has_condition(kSlowed) ? elapsed / kSlowdownFactor : elapsed;
 }
 
-void advance_clocks(Step& step) {
+void advance_clocks(AnyStep auto& step) {
   Core& core = step.get_core();
   const Duration elapsed = step.get_time() - core.updated_at;
   if (elapsed == 0) return;
@@ -93,21 +94,23 @@ void advance_clocks(Step& step) {
   if (core.work_until_failure != kMaxTime && is_exposed_to_failure(step)) {
     core.work_until_failure -= elapsed;
   }
-  const Duration progress = compute_work_progress(core, elapsed);
+  const Duration progress =
+      step.kIsGeneral ? compute_work_progress(core, elapsed) : elapsed;
   core.work_clock += progress;
-  if (is_working && core.has_condition(kSlowed)) {
-    step.upsert_record<StoppageRecord>().lost_time += elapsed - progress;
+  if (is_working && step.has_condition(kSlowed)) {
+    step.template upsert_record<StoppageRecord>().lost_time += elapsed - progress;
   }
 }
 
-void update_activity_and_timer(Step& step) {
+void update_activity_and_timer(AnyStep auto& step) {
   Outlook outlook = get_outlook(step);
-  if (step.get_core().has_tracking_flag(kIsTracked)) [[unlikely]] {
+  if (step.is_tracked()) [[unlikely]] {
     outlook = revise_outlook(step, outlook);
   }
   Core& core = step.get_core();
   const Activity previous = std::exchange(core.activity, outlook.activity);
-  if (step.get_object().has_devices && previous != core.activity &&
+  if (step.kHasSpecialRules && step.get_object().has_devices &&
+      previous != core.activity &&
       (step.is_live() || step.get_object().has_remote_devices))
     notify_devices(step);
   if (is_exposed_to_failure(step)) {
@@ -221,7 +224,7 @@ void set_sensor_active(Step& step, SensorIndex sensor, bool is_active) {
 }
 
 void schedule_sensors_clear(Step& step) {
-  if (!step.get_core().has_condition(kHasActiveSensor)) return;
+  if (!step.has_condition(kHasActiveSensor)) return;
   // An object that pauses or waits needs no repair.
   if (step.get_core().activity != Activity::kDown &&
       is_only_not_running(step)) {
@@ -236,5 +239,8 @@ void clear_sensors(Step& step) {
     set_sensor_active(step, sensor, false);
   }
 }
+
+template void advance_clocks(Step&);
+template void update_activity_and_timer(Step&);
 
 }  // namespace twinwarp::plant

@@ -16,10 +16,10 @@ struct Outlook {
 Duration compute_work_progress(const Core& core, Duration elapsed);
 
 // Accounts for the time since the last event. Begins every event.
-void advance_clocks(Step& step);
+void advance_clocks(AnyStep auto& step);
 
 // Sets the activity, and sends a timer event if none is due early enough.
-void update_activity_and_timer(Step& step);
+void update_activity_and_timer(AnyStep auto& step);
 
 // Tells the robots of this station its activity.
 void notify_devices(Step& step);

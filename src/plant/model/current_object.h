@@ -13,10 +13,12 @@ namespace twinwarp::plant {
 // for an object without any.
 class CurrentObject {
  public:
-  // `plant` must outlive this.
+  // `plant` must outlive this. Requires: the object is not revised.
+  CurrentObject(const PlantDefinition& plant, ObjectIndex index)
+      : plant_(&plant), definition_(&plant.objects[index]) {}
   CurrentObject(const PlantDefinition& plant, ObjectIndex index,
                 const StateView& state)
-      : plant_(&plant), definition_(&plant.objects[index]) {
+      : CurrentObject(plant, index) {
     if (state.get_core().has_condition(kIsRevised)) [[unlikely]] {
       revise_definition(state);
     }

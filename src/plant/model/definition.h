@@ -326,6 +326,48 @@ inline constexpr std::uint16_t kMaxLineLength = 64;
 
 using ObjectDefinitions = HugePageVector<ObjectDefinition>;
 
+// The cases that the handler must consider for an object. Each profile has its
+// own instantiation of the rules; see plant/model/specialized_step.h.
+enum class Profile : std::uint8_t {
+  // These two have one input, which needs no requests, and one output.
+  kLinearStation,
+  // A buffer, conveyor, transfer or oven.
+  kLinearQueue,
+  // The same types with any links.
+  kJunction,
+  // Any type, with special rules such as loans, changeovers and batches.
+  kUndisturbed,
+  // Also while it is tracked, stopped, slowed or revised.
+  kGeneral,
+};
+
+constexpr bool allows_type(Profile profile, ObjectType type) {
+  if (profile >= Profile::kUndisturbed) return true;
+  return profile == Profile::kLinearStation
+             ? type == ObjectType::kStation || type == ObjectType::kRobot
+             : type >= ObjectType::kBuffer && type <= ObjectType::kOven;
+}
+
+// All that a hand-off reads of the definition of an object with a linear
+// profile, in one cache line.
+struct alignas(kCacheLineSize) ObjectSummary {
+  Distribution get_process_time() const {
+    return {static_cast<Distribution::Kind>(distribution_kind), mean_time,
+            first_shape, second_shape};
+  }
+
+  Link input;
+  Link output;
+  Duration mean_time = 0;
+  double first_shape = 0;
+  double second_shape = 0;
+  std::uint32_t capacity = 0;
+  std::uint8_t distribution_kind = 0;
+  Profile live_profile = Profile::kGeneral;
+  Profile forecast_profile = Profile::kGeneral;
+};
+static_assert(sizeof(ObjectSummary) == kCacheLineSize);
+
 struct SensorDefinition {
   bool is_in_range(double value) const {
     return !(min && value < *min) && !(max && value > *max);
@@ -391,6 +433,8 @@ struct PlantDefinition {
   // No revision changes the index of an object, sensor, area, variant or color,
   // the LP of an object, or the object and the kind of a sensor.
   ObjectDefinitions objects;
+  // One for each object; see summarize_objects.
+  HugePageVector<ObjectSummary> summaries;
   // The number of declared objects.
   std::size_t file_object_count = 0;
   // The number of objects in revision 0, over which part IDs are spread.

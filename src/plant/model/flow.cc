@@ -17,16 +17,18 @@ using Request = OutputState::Request;
 constexpr std::uint64_t kMaxBurstSize = 1024;
 
 // Speculation can deliver more parts and releases than there were grants.
-void settle_credits(Step& step, std::uint16_t input, std::uint32_t count) {
+void settle_credits(AnyStep auto& step, std::uint16_t input,
+                    std::uint32_t count) {
   InputState& state = step.get_input(input);
   count = std::min(count, state.granted_count);
   state.granted_count -= count;
-  if (step.get_object().inputs[input].credit_mode != CreditMode::kComponent) {
+  if (!is_component_input(step, input)) {
     step.get_core().granted_count -= count;
   }
 }
 
-void receive_part(Step& step, const Event& event, const Message& message) {
+void receive_part(AnyStep auto& step, const Event& event,
+                  const Message& message) {
   settle_credits(step, message.link, 1);
   step.get_core().part_microseconds +=
       step.get_time() / kMicrosecond - event.send_time / kMicrosecond;
@@ -36,8 +38,7 @@ void receive_part(Step& step, const Event& event, const Message& message) {
   if (step.get_core().has_tracking_flag(kHasAnnouncedParts)) [[unlikely]] {
     apply_announcement(step, arrival);
   }
-  if (step.get_object().inputs[message.link].credit_mode ==
-      CreditMode::kComponent) {
+  if (is_component_input(step, message.link)) {
     step.append_record(ComponentRecord{arrival}, message.link);
     if (has_directory(step)) report_location(step, arrival.part.id);
   } else {
@@ -45,33 +46,37 @@ void receive_part(Step& step, const Event& event, const Message& message) {
   }
 }
 
-void release_credits(Step& step, std::size_t output, bool is_reply) {
+void release_credits(AnyStep auto& step, std::size_t output, bool is_reply) {
   const std::uint32_t count =
       std::exchange(step.get_output(output).credit_count, 0);
   step.send_over_link(
-      step.get_object().outputs[output],
+      step.get_output_links()[output],
       {.kind = MessageKind::kRelease, .flag = is_reply, .number = count});
 }
 
-bool is_admitting(Step& step) {
+bool is_admitting(AnyStep auto& step) {
+  if (!step.kIsGeneral) return true;
   const Core& core = step.get_core();
   return (!core.has_condition(kStopped) || is_idle_gate(step)) &&
          !(core.has_condition(kIsRemoved) && step.get_object().is_avoidable) &&
          find_closed_gate(step.get_view(), kReaderGate) == nullptr &&
          !(core.has_tracking_flag(kIsTracked) &&
-           step.get_view().find_record<MissingPartsRecord>() != nullptr);
+           step.get_view().template find_record<MissingPartsRecord>() != nullptr);
 }
 
 // Returns how many parts may be here or have a credit to come here.
-std::uint32_t compute_slot_limit(Step& step) {
+std::uint32_t compute_slot_limit(AnyStep auto& step) {
   if (!is_admitting(step)) return 0;
-  const std::uint32_t capacity = step.get_parameters().capacity;
-  if (capacity != 0 && !step.get_object().reserves_exit) return capacity;
+  const std::uint32_t capacity = step.get_capacity();
+  if (!step.kHasSpecialRules ||
+      (capacity != 0 && !step.get_object().reserves_exit)) {
+    return capacity;
+  }
 
   // A reader grants no credit ahead of its sighting.
   if (capacity != 0 && step.is_live() &&
       step.get_plant()
-          .objects[step.get_object().outputs[0].peer]
+          .objects[step.get_output_links()[0].peer]
           .has_body_id_sensor) {
     return capacity;
   }
@@ -83,23 +88,23 @@ std::uint32_t compute_slot_limit(Step& step) {
   return std::min(credit_count, std::max(capacity, 1U));
 }
 
-void grant_credits(Step& step) {
+void grant_credits(AnyStep auto& step) {
   const std::uint32_t limit = compute_slot_limit(step);
   Core& core = step.get_core();
   const auto count_free_slots = [&] {
     return std::int64_t{limit} - core.part_count - core.granted_count;
   };
-  const Links& inputs = step.get_object().inputs;
+  const std::span inputs = step.get_input_links();
   bool has_requests = false;
-  for (std::size_t input = 0; input < core.input_count; ++input) {
+  for (std::size_t input = 0; input < step.get_input_count(); ++input) {
     InputState& state = step.get_input(input);
     const CreditMode mode = inputs[input].credit_mode;
     const std::int64_t free_count = count_free_slots();
-    if (mode == CreditMode::kOnRequest) {
+    if (!step.kIsLinear && mode == CreditMode::kOnRequest) {
       has_requests |= state.request_order != 0;
-    } else if (mode == CreditMode::kComponent) {
+    } else if (is_component_input(step, input)) {
       if (state.granted_count == 0 &&
-          step.get_view().find_record<ComponentRecord>(input) == nullptr) {
+          step.get_view().template find_record<ComponentRecord>(input) == nullptr) {
         send_credits(step, input, 1);
       }
     } else if (free_count > 0) {
@@ -111,7 +116,7 @@ void grant_credits(Step& step) {
       send_credits(step, input, count);
     } else if (free_count < 0 && state.granted_count > 0 &&
                !state.is_revoking &&
-               !(core.has_tracking_flag(kIsTracked) && has_served_push(step))) {
+               !(step.is_tracked() && has_served_push(step))) {
       state.is_revoking = true;
       step.send_over_link(inputs[input], {.kind = MessageKind::kRevoke});
     }
@@ -127,9 +132,10 @@ void grant_credits(Step& step) {
 
 // A buffer without slots passes requests on, so that it can grant a credit for
 // the one that it gets. Returns whether it needs its credits.
-bool forward_requests(Step& step) {
+bool forward_requests(AnyStep auto& step) {
   const Core& core = step.get_core();
-  if (step.get_parameters().capacity != 0 || !is_admitting(step)) {
+  if (!step.kHasSpecialRules || step.get_capacity() != 0 ||
+      !is_admitting(step)) {
     return false;
   }
   const bool is_expecting_part =
@@ -143,9 +149,9 @@ bool forward_requests(Step& step) {
 }
 
 // A credit for a shared slot must not be kept, or other senders would starve.
-void release_shared_credits(Step& step) {
+void release_shared_credits(AnyStep auto& step) {
   if (forward_requests(step)) return;
-  const Links& outputs = step.get_object().outputs;
+  const std::span outputs = step.get_output_links();
   for (std::size_t output = 0; output < outputs.size(); ++output) {
     if (step.get_output(output).credit_count > 0 &&
         outputs[output].credit_mode == CreditMode::kOnRequest) {
@@ -154,9 +160,9 @@ void release_shared_credits(Step& step) {
   }
 }
 
-void queue_request(Step& step, const Message& message) {
+void queue_request(AnyStep auto& step, const Message& message) {
   std::uint32_t last_order = 0;
-  for (std::size_t input = 0; input < step.get_core().input_count; ++input) {
+  for (std::size_t input = 0; input < step.get_input_count(); ++input) {
     last_order = std::max<std::uint32_t>(last_order,
                                          step.get_input(input).request_order);
   }
@@ -164,30 +170,34 @@ void queue_request(Step& step, const Message& message) {
   if (!message.flag) return;
   if (!step.get_core().has_tracking_flag(kIsLocked)) grant_credits(step);
   if (step.get_input(message.link).request_order != 0) {
-    step.send_over_link(step.get_object().inputs[message.link],
+    step.send_over_link(step.get_input_links()[message.link],
                         {.kind = MessageKind::kBusy});
   }
 }
 
 // Delays the next part by 1 ns if it would leave now. The kernel limits the
 // events of one instant, which filling or draining a large buffer would exceed.
-void interrupt_burst(Step& step) {
+[[gnu::noinline]] void interrupt_burst(Step& step) {
   if (!finish_first_job(step) || is_station(step.get_object().type)) return;
   Slot& next = step.modify_slot(0);
   next.stage = Stage::kInProgress;
   next.ready_clock = step.get_core().work_clock + 1;
 }
 
-std::uint32_t select_leaving_part(const Step& step) {
-  return step.get_parameters().batch_size > 1 ? select_batch_part(step) : 0;
+bool forms_batches(const AnyStep auto& step) {
+  return step.kHasSpecialRules && step.get_parameters().batch_size > 1;
+}
+
+std::uint32_t select_leaving_part(const AnyStep auto& step) {
+  return forms_batches(step) ? select_batch_part(step) : 0;
 }
 
 // Returns the number of parts that have left by `output`.
-std::uint64_t send_part(Step& step, std::uint32_t position, std::size_t output,
-                        Duration delay) {
-  const Link& link = step.get_object().outputs[output];
+std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
+                        std::size_t output, Duration delay) {
+  const Link& link = step.get_output_links()[output];
   Slot slot = end_stay(step, position);
-  if (step.get_parameters().batch_size > 1) count_batch_part(step, slot.part);
+  if (forms_batches(step)) count_batch_part(step, slot.part);
   if (link.crosses_areas) {
     slot.part.is_inspected_in_area = slot.part.has_failed_in_area = false;
   }
@@ -203,17 +213,29 @@ std::uint64_t send_part(Step& step, std::uint32_t position, std::size_t output,
   return ++state.sent_count;
 }
 
+void finish_event(AnyStep auto& step) {
+  release_shared_credits(step);
+  grant_credits(step);
+  update_activity_and_timer(step);
+}
+
+// A failure ends what a SpecializedStep assumes.
+[[gnu::noinline]] void finish_event_with_failure(Step& step) {
+  begin_failure(step);
+  finish_event(step);
+}
+
 }  // namespace
 
-void send_credits(Step& step, std::size_t input, std::uint32_t count) {
+void send_credits(AnyStep auto& step, std::size_t input, std::uint32_t count) {
   step.get_input(input).granted_count += count;
-  step.send_over_link(step.get_object().inputs[input],
+  step.send_over_link(step.get_input_links()[input],
                       {.kind = MessageKind::kCredit, .number = count});
 }
 
-std::optional<std::size_t> find_next_request(Step& step) {
+std::optional<std::size_t> find_next_request(AnyStep auto& step) {
   std::optional<std::size_t> next;
-  for (std::size_t input = 0; input < step.get_core().input_count; ++input) {
+  for (std::size_t input = 0; input < step.get_input_count(); ++input) {
     const std::uint32_t order = step.get_input(input).request_order;
     if (order == 0) continue;
     if (step.get_object().has_merge_priority) return input;
@@ -227,9 +249,8 @@ void receive_credits(Step& step, std::size_t output, std::uint32_t count) {
   step.get_output(output).request = Request::kNone;
 }
 
-bool release_part(Step& step) {
-  if (step.get_core().has_tracking_flag(kIsTracked) &&
-      is_awaiting_verdict(step)) [[unlikely]] {
+bool release_part(AnyStep auto& step) {
+  if (step.is_tracked() && is_awaiting_verdict(step)) [[unlikely]] {
     return false;
   }
   if (retire_first_part(step)) return true;
@@ -237,7 +258,7 @@ bool release_part(Step& step) {
   const std::optional<std::size_t> output =
       select_output(step, step.get_slot(position));
   if (!output) return false;
-  const Duration delay = step.get_object().outputs[*output].delay;
+  const Duration delay = step.get_output_links()[*output].delay;
   if (send_part(step, position, *output, delay) % kMaxBurstSize == 0) {
     interrupt_burst(step);
   }
@@ -250,7 +271,7 @@ void force_hand_off(Step& step, std::size_t output, Duration delay) {
   send_part(step, select_leaving_part(step), output, delay);
 }
 
-void handle_link_message(Step& step, const Event& event,
+void handle_link_message(AnyStep auto& step, const Event& event,
                          const Message& message) {
   switch (message.kind) {
     case MessageKind::kPart:
@@ -274,7 +295,7 @@ void handle_link_message(Step& step, const Event& event,
   }
 }
 
-void admit_part(Step& step, const Slot& arrival) {
+void admit_part(AnyStep auto& step, const Slot& arrival) {
   Slot& slot =
       step.append_slot() = {.part = arrival.part,
                             .arrival_time = arrival.arrival_time,
@@ -284,7 +305,7 @@ void admit_part(Step& step, const Slot& arrival) {
   begin_stay(step, slot);
   if (!has_directory(step)) return;
   report_location(step, arrival.part.id);
-  if (step.get_object().has_body_id_sensor)
+  if (step.kIsGeneral && step.get_object().has_body_id_sensor)
     count_passage(step, arrival.part.id);
 }
 
@@ -296,26 +317,31 @@ Message create_part_message(const Step& step, MessageKind kind,
           .part = slot.part};
 }
 
-void advance_object(Step& step) {
-  if (step.get_core().has_tracking_flag(kIsTracked) &&
-      !reconcile_evidence(step)) [[unlikely]] {
+void advance_object(AnyStep auto& step) {
+  if (step.is_tracked() && !reconcile_evidence(step)) [[unlikely]] {
     return;
   }
-  if (step.get_core().is_running()) {
-    if (is_pool(step.get_object().type)) {
+  if (step.is_running()) {
+    if (step.kHasSpecialRules && is_pool(step.get_object().type)) {
       serve_borrowers(step);
     } else {
       while (finish_first_job(step) &&
-             !(step.get_core().has_tracking_flag(kIsTracked) &&
-               is_below_reported_level(step)) &&
+             !(step.is_tracked() && is_below_reported_level(step)) &&
              release_part(step)) {
       }
     }
   }
-  if (step.get_core().work_until_failure <= 0) begin_failure(step);
-  release_shared_credits(step);
-  grant_credits(step);
-  update_activity_and_timer(step);
+  if (step.get_core().work_until_failure <= 0) [[unlikely]] {
+    return finish_event_with_failure(step);
+  }
+  finish_event(step);
 }
+
+template void handle_link_message(Step&, const Event&, const Message&);
+template void admit_part(Step&, const Slot&);
+template void send_credits(Step&, std::size_t, std::uint32_t);
+template std::optional<std::size_t> find_next_request(Step&);
+template bool release_part(Step&);
+template void advance_object(Step&);
 
 }  // namespace twinwarp::plant

@@ -10,25 +10,25 @@
 namespace twinwarp::plant {
 
 // Handles a message that has crossed a link.
-void handle_link_message(Step& step, const Event& event,
+void handle_link_message(AnyStep auto& step, const Event& event,
                          const Message& message);
 
 // Appends the part of `arrival`, with its arrival time and previous object.
-void admit_part(Step& step, const Slot& arrival);
+void admit_part(AnyStep auto& step, const Slot& arrival);
 
 // Returns the message that moves the part of `slot` to another object.
 Message create_part_message(const Step& step, MessageKind kind,
                             const Slot& slot);
 
-void send_credits(Step& step, std::size_t input, std::uint32_t count);
+void send_credits(AnyStep auto& step, std::size_t input, std::uint32_t count);
 void receive_credits(Step& step, std::size_t output, std::uint32_t count);
 
 // Returns the input whose queued request is to be served next.
-std::optional<std::size_t> find_next_request(Step& step);
+std::optional<std::size_t> find_next_request(AnyStep auto& step);
 
 // Lets the finished part at position 0 leave, if it can. Returns whether a part
 // has left.
-bool release_part(Step& step);
+bool release_part(AnyStep auto& step);
 
 // Ends the job at position 0 and sends a part by `output`, whatever the routing
 // says. It arrives after `delay`. Requires: `output` has a credit.
@@ -36,6 +36,6 @@ void force_hand_off(Step& step, std::size_t output, Duration delay);
 
 // Does everything that the state allows now: finishes and starts jobs, sends
 // parts and credits, and sets the activity and the timer. Ends every event.
-void advance_object(Step& step);
+void advance_object(AnyStep auto& step);
 
 }  // namespace twinwarp::plant

@@ -74,17 +74,13 @@ bool join_component(Step& step, std::uint32_t input) {
 }
 
 std::int64_t get_component_debt(Step& step, std::uint32_t input) {
-  return step.get_core().has_tracking_flag(kIsTracked)
+  return step.is_tracked()
              ? step.get_view().copy_record<ComponentDebtRecord>(input).count
              : 0;
 }
 
-bool is_component_input(const Step& step, std::uint32_t input) {
-  return step.get_object().inputs[input].credit_mode == CreditMode::kComponent;
-}
-
 bool has_all_components(Step& step) {
-  for (std::uint32_t input = 0; input < step.get_core().input_count; ++input) {
+  for (std::uint32_t input = 0; input < step.get_input_count(); ++input) {
     if (is_component_input(step, input) &&
         step.get_view().find_record<ComponentRecord>(input) == nullptr &&
         get_component_debt(step, input) >= 0) {
@@ -96,7 +92,7 @@ bool has_all_components(Step& step) {
 
 // Uses one part from each component input for the job at position 0.
 void use_components(Step& step) {
-  for (std::uint32_t input = 0; input < step.get_core().input_count; ++input) {
+  for (std::uint32_t input = 0; input < step.get_input_count(); ++input) {
     if (!is_component_input(step, input)) continue;
     const std::int64_t debt = get_component_debt(step, input);
     if (debt < 0 ||
@@ -119,7 +115,11 @@ Duration begin_setup(Step& step) {
   return time;
 }
 
-bool start_station_job(Step& step) {
+bool start_station_job(AnyStep auto& step) {
+  if (!step.kHasSpecialRules) {
+    start_job(step, step.modify_slot(0));
+    return true;
+  }
   const ObjectDefinition& object = step.get_object();
   if (object.pool != kNoObject && !acquire_carrier(step)) return false;
   if (object.type == ObjectType::kAssembly) {
@@ -174,16 +174,15 @@ void count_inspection(Step& step, Slot& slot) {
 
 // `verdict` is as for force_job_end. A pull into the main flow leaves reported
 // failures to later parts.
-void end_job(Step& step, Verdict verdict) {
+void end_job(AnyStep auto& step, Verdict verdict) {
   step.modify_slot(0).stage = Stage::kFinished;
-  if (verdict != Verdict::kPass &&
-      step.get_object().type == ObjectType::kInspection) {
+  if (verdict != Verdict::kPass && step.has_type(ObjectType::kInspection)) {
     const Verdict reported = take_reported_verdict(step);
     set_verdict(step,
                 reported != Verdict::kNone ? reported : draw_verdict(step));
     await_verdict(step);
   }
-  if (step.get_object().has_completion_sensor) {
+  if (step.kIsGeneral && step.get_object().has_completion_sensor) {
     count_completion(step, verdict != Verdict::kNone);
   }
 }
@@ -192,14 +191,14 @@ void end_job(Step& step, Verdict verdict) {
 
 PartId create_next_id(Step& step) {
   const bool reads_ids =
-      step.get_object().type == ObjectType::kSource &&
+      step.has_type(ObjectType::kSource) &&
       step.get_plant().objects[step.get_index()].has_body_id_sensor;
   return PartId::generate_id(
       step.get_index(),
       step.get_core().admitted_count + (reads_ids ? kUnreadSerialOffset : 0));
 }
 
-Part create_part(Step& step, const PartId& id) {
+[[gnu::noinline]] Part create_part(Step& step, const PartId& id) {
   const PlantDefinition& plant = step.get_plant();
   const ObjectDefinition& object = step.get_object();
   return {.id = id,
@@ -237,9 +236,8 @@ void create_initial_parts(Step& step) {
   }
 }
 
-bool prepare_source_part(Step& step) {
-  if (step.get_object().type != ObjectType::kSource ||
-      step.get_core().has_condition(kIsRemoved)) {
+bool prepare_source_part(AnyStep auto& step) {
+  if (!step.has_type(ObjectType::kSource) || step.has_condition(kIsRemoved)) {
     return false;
   }
   Part part = create_part(step, create_next_id(step));
@@ -259,40 +257,42 @@ void discard_source_part(Step& step) {
   }
 }
 
-void begin_stay(Step& step, Slot& slot) {
-  const ObjectType type = step.get_object().type;
-  if (step.get_core().has_condition(kMarksRework))
-    slot.part.needs_rework = true;
-  if (!is_station(type) && type != ObjectType::kAgv) start_job(step, slot);
+void begin_stay(AnyStep auto& step, Slot& slot) {
+  if (step.has_condition(kMarksRework)) slot.part.needs_rework = true;
+  if (!step.is_station() && !step.has_type(ObjectType::kAgv))
+    start_job(step, slot);
 }
 
-void start_job(Step& step, Slot& slot, Duration setup_time) {
+void start_job(AnyStep auto& step, Slot& slot, Duration setup_time) {
   // The first events are due 1 ns after the start of the plant. Their jobs
   // count from the start, so that 60 jobs of a minute fit into the first hour.
   const Duration clock = step.get_core().work_clock;
   slot.stage = Stage::kInProgress;
   slot.ready_clock =
       (clock == 1 ? 0 : clock) + setup_time +
-      step.draw_duration(step.get_parameters().process_time,
-                         Purpose::kProcessTime, step.get_core().admitted_count);
+      step.draw_duration(step.get_process_time(), Purpose::kProcessTime,
+                         step.get_core().admitted_count);
 }
 
-bool finish_first_job(Step& step) {
+bool finish_first_job(AnyStep auto& step) {
   const ObjectDefinition& object = step.get_object();
   if (step.get_core().part_count == 0 &&
-      ((object.has_body_id_sensor && is_gated_source(step)) ||
+      ((step.kIsGeneral && object.has_body_id_sensor &&
+        is_gated_source(step)) ||
        !prepare_source_part(step))) {
     return false;
   }
-  if (object.type == ObjectType::kAgv) request_vehicles(step);
+  if (step.has_type(ObjectType::kAgv)) request_vehicles(step);
   const Stage stage = step.get_slot(0).stage;
   if (stage == Stage::kFinished) return true;
   if (stage == Stage::kWaiting &&
-      (object.type == ObjectType::kAgv || !start_station_job(step))) {
+      (step.has_type(ObjectType::kAgv) || !start_station_job(step))) {
     return false;
   }
   if (step.get_slot(0).ready_clock > step.get_core().work_clock) return false;
-  if (object.has_completion_sensor && !accept_completion(step)) return false;
+  if (step.kIsGeneral && object.has_completion_sensor &&
+      !accept_completion(step))
+    return false;
   end_job(step, Verdict::kNone);
   return true;
 }
@@ -304,7 +304,7 @@ void force_job_end(Step& step, Verdict verdict) {
     if (stage == Stage::kWaiting && object.type == ObjectType::kAssembly) {
       use_components(step);
     }
-    if (step.get_core().has_condition(kOffShift)) count_overtime_job(step);
+    if (step.has_condition(kOffShift)) count_overtime_job(step);
     end_job(step, verdict);
   }
   if (verdict != Verdict::kNone && object.type == ObjectType::kInspection) {
@@ -322,7 +322,7 @@ bool join_component_early(Step& step, std::uint32_t input) {
 }
 
 void settle_component_debts(Step& step) {
-  for (std::uint32_t input = 0; input < step.get_core().input_count; ++input) {
+  for (std::uint32_t input = 0; input < step.get_input_count(); ++input) {
     if (get_component_debt(step, input) > 0) join_component_early(step, input);
   }
 }
@@ -343,13 +343,14 @@ void set_verdict(Step& step, Verdict verdict) {
           : verdict;
 }
 
-Slot end_stay(Step& step, std::uint32_t position) {
+Slot end_stay(AnyStep auto& step, std::uint32_t position) {
   const ObjectDefinition& object = step.get_object();
   Slot slot = step.remove_slot(position);
+  if (!step.kHasSpecialRules) return slot;
   if (slot.part.unit_count == 0) {
     slot.part.unit_count = 1;
     slot.arrival_time = step.get_time();
-    ++step.upsert_record<TotalsRecord>().entered_units;
+    ++step.template upsert_record<TotalsRecord>().entered_units;
     if (object.has_body_id_sensor && step.is_live()) {
       count_passage(step, slot.part.id);
     }
@@ -364,9 +365,10 @@ Slot end_stay(Step& step, std::uint32_t position) {
   return slot;
 }
 
-bool retire_first_part(Step& step) {
-  const bool is_scrap = step.get_slot(0).verdict == Verdict::kScrap;
-  if (!is_scrap && step.get_object().type != ObjectType::kSink) return false;
+bool retire_first_part(AnyStep auto& step) {
+  const bool is_scrap =
+      step.kHasSpecialRules && step.get_slot(0).verdict == Verdict::kScrap;
+  if (!is_scrap && !step.has_type(ObjectType::kSink)) return false;
   retire_part(
       step, end_stay(step, 0).part,
       is_scrap ? DepartureReason::kScrapped : DepartureReason::kShipped);
@@ -385,5 +387,12 @@ void withdraw_part(Step& step, std::uint32_t position) {
   step.upsert_record<WithdrawalRecord>().unit_count += slot.part.unit_count;
   discard_part(step, slot.part, DepartureReason::kWithdrawn);
 }
+
+template bool prepare_source_part(Step&);
+template void begin_stay(Step&, Slot&);
+template void start_job(Step&, Slot&, Duration);
+template bool finish_first_job(Step&);
+template Slot end_stay(Step&, std::uint32_t);
+template bool retire_first_part(Step&);
 
 }  // namespace twinwarp::plant

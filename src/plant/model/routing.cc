@@ -10,10 +10,10 @@ namespace {
 using Request = OutputState::Request;
 
 // Returns whether `output` has a credit; if not, makes sure that one will come.
-bool acquire_credit(Step& step, std::size_t output, bool needs_reply) {
+bool acquire_credit(AnyStep auto& step, std::size_t output, bool needs_reply) {
   OutputState& state = step.get_output(output);
   if (state.credit_count > 0) return true;
-  const Link& link = step.get_object().outputs[output];
+  const Link& link = step.get_output_links()[output];
   if (link.credit_mode == CreditMode::kOnRequest &&
       state.request == Request::kNone) {
     state.request = needs_reply ? Request::kSent : Request::kQueued;
@@ -49,7 +49,7 @@ std::size_t select_fixed_output(Step& step, const Part& part) {
   return sent_count % output_count;
 }
 
-std::optional<std::size_t> select_free_output(Step& step) {
+std::optional<std::size_t> select_free_output(AnyStep auto& step) {
   const std::size_t output_count = step.get_object().count_regular_outputs();
   for (std::size_t output = 0; output < output_count; ++output) {
     if (acquire_credit(step, output, output + 1 < output_count)) return output;
@@ -59,7 +59,11 @@ std::optional<std::size_t> select_free_output(Step& step) {
   return std::nullopt;
 }
 
-std::optional<std::size_t> select_output(Step& step, const Slot& slot) {
+std::optional<std::size_t> select_output(AnyStep auto& step, const Slot& slot) {
+  if (step.kIsLinear) {
+    if (!acquire_credit(step, 0, false)) return std::nullopt;
+    return 0;
+  }
   const ObjectDefinition& object = step.get_object();
   const bool is_rework = slot.verdict == Verdict::kRework;
   if (!is_rework && object.routing == Routing::kFirstFree) {
@@ -67,8 +71,8 @@ std::optional<std::size_t> select_output(Step& step, const Slot& slot) {
   }
   const std::size_t output = is_rework ? object.outputs.size() - 1
                                        : select_fixed_output(step, slot.part);
-  if (step.get_core().has_condition(kIsRevised) && !is_rework &&
-      step.get_view().find_record<ClosedOutputRecord>(output) != nullptr) {
+  if (step.has_condition(kIsRevised) && !is_rework &&
+      step.get_view().template find_record<ClosedOutputRecord>(output) != nullptr) {
     return select_free_output(step);
   }
   if (!acquire_credit(step, output, false)) return std::nullopt;
@@ -94,5 +98,8 @@ void count_batch_part(Step& step, const Part& part) {
   }
   ++batch.released_count;
 }
+
+template std::optional<std::size_t> select_output(Step&, const Slot&);
+template std::optional<std::size_t> select_free_output(Step&);
 
 }  // namespace twinwarp::plant

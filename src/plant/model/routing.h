@@ -10,7 +10,7 @@ namespace twinwarp::plant {
 
 // Returns the output for the part of `slot` if that output has a credit.
 // Otherwise requests one where that is necessary.
-std::optional<std::size_t> select_output(Step& step, const Slot& slot);
+std::optional<std::size_t> select_output(AnyStep auto& step, const Slot& slot);
 
 // Returns the output that any routing but Routing::kFirstFree selects for
 // `part`. The choice depends on the number of parts sent, so it is stable while
@@ -18,7 +18,7 @@ std::optional<std::size_t> select_output(Step& step, const Slot& slot);
 std::size_t select_fixed_output(Step& step, const Part& part);
 
 // Like select_output, with Routing::kFirstFree.
-std::optional<std::size_t> select_free_output(Step& step);
+std::optional<std::size_t> select_free_output(AnyStep auto& step);
 
 // Returns the position of the oldest part that continues the current color
 // batch, or 0 if the batch is complete or there is no such part.

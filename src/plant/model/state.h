@@ -50,6 +50,14 @@ enum Condition : std::uint8_t {
   kIsRemoved = 128,
 };
 
+// Returns the conditions in which an object needs a later profile.
+constexpr unsigned get_excluded_conditions(Profile profile) {
+  // A station's capacity and batch size cannot be overridden.
+  const bool allows_overrides =
+      profile == Profile::kLinearStation || profile == Profile::kUndisturbed;
+  return allows_overrides ? ~unsigned{kHasOverrides} : ~0U;
+}
+
 // The bits of Core::tracking_flags. They keep an object that no gate has
 // affected off the slow paths.
 enum TrackingFlag : std::uint16_t {

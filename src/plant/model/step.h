@@ -1,5 +1,6 @@
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <cstring>
 #include <span>
@@ -18,6 +19,12 @@ namespace twinwarp::plant {
 // invalidates every reference into it.
 class Step {
  public:
+  // Whether the object may be tracked or have any condition.
+  static constexpr bool kIsGeneral = true;
+  // See Profile.
+  static constexpr bool kHasSpecialRules = true;
+  static constexpr bool kIsLinear = false;
+
   // Requires: the state holds at least the Core and the link states.
   Step(const PlantModel& model, EventContext& context)
       : model_(model),
@@ -46,6 +53,28 @@ class Step {
   bool is_live() const { return model_.get_mode() == Mode::kLive; }
   const Parameters& get_parameters() const {
     return get_current_parameters(get_object(), get_view());
+  }
+
+  // SpecializedStep hides these.
+  bool is_tracked() const {
+    return get_view().get_core().has_tracking_flag(kIsTracked);
+  }
+  bool is_running() const { return get_view().get_core().is_running(); }
+  bool has_condition(unsigned mask) const {
+    return get_view().get_core().has_condition(mask);
+  }
+  bool has_type(ObjectType type) const { return get_object().type == type; }
+  bool is_station() const { return plant::is_station(get_object().type); }
+  std::uint32_t get_capacity() const { return get_parameters().capacity; }
+  Distribution get_process_time() const {
+    return get_parameters().process_time;
+  }
+  std::span<const Link> get_input_links() const { return get_object().inputs; }
+  std::span<const Link> get_output_links() const {
+    return get_object().outputs;
+  }
+  std::size_t get_input_count() const {
+    return get_view().get_core().input_count;
   }
 
   std::uint64_t draw_bits(Purpose purpose, std::uint64_t counter) const {
@@ -85,14 +114,15 @@ class Step {
   // Returns the new last slot, which the caller fills.
   Slot& append_slot() {
     if (get_core().part_count == get_core().slot_count) grow_ring();
-    return modify_slot(get_core().part_count++);
+    return context_.modify_field(get_slot(get_core().part_count++));
   }
   Slot remove_slot(std::uint32_t position) {
     const Slot removed = get_slot(position);
     for (; position > 0; --position) {
       modify_slot(position) = get_slot(position - 1);
     }
-    std::memset(static_cast<void*>(&modify_slot(0)), 0, sizeof(Slot));
+    std::memset(static_cast<void*>(&context_.modify_field(get_slot(0))), 0,
+                sizeof(Slot));
     Core& core = get_core();
     --core.part_count;
     if (++core.first_slot == core.slot_count) core.first_slot = 0;
@@ -151,12 +181,25 @@ class Step {
 
   void fail_object(std::uint32_t code) { context_.fail_object(code); }
 
- private:
+ protected:
+  // The caller must call declare_core_modified.
+  Step(const PlantModel& model, EventContext& context, CurrentObject object)
+      : model_(model),
+        context_(context),
+        object_(std::move(object)),
+        data_(context.get_state_data()) {}
+
+  EventContext& get_context() { return context_; }
   // Nearly every event writes the Core and a link state, so they are declared
   // as modified together.
+  void declare_core_modified() {
+    context_.declare_modified(data_, get_core().get_ring_offset());
+  }
+
+ private:
   void open_core() {
-    const std::size_t size = context_.read_state<Core>().get_ring_offset();
-    data_ = context_.modify_state_array<std::byte>(0, size).data();
+    data_ = context_.get_state_data();
+    declare_core_modified();
   }
   void grow_ring();
   void insert_bytes(std::size_t offset, std::size_t size);
@@ -167,5 +210,11 @@ class Step {
   CurrentObject object_;
   std::byte* data_ = nullptr;
 };
+
+// A Step or a SpecializedStep. A function with such a parameter is instantiated
+// explicitly for Step, and for the others within the handler's translation
+// unit; see plant/CMakeLists.txt.
+template <typename Type>
+concept AnyStep = std::derived_from<Type, Step>;
 
 }  // namespace twinwarp::plant
