@@ -1,6 +1,5 @@
 #include "kernel/event_context.h"
 
-#include <algorithm>
 #include <cstring>
 #include <stdexcept>
 
@@ -21,14 +20,9 @@ void EventContext::fail_object(std::uint32_t code) {
   std::memcpy(state_->get_data(), &code, sizeof(code));
 }
 
-void EventContext::grow_outputs() {
-  const std::size_t output_count = get_outputs().size();
-  const bool is_default_buffer = first_output_ == outputs_.data();
-  outputs_.resize(std::max(outputs_.size(), 2 * output_count + 1));
-  if (!is_default_buffer) std::ranges::copy(get_outputs(), outputs_.begin());
-  first_output_ = outputs_.data();
-  next_output_ = first_output_ + output_count;
-  output_limit_ = first_output_ + outputs_.size();
+Payload& EventContext::refuse_event(std::uint32_t failure_code) {
+  fail_object(failure_code);
+  return refused_payload_;
 }
 
 void EventContext::throw_out_of_range() {

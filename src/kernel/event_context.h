@@ -2,12 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <type_traits>
-#include <vector>
 
 #include "kernel/event.h"
+#include "kernel/event_buffer.h"
 #include "kernel/execution_log.h"
 #include "kernel/snapshot.h"
 #include "kernel/state_buffer.h"
@@ -54,7 +53,7 @@ class EventContext {
   }
 
   // Like read_state, but writable. Every write must go through this function or
-  // one of the next three, which is what lets an engine undo it. The cost of a
+  // one of the next two, which is what lets an engine undo it. The cost of a
   // call is proportional to sizeof(Field).
   template <typename Field>
   Field& modify_state(std::size_t offset = 0) {
@@ -74,21 +73,14 @@ class EventContext {
     return {fields, count};
   }
 
-  // These two check no bounds. Requires: the bytes are within the state.
-  template <typename Field>
-  Field& modify_field(const Field& field) {
-    declare_modified(&field, sizeof(Field));
-    return const_cast<Field&>(field);
-  }
+  // Permits writes to `size` bytes of the state, without a bounds check.
   void declare_modified(const void* bytes, std::size_t size) {
     if (log_ == nullptr) return;
     log_->save_bytes(
         *state_, static_cast<const char*>(bytes) - state_->get_data(), size);
   }
-  // A byte may be written after declare_modified has covered it.
-  std::byte* get_state_data() const {
-    return reinterpret_cast<std::byte*>(state_->get_data()) + kStateHeaderSize;
-  }
+  // Includes the kernel header.
+  const StateBuffer& get_state() const { return *state_; }
 
   // Truncates the state or extends it with zero bytes. A size above
   // kMaxStateSize fails this object.
@@ -98,21 +90,23 @@ class EventContext {
   // receiver fails this object.
   void send_event(ObjectIndex receiver, Duration delay,
                   const Payload& payload) {
+    emplace_event(receiver, delay) = payload;
+  }
+
+  // Like send_event. The caller overwrites the whole result before it sends
+  // again.
+  Payload& emplace_event(ObjectIndex receiver, Duration delay) {
     Time time = 0;
     if (delay < 0 || receiver >= object_count_ ||
         __builtin_add_overflow(time_, delay, &time)) [[unlikely]] {
-      return fail_object(kInvalidSendFailure);
+      return refuse_event(kInvalidSendFailure);
     }
     const std::uint32_t depth = delay == 0 ? depth_ + 1 : 0;
     if (depth > kMaxZeroDelayDepth || send_count_ >= kMaxSendsPerInstant)
         [[unlikely]] {
-      return fail_object(kZeroDelayFailure);
+      return refuse_event(kZeroDelayFailure);
     }
-    if (next_output_ == output_limit_) [[unlikely]] {
-      grow_outputs();
-    }
-    *next_output_++ = {time,          time_,    depth,  object_,
-                       send_count_++, receiver, payload};
+    return fill_header(outputs_.emplace_event(), time, depth, receiver);
   }
 
   // Marks this object failed, as an ordinary state change. A failed object
@@ -124,29 +118,34 @@ class EventContext {
   // `send_count` is the number of events already sent at event.time.
   void begin_event(const Event& event, StateBuffer& state,
                    std::uint32_t send_count) {
-    begin_event(event, state, send_count, outputs_);
-  }
-  // The outputs go to `buffer` if they all fit.
-  void begin_event(const Event& event, StateBuffer& state,
-                   std::uint32_t send_count, std::span<Event> buffer) {
     state_ = &state;
     object_ = event.receiver;
     time_ = event.time;
     depth_ = event.depth;
     send_count_ = send_count;
-    first_output_ = next_output_ = buffer.data();
-    output_limit_ = std::to_address(buffer.end());
+    outputs_.clear_events();
   }
   bool has_failed() const { return get_failure_code(state_->get_bytes()) != 0; }
   std::uint32_t get_send_count() const { return send_count_; }
   // The events sent since begin_event.
-  std::span<const Event> get_outputs() const {
-    return {first_output_, next_output_};
-  }
+  std::span<const Event> get_outputs() const { return outputs_.get_events(); }
 
  private:
+  friend class EventLoop;
+
   [[noreturn]] static void throw_out_of_range();
-  void grow_outputs();
+  Payload& refuse_event(std::uint32_t failure_code);
+
+  Payload& fill_header(Event& event, Time time, std::uint32_t depth,
+                       ObjectIndex receiver) {
+    event.time = time;
+    event.send_time = time_;
+    event.depth = depth;
+    event.sender = object_;
+    event.index = send_count_++;
+    event.receiver = receiver;
+    return event.payload;
+  }
 
   template <typename Field>
   Field* locate_fields(std::size_t offset, std::size_t count) const {
@@ -166,12 +165,8 @@ class EventContext {
   std::uint32_t send_count_ = 0;
   ObjectIndex object_count_;
   ExecutionLog* log_;
-  // The default buffer. In a large handler, GCC compiles emplace_back to a slow
-  // `rep stos`.
-  std::vector<Event> outputs_;
-  Event* first_output_ = nullptr;
-  Event* next_output_ = nullptr;
-  Event* output_limit_ = nullptr;
+  EventBuffer outputs_;
+  Payload refused_payload_;
 };
 
 }  // namespace twinwarp

@@ -69,18 +69,6 @@ class EventQueue {
     return pool_[slot];
   }
 
-  // These return the earliest item if it is at or before `time`, or null.
-  const Item* find_first_until(Time time) {
-    const QueueEntry* const first = find_first();
-    return first != nullptr && first->time <= time ? &get_item(*first)
-                                                   : nullptr;
-  }
-  const Item* pop_first_until(Time time) {
-    const QueueEntry* const first = find_first();
-    return first != nullptr && first->time <= time ? &pop_first(first)
-                                                   : nullptr;
-  }
-
   const Item& get_item(const QueueEntry& entry) const {
     return pool_[entry.slot];
   }

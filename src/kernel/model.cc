@@ -3,8 +3,13 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "kernel/event_loop.h"
 
 namespace twinwarp {
+
+void Model::handle_events(EventLoop& loop) const {
+  loop.handle_events([&](const Event& event) { handle_event(event, loop); });
+}
 
 Snapshot create_initial_snapshot(const Model& model, Time start_time,
                                  std::span<const ObjectIndex> objects) {

@@ -15,6 +15,8 @@
 
 namespace twinwarp {
 
+class EventLoop;
+
 // What an engine should prefetch for an event of an object, besides its state.
 struct AccessHint {
   // Addresses in the immutable cache lines that its handler reads most.
@@ -52,6 +54,10 @@ class Model {
   virtual void handle_event(const Event& event,
                             EventContext& context) const = 0;
 
+  // Affects only speed. An override passes EventLoop::handle_events a function
+  // with the effect of handle_event, which the compiler can then inline.
+  virtual void handle_events(EventLoop& loop) const;
+
   // False for a sensor that only other revisions of this model have.
   virtual bool has_sensor(SensorIndex /*sensor*/) const { return true; }
 
@@ -78,9 +84,13 @@ class Model {
   }
 };
 
-// Executes `event`, which `context` has begun, unless the object has failed.
+// Executes `event` on `state` unless the object has failed. The outputs are
+// left in `context`. `send_count` is as in EventContext::begin_event.
 inline void invoke_handler(const Model& model, const Event& event,
+                           StateBuffer& state, std::uint32_t send_count,
                            EventContext& context) {
+  count_work_steps();
+  context.begin_event(event, state, send_count);
   if (context.has_failed()) [[unlikely]]
     return;
   try {
@@ -88,15 +98,6 @@ inline void invoke_handler(const Model& model, const Event& event,
   } catch (const std::logic_error&) {
     context.fail_object(kHandlerFailure);
   }
-}
-
-// Begins and executes `event`. The outputs are left in `context`.
-inline void invoke_handler(const Model& model, const Event& event,
-                           StateBuffer& state, std::uint32_t send_count,
-                           EventContext& context) {
-  count_work_steps();
-  context.begin_event(event, state, send_count);
-  invoke_handler(model, event, context);
 }
 
 // Returns the initial cut of `objects`, which are sorted.

@@ -52,14 +52,17 @@ class Prefetcher {
     }
   }
 
-  // Loads the constants and the start of the state of an object at once.
+  // Loads the constants and most of the state of an object at once.
   template <typename Object>
   [[gnu::always_inline]] void prefetch_whole_object(
       std::uint32_t index, const Object* objects) const {
-    if (hints_.empty()) {
-      return __builtin_prefetch(objects[index].state.get_data());
+    const std::string_view state =
+        objects[index].state.get_bytes().substr(0, kMaxWholeStateSize);
+    for (std::size_t offset = 0; offset < state.size();
+         offset += kCacheLineSize) {
+      __builtin_prefetch(&state[offset]);
     }
-    prefetch_object(index, objects);
+    if (!hints_.empty()) prefetch_constants(index);
   }
 
   // Loads what prefetch_whole_object reads.
@@ -71,6 +74,7 @@ class Prefetcher {
   }
 
  private:
+  static constexpr std::size_t kMaxWholeStateSize = 32 * kCacheLineSize;
   // In events of the sorted run.
   static constexpr std::size_t kEventDistance = 12;
   static constexpr std::size_t kReceiverDistance = 5;
@@ -89,6 +93,10 @@ class Prefetcher {
   [[gnu::always_inline]] void prefetch_object(std::uint32_t index,
                                               const Object* objects) const {
     prefetch_bytes<kStatePrefixSize>(objects[index].state.get_data());
+    prefetch_constants(index);
+  }
+
+  [[gnu::always_inline]] void prefetch_constants(std::uint32_t index) const {
 #pragma GCC unroll 3
     for (const void* address : hints_[index].constants) {
       __builtin_prefetch(address);

@@ -78,7 +78,7 @@ void TiledEngine::Implementation::open_tile(TileIndex index,
   tile.next_input =
       std::ranges::lower_bound(tile.recorded_inputs, limit, KeyOrder()) -
       tile.recorded_inputs.begin();
-  event_count_limit_ -= std::ssize(tile.recorded_inputs);
+  event_budget_ -= std::ssize(tile.recorded_inputs);
 }
 
 void TiledEngine::Implementation::push_marker(TileIndex index) {
@@ -97,12 +97,14 @@ void TiledEngine::Implementation::push_marker(TileIndex index) {
   }
 }
 
-// Handles a marker, or an event for an inactive tile. Returns the event to
-// execute, or null.
-const Event* TiledEngine::Implementation::resolve_event(Event event) {
-  const TileIndex index = objects_[get_receiver(event)].tile;
+// Handles an event that stopped the loop. Returns the event to execute, or
+// null.
+const Event* TiledEngine::Implementation::resolve_event(const Event& event) {
+  const TileIndex index = object_tiles_[get_receiver(event)];
   Tile& tile = tiles_[index];
   const bool is_marker = event.receiver >= kMarkerFlag;
+  const bool is_active = headers_[index].is_active;
+  if (is_active && !is_marker) return &event;
   if (is_marker &&
       event.payload.decode<std::uint64_t>() != tile.marker_number) {
     return nullptr;
@@ -111,7 +113,6 @@ const Event* TiledEngine::Implementation::resolve_event(Event event) {
   const Event* const input = tile.next_input < tile.recorded_inputs.size()
                                  ? &tile.recorded_inputs[tile.next_input]
                                  : nullptr;
-  const bool is_active = headers_[index].is_active;
   const bool is_received =
       input != nullptr && (is_marker ? is_delivered(*input) : *input == event);
   if (is_active || is_received) {
@@ -139,7 +140,7 @@ void TiledEngine::Implementation::restore_tile(TileIndex index,
     load_state(tile.objects[position], checkpoint.states.at(position),
                segment.end_time);
   }
-  event_count_limit_ -= kEventsPerRestoredObject * std::ssize(tile.objects);
+  event_budget_ -= kEventsPerRestoredObject * std::ssize(tile.objects);
   headers_[index].event_count = record.get_totals().event_count;
   headers_[index].is_active = true;
   tile.reading_digest = record.get_totals().reading_digest;
@@ -161,38 +162,36 @@ void TiledEngine::Implementation::replay_tile(
     const Event& limit) {
   EventList later;
   for (const Event& event : local_events) later.push_event(event);
-  Time end_time = kMinTime;
-  const auto route = [&](const Event& output, TileIndex sender,
-                         TileIndex receiver) {
-    if (sender != receiver) return;
-    if (output.time <= end_time) return replay_queue_.push_item(output);
-    later.push_event(output);
-  };
-  while (true) {
-    const Time start_time = std::min(
-        later.earliest_time, inputs.empty() ? kMaxTime : inputs[0].time);
-    if (start_time > limit.time) break;
-    end_time = start_time + std::min(lookahead_, limit.time - start_time);
-    later.earliest_time = start_time;
-    later.fill_window(end_time, replay_queue_);
-    for (; !inputs.empty() && inputs[0].time <= end_time;
-         inputs = inputs.subspan(1)) {
-      replay_queue_.push_item(inputs[0]);
-    }
-    const std::uint64_t start_count = executed_count_;
-    while (const Event* event =
-               pop_earliest(replay_instants_, replay_queue_, end_time)) {
-      if (event->time == limit.time && event->get_key() >= limit.get_key()) {
-        push_event(*event);
-        continue;
+  Event end_marker = limit;
+  end_marker.receiver = kMarkerFlag;
+  later.push_event(end_marker);
+  const auto keep_local_outputs = [&] {
+    for (const Event& event : replay_loop_.get_outbox()) {
+      if (object_tiles_[event.sender] == object_tiles_[event.receiver]) {
+        later.push_event(event);
       }
-      execute_events(event,
-                     event->time < limit.time &&
-                         replay_queue_.find_first_until(event->time) == nullptr,
-                     replay_instants_, route);
     }
-    count_work_steps((executed_count_ - start_count) / kEventsPerWorkStep);
+    replay_loop_.clear_outbox();
+  };
+  for (const Event* event = nullptr;
+       event == nullptr || event->receiver != kMarkerFlag;) {
+    if (event == nullptr && replay_loop_.is_empty()) {
+      if (!inputs.empty()) {
+        later.earliest_time = std::min(later.earliest_time, inputs[0].time);
+      }
+      const Time end_time =
+          later.earliest_time +
+          std::min(lookahead_, limit.time - later.earliest_time);
+      later.fill_window(end_time, replay_loop_);
+      for (; !inputs.empty() && inputs[0].time <= end_time;
+           inputs = inputs.subspan(1)) {
+        replay_loop_.push_event(inputs[0]);
+      }
+    }
+    event = run_loop(replay_loop_, event);
+    keep_local_outputs();
   }
+  while (const Event* event = replay_loop_.pop_earliest()) push_event(*event);
   for (const Event& event : later.events) push_event(event);
 }
 

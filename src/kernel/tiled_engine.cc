@@ -14,7 +14,10 @@ namespace {
 constexpr std::size_t kMaxSmallGroupSize = 256;
 // The last restart puts all tiles into one group, which cannot fail.
 constexpr std::uint32_t kMaxRestartCount = 3;
-constexpr std::uint64_t kEventBatchSize = 1024;
+// Bounds the time between two calls of count_work_steps.
+constexpr std::int64_t kMaxLoopEventCount = 1024;
+// The cache misses of this many deliveries overlap.
+constexpr std::size_t kDeliveryBatchSize = 64;
 constexpr std::size_t kMinStateChunkSize = std::size_t{32} << 10;
 constexpr std::size_t kMaxStateChunkSize = std::size_t{2} << 20;
 
@@ -38,12 +41,14 @@ TiledEngine::Implementation::Implementation(
     : model_(model),
       lookahead_(get_run_tiling(run).lookahead),
       is_recorded_(run.is_recorded),
-      context_(model.get_object_count()),
+      object_tiles_(get_run_tiling(run).object_tiles),
       objects_(model.get_object_count()),
       prefetcher_(model, list_empty_states(model.get_object_count())),
       headers_(tile_groups.size(), {.is_active = run.recording == nullptr}),
       tile_sets_(tile_groups.size()),
-      recording_(run.recording) {
+      loop_(objects_, headers_, prefetcher_),
+      recording_(run.recording),
+      replay_loop_(objects_, headers_, prefetcher_) {
   const Tiling& tiling = get_run_tiling(run);
   TWINWARP_CHECK(tiling.object_tiles.size() == objects_.size());
   TWINWARP_CHECK(lookahead_ > 0);
@@ -110,16 +115,37 @@ void TiledEngine::Implementation::add_event(const Event& event) {
 }
 
 void TiledEngine::Implementation::push_event(const Event& event) {
-  const ObjectIndex receiver = get_receiver(event);
-  Group& group = groups_[headers_[objects_[receiver].tile].group];
-  if (group.queue != nullptr) {
-    group.queue->push_item(event, receiver);
-  } else if (&group == entered_group_ && event.time <= window_end_time_) {
-    window_queue_.push_item(event, receiver);
+  push_event(event,
+             groups_[headers_[object_tiles_[get_receiver(event)]].group]);
+}
+
+inline void TiledEngine::Implementation::push_event(const Event& event,
+                                                    Group& group) {
+  if (event.time <= loop_.get_end_time() && &group == entered_group_) {
+    loop_.push_event(event);
+  } else if (group.queue != nullptr) {
+    group.queue->push_item(event, get_receiver(event));
   } else {
-    group.events.push_back(event);
-    group.earliest_time = std::min(group.earliest_time, event.time);
+    group.push_event(event);
   }
+}
+
+void TiledEngine::Implementation::deliver_outbox() {
+  const auto get_group = [&](const Event& event) -> Group& {
+    return groups_[headers_[object_tiles_[event.receiver]].group];
+  };
+  if (loop_.get_outbox().size() >= kDeliveryBatchSize) {
+    for (const Event& event : loop_.get_outbox()) {
+      __builtin_prefetch(std::to_address(get_group(event).events.end()));
+    }
+  }
+  for (const Event& event : loop_.get_outbox()) {
+    const TileIndex sender = object_tiles_[event.sender];
+    const TileIndex receiver = object_tiles_[event.receiver];
+    if (sender != receiver) send_across_tiles(event, sender, receiver);
+    push_event(event, get_group(event));
+  }
+  loop_.clear_outbox();
 }
 
 void TiledEngine::Implementation::send_across_tiles(const Event& event,
@@ -132,7 +158,7 @@ void TiledEngine::Implementation::send_across_tiles(const Event& event,
   if (crosses_groups || is_single_group_) merge_groups(sender, receiver);
   if (crosses_groups && event.time <= window_end_time_) {
     has_causality_error_ = true;
-    event_count_limit_ = 0;
+    event_budget_ = 0;
   }
 }
 
@@ -204,87 +230,109 @@ void TiledEngine::Implementation::begin_window(Time end_time) {
     assign_groups(has_reading);
   }
   group_index_ = 0;
-  event_count_limit_ -= 1 + std::ssize(groups_) / 32;
+  event_budget_ -= 1 + std::ssize(groups_) / 32;
 }
 
 void TiledEngine::Implementation::enter_group(Group& group) {
   entered_group_ = &group;
-  if (group_index_ + 2 < groups_.size()) {
-    __builtin_prefetch(groups_[group_index_ + 2].objects.data());
+  group.fill_window(window_end_time_, loop_);
+  const auto next_groups = std::span(groups_).subspan(group_index_ + 1);
+  const auto next = std::ranges::find_if(next_groups, [&](const Group& other) {
+    return other.earliest_time <= window_end_time_;
+  });
+  loop_.set_upcoming_objects({});
+  if (next == next_groups.end() || next->queue != nullptr) return;
+  if (next + 1 != next_groups.end()) __builtin_prefetch(next[1].objects.data());
+  for (const Event& event : next->events) __builtin_prefetch(&event);
+  for (const ObjectIndex object :
+       next->objects | std::views::take(EventLoop::kAddressPrefetchDistance)) {
+    prefetcher_.prefetch_addresses(object, objects_.data());
   }
-  upcoming_objects_ = {};
-  if (&group != &groups_.back()) {
-    const Group& next = groups_[group_index_ + 1];
-    if (next.queue == nullptr && next.earliest_time <= window_end_time_) {
-      upcoming_objects_ = next.objects;
-      for (const ObjectIndex object : next.objects | std::views::take(4)) {
-        prefetcher_.prefetch_addresses(object, objects_.data());
-      }
-      for (const Event& event : next.events) __builtin_prefetch(&event);
-    }
+  loop_.set_upcoming_objects(next->objects);
+}
+
+// A large group passes one instant at a time to the loop, and prefetches in
+// between. Returns false if it has none within the window.
+bool TiledEngine::Implementation::enter_next_instant(Group& group) {
+  deliver_outbox();
+  EventQueue<Event>& queue = *group.queue;
+  const QueueEntry* first = queue.find_first();
+  if (first == nullptr || first->time > window_end_time_) return false;
+  entered_group_ = &group;
+  loop_.begin_window(first->time, first->time);
+  for (; first != nullptr && first->time == loop_.get_end_time();
+       first = queue.find_first()) {
+    prefetcher_.prefetch_events(queue, first, objects_.data());
+    loop_.push_event(queue.pop_first(first));
   }
-  group.fill_window(window_end_time_, window_queue_);
+  return true;
 }
 
 void TiledEngine::Implementation::EventList::fill_window(Time end_time,
-                                                         WindowQueue& queue) {
-  queue.begin_window(std::exchange(earliest_time, kMaxTime), end_time);
-  auto kept_end = events.begin();
-  for (const Event& event : events) {
-    if (event.time <= end_time) {
-      queue.push_item(event);
-    } else {
+                                                         EventLoop& loop) {
+  loop.begin_window(std::exchange(earliest_time, kMaxTime), end_time);
+  std::erase_if(events, [&](const Event& event) {
+    if (event.time > end_time) {
       earliest_time = std::min(earliest_time, event.time);
-      *kept_end++ = event;
+      return false;
     }
-  }
-  events.erase(kept_end, events.end());
+    loop.push_event(event);
+    return true;
+  });
 }
 
-// Returns whether the group has reached the end of the window.
-template <typename Queue>
-bool TiledEngine::Implementation::run_group(Queue& queue) {
-  constexpr bool kIsLarge = std::is_same_v<Queue, EventQueue<Event>>;
-  const auto route = [&](const Event& output, TileIndex sender,
-                         TileIndex receiver) {
-    if (sender != receiver) send_across_tiles(output, sender, receiver);
-    if ((kIsLarge && sender == receiver) || output.time <= window_end_time_) {
-      queue.push_item(output, output.receiver);
-    } else {
-      push_event(output);
-    }
-  };
-  while (has_event_budget()) {
-    if (instants_.is_empty()) prefetch_upcoming(queue);
-    const Event* event = pop_earliest(instants_, queue, window_end_time_);
-    if (event == nullptr) return true;
-    if (event->receiver >= kMarkerFlag ||
-        !headers_[objects_[event->receiver].tile].is_active) [[unlikely]] {
-      --event_count_limit_;
-      event = resolve_event(*event);
-      if (event == nullptr) continue;
-    }
-    execute_events(event, queue.find_first_until(event->time) == nullptr,
-                   instants_, route);
+// Like EventLoop::run_events.
+const Event* TiledEngine::Implementation::run_loop(
+    EventLoop& loop, const Event* resolved_event) {
+  if (resolved_event != nullptr && resolved_event->is_reading()) {
+    tiles_[object_tiles_[resolved_event->receiver]].reading_digest +=
+        hash_reading(convert_to_reading(*resolved_event));
   }
-  return false;
+  // A replay cannot pause, and so may exceed the budget.
+  const std::int64_t limit = &loop == &replay_loop_
+                                 ? kMaxLoopEventCount
+                                 : std::min(event_budget_, kMaxLoopEventCount);
+  std::int64_t remaining_count = limit;
+  const Event* const unresolved_event =
+      loop.run_events(model_, resolved_event, remaining_count);
+  const std::int64_t count = limit - remaining_count;
+  executed_count_ += count;
+  event_budget_ -= count + 1;
+  count_work_steps(count / kEventsPerWorkStep + 1);
+  return unresolved_event;
+}
+
+// Returns whether the loop has become empty.
+bool TiledEngine::Implementation::run_entered_group() {
+  const Event* event = nullptr;
+  while (event != nullptr || (event_budget_ > 0 && !loop_.is_empty())) {
+    event = run_loop(loop_, event);
+    if (event != nullptr) event = resolve_event(*event);
+    if (loop_.has_urgent_output()) deliver_outbox();
+  }
+  if (!loop_.is_empty() || has_causality_error_) return false;
+  entered_group_ = nullptr;
+  return true;
 }
 
 void TiledEngine::Implementation::continue_window() {
   for (; group_index_ < groups_.size(); ++group_index_) {
     Group& group = groups_[group_index_];
     if (group.queue != nullptr) {
-      if (!run_group(*group.queue)) return;
+      while (entered_group_ != nullptr || enter_next_instant(group)) {
+        if (!run_entered_group()) return;
+      }
       continue;
     }
     if (entered_group_ == nullptr) {
       if (group.earliest_time > window_end_time_) continue;
       enter_group(group);
     }
-    if (!run_group(window_queue_)) return;
-    entered_group_ = nullptr;
+    if (!run_entered_group()) return;
+    if (loop_.get_outbox().size() >= kDeliveryBatchSize) deliver_outbox();
   }
-  time_ = window_end_time_;
+  deliver_outbox();
+  if (!has_causality_error_) time_ = window_end_time_;
 }
 
 TiledEngine::TiledEngine(const Model& model, TiledRun run)
@@ -301,15 +349,10 @@ TiledEngine::~TiledEngine() = default;
 
 bool TiledEngine::run_toward(Time end_time, std::uint64_t max_event_count) {
   Implementation& engine = *implementation_;
-  engine.event_count_limit_ = engine.executed_count_;
-  while (!engine.has_causality_error_) {
-    if (!engine.has_event_budget()) {
-      if (max_event_count == 0) return false;
-      const std::uint64_t count = std::min(max_event_count, kEventBatchSize);
-      max_event_count -= count;
-      engine.event_count_limit_ += count;
-      count_work_steps(count / Implementation::kEventsPerWorkStep);
-    } else if (engine.time_ < engine.window_end_time_) {
+  engine.event_budget_ = std::min<std::uint64_t>(
+      max_event_count, std::numeric_limits<std::int64_t>::max());
+  while (engine.event_budget_ > 0) {
+    if (engine.time_ < engine.window_end_time_) {
       engine.continue_window();
       time_ = std::max(time_, engine.time_);
     } else if (is_differential() &&
@@ -324,7 +367,7 @@ bool TiledEngine::run_toward(Time end_time, std::uint64_t max_event_count) {
       return true;
     }
   }
-  restart_run();
+  if (engine.has_causality_error_) restart_run();
   return false;
 }
 

@@ -235,14 +235,13 @@ TEST(WindowQueueTest, KeepsKeyOrderWithAndWithoutSharedBuckets) {
     for (std::uint32_t index = 0; index <= 2000; ++index) {
       const Event event = {.time = static_cast<Time>(random() % duration) - 7,
                            .index = index};
-      queue.push_item(event);
+      queue.emplace_event(event.time) = event;
       expected.insert(event.get_key());
       for (; expected.size() > 2000 - index; expected.erase(expected.begin())) {
-        ASSERT_EQ(queue.pop_first_until(kMaxTime)->get_key(),
-                  *expected.begin());
+        ASSERT_EQ(queue.pop_first()->get_key(), *expected.begin());
       }
     }
-    EXPECT_EQ(queue.pop_first_until(kMaxTime), nullptr);
+    EXPECT_EQ(queue.pop_first(), nullptr);
   }
 }
 

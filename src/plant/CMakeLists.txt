@@ -16,6 +16,9 @@ twinwarp_add_layer(plant DEPENDS
   twinwarp_kernel
 )
 
+# Packing fields into vector registers only adds instructions to the handler.
+target_compile_options(twinwarp_plant PRIVATE -fno-tree-slp-vectorize)
+
 if(TWINWARP_BUILD_TESTS)
   target_compile_definitions(plant_test PRIVATE
     TWINWARP_EXAMPLES_DIRECTORY="${PROJECT_SOURCE_DIR}/examples")

@@ -3,6 +3,8 @@
 #include <string>
 #include <utility>
 
+#include "plant/model/object_profile.h"
+
 namespace twinwarp::version2 {
 
 void append_spares(plant::PlantDefinition& plant) {
@@ -19,6 +21,7 @@ void append_spares(plant::PlantDefinition& plant) {
   }
   plant.has_spares = true;
   plant.home_object_count = plant.objects.size();
+  summarize_objects(plant);
 }
 
 }  // namespace twinwarp::version2

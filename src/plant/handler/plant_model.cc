@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "kernel/event_loop.h"
 #include "plant/kpi/disagreement.h"
 #include "plant/model/availability.h"
 #include "plant/model/flow.h"
@@ -112,8 +113,7 @@ bool is_stale_timer(const Event& event, MessageKind kind, const Core& core) {
 
 // Inlining pays; see journal/plant-handler-speed.md.
 [[gnu::flatten, gnu::noinline]] void handle_general_event(
-    const PlantModel& model, const Event& event, EventContext& context,
-    const ObjectSummary& /*summary*/) {
+    const PlantModel& model, const Event& event, EventContext& context) {
   if (event.is_reading()) {
     return handle_reading(model, convert_to_reading(event), context);
   }
@@ -129,65 +129,96 @@ bool is_stale_timer(const Event& event, MessageKind kind, const Core& core) {
   advance_object(step);
 }
 
-// Has the effect of handle_general_event.
-template <Profile kProfile, MessageKind kKind>
-[[gnu::flatten, gnu::noinline]] void handle_specialized_event(
-    const PlantModel& model, const Event& event, EventContext& context,
-    const ObjectSummary& summary) {
-  const Core& core = *reinterpret_cast<const Core*>(context.get_state_data());
-  if (core.has_condition(get_excluded_conditions(kProfile)) ||
-      core.has_tracking_flag(kIsTracked)) [[unlikely]] {
-    if constexpr (kProfile == Profile::kUndisturbed) {
-      return handle_general_event(model, event, context, summary);
-    } else {
-      return handle_specialized_event<Profile::kUndisturbed, kKind>(
-          model, event, context, summary);
-    }
-  }
-  if (is_stale_timer(event, kKind, core)) return;
-  SpecializedStep<kProfile> step(model, context, summary);
-  advance_clocks(step);
-  if constexpr (kKind == MessageKind::kTimer) {
-    handle_timer(step);
-  } else if constexpr (kKind >= MessageKind::kBorrow) {
-    handle_loan_message(step, event);
-  } else {
-    auto message = event.payload.decode<Message>();
-    message.kind = kKind;
-    handle_link_message(step, event, message);
-  }
-  advance_object(step);
-}
-
-using Handler = decltype(&handle_general_event);
-constexpr std::size_t kSpecializedKindLimit = 16;
-
-// The result is indexed by MessageKind.
-template <Profile kProfile, MessageKind... kKinds>
-constexpr auto list_handlers() {
-  std::array<Handler, kSpecializedKindLimit> handlers;
-  handlers.fill(handle_general_event);
-  ((handlers.at(static_cast<std::size_t>(kKinds)) =
-        handle_specialized_event<kProfile, kKinds>),
-   ...);
-  return handlers;
-}
-
-// Indexed by Profile.
-constexpr auto kHandlers = [] {
-  using enum MessageKind;
-  return std::array{
-      list_handlers<Profile::kLinearStation, kTimer, kPart, kCredit>(),
-      list_handlers<Profile::kLinearQueue, kTimer, kPart, kCredit>(),
-      list_handlers<Profile::kJunction, kTimer, kPart, kCredit, kRequest>(),
-      list_handlers<Profile::kUndisturbed, kTimer, kPart, kCredit, kRequest,
-                    kBorrow, kLend, kReturn>(),
-      list_handlers<Profile::kGeneral>()};
-}();
-
 Profile get_profile(const ObjectSummary& summary, Mode mode) {
   return mode == Mode::kLive ? summary.live_profile : summary.forecast_profile;
 }
+
+// Passes each event to the instantiation of the rules for its receiver's
+// profile. All have the effect of handle_general_event.
+template <typename Context>
+class EventDispatcher {
+ public:
+  EventDispatcher(const PlantModel& model, Context& context,
+                  std::optional<Step>& general_step)
+      : model_(model), context_(context), general_step_(general_step) {}
+
+  void operator()(const Event& event) const {
+    const ObjectSummary& summary =
+        model_.get_definition().summaries[event.receiver];
+    const Profile profile = get_profile(summary, model_.get_mode());
+    if (!event.is_reading()) [[likely]] {
+      if (profile == Profile::kLinearQueue) {
+        if (try_profile<Profile::kLinearQueue>(event, summary)) return;
+      } else if (profile == Profile::kLinearStation) {
+        if (try_profile<Profile::kLinearStation>(event, summary)) return;
+      } else if (profile == Profile::kJunction) {
+        if (try_profile<Profile::kJunction>(event, summary)) return;
+      }
+    }
+    handle_special_event(*this, event, summary);
+  }
+
+ private:
+  static const Message& get_message(const Event& event) {
+    return *std::launder(reinterpret_cast<const Message*>(&event.payload));
+  }
+
+  [[gnu::flatten, gnu::noinline]] static void handle_special_event(
+      EventDispatcher dispatcher, const Event& event,
+      const ObjectSummary& summary) {
+    using enum MessageKind;
+    const MessageKind kind = get_message(event).kind;
+    const bool is_flow = kind == kTimer || (kind >= kPart && kind <= kRevoke) ||
+                         (kind >= kBorrow && kind <= kReturn);
+    if (!is_flow || event.is_reading() ||
+        get_profile(summary, dispatcher.model_.get_mode()) ==
+            Profile::kGeneral ||
+        !dispatcher.try_step<Profile::kUndisturbed>(event, kind, summary)) {
+      handle_general_event(dispatcher.model_, event, dispatcher.context_);
+    }
+  }
+
+  // Each constant kind gets its own inlined copy of the rules.
+  template <Profile kProfile>
+  bool try_profile(const Event& event, const ObjectSummary& summary) const {
+    using enum MessageKind;
+    const MessageKind kind = get_message(event).kind;
+    if (kind == kPart) return try_step<kProfile>(event, kPart, summary);
+    if (kind == kCredit) return try_step<kProfile>(event, kCredit, summary);
+    if (kind == kTimer) return try_step<kProfile>(event, kTimer, summary);
+    return kProfile == Profile::kJunction && kind == kRequest &&
+           try_step<kProfile>(event, kRequest, summary);
+  }
+
+  // Returns false, without any effect, if the state needs a later profile.
+  template <Profile kProfile>
+  bool try_step(const Event& event, MessageKind kind,
+                const ObjectSummary& summary) const {
+    using Specialization = SpecializedStep<kProfile, Context>;
+    const Core& core = StateView(context_.get_state().get_bytes()).get_core();
+    if (!Specialization::is_applicable(core, kind)) [[unlikely]] {
+      return false;
+    }
+    if (is_stale_timer(event, kind, core)) return true;
+    Specialization step(model_, context_, summary, general_step_);
+    advance_clocks(step);
+    if (kind == MessageKind::kTimer) {
+      handle_timer(step);
+    } else if (kind >= MessageKind::kBorrow) {
+      handle_loan_message(step, event);
+    } else {
+      const Message& message = get_message(event);
+      if (message.kind != kind) __builtin_unreachable();
+      handle_link_message(step, event, message);
+    }
+    advance_object(step);
+    return true;
+  }
+
+  const PlantModel& model_;
+  Context& context_;
+  std::optional<Step>& general_step_;
+};
 
 }  // namespace
 
@@ -226,14 +257,15 @@ void PlantModel::initialize_object(EventContext& context) const {
   step.send_message(step.get_index(), 1, {.kind = MessageKind::kTimer});
 }
 
-void PlantModel::handle_event(const Event& event, EventContext& context) const {
-  const ObjectSummary& summary = definition_->summaries[event.receiver];
-  const auto kind = static_cast<std::size_t>(event.payload.bytes[0]);
-  if (event.is_reading() || kind >= kSpecializedKindLimit) [[unlikely]] {
-    return handle_general_event(*this, event, context, summary);
-  }
-  const auto profile = static_cast<std::size_t>(get_profile(summary, mode_));
-  kHandlers[profile][kind](*this, event, context, summary);
+[[gnu::flatten]] void PlantModel::handle_event(const Event& event,
+                                               EventContext& context) const {
+  std::optional<Step> general_step;
+  EventDispatcher(*this, context, general_step)(event);
+}
+
+[[gnu::flatten]] void PlantModel::handle_events(EventLoop& loop) const {
+  std::optional<Step> general_step;
+  loop.handle_events(EventDispatcher(*this, loop, general_step));
 }
 
 bool PlantModel::has_sensor(SensorIndex sensor) const {

@@ -98,7 +98,8 @@ void advance_clocks(AnyStep auto& step) {
       step.kIsGeneral ? compute_work_progress(core, elapsed) : elapsed;
   core.work_clock += progress;
   if (is_working && step.has_condition(kSlowed)) {
-    step.template upsert_record<StoppageRecord>().lost_time += elapsed - progress;
+    step.template upsert_record<StoppageRecord>().lost_time +=
+        elapsed - progress;
   }
 }
 

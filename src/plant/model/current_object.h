@@ -13,12 +13,10 @@ namespace twinwarp::plant {
 // for an object without any.
 class CurrentObject {
  public:
-  // `plant` must outlive this. Requires: the object is not revised.
-  CurrentObject(const PlantDefinition& plant, ObjectIndex index)
-      : plant_(&plant), definition_(&plant.objects[index]) {}
+  // `plant` must outlive this.
   CurrentObject(const PlantDefinition& plant, ObjectIndex index,
                 const StateView& state)
-      : CurrentObject(plant, index) {
+      : plant_(&plant), definition_(&plant.objects[index]) {
     if (state.get_core().has_condition(kIsRevised)) [[unlikely]] {
       revise_definition(state);
     }

@@ -61,7 +61,8 @@ bool is_admitting(AnyStep auto& step) {
          !(core.has_condition(kIsRemoved) && step.get_object().is_avoidable) &&
          find_closed_gate(step.get_view(), kReaderGate) == nullptr &&
          !(core.has_tracking_flag(kIsTracked) &&
-           step.get_view().template find_record<MissingPartsRecord>() != nullptr);
+           step.get_view().template find_record<MissingPartsRecord>() !=
+               nullptr);
 }
 
 // Returns how many parts may be here or have a credit to come here.
@@ -104,7 +105,8 @@ void grant_credits(AnyStep auto& step) {
       has_requests |= state.request_order != 0;
     } else if (is_component_input(step, input)) {
       if (state.granted_count == 0 &&
-          step.get_view().template find_record<ComponentRecord>(input) == nullptr) {
+          step.get_view().template find_record<ComponentRecord>(input) ==
+              nullptr) {
         send_credits(step, input, 1);
       }
     } else if (free_count > 0) {
@@ -309,7 +311,7 @@ void admit_part(AnyStep auto& step, const Slot& arrival) {
     count_passage(step, arrival.part.id);
 }
 
-Message create_part_message(const Step& step, MessageKind kind,
+Message create_part_message(const AnyStep auto& step, MessageKind kind,
                             const Slot& slot) {
   return {.kind = kind,
           .number = slot.arrival_time == step.get_time() ? slot.previous_object
@@ -339,6 +341,7 @@ void advance_object(AnyStep auto& step) {
 
 template void handle_link_message(Step&, const Event&, const Message&);
 template void admit_part(Step&, const Slot&);
+template Message create_part_message(const Step&, MessageKind, const Slot&);
 template void send_credits(Step&, std::size_t, std::uint32_t);
 template std::optional<std::size_t> find_next_request(Step&);
 template bool release_part(Step&);

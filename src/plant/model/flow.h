@@ -17,7 +17,7 @@ void handle_link_message(AnyStep auto& step, const Event& event,
 void admit_part(AnyStep auto& step, const Slot& arrival);
 
 // Returns the message that moves the part of `slot` to another object.
-Message create_part_message(const Step& step, MessageKind kind,
+Message create_part_message(const AnyStep auto& step, MessageKind kind,
                             const Slot& slot);
 
 void send_credits(AnyStep auto& step, std::size_t input, std::uint32_t count);

@@ -36,6 +36,8 @@ class PlantModel : public Model {
   ObjectIndex get_reading_receiver(SensorIndex sensor) const override;
   void initialize_object(EventContext& context) const override;
   void handle_event(const Event& event, EventContext& context) const override;
+  // Does not call an override of handle_event.
+  void handle_events(EventLoop& loop) const override;
   bool has_sensor(SensorIndex sensor) const override;
   bool is_state_sensor(SensorIndex sensor) const override;
   bool is_silence_significant(SensorIndex sensor) const override;

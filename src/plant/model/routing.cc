@@ -25,7 +25,7 @@ bool acquire_credit(AnyStep auto& step, std::size_t output, bool needs_reply) {
 
 }  // namespace
 
-std::size_t select_fixed_output(Step& step, const Part& part) {
+std::size_t select_fixed_output(AnyStep auto& step, const Part& part) {
   const ObjectDefinition& object = step.get_object();
   if (object.routing == Routing::kVariant) {
     return object.attribute_outputs[part.variant];
@@ -72,7 +72,8 @@ std::optional<std::size_t> select_output(AnyStep auto& step, const Slot& slot) {
   const std::size_t output = is_rework ? object.outputs.size() - 1
                                        : select_fixed_output(step, slot.part);
   if (step.has_condition(kIsRevised) && !is_rework &&
-      step.get_view().template find_record<ClosedOutputRecord>(output) != nullptr) {
+      step.get_view().template find_record<ClosedOutputRecord>(output) !=
+          nullptr) {
     return select_free_output(step);
   }
   if (!acquire_credit(step, output, false)) return std::nullopt;
@@ -99,6 +100,7 @@ void count_batch_part(Step& step, const Part& part) {
   ++batch.released_count;
 }
 
+template std::size_t select_fixed_output(Step&, const Part&);
 template std::optional<std::size_t> select_output(Step&, const Slot&);
 template std::optional<std::size_t> select_free_output(Step&);
 

@@ -15,7 +15,7 @@ std::optional<std::size_t> select_output(AnyStep auto& step, const Slot& slot);
 // Returns the output that any routing but Routing::kFirstFree selects for
 // `part`. The choice depends on the number of parts sent, so it is stable while
 // the part is blocked.
-std::size_t select_fixed_output(Step& step, const Part& part);
+std::size_t select_fixed_output(AnyStep auto& step, const Part& part);
 
 // Like select_output, with Routing::kFirstFree.
 std::optional<std::size_t> select_free_output(AnyStep auto& step);

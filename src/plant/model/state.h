@@ -5,6 +5,7 @@
 // records (plant/model/records.h) for everything that most objects never need.
 // No structure has implicit padding, so equal histories give equal bytes.
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -49,14 +50,6 @@ enum Condition : std::uint8_t {
   // Also set on an unused spare, and for ObjectType::kRemoved.
   kIsRemoved = 128,
 };
-
-// Returns the conditions in which an object needs a later profile.
-constexpr unsigned get_excluded_conditions(Profile profile) {
-  // A station's capacity and batch size cannot be overridden.
-  const bool allows_overrides =
-      profile == Profile::kLinearStation || profile == Profile::kUndisturbed;
-  return allows_overrides ? ~unsigned{kHasOverrides} : ~0U;
-}
 
 // The bits of Core::tracking_flags. They keep an object that no gate has
 // affected off the slow paths.
@@ -120,6 +113,10 @@ struct Slot {
   Verdict verdict = Verdict::kNone;
 };
 
+// All of its bytes are zero.
+inline constexpr Slot kEmptySlot = {
+    .part = {.carrier_pool = 0}, .previous_object = 0, .vehicle = 0};
+
 struct OutputState {
   enum class Request : std::uint32_t {
     kNone,
@@ -155,10 +152,12 @@ struct Core {
     return get_inputs_offset() + input_count * sizeof(InputState);
   }
   // `position` 0 is the part nearest the exit. Requires: position < slot_count.
+  std::uint32_t get_slot_index(std::uint32_t position) const {
+    const std::uint32_t index = first_slot + position;
+    return std::min(index, index - slot_count);
+  }
   std::size_t get_slot_offset(std::uint32_t position) const {
-    std::size_t index = first_slot + position;
-    if (index >= slot_count) index -= slot_count;
-    return get_ring_offset() + index * sizeof(Slot);
+    return get_ring_offset() + get_slot_index(position) * sizeof(Slot);
   }
   std::size_t get_records_offset() const {
     return get_ring_offset() + slot_count * sizeof(Slot);

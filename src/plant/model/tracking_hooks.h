@@ -32,7 +32,7 @@ Verdict take_reported_verdict(Step& step);
 // here on, apart from those that it reads.
 inline constexpr std::uint64_t kUnreadSerialOffset = 1000000000;
 
-inline bool has_directory(const Step& step) {
+bool has_directory(const AnyStep auto& step) {
   return step.is_live() && step.get_plant().has_body_id_sensors;
 }
 // Whether only a reading can give `id` to a part.
