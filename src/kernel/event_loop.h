@@ -50,16 +50,14 @@ class EventLoop final : public EventContext {
     const Event* event = std::exchange(resolved_event_, nullptr);
     if (event == nullptr) event = pop_event();
     for (; event != nullptr; event = pop_event()) {
-      Object& object = objects_[event->receiver];
+      Object& object = objects_[object_ = event->receiver];
       --remaining_event_count_;
-      ++headers_[object.tile].event_count;
-      const bool is_same_instant =
-          std::exchange(object.last_time, time_) == time_;
-      send_count_ = object.send_count & -std::uint32_t{is_same_instant};
+      ++headers_[tile_ = object.tile].event_count;
+      const std::uint32_t send_count = object.send_count;
+      send_count_ =
+          std::exchange(object.last_time, time_) == time_ ? send_count : 0;
       state_ = &object.state;
-      object_ = event->receiver;
       depth_ = event->depth;
-      tile_ = object.tile;
       if (!has_failed()) [[likely]] {
         handle(*event);
       }

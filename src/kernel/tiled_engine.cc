@@ -132,7 +132,11 @@ inline void TiledEngine::Implementation::push_event(const Event& event,
 
 void TiledEngine::Implementation::deliver_outbox() {
   const auto get_group = [&](const Event& event) -> Group& {
-    return groups_[headers_[object_tiles_[event.receiver]].group];
+    // The sender's Object is in the cache.
+    const TileIndex tile = event.sender == event.receiver
+                               ? objects_[event.sender].tile
+                               : object_tiles_[event.receiver];
+    return groups_[headers_[tile].group];
   };
   if (loop_.get_outbox().size() >= kDeliveryBatchSize) {
     for (const Event& event : loop_.get_outbox()) {
@@ -140,9 +144,11 @@ void TiledEngine::Implementation::deliver_outbox() {
     }
   }
   for (const Event& event : loop_.get_outbox()) {
-    const TileIndex sender = object_tiles_[event.sender];
-    const TileIndex receiver = object_tiles_[event.receiver];
-    if (sender != receiver) send_across_tiles(event, sender, receiver);
+    if (event.sender != event.receiver) {
+      const TileIndex sender = object_tiles_[event.sender];
+      const TileIndex receiver = object_tiles_[event.receiver];
+      if (sender != receiver) send_across_tiles(event, sender, receiver);
+    }
     push_event(event, get_group(event));
   }
   loop_.clear_outbox();

@@ -144,7 +144,7 @@ class EventDispatcher {
 
   void operator()(const Event& event) const {
     const ObjectSummary& summary =
-        model_.get_definition().summaries[event.receiver];
+        model_.get_definition().summaries[context_.get_object()];
     const Profile profile = get_profile(summary, model_.get_mode());
     if (!event.is_reading()) [[likely]] {
       if (profile == Profile::kLinearQueue) {

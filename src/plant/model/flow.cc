@@ -30,13 +30,18 @@ void settle_credits(AnyStep auto& step, std::uint16_t input,
 void receive_part(AnyStep auto& step, const Event& event,
                   const Message& message) {
   settle_credits(step, message.link, 1);
-  step.get_core().part_microseconds +=
-      step.get_time() / kMicrosecond - event.send_time / kMicrosecond;
+  if (event.depth == 0) {
+    step.get_core().part_microseconds +=
+        step.get_time() / kMicrosecond - event.send_time / kMicrosecond;
+  }
   Slot arrival = {.part = message.part,
                   .arrival_time = event.send_time,
                   .previous_object = message.number};
   if (step.get_core().has_tracking_flag(kHasAnnouncedParts)) [[unlikely]] {
-    apply_announcement(step, arrival);
+    // Passing a copy keeps `arrival` in registers.
+    Slot announced = arrival;
+    apply_announcement(step, announced);
+    arrival = announced;
   }
   if (is_component_input(step, message.link)) {
     step.append_record(ComponentRecord{arrival}, message.link);
@@ -155,8 +160,8 @@ void release_shared_credits(AnyStep auto& step) {
   if (forward_requests(step)) return;
   const std::span outputs = step.get_output_links();
   for (std::size_t output = 0; output < outputs.size(); ++output) {
-    if (step.get_output(output).credit_count > 0 &&
-        outputs[output].credit_mode == CreditMode::kOnRequest) {
+    if (outputs[output].credit_mode == CreditMode::kOnRequest &&
+        step.get_output(output).credit_count > 0) {
       release_credits(step, output, false);
     }
   }
@@ -194,15 +199,19 @@ std::uint32_t select_leaving_part(const AnyStep auto& step) {
   return forms_batches(step) ? select_batch_part(step) : 0;
 }
 
+// If this is inlined, every hand-off unpacks and repacks the bit-fields.
+[[gnu::noinline]] Part clear_area_flags(Part part) {
+  part.is_inspected_in_area = part.has_failed_in_area = false;
+  return part;
+}
+
 // Returns the number of parts that have left by `output`.
 std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
                         std::size_t output, Duration delay) {
   const Link& link = step.get_output_links()[output];
   Slot slot = end_stay(step, position);
   if (forms_batches(step)) count_batch_part(step, slot.part);
-  if (link.crosses_areas) {
-    slot.part.is_inspected_in_area = slot.part.has_failed_in_area = false;
-  }
+  if (link.crosses_areas) slot.part = clear_area_flags(slot.part);
   Message message = create_part_message(step, MessageKind::kPart, slot);
   message.link = link.peer_link;
   step.send_message(link.peer, delay, message);
@@ -246,7 +255,8 @@ std::optional<std::size_t> find_next_request(AnyStep auto& step) {
   return next;
 }
 
-void receive_credits(Step& step, std::size_t output, std::uint32_t count) {
+void receive_credits(AnyStep auto& step, std::size_t output,
+                     std::uint32_t count) {
   step.get_output(output).credit_count += count;
   step.get_output(output).request = Request::kNone;
 }
@@ -302,7 +312,7 @@ void admit_part(AnyStep auto& step, const Slot& arrival) {
       step.append_slot() = {.part = arrival.part,
                             .arrival_time = arrival.arrival_time,
                             .previous_object = arrival.previous_object};
-  slot.part.is_overdue = false;
+  if (slot.part.is_overdue) slot.part.is_overdue = false;
   ++step.get_core().admitted_count;
   begin_stay(step, slot);
   if (!has_directory(step)) return;
@@ -342,6 +352,7 @@ void advance_object(AnyStep auto& step) {
 template void handle_link_message(Step&, const Event&, const Message&);
 template void admit_part(Step&, const Slot&);
 template Message create_part_message(const Step&, MessageKind, const Slot&);
+template void receive_credits(Step&, std::size_t, std::uint32_t);
 template void send_credits(Step&, std::size_t, std::uint32_t);
 template std::optional<std::size_t> find_next_request(Step&);
 template bool release_part(Step&);

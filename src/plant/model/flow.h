@@ -21,7 +21,8 @@ Message create_part_message(const AnyStep auto& step, MessageKind kind,
                             const Slot& slot);
 
 void send_credits(AnyStep auto& step, std::size_t input, std::uint32_t count);
-void receive_credits(Step& step, std::size_t output, std::uint32_t count);
+void receive_credits(AnyStep auto& step, std::size_t output,
+                     std::uint32_t count);
 
 // Returns the input whose queued request is to be served next.
 std::optional<std::size_t> find_next_request(AnyStep auto& step);

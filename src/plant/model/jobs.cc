@@ -105,7 +105,6 @@ void use_components(Step& step) {
 // Returns the changeover time for the part at position 0.
 Duration begin_setup(Step& step) {
   const Changeover& changeover = step.get_object().changeover;
-  if (!step.get_object().has_changeover) return 0;
   const Part& part = step.get_slot(0).part;
   const std::uint8_t next = changeover.is_by_color ? part.color : part.variant;
   auto& setup = step.upsert_record<SetupRecord>();
@@ -126,7 +125,7 @@ bool start_station_job(AnyStep auto& step) {
     if (!has_all_components(step)) return false;
     use_components(step);
   }
-  const Duration setup_time = begin_setup(step);
+  const Duration setup_time = object.has_changeover ? begin_setup(step) : 0;
   start_job(step, step.modify_slot(0), setup_time);
   return true;
 }

@@ -51,11 +51,12 @@ class BasicStep {
   std::uint64_t draw_bits(Purpose purpose, std::uint64_t counter) const {
     return draw_random_bits(model_.get_seed(), get_index(), purpose, counter);
   }
-  Duration draw_duration(const Distribution& distribution, Purpose purpose,
+  Duration draw_duration(Distribution distribution, Purpose purpose,
                          std::uint64_t counter) const {
     return distribution.kind == Distribution::Kind::kConstant
                ? distribution.mean
-               : distribution.draw_sample(draw_bits(purpose, counter));
+               : Distribution(distribution)
+                     .draw_random_sample(draw_bits(purpose, counter));
   }
 
   StateView get_view() const { return StateView(state_.get_bytes()); }
