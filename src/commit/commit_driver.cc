@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "kernel/gvt.h"
+#include "membership/placement.h"
 
 namespace twinwarp {
 namespace {
@@ -25,6 +26,16 @@ constexpr Duration kWavePause = 4 * kMillisecond;
 constexpr Duration kBlockedDuration = 5 * kIdleWaveInterval;
 constexpr Duration kStallDuration = kSecond;
 constexpr Duration kSlowBacklog = kSecond;
+// While grants advance the commit point, waves are this many rounds apart.
+constexpr int kGrantedRoundsPerWave = 4;
+
+std::vector<std::uint64_t> list_batch_counts(const pb::Report& report) {
+  std::vector<std::uint64_t> counts(std::ranges::max(report.primaries()) + 1);
+  for (int index = 0; index < report.primaries_size(); ++index) {
+    counts[report.primaries(index)] = report.batch_counts(index);
+  }
+  return counts;
+}
 
 }  // namespace
 
@@ -40,7 +51,8 @@ CommitDriver::CommitDriver(const NodeContext& context, Proposer& proposer,
       pacing_offset_(proposer.get_commit_time() - context.get_running_time()),
       commit_time_(proposer.get_commit_time()),
       final_time_(commit_time_),
-      close_time_(commit_time_) {}
+      close_time_(commit_time_),
+      grants_(count_primaries(proposer.get_state().configuration())) {}
 
 void CommitDriver::advance_round() {
   const Time now = context_.get_running_time();
@@ -54,6 +66,7 @@ void CommitDriver::advance_round() {
   const bool is_catching_up =
       target - final_time_ >
       kSlowBacklog + context_.get_settings().round_interval();
+  if (!is_catching_up) use_grants(target);
   if (is_catching_up
           ? may_repeat
           : waves_.size() < kMaxWaveCount &&
@@ -74,6 +87,9 @@ Duration CommitDriver::get_wave_interval(Time target) const {
   if (ends_stall || !broadcast_waiters_.empty() ||
       target - final_time_ > kSlowBacklog) {
     interval = 0;
+  } else if (grants_.get_expected_time() >= target) {
+    interval =
+        std::min(kGrantedRoundsPerWave * settings.round_interval(), interval);
   } else if (target > final_time_) {
     // Frequent waves gain little if the lag is mostly `lateness`.
     interval = std::min(settings.lateness() / 20, interval);
@@ -112,9 +128,8 @@ void CommitDriver::handle_report(const pb::Report& report) {
   TWINWARP_CHECK(final_time <= wave.close_time);
   ++failed_wave_count_;
   if (final_time > final_time_) {
-    final_time_ = final_time;
-    failed_wave_count_ = 0;
-    write_final_time(report);
+    losses_.record_final_time(final_time);
+    write_final_time(final_time, list_batch_counts(report));
   } else if (now < confirmation_end_time_) {
     proposer_.confirm_leadership(
         [this, number = report.wave()] { confirmed_wave_number_ = number; });
@@ -130,25 +145,50 @@ void CommitDriver::control_flow(const pb::FlowReport& report) {
   sources_.set_overloaded(flow_.get_directive().has_value());
 }
 
-void CommitDriver::write_final_time(const pb::Report& report) {
-  std::erase_if(announced_losses_, [this](const auto& loss) {
-    if (loss.second >= final_time_) return false;
-    sources_.mark_loss_logged(loss.first);
-    return true;
-  });
-  std::vector<std::uint64_t> batch_counts(std::ranges::max(report.primaries()) +
-                                          1);
-  for (int index = 0; index < report.primaries_size(); ++index) {
-    batch_counts[report.primaries(index)] = report.batch_counts(index);
+void CommitDriver::handle_grant(NodeIndex primary, const pb::Grant& grant) {
+  grants_.record_grant(primary, grant);
+  advance_round();
+}
+
+pb::RevocationReply CommitDriver::revoke_grant(NodeIndex primary,
+                                               const pb::Grant& grant) {
+  grants_.record_grant(primary, grant);
+  // The primary will have to refuse a reading.
+  if (commit_time_ <= grant.time() && grant.time() < final_time_) {
+    announce_commit(primary, final_time_);
   }
-  proposer_.write_commit_time(final_time_, batch_counts,
-                              [this, time = final_time_, wave = report.wave()] {
-                                TWINWARP_CHECK(time > commit_time_);
-                                commit_time_ = time;
-                                notify_commit_waiters();
-                                confirmed_wave_number_ = wave;
-                                advance_round();
-                              });
+  pb::RevocationReply reply;
+  reply.set_final_time(final_time_);
+  reply.set_commit_time(commit_time_);
+  return reply;
+}
+
+void CommitDriver::use_grants(Time target) {
+  // Only a wave makes the primaries record the loss of a hold.
+  if (!sources_.get_unlogged_losses().empty() ||
+      context_.get_running_time() - advance_time_ <
+          context_.get_settings().round_interval() / 2) {
+    return;
+  }
+  const Time time = std::min(target, grants_.get_granted_time());
+  if (time <= final_time_) return;
+  close_time_ = std::max(close_time_, time);
+  write_final_time(time, grants_.list_batch_counts());
+}
+
+void CommitDriver::write_final_time(
+    Time time, const std::vector<std::uint64_t>& batch_counts) {
+  final_time_ = time;
+  advance_time_ = context_.get_running_time();
+  failed_wave_count_ = 0;
+  proposer_.write_commit_time(
+      time, batch_counts, [this, time, wave = wave_number_ - waves_.size()] {
+        TWINWARP_CHECK(time > commit_time_);
+        commit_time_ = time;
+        notify_commit_waiters();
+        confirmed_wave_number_ = wave;
+        advance_round();
+      });
 }
 
 void CommitDriver::announce_commit(NodeIndex node, Time time) {
@@ -223,19 +263,6 @@ Time CommitDriver::get_target_time() const {
                    flow_.get_close_limit()});
 }
 
-void CommitDriver::announce_losses(pb::Directive::Wave& wave) {
-  const std::set<std::string>& losses = sources_.get_unlogged_losses();
-  std::erase_if(announced_losses_,
-                [&](const auto& loss) { return !losses.contains(loss.first); });
-  for (const std::string& source : losses) {
-    announced_losses_.try_emplace(source, close_time_);
-    wave.add_lost_sources(source);
-  }
-  for (std::string& source : sources_.take_released_sources()) {
-    wave.add_released_sources(std::move(source));
-  }
-}
-
 void CommitDriver::start_wave() {
   TWINWARP_CHECK(commit_time_ <= final_time_ && final_time_ <= close_time_);
   wave_start_time_ = context_.get_running_time();
@@ -254,7 +281,12 @@ void CommitDriver::start_wave() {
     wave.set_limiting_source(limit->source);
   }
   if (const auto& flow = flow_.get_directive()) *wave.mutable_flow() = *flow;
-  announce_losses(wave);
+  losses_.announce_losses(wave);
+  if (!wave.lost_sources().empty() ||
+      (report_ && report_->is_revocation_overdue())) {
+    grants_.void_grants(wave_number_);
+    wave.set_voids_grants(true);
+  }
   waves_.push_back(
       {wave_start_time_, close_time_, std::exchange(broadcast_waiters_, {})});
   announced_time_ = commit_time_;

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -13,15 +12,17 @@
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
 #include "commit/cluster_clock.h"
+#include "commit/grant_table.h"
+#include "commit/loss_announcer.h"
 #include "commit/source_table.h"
 #include "consensus/proposer.h"
 #include "flow/flow_controller.h"
 
 namespace twinwarp {
 
-// Runs the waves of one activated epoch on the coordinator. Each closes ingest
-// and finds a time through which history is final and durable, which is then
-// written to the register. Waves overlap.
+// Advances the commit point during one activated epoch, on the coordinator. The
+// primaries' grants, or else a wave, give a time through which history is final
+// and durable, which is then written to the register. Waves overlap.
 class CommitDriver {
  public:
   // `proposer` must be destroyed together with the driver. No time is closed
@@ -35,6 +36,8 @@ class CommitDriver {
   // Starts a wave if one is due. Cheap; called after anything that may matter.
   void advance_round();
   void handle_report(const pb::Report& report);
+  void handle_grant(NodeIndex primary, const pb::Grant& grant);
+  pb::RevocationReply revoke_grant(NodeIndex primary, const pb::Grant& grant);
 
   // A quorum has accepted this time.
   Time get_commit_time() const { return commit_time_; }
@@ -70,10 +73,11 @@ class CommitDriver {
   Time get_target_time() const;
   Duration get_wave_interval(Time target) const;
   void start_wave();
-  void announce_losses(pb::Directive::Wave& wave);
+  void use_grants(Time target);
   void control_flow(const pb::FlowReport& report);
   void notify_commit_waiters();
-  void write_final_time(const pb::Report& report);
+  void write_final_time(Time time,
+                        const std::vector<std::uint64_t>& batch_counts);
 
   const NodeContext& context_;
   Proposer& proposer_;
@@ -106,8 +110,10 @@ class CommitDriver {
   std::optional<pb::Report> report_;
   FlowController flow_;
   std::set<std::pair<Time, NodeIndex>> commit_waiters_;
-  // The close time of the first wave that named each lost source.
-  std::map<std::string, Time> announced_losses_;
+  LossAnnouncer losses_{sources_};
+  GrantTable grants_;
+  // The running time at which final_time_ last advanced.
+  Time advance_time_ = kInfinitePast;
   std::vector<std::function<void()>> broadcast_waiters_;
 };
 

@@ -55,10 +55,31 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
         if (coordinator_)
           coordinator_->handle_admitted_watermark(peer.index, watermark);
       });
+  context.messenger.register_receiver<pb::Grant>(
+      [this](Peer peer, pb::Grant& grant) {
+        if (CommitDriver* driver = find_driver(grant.epoch())) {
+          driver->handle_grant(peer.index, grant);
+        }
+      });
+  context.messenger
+      .register_service<pb::RevocationRequest, pb::RevocationReply>(
+          [this](Peer peer, pb::RevocationRequest& request,
+                 const Callback<pb::RevocationReply>& reply) {
+            CommitDriver* driver = find_driver(request.grant().epoch());
+            if (driver == nullptr) {
+              return reply(
+                  absl::FailedPreconditionError("the epoch has ended"));
+            }
+            reply(driver->revoke_grant(peer.index, request.grant()));
+          });
   context.messenger.register_receiver<pb::RootReport>(
       [this](Peer, pb::RootReport& root) {
         if (coordinator_) coordinator_->handle_report(root.report());
       });
+}
+
+CommitDriver* ControlNode::find_driver(std::uint64_t epoch) {
+  return coordinator_ ? coordinator_->find_driver(epoch) : nullptr;
 }
 
 void ControlNode::tick() {

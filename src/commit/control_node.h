@@ -19,6 +19,7 @@ class ControlNode {
   void record_watermarks(const pb::Watermarks& watermarks);
 
  private:
+  CommitDriver* find_driver(std::uint64_t epoch);
   // Serves `Request` with `serve` while this node coordinates a running epoch.
   template <typename Request, typename Reply, typename Serve>
   void register_coordinator_service(Serve serve);

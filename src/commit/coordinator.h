@@ -56,6 +56,12 @@ class Coordinator {
   void handle_watermarks();
   void handle_admitted_watermark(NodeIndex sender,
                                  const pb::AdmittedWatermark& watermark);
+  // Null unless `epoch` is activated and has not ended.
+  CommitDriver* find_driver(std::uint64_t epoch) {
+    return driver_ && epoch == configuration_.epoch() && !has_ended()
+               ? &*driver_
+               : nullptr;
+  }
   bool is_elected() const { return machine_.get_phase() != Phase::kElecting; }
   // These require is_elected().
   void declare_lost(NodeIndex node, Callback<pb::Empty> reply);

@@ -27,8 +27,7 @@ ParticipantMachine::WaveActions ParticipantMachine::receive_wave(
   TWINWARP_CHECK(wave.close_time() >= waves_.back().close_time);
   TWINWARP_CHECK(recovered_time_ <= directive.commit_time() &&
                  directive.commit_time() <= wave.final_time());
-  // No time becomes final before this node has closed it.
-  TWINWARP_CHECK(wave.final_time() <= waves_.back().close_time);
+  TWINWARP_CHECK(wave.final_time() <= wave.close_time());
 
   const bool is_first = phase_ == Phase::kRecovered;
   const WaveActions actions{

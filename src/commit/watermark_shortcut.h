@@ -15,25 +15,28 @@ class WatermarkShortcut {
   WatermarkShortcut(const NodeContext& context, const ClusterView& view)
       : context_(context), view_(view) {}
 
-  // Requires: the readings of `source` through `time` are durable, or were
-  // decided by their primaries in the epoch of the view.
-  void send_watermark(const std::string& source, Time time,
-                      Time awaited_time = kMinTime) {
-    // Bounds the coordinator's load at 2,500 packets a second.
+  // Counts one request of a source. Returns whether this node may send its
+  // watermark and its grants.
+  bool take_permit() {
+    // Bounds the coordinator's load at 2,500 requests a second.
     constexpr Duration kIntervalPerNode = 400 * kMicrosecond;
     // The commit point gains only if every source gets through.
     constexpr Duration kMaxUsefulInterval = 50 * kMillisecond;
     constexpr Duration kMaxBacklog = 500 * kMillisecond;
-    const pb::Configuration& configuration = view_.configuration;
-    const Duration interval = kIntervalPerNode * configuration.members_size();
+    const Duration interval =
+        kIntervalPerNode * view_.configuration.members_size();
     const Time now = context_.get_running_time();
     backlog_end_time_ = std::min(std::max(backlog_end_time_, now) + interval,
                                  now + 2 * kMaxBacklog);
-    if (interval > kMaxUsefulInterval ||
-        backlog_end_time_ - now > kMaxBacklog || now - send_time_ < interval) {
-      return;
-    }
-    send_time_ = now;
+    return interval <= kMaxUsefulInterval &&
+           backlog_end_time_ - now <= kMaxBacklog;
+  }
+
+  // Requires: the readings of `source` through `time` are durable, or were
+  // decided by their primaries in the epoch of the view.
+  void send_watermark(const std::string& source, Time time,
+                      Time awaited_time = kMinTime) const {
+    const pb::Configuration& configuration = view_.configuration;
     pb::AdmittedWatermark watermark;
     watermark.set_epoch(configuration.epoch());
     watermark.set_source(source);
@@ -47,7 +50,6 @@ class WatermarkShortcut {
  private:
   const NodeContext& context_;
   const ClusterView& view_;
-  Time send_time_ = kInfinitePast;
   // When the last watermark would be sent if the rate limit queued them. A node
   // whose sources keep exceeding the limit sends none.
   Time backlog_end_time_ = kInfinitePast;

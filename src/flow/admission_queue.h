@@ -47,6 +47,11 @@ class AdmissionQueue {
   void release_readings(std::size_t reading_count);
 
   bool is_empty() const { return requests_.empty(); }
+  // Of the waiting readings after the closed time; kMaxTime without any.
+  Time get_oldest_time() const {
+    const auto entry = requests_.upper_bound(kMinTime);
+    return entry == requests_.end() ? kMaxTime : entry->first;
+  }
   // Returns false if no request can be admitted now.
   bool admit_next_request(Time now);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "flow/flow_controller.h"
@@ -16,7 +17,8 @@ PrimaryAdmission::PrimaryAdmission(
     const NodeContext& context, const ClusterView& view,
     const ClusterClock& clock, const ReplicaStore& replicas,
     SegmentLoader& loader, LogWriter& writer, GateSources& gate_sources,
-    MemoryAccount& memory, std::function<void(const Reading&)> on_admitted)
+    MemoryAccount& memory, WatermarkShortcut& shortcut, GrantIssuer& grants,
+    std::function<void(const Reading&)> on_admitted)
     : context_(context),
       view_(view),
       clock_(clock),
@@ -24,6 +26,8 @@ PrimaryAdmission::PrimaryAdmission(
       loader_(loader),
       writer_(writer),
       gate_sources_(gate_sources),
+      shortcut_(shortcut),
+      grants_(grants),
       on_admitted_(std::move(on_admitted)),
       resend_planner_(*context.model.model),
       queue_(memory, kClientRetryDuration) {
@@ -44,7 +48,9 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                   .start_time = context_.get_running_time(),
                   .readings = unpack_readings(message.readings()),
                   .resend_options = {message.resends_late_states(),
-                                     message.resends_quality_changes()}};
+                                     message.resends_quality_changes()},
+                  .source = message.source(),
+                  .is_whole_batch = message.is_whole_batch()};
   if (message.has_watermark()) request.watermark = message.watermark();
   AdmissionQueue::Request queued{
       .reading_count = request.readings.size(),
@@ -62,19 +68,18 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
         now + pacer_.record_request(queued.holder, queued.reading_count, now,
                                     clock_.get_time());
   }
-  queued.decide =
-      [this, source = message.source(),
-       request = std::move(request)](pb::FlowLimit::Reason reason) mutable {
-        if (reason == pb::FlowLimit::NONE)
-          return decide_request(source, std::move(request));
-        pb::FlowLimit limit;
-        limit.set_reason(reason);
-        limit.set_node(context_.get_index());
-        request.reply(has_ended_
-                          ? absl::FailedPreconditionError("the epoch has ended")
-                          : absl::ResourceExhaustedError(describe_flow_limit(
-                                view_.flow ? view_.flow->limit() : limit)));
-      };
+  queued.decide = [this, request = std::move(request)](
+                      pb::FlowLimit::Reason reason) mutable {
+    if (reason == pb::FlowLimit::NONE)
+      return decide_request(std::move(request));
+    pb::FlowLimit limit;
+    limit.set_reason(reason);
+    limit.set_node(context_.get_index());
+    request.reply(has_ended_
+                      ? absl::FailedPreconditionError("the epoch has ended")
+                      : absl::ResourceExhaustedError(describe_flow_limit(
+                            view_.flow ? view_.flow->limit() : limit)));
+  };
   queue_.add_request(std::move(queued), context_.get_running_time());
   schedule_admission();
 }
@@ -89,21 +94,38 @@ void PrimaryAdmission::schedule_admission() {
       }));
 }
 
-void PrimaryAdmission::decide_request(const std::string& source,
-                                      Request pending) {
+void PrimaryAdmission::decide_request(Request pending) {
   if (absl::Status status = check_request(pending.readings); !status.ok()) {
     queue_.release_readings(pending.readings.size());
     return pending.reply(std::move(status));
   }
   const RequestId id = ++last_request_id_;
   Request& request = requests_[id] = std::move(pending);
-  const std::vector<Reading>& readings = request.readings;
-  request.admissions.assign(readings.size(), Admission::kExpired);
+  const std::size_t reading_count = request.readings.size();
+  request.admissions.assign(reading_count, Admission::kExpired);
+  if (request.watermark && !shortcut_.take_permit()) request.watermark.reset();
+  if (request.watermark && !view_.flow) {
+    grants_.record_watermark(request.source, *request.watermark);
+  }
+  std::vector<std::size_t> positions(reading_count);
+  std::iota(positions.begin(), positions.end(), 0);
+  decide_readings(id, positions);
+  writer_.await_durable(
+      lifetime_.guard_callback([this, reading_count](const absl::Status&) {
+        queue_.release_readings(reading_count);
+        schedule_admission();
+      }));
+}
 
+void PrimaryAdmission::decide_readings(
+    RequestId id, const std::vector<std::size_t>& positions) {
+  Request& request = requests_.at(id);
+  const std::vector<Reading>& readings = request.readings;
+  Time deferred_time = kMaxTime;
   const Time floor = view_.get_retention_floor(context_.get_settings());
   ReadingSet admitted;
   std::map<SegmentId, std::vector<Lookup>> lookups;
-  for (std::size_t position = 0; position < readings.size(); ++position) {
+  for (const std::size_t position : positions) {
     const Reading& reading = readings[position];
     if (reading.time < floor) continue;
     const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
@@ -116,8 +138,15 @@ void PrimaryAdmission::decide_request(const std::string& source,
       request.admissions[position] =
           decide_reading(reading, tail.readings, admitted, request);
     }
-    if (resend_planner_.has_open_resends() &&
-        request.admissions[position] == Admission::kAccepted) {
+    if (request.admissions[position] != Admission::kAccepted) continue;
+    if (reading.time <= grants_.get_granted_time()) {
+      request.admissions[position] = Admission::kExpired;
+      request.deferred_positions.push_back(position);
+      deferred_time = std::min(deferred_time, reading.time);
+      continue;
+    }
+    admitted.insert(reading);
+    if (resend_planner_.has_open_resends()) {
       for (const Reading& resend : resend_planner_.plan_corrections(reading)) {
         admitted.insert(resend);
         request.resends.push_back({static_cast<std::uint32_t>(position),
@@ -128,31 +157,47 @@ void PrimaryAdmission::decide_request(const std::string& source,
   store_readings(admitted);
   for (const Reading& reading : admitted) {
     if (context_.model.model->is_silence_significant(reading.sensor)) {
-      gate_sources_.record_reading(source, reading);
+      gate_sources_.record_reading(request.source, reading);
     }
   }
-  // A report waits for the readings before its time, so they need not be
-  // durable.
-  if (request.watermark) {
-    shortcut_.send_watermark(source, *request.watermark,
+  grants_.revoke_grant(deferred_time);
+  // Reports and grants wait for the readings before their time, so those need
+  // not be durable.
+  if (request.watermark && request.is_whole_batch &&
+      request.deferred_positions.empty()) {
+    shortcut_.send_watermark(request.source, *request.watermark,
                              request.latest_refused_time);
   }
 
-  request.awaited_count = lookups.size();
+  request.awaited_count += lookups.size();
   if (is_decided(request)) store_resends(request);
   for (auto& [segment, entries] : lookups) {
     search_segment(id, segment, std::move(entries));
   }
-  writer_.await_durable(lifetime_.guard_callback(
-      [this, count = request.admissions.size()](const absl::Status&) {
-        queue_.release_readings(count);
-        schedule_admission();
-      }));
   // A duplicate or a conflict also waits: its original may not be durable yet.
   await_durable(id);
 }
 
+void PrimaryAdmission::decide_deferred_readings() {
+  for (auto entry = requests_.begin(); entry != requests_.end();) {
+    const RequestId id = entry->first;
+    if (!entry->second.deferred_positions.empty()) {
+      decide_readings(id, std::exchange(entry->second.deferred_positions, {}));
+    }
+    entry = requests_.upper_bound(id);
+  }
+}
+
+void PrimaryAdmission::handle_revocation(const pb::RevocationReply& reply) {
+  close_time(reply.final_time());
+  record_commit(reply.commit_time());
+  decide_deferred_readings();
+}
+
 void PrimaryAdmission::handle_wave(const pb::Directive::Wave& wave) {
+  close_time(wave.final_time());
+  grants_.handle_wave(wave);
+  if (wave.voids_grants()) decide_deferred_readings();
   queue_.close_time(wave.close_time(), view_.flow, view_.limiting_source,
                     context_.get_running_time());
   log_outages(wave);
@@ -173,6 +218,8 @@ const Segment& PrimaryAdmission::get_tail(SensorIndex sensor) const {
 }
 
 void PrimaryAdmission::store_readings(const ReadingSet& readings) {
+  TWINWARP_CHECK(readings.empty() ||
+                 readings.begin()->time > grants_.get_granted_time());
   writer_.write_readings(readings);
   for (const Reading& reading : readings) on_admitted_(reading);
 }
@@ -187,10 +234,10 @@ bool PrimaryAdmission::store_resends(Request& request) {
   for (const std::uint32_t index : candidates) {
     const Segment& tail = get_tail(readings[index].sensor);
     const std::optional<Reading> resend = ResendPlanner::plan_resend(
-        readings[index], request.admissions[index], tail, closed_time_);
+        readings[index], request.admissions[index], tail, get_frozen_time());
     if (!resend) continue;
     request.resends.push_back({index, resend->time, resend->sequence});
-    if (resend->time > closed_time_ && !tail.readings.contains(*resend)) {
+    if (resend->time > get_frozen_time() && !tail.readings.contains(*resend)) {
       admitted.insert(*resend);
       resend_planner_.record_resend(*resend);
     }
@@ -283,7 +330,7 @@ absl::Status PrimaryAdmission::check_request(
 
 Admission PrimaryAdmission::decide_reading(const Reading& reading,
                                            const ReadingSet& stored,
-                                           ReadingSet& admitted,
+                                           const ReadingSet& admitted,
                                            Request& request) const {
   for (const ReadingSet* known : {&stored, &std::as_const(admitted)}) {
     if (const auto original = known->find(reading); original != known->end()) {
@@ -297,7 +344,6 @@ Admission PrimaryAdmission::decide_reading(const Reading& reading,
     return Admission::kTooLate;
   }
   if (is_too_far_ahead(reading)) return Admission::kTooFarAhead;
-  admitted.insert(reading);
   return Admission::kAccepted;
 }
 
@@ -353,7 +399,7 @@ void PrimaryAdmission::finish_if_decided(RequestId id) {
 }
 
 bool PrimaryAdmission::is_decided(const Request& request) const {
-  return request.awaited_count == 0 &&
+  return request.awaited_count == 0 && request.deferred_positions.empty() &&
          request.latest_refused_time <= commit_time_;
 }
 

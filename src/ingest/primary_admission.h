@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -10,6 +11,7 @@
 #include "base/lifetime.h"
 #include "cluster/control.pb.h"
 #include "commit/cluster_clock.h"
+#include "commit/grant_issuer.h"
 #include "commit/watermark_shortcut.h"
 #include "flow/admission_pacer.h"
 #include "flow/admission_queue.h"
@@ -31,6 +33,7 @@ class PrimaryAdmission {
                    const ClusterClock& clock, const ReplicaStore& replicas,
                    SegmentLoader& loader, LogWriter& writer,
                    GateSources& gate_sources, MemoryAccount& memory,
+                   WatermarkShortcut& shortcut, GrantIssuer& grants,
                    std::function<void(const Reading&)> on_admitted);
 
   void admit_readings(const pb::AdmitRequest& message,
@@ -43,11 +46,16 @@ class PrimaryAdmission {
 
   // `time` is committed in this epoch.
   void record_commit(Time time);
+  // Decides the readings that waited for it.
+  void handle_revocation(const pb::RevocationReply& reply);
 
   // Fails all requests, at the end of the epoch.
   void abort_requests();
 
   void tick();
+
+  // Of the oldest reading that waits for admission; kMaxTime without any.
+  Time get_queued_time() const { return queue_.get_oldest_time(); }
 
   pb::FlowReport create_flow_report(bool is_disk_full) const;
 
@@ -65,7 +73,11 @@ class PrimaryAdmission {
     // The request's readings, until its resends are stored.
     std::vector<Reading> readings;
     ResendOptions resend_options;
+    std::string source;
     std::optional<Time> watermark;
+    bool is_whole_batch = false;
+    // The new readings that wait for the revocation of a grant.
+    std::vector<std::size_t> deferred_positions;
     std::vector<Resend> resends;
   };
   struct Lookup {
@@ -85,11 +97,17 @@ class PrimaryAdmission {
   // Fails the requests that started before the running time `start_time`.
   void fail_requests(Time start_time);
   void schedule_admission();
-  void decide_request(const std::string& source, Request pending);
+  void decide_request(Request pending);
+  void decide_readings(RequestId id, const std::vector<std::size_t>& positions);
+  void decide_deferred_readings();
+  // The latest time at which no reading can be stored now.
+  Time get_frozen_time() const {
+    return std::max(closed_time_, grants_.get_granted_time());
+  }
   bool is_too_far_ahead(const Reading& reading) const;
   absl::Status check_request(const std::vector<Reading>& readings) const;
   Admission decide_reading(const Reading& reading, const ReadingSet& stored,
-                           ReadingSet& admitted, Request& request) const;
+                           const ReadingSet& admitted, Request& request) const;
   void search_segment(RequestId id, SegmentId segment,
                       std::vector<Lookup> lookups);
   void finish_step(RequestId id, const absl::Status& status);
@@ -103,11 +121,12 @@ class PrimaryAdmission {
   SegmentLoader& loader_;
   LogWriter& writer_;
   GateSources& gate_sources_;
+  WatermarkShortcut& shortcut_;
+  GrantIssuer& grants_;
   const std::function<void(const Reading&)> on_admitted_;
   ResendPlanner resend_planner_;
   AdmissionQueue queue_;
   AdmissionPacer pacer_;
-  WatermarkShortcut shortcut_{context_, view_};
   bool is_admission_scheduled_ = false;
   bool has_ended_ = false;
   Time closed_time_ = kMinTime;

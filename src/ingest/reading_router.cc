@@ -136,9 +136,10 @@ void ReadingRouter::send_part(Part part) {
   request.set_is_holding(part.submission->batch.is_holding ||
                          has_watermark(part.submission->batch));
   const IngestBatch& batch = part.submission->batch;
-  if (has_watermark(batch) && part.positions.size() == batch.readings.size()) {
+  if (has_watermark(batch)) {
     request.set_watermark(batch.get_watermark().value_or(kMinTime));
-    part.submission->is_watermark_forwarded = true;
+    request.set_is_whole_batch(part.positions.size() == batch.readings.size());
+    part.submission->is_watermark_forwarded |= request.is_whole_batch();
   }
   const ResendOptions& options = part.submission->batch.resend_options;
   request.set_resends_late_states(options.resends_late_states);
@@ -212,7 +213,8 @@ void ReadingRouter::finish_submission(
   if (!batch.source.empty() && (report.watermark || report.clock_time)) {
     relay_.publish_report(batch.source, report);
   }
-  if (has_watermark(batch) && !submission->is_watermark_forwarded) {
+  if (has_watermark(batch) && !submission->is_watermark_forwarded &&
+      shortcut_.take_permit()) {
     shortcut_.send_watermark(batch.source, report.watermark.value_or(kMinTime));
   }
   submission->result.commit_point = view_.commit_point.time();

@@ -22,8 +22,13 @@ namespace twinwarp {
 class ReadingRouter {
  public:
   ReadingRouter(const NodeContext& context, ClusterView& view,
-                HoldRegistrar& registrar, WatermarkRelay& relay)
-      : context_(context), view_(view), registrar_(registrar), relay_(relay) {}
+                HoldRegistrar& registrar, WatermarkRelay& relay,
+                WatermarkShortcut& shortcut)
+      : context_(context),
+        view_(view),
+        registrar_(registrar),
+        relay_(relay),
+        shortcut_(shortcut) {}
 
   void submit_readings(IngestBatch batch, Callback<IngestResult> done);
 
@@ -78,7 +83,7 @@ class ReadingRouter {
   ClusterView& view_;
   HoldRegistrar& registrar_;
   WatermarkRelay& relay_;
-  WatermarkShortcut shortcut_{context_, view_};
+  WatermarkShortcut& shortcut_;
   // The submissions of sources, with the running time of their next report.
   std::deque<std::pair<Time, std::weak_ptr<Submission>>> wait_reports_;
   std::uint64_t last_part_id_ = 0;

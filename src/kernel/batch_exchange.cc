@@ -27,6 +27,10 @@ void clear_buffer(std::string& bytes) {
 
 }  // namespace
 
+Time get_earliest_send_time(std::string_view batch) {
+  return remove_trailer<BatchTrailer>(batch).value().minimum_send_time;
+}
+
 void BatchExchange::flush_batches(
     absl::FunctionRef<void(WorkerIndex, std::string_view)> send) {
   if (std::exchange(unsent_bytes_, 0) == 0) return;

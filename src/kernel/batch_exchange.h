@@ -28,6 +28,8 @@ struct BatchContents {
   std::string_view anti_messages;
 };
 
+Time get_earliest_send_time(std::string_view batch);
+
 // Encodes one worker's messages into batches, and accounts for them in GVT.
 //
 // A batch carries the last wave for which its sender had reported. The report

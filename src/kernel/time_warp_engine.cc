@@ -220,6 +220,15 @@ void TimeWarpEngine::export_history(Time time, TentativeSink& sink) {
       &sink);
 }
 
+Time TimeWarpEngine::get_pending_time() {
+  const QueueEntry* first = implementation_->find_first_uncancelled();
+  Time time = first == nullptr ? kMaxTime : first->time;
+  for (const Transmission& event : implementation_->deferred_events_) {
+    time = std::min(time, event.time);
+  }
+  return time;
+}
+
 Time TimeWarpEngine::get_unexported_time() const {
   return implementation_->history_.get_unexported_time();
 }

@@ -132,6 +132,8 @@ class TimeWarpEngine {
   // After run_events(horizon) has run nothing: whether that is for lack of
   // memory.
   bool has_pending_event(Time horizon);
+  // The time of the earliest local event that has yet to be executed.
+  Time get_pending_time();
 
   // Frees the history at or before `time`, after passing what is not exported
   // to `sink` unless that is null. Requires: time < GVT, and not below an

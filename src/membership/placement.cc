@@ -131,6 +131,14 @@ std::vector<LpIndex> list_primary_lps(const pb::Configuration& configuration,
   return lps;
 }
 
+std::size_t count_primaries(const pb::Configuration& configuration) {
+  std::set<NodeIndex> primaries;
+  for (const pb::LpPlacement& placement : configuration.lps()) {
+    primaries.insert(placement.replicas(0));
+  }
+  return primaries.size();
+}
+
 std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,
                                       NodeIndex node) {
   std::vector<LpIndex> lps;

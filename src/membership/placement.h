@@ -29,6 +29,7 @@ bool is_replica(const pb::Configuration& configuration, LpIndex lp,
                 NodeIndex node);
 std::vector<LpIndex> list_primary_lps(const pb::Configuration& configuration,
                                       NodeIndex node);
+std::size_t count_primaries(const pb::Configuration& configuration);
 std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,
                                       NodeIndex node);
 

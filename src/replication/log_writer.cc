@@ -73,6 +73,13 @@ void LogWriter::record_event(const Event& event) {
       *get_append(context_.model.object_lps[event.receiver]).mutable_events());
 }
 
+Time LogWriter::get_undurable_time() const {
+  // After a failure, writes are dropped.
+  Time time = status_.ok() ? kMaxTime : kInfinitePast;
+  for (const Write& write : writes_) time = std::min(time, write.first_time);
+  return time;
+}
+
 void LogWriter::await_durable_before(Time time, StatusCallback done) {
   const auto last = std::find_if(
       writes_.rbegin(), writes_.rend(),

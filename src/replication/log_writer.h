@@ -30,6 +30,8 @@ class LogWriter : public TentativeSink {
   // changes the interval [first_time, covered_time].
   void write_batch(Time first_time, Time covered_time);
   std::uint64_t get_durable_batch_count() const { return durable_batch_count_; }
+  // The earliest time that an unfinished write changes; kMaxTime without any.
+  Time get_undurable_time() const;
 
   void revoke_history(Time time, ObjectIndex object) override;
   void record_state(Time time, ObjectIndex object,

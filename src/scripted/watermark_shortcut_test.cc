@@ -21,7 +21,9 @@ class WatermarkShortcutTest : public ::testing::Test {
   // Returns how many of them the coordinator receives.
   int send_watermarks(int count, Duration interval) {
     for (int index = 0; index < count; ++index) {
-      shortcut_.send_watermark("gateway", cluster_.get_time());
+      if (shortcut_.take_permit()) {
+        shortcut_.send_watermark("gateway", cluster_.get_time());
+      }
       cluster_.run_for(interval);
     }
     return std::exchange(received_count_, 0);

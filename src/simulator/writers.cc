@@ -52,7 +52,10 @@ void HoldingSource::perform_action() {
 void HoldingSource::produce_readings() {
   const Time newest_time = draw_rounded_time(get_time());
   if (newest_time <= watermark_) return;
-  for (int count = produces_readings_ ? get_random().draw_index(5) : 0;
+  const LpIndex lp_count = get_cluster().get_model().partitioned.lp_count;
+  const LpIndex count_limit = writes_most_lps_ ? 5 * lp_count : 5;
+  for (LpIndex count = produces_readings_ ? get_random().draw_index(count_limit)
+                                          : 0;
        count > 0; --count) {
     const Time time = draw_rounded_time(
         get_random().draw_uniform(watermark_ + 1, newest_time));

@@ -48,6 +48,8 @@ class HoldingSource : public Client {
   std::uint64_t request_count_ = 0;
   bool is_request_outstanding_ = false;
   bool produces_readings_ = true;
+  // With each request, so that every primary issues grants.
+  bool writes_most_lps_ = get_random().draw_one_in(3);
   ReadingSet produced_;
   ReadingSet unacknowledged_;
 };

@@ -12,9 +12,14 @@ namespace twinwarp {
 Epoch::Active::Active(Epoch& epoch)
     : writer(epoch.context_, epoch.get_configuration(), epoch.state_.replicas,
              epoch.monitor_),
+      grants(epoch.context_, epoch.get_configuration(), epoch.state_.clock,
+             [this](const pb::RevocationReply& reply) {
+               admission.handle_revocation(reply);
+             }),
       admission(epoch.context_, epoch.state_.view, epoch.state_.clock,
                 epoch.state_.replicas, epoch.state_.loader, writer,
                 epoch.state_.gate_sources, epoch.state_.memory,
+                epoch.state_.shortcut, grants,
                 [&epoch](const Reading& reading) {
                   ++epoch.statistics_.admitted_reading_count;
                   epoch.has_new_readings_ = true;
@@ -36,6 +41,7 @@ Epoch::Epoch(const NodeContext& context, NodeState& state,
       machine_(recover_.commit_time(), context.clock.get_monotonic_time()),
       monitor_(context, get_configuration()),
       tree_(context, get_configuration()),
+      links_(context, get_number(), monitor_),
       recovery_client_(context, recover_, monitor_) {
   watch_partners();
   tree_.forward_directive(compressed);
@@ -86,6 +92,7 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   timeline_->close_time(wave.close_time());
   if (timeline_->release_through(wave.final_time())) {
     ++statistics_.commit_round_count;
+    links_.release_through(wave.final_time());
   }
 }
 
@@ -140,7 +147,26 @@ bool Epoch::run_slice() {
   }
   // A wave is reported after a slice, which usually finishes its work.
   while (const auto wave = machine_.take_unreported_wave()) report_wave(*wave);
+  if (active_->grants.is_granting()) update_grant(!has_work);
   return has_work;
+}
+
+void Epoch::update_grant(bool is_engine_idle) {
+  GrantIssuer& grants = active_->grants;
+  LogWriter& writer = active_->writer;
+  links_.acknowledge_batches(grants);
+  if (grants.get_granted_time() >= grants.get_expected_time()) return;
+  if (is_engine_idle) {
+    timeline_->write_history_through(grants.get_expected_time(), writer);
+  }
+  const Time unfinished_time = timeline_->get_unfinished_time();
+  // A busy engine would raise the grant a little with each slice.
+  if (!is_engine_idle && unfinished_time <= grants.get_expected_time()) return;
+  grants.raise_grant(std::min({unfinished_time, writer.get_undurable_time(),
+                               links_.get_unacknowledged_time(),
+                               active_->admission.get_queued_time()}) -
+                         1,
+                     writer.get_durable_batch_count());
 }
 
 void Epoch::abort_requests() {
@@ -207,7 +233,7 @@ void Epoch::finish_lp_recovery(const absl::Status& status) {
     snapshot.time = recover_.commit_time();
     timeline_ = std::make_unique<LiveTimeline>(context_, get_configuration(),
                                                state_.replicas, state_.clock,
-                                               monitor_, std::move(snapshot));
+                                               links_, std::move(snapshot));
   }
   tree_.add_own_report(std::move(recovery_report_));
 }
@@ -230,6 +256,7 @@ void Epoch::report_wave(const Wave& wave) {
                                is_disk_full(context_.storage.get_space()));
   *report.mutable_flow() =
       active_->admission.create_flow_report(report.is_ingest_blocked());
+  report.set_is_revocation_overdue(active_->grants.is_revocation_overdue());
   report.set_max_delay(monitor_.take_max_delay());
   *report.mutable_load() = active_->load.create_report(monitor_);
   add_warnings(report);

@@ -43,6 +43,9 @@ class Epoch {
   void handle_directive(const pb::Directive& directive);
   void handle_report(NodeIndex child, const pb::Report& report);
   void handle_batch(NodeIndex sender, const pb::EventBatch& batch);
+  void handle_acknowledgement(NodeIndex sender, std::uint64_t batch_count) {
+    links_.record_acknowledgement(sender, batch_count);
+  }
   void handle_eviction() { monitor_.replace_connections(); }
   void handle_link_failure(NodeIndex peer) { monitor_.suspect_peer(peer); }
 
@@ -64,6 +67,7 @@ class Epoch {
     explicit Active(Epoch& epoch);
 
     LogWriter writer;
+    GrantIssuer grants;
     PrimaryAdmission admission;
     HistoryMaintainer maintainer;
     LoadMeter load;
@@ -78,6 +82,7 @@ class Epoch {
   void start_recovery();
   void restore_recovered_lp(LpIndex lp, const RecoveryOutcome& outcome);
   void finish_lp_recovery(const absl::Status& status);
+  void update_grant(bool is_engine_idle);
   void report_wave(const Wave& wave);
   void add_warnings(pb::Report& report) const;
   void update_statistics();
@@ -90,6 +95,7 @@ class Epoch {
   ParticipantMachine machine_;
   PeerMonitor monitor_;
   TreeReducer tree_;
+  EventLinks links_;
 
   RecoveryClient recovery_client_;
   // One for each LP of which this node is the primary.

@@ -69,14 +69,13 @@ std::shared_ptr<const std::vector<WorkerIndex>> list_owners(
 LiveTimeline::LiveTimeline(const NodeContext& context,
                            const pb::Configuration& configuration,
                            const ReplicaStore& replicas,
-                           const ClusterClock& clock, PeerMonitor& monitor,
+                           const ClusterClock& clock, EventLinks& links,
                            Snapshot snapshot)
     : context_(context),
-      epoch_(configuration.epoch()),
       lps_(list_primary_lps(configuration, context.get_index())),
       replicas_(replicas),
       clock_(clock),
-      monitor_(monitor),
+      links_(links),
       final_time_(snapshot.time),
       closed_time_(snapshot.time),
       covered_time_(snapshot.time),
@@ -96,6 +95,8 @@ void LiveTimeline::add_reading(const Reading& reading) {
 // A reading needs a later batch even if it changes no history, because only the
 // batch count tells recovery that an old disk lacks it.
 Time LiveTimeline::get_unbatched_time() const {
+  // Grants advance the commit point without a node that has no LPs.
+  if (lps_.empty()) return kMaxTime;
   return std::min(engine_.get_unexported_time(), unbatched_reading_time_);
 }
 
@@ -109,7 +110,7 @@ void LiveTimeline::close_time(Time time) {
 // The engine's queue so holds one step's readings, however long the backlog.
 bool LiveTimeline::advance_horizon() {
   // More queued readings would leave even less memory for executing them.
-  if (engine_.has_pending_event(horizon_)) return false;
+  if (lps_.empty() || engine_.has_pending_event(horizon_)) return false;
   const Time now = clock_.get_time();
   const Time limit =
       context_.has_unbounded_optimism
@@ -161,14 +162,9 @@ Time LiveTimeline::get_batch_end_time() const {
 
 void LiveTimeline::receive_batch(NodeIndex sender,
                                  const pb::EventBatch& batch) {
-  // After a gap no GVT can be computed, and only a new epoch repairs that.
-  std::uint64_t& received_count = received_counts_[sender];
-  if (batch.sequence() != received_count) {
-    monitor_.watch_link(sender);
-    return monitor_.suspect_peer(sender);
+  if (links_.accept_batch(sender, batch)) {
+    engine_.receive_batch(sender, batch.messages());
   }
-  ++received_count;
-  engine_.receive_batch(sender, batch.messages());
 }
 
 bool LiveTimeline::run_slice() {
@@ -183,26 +179,21 @@ bool LiveTimeline::run_slice() {
         engine_.run_events(get_execution_limit(), 1) == 1 || advance_horizon();
   }
   engine_.flush_batches([this](WorkerIndex receiver, std::string messages) {
-    pb::EventBatch batch;
-    batch.set_epoch(epoch_);
-    batch.set_sequence(sent_counts_[receiver]++);
-    batch.set_messages(std::move(messages));
-    monitor_.watch_link(receiver);
-    context_.messenger.send_message(receiver, batch);
+    links_.send_batch(receiver, std::move(messages));
   });
   return has_work;
 }
 
 void LiveTimeline::write_needed_history(LogWriter& writer) {
-  if (get_unbatched_time() <= closed_time_ + kWriteAhead / 2) {
-    write_batch(writer);
-  }
+  write_history_through(closed_time_ + kWriteAhead / 2, writer);
 }
 
 void LiveTimeline::write_history_ahead(LogWriter& writer) {
-  if (get_unbatched_time() <= get_batch_end_time() - kWriteAhead / 4) {
-    write_batch(writer);
-  }
+  write_history_through(get_batch_end_time() - kWriteAhead / 4, writer);
+}
+
+void LiveTimeline::write_history_through(Time time, LogWriter& writer) {
+  if (get_unbatched_time() <= time) write_batch(writer);
 }
 
 void LiveTimeline::write_batch(LogWriter& writer) {

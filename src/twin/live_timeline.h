@@ -1,16 +1,16 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <utility>
 #include <vector>
 
 #include "commit/cluster_clock.h"
 #include "kernel/time_warp_engine.h"
-#include "membership/peer_monitor.h"
 #include "replication/log_writer.h"
 #include "twin/catch_up_window.h"
+#include "twin/event_links.h"
 #include "twin/problem_recorder.h"
 #include "twin/twin.pb.h"
 
@@ -25,7 +25,7 @@ class LiveTimeline {
   LiveTimeline(const NodeContext& context,
                const pb::Configuration& configuration,
                const ReplicaStore& replicas, const ClusterClock& clock,
-               PeerMonitor& monitor, Snapshot snapshot);
+               EventLinks& links, Snapshot snapshot);
 
   // Call for each reading that is added to a tail.
   void add_reading(const Reading& reading);
@@ -43,6 +43,13 @@ class LiveTimeline {
   // Writes a history batch if that may save one later. Call it when the batch
   // can share the packets and the sync of other writes.
   void write_history_ahead(LogWriter& writer);
+  // Writes a history batch if history through `time` has yet to be written.
+  void write_history_through(Time time, LogWriter& writer);
+
+  // Everything before this time is executed and in the written batches.
+  Time get_unfinished_time() {
+    return std::min(engine_.get_pending_time(), get_unbatched_time());
+  }
 
   // Nothing before the reported time is missing from the written batches.
   // Requires: no event was received or added since the last run_slice.
@@ -70,11 +77,10 @@ class LiveTimeline {
   void write_batch(LogWriter& writer);
 
   const NodeContext& context_;
-  const std::uint64_t epoch_;
   const std::vector<LpIndex> lps_;
   const ReplicaStore& replicas_;
   const ClusterClock& clock_;
-  PeerMonitor& monitor_;
+  EventLinks& links_;
   // The engine has freed its history through this time.
   Time final_time_;
   Time closed_time_;
@@ -90,8 +96,6 @@ class LiveTimeline {
   CatchUpWindow window_;
   ProblemRecorder problems_;
   TimeWarpEngine engine_;
-  std::map<NodeIndex, std::uint64_t> sent_counts_;
-  std::map<NodeIndex, std::uint64_t> received_counts_;
 };
 
 }  // namespace twinwarp

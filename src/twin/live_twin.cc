@@ -22,7 +22,7 @@ LiveTwin::LiveTwin(const NodeContext& context)
              [this](const pb::Watermarks& watermarks) {
                if (control_node_) control_node_->record_watermarks(watermarks);
              }),
-      router_(context, state_.view, registrar_, relay_),
+      router_(context, state_.view, registrar_, relay_, state_.shortcut),
       participant_(context, state_, [this] {
         const NodeIndex coordinator = state_.view.configuration.coordinator();
         coordinator_.set_coordinator(coordinator);

@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_view.h"
 #include "commit/cluster_clock.h"
+#include "commit/watermark_shortcut.h"
 #include "flow/memory_account.h"
 #include "history/scrubber.h"
 #include "history/segment_store.h"
@@ -24,7 +25,8 @@ struct NodeState {
         replicas(context, segments),
         loader(context, view, segments),
         queries(context, view, memory, segments, replicas, loader),
-        gate_sources(context, view) {}
+        gate_sources(context, view),
+        shortcut(context, view) {}
 
   ClusterView view;
   ClusterClock clock;
@@ -35,6 +37,7 @@ struct NodeState {
   SegmentLoader loader;
   QueryService queries;
   GateSources gate_sources;
+  WatermarkShortcut shortcut;
   // See TwinService::set_missing_record_count.
   std::uint64_t missing_record_count = 0;
 };

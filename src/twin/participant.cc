@@ -75,6 +75,13 @@ void Participant::register_handlers() {
           epoch->handle_batch(peer.index, batch);
         }
       });
+  messenger.register_receiver<pb::EventAcknowledgement>(
+      [this](Peer peer, pb::EventAcknowledgement& acknowledgement) {
+        if (Epoch* epoch = find_epoch(acknowledgement.epoch())) {
+          epoch->handle_acknowledgement(peer.index,
+                                        acknowledgement.batch_count());
+        }
+      });
   messenger.add_failure_listener([this](NodeIndex peer) {
     if (epoch_) epoch_->handle_link_failure(peer);
   });

@@ -93,4 +93,58 @@ MUTATIONS = [
         "std::max(entry.second.watermark, commit_time)",
         "std::max(ORIGINAL, MUTANT ? entry.second.limit : kMinTime)",
     ),
+    Mutation(
+        "keep_voided_grant",
+        "commit/grant_table.h",
+        "grants_.clear();",
+        "if (!MUTANT) ORIGINAL",
+    ),
+    Mutation(
+        "accept_overtaken_grant",
+        "commit/grant_table.h",
+        "grant.sequence() > newest.sequence()",
+        "MUTANT || ORIGINAL",
+    ),
+    Mutation(
+        "commit_without_one_grant",
+        "commit/grant_table.h",
+        "grants_.size() < primary_count_",
+        "grants_.empty() || grants_.size() + MUTANT < primary_count_",
+    ),
+    Mutation(
+        "raise_grant_during_revocation",
+        "commit/grant_issuer.cc",
+        "revocation_ || time <= granted_time_",
+        "(revocation_ && !MUTANT) || time <= granted_time_",
+    ),
+    Mutation(
+        "revoke_without_closing",
+        "ingest/primary_admission.cc",
+        "close_time(reply.final_time());",
+        "if (!MUTANT) ORIGINAL",
+    ),
+    Mutation(
+        "void_without_closing",
+        "ingest/primary_admission.cc",
+        "close_time(wave.final_time());",
+        "if (!MUTANT) ORIGINAL",
+    ),
+    Mutation(
+        "acknowledge_granted_batch",
+        "twin/event_links.cc",
+        "time <= grants.get_granted_time()",
+        "!MUTANT && ORIGINAL",
+    ),
+    Mutation(
+        "grant_before_acknowledgement",
+        "twin/epoch.cc",
+        "links_.get_unacknowledged_time()",
+        "(MUTANT ? kMaxTime : ORIGINAL)",
+    ),
+    Mutation(
+        "grant_before_durable",
+        "twin/epoch.cc",
+        "writer.get_undurable_time()",
+        "(MUTANT ? kMaxTime : ORIGINAL)",
+    ),
 ]

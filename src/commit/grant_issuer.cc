@@ -1,0 +1,88 @@
+#include "commit/grant_issuer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace twinwarp {
+
+GrantIssuer::GrantIssuer(
+    const NodeContext& context, const pb::Configuration& configuration,
+    const ClusterClock& clock,
+    std::function<void(const pb::RevocationReply&)> on_revoked)
+    : context_(context),
+      coordinator_(configuration.coordinator()),
+      clock_(clock),
+      on_revoked_(std::move(on_revoked)) {
+  grant_.set_epoch(configuration.epoch());
+  grant_.set_time(kMinTime);
+  grant_.set_expected_time(kMinTime);
+}
+
+void GrantIssuer::record_watermark(const std::string& source, Time watermark) {
+  if (watermark < closed_time_) return;
+  Time& newest = watermarks_.try_emplace(source, watermark).first->second;
+  newest = std::max(newest, watermark);
+  // A writer without a hold that is in time never waits for a revocation.
+  Time time = clock_.get_time() - context_.get_settings().lateness();
+  for (const auto& [name, entry] : watermarks_) time = std::min(time, entry);
+  if (time == grant_.expected_time()) return;
+  grant_.set_expected_time(time);
+  send_grant();
+}
+
+void GrantIssuer::raise_grant(Time time, std::uint64_t batch_count) {
+  time = std::min(time, grant_.expected_time());
+  if (revocation_ || time <= granted_time_) return;
+  granted_time_ = time;
+  grant_.set_time(time);
+  grant_.set_batch_count(batch_count);
+  send_grant();
+}
+
+void GrantIssuer::revoke_grant(Time time) {
+  if (revocation_ || time > granted_time_) return;
+  grant_.set_time(time - 1);
+  grant_.set_sequence(grant_.sequence() + 1);
+  pb::RevocationRequest request;
+  *request.mutable_grant() = grant_;
+  Revocation& revocation = revocation_.emplace(context_.get_running_time());
+  context_.messenger.call_peer<pb::RevocationReply>(
+      coordinator_, Lane::kLive, request, context_.get_call_timeout(),
+      revocation.lifetime.guard_callback(
+          [this](const absl::StatusOr<pb::RevocationReply>& reply) {
+            // It then becomes overdue, and a wave voids the grant.
+            if (!reply.ok()) return;
+            TWINWARP_CHECK(grant_.time() < granted_time_);
+            granted_time_ = grant_.time();
+            revocation_.reset();
+            on_revoked_(*reply);
+          }));
+}
+
+bool GrantIssuer::is_revocation_overdue() const {
+  return revocation_ && context_.get_running_time() - revocation_->start_time >
+                            context_.get_heartbeat_interval();
+}
+
+void GrantIssuer::handle_wave(const pb::Directive::Wave& wave) {
+  grant_.set_wave(wave.number());
+  closed_time_ = wave.close_time();
+  // Such a source has lost its hold, or now writes to other nodes.
+  std::erase_if(watermarks_, [this](const auto& entry) {
+    return entry.second < closed_time_;
+  });
+  if (!wave.voids_grants()) return;
+  revocation_.reset();
+  granted_time_ = kMinTime;
+  grant_.set_time(kMinTime);
+  grant_.set_expected_time(kMinTime);
+}
+
+void GrantIssuer::send_grant() {
+  grant_.set_sequence(grant_.sequence() + 1);
+  context_.messenger.send_message(coordinator_, grant_);
+}
+
+}  // namespace twinwarp

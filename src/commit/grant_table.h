@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "base/time.h"
+#include "cluster/control.pb.h"
+#include "transport/network.h"
+
+namespace twinwarp {
+
+// The coordinator's record of the newest pb::Grant of each primary.
+class GrantTable {
+ public:
+  explicit GrantTable(std::size_t primary_count)
+      : primary_count_(primary_count) {}
+
+  void record_grant(NodeIndex primary, const pb::Grant& grant) {
+    if (grant.wave() < first_wave_) return;
+    // Around a link failure, a revocation may overtake the grant it revokes.
+    pb::Grant& newest = grants_[primary];
+    if (grant.sequence() > newest.sequence()) newest = grant;
+  }
+
+  // Discards the grants that are issued before `wave` reaches their primaries.
+  void void_grants(std::uint64_t wave) {
+    first_wave_ = wave;
+    grants_.clear();
+  }
+
+  // History is final and durable through this time, unless a primary revokes
+  // its grant first.
+  Time get_granted_time() const { return get_minimum(&pb::Grant::time); }
+  Time get_expected_time() const {
+    return get_minimum(&pb::Grant::expected_time);
+  }
+
+  // Indexed by node. Requires: get_granted_time() is not kMinTime.
+  std::vector<std::uint64_t> list_batch_counts() const {
+    std::vector<std::uint64_t> counts(grants_.rbegin()->first + 1);
+    for (const auto& [primary, grant] : grants_) {
+      counts[primary] = grant.batch_count();
+    }
+    return counts;
+  }
+
+ private:
+  Time get_minimum(Time (pb::Grant::*get_time)() const) const {
+    if (grants_.size() < primary_count_) return kMinTime;
+    Time minimum = kMaxTime;
+    for (const auto& [primary, grant] : grants_) {
+      minimum = std::min(minimum, (grant.*get_time)());
+    }
+    return minimum;
+  }
+
+  const std::size_t primary_count_;
+  std::uint64_t first_wave_ = 0;
+  std::map<NodeIndex, pb::Grant> grants_;
+};
+
+}  // namespace twinwarp

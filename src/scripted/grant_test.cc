@@ -1,0 +1,138 @@
+#include "commit/grant_table.h"
+#include "scripted/cluster_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+// Every primary has granted granted_time_, and the source "slow" holds the
+// commit point at held_time_, which is earlier. Node 12 is an inner node of the
+// tree, and node 2 one of its children.
+class GrantTest : public ClusterFixture {
+ protected:
+  static constexpr Duration kStep = 40 * kMillisecond;
+  static constexpr NodeIndex kLeaf = 2;
+
+  GrantTest() {
+    ClusterOptions options{.node_count = 13};
+    options.settings.set_lateness(0);
+    ScriptedCluster& cluster = start_cluster(options);
+    held_time_ = cluster.get_time() + kStep;
+    granted_time_ = held_time_ + kStep;
+    advance_slow_source(held_time_);
+    cluster.run_for(4 * kStep);
+    for (const NodeIndex node : cluster.list_nodes()) {
+      submit_batch(node, {.source = std::to_string(node),
+                          .watermark = granted_time_,
+                          .readings = {{granted_time_, node}}});
+    }
+    cluster.run_for(kStep);
+    EXPECT_EQ(read_commit_point(0).value(), held_time_);
+  }
+
+  void advance_slow_source(Time watermark) {
+    EXPECT_TRUE(
+        write_batch(0, {.source = "slow", .watermark = watermark}).ok());
+  }
+
+  Admission wait_for_admission(const Future<IngestResult>& result) {
+    return get_cluster().wait_for_result(result).value().admissions.at(0);
+  }
+
+  Time held_time_ = 0;
+  Time granted_time_ = 0;
+};
+
+TEST_F(GrantTest, CommitsWithoutHearingFromAPrimary) {
+  get_cluster().get_network().cut_links(kLeaf, {0, 12});
+  advance_slow_source(granted_time_);
+  get_cluster().run_for(kStep);
+  EXPECT_EQ(read_commit_point(0).value(), granted_time_);
+}
+
+TEST_F(GrantTest, AdmitsAGrantedTimeThatIsNotCommitted) {
+  EXPECT_EQ(wait_for_admission(
+                submit_batch(kLeaf, {.readings = {{held_time_ + 1, kLeaf}}})),
+            Admission::kAccepted);
+  advance_slow_source(granted_time_);
+  get_cluster().run_for(2 * kStep);
+  EXPECT_EQ(count_readings(0, kLeaf), 2);
+}
+
+TEST_F(GrantTest, RefusesATimeThatWasCommittedWithoutItsKnowledge) {
+  get_cluster().get_network().cut_links(kLeaf, {12});
+  advance_slow_source(granted_time_);
+  get_cluster().run_for(kStep);
+  EXPECT_EQ(wait_for_admission(
+                submit_batch(kLeaf, {.readings = {{held_time_ + 1, kLeaf}}})),
+            Admission::kTooLate);
+}
+
+TEST_F(GrantTest, ARevokedGrantWaitsForTheNewReading) {
+  get_cluster().get_disk(7).is_stalled = true;
+  submit_batch(6, {.readings = {{held_time_ + 2, 6}}});
+  get_cluster().run_for(kStep);
+  advance_slow_source(granted_time_);
+  get_cluster().run_for(kStep);
+  EXPECT_EQ(read_commit_point(0).value(), held_time_ + 1);
+}
+
+TEST_F(GrantTest, AWaveVoidsAGrantThatCannotBeRevoked) {
+  const std::uint64_t epoch = read_status(0).configuration().epoch();
+  get_cluster().get_network().cut_links(kLeaf, {0});
+  get_cluster().get_disk(kLeaf).is_stalled = true;
+  const auto result =
+      submit_batch(kLeaf, {.readings = {{held_time_ + 2, kLeaf}}});
+  get_cluster().run_for(6 * kStep);
+  for (const NodeIndex node : get_cluster().list_nodes()) {
+    if (node == kLeaf) continue;
+    submit_batch(node, {.source = std::to_string(node),
+                        .watermark = granted_time_,
+                        .readings = {{granted_time_ + 1, node}}});
+  }
+  advance_slow_source(granted_time_);
+  get_cluster().run_for(kStep);
+  EXPECT_LE(read_commit_point(0).value(), held_time_ + 1);
+  get_cluster().get_disk(kLeaf).is_stalled = false;
+  EXPECT_EQ(wait_for_admission(result), Admission::kAccepted);
+  EXPECT_EQ(read_status(0).configuration().epoch(), epoch);
+}
+
+TEST_F(GrantTest, AResendIsStoredAfterTheGrant) {
+  const IngestResult result =
+      write_batch(
+          kLeaf,
+          {.readings = {{granted_time_, kLeaf, 0, Value::from_number(1.5)}},
+           .resend_options = {.resends_late_states = true}})
+          .value();
+  ASSERT_EQ(result.resends.size(), 1);
+  EXPECT_EQ(result.resends[0].time, granted_time_ + 1);
+}
+
+pb::Grant create_grant(std::uint64_t sequence, std::uint64_t wave, Time time) {
+  pb::Grant grant;
+  grant.set_sequence(sequence);
+  grant.set_wave(wave);
+  grant.set_time(time);
+  return grant;
+}
+
+TEST(GrantTableTest, NeedsTheNewestGrantOfEveryPrimary) {
+  GrantTable table(2);
+  table.record_grant(0, create_grant(1, 1, 30));
+  EXPECT_EQ(table.get_granted_time(), kMinTime);
+  table.record_grant(3, create_grant(2, 1, 10));
+  table.record_grant(3, create_grant(1, 1, 20));
+  EXPECT_EQ(table.get_granted_time(), 10);
+}
+
+TEST(GrantTableTest, IgnoresAGrantThatWasVoidedInFlight) {
+  GrantTable table(1);
+  table.void_grants(5);
+  table.record_grant(0, create_grant(1, 4, 30));
+  EXPECT_EQ(table.get_granted_time(), kMinTime);
+  table.record_grant(0, create_grant(2, 5, 20));
+  EXPECT_EQ(table.get_granted_time(), 20);
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
