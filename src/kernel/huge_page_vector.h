@@ -10,6 +10,14 @@ namespace twinwarp {
 
 inline constexpr std::size_t kCacheLineSize = 64;
 
+template <std::size_t kSize>
+[[gnu::always_inline]] inline void prefetch_bytes(const void* bytes) {
+#pragma GCC unroll 8
+  for (std::size_t offset = 0; offset < kSize; offset += kCacheLineSize) {
+    __builtin_prefetch(static_cast<const char*>(bytes) + offset);
+  }
+}
+
 // Aligns to cache lines, and requests transparent huge pages for large arrays,
 // on which random access is otherwise dominated by TLB misses.
 template <typename Element>

@@ -24,6 +24,7 @@ struct alignas(kCacheLineSize) ObjectTimeline {
   RecordLink& rewind_state_from(RecordLink* link, Predicate should_undo,
                                 std::vector<ExecutionRecord*>& undone) {
     for (; should_undo(*link); link = &link->record->previous) {
+      prefetch_bytes<kTypicalRecordSize>(link->record->previous.record);
       if (link->record->change_size > 0) undo_changes(*link->record, state);
       undone.push_back(link->record);
     }
@@ -52,6 +53,12 @@ struct alignas(kCacheLineSize) ObjectTimeline {
   ObjectIndex object = 0;
   // The number of its queued events that are cancelled or have held outputs.
   std::uint32_t annotation_count = 0;
+  // No later record is compact.
+  Time compact_time = kMinTime;
+  // See ExecutionLog::add_compact_record.
+  std::uint64_t checkpoint_chunk = 0;
+  // This many of its next records are not compact, because it has rolled back.
+  std::uint32_t full_record_count = 0;
 };
 
 }  // namespace twinwarp

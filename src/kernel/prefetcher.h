@@ -81,14 +81,6 @@ class Prefetcher {
   static constexpr std::size_t kNeighborDistance = 2;
   static constexpr std::size_t kStatePrefixSize = 5 * kCacheLineSize;
 
-  template <std::size_t kSize>
-  [[gnu::always_inline]] static void prefetch_bytes(const void* bytes) {
-#pragma GCC unroll 8
-    for (std::size_t offset = 0; offset < kSize; offset += kCacheLineSize) {
-      __builtin_prefetch(static_cast<const char*>(bytes) + offset);
-    }
-  }
-
   template <typename Object>
   [[gnu::always_inline]] void prefetch_object(std::uint32_t index,
                                               const Object* objects) const {

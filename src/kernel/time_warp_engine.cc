@@ -13,6 +13,9 @@ namespace {
 // report.
 constexpr std::uint32_t kDeferredDepth = 128;
 
+// An object with a larger state has no compact records.
+constexpr std::size_t kMaxCheckpointSize = 2048;
+
 // Set in the serial numbers that a receiver gives to readings and to the events
 // of its snapshot, to keep them apart from those that senders give.
 constexpr std::uint64_t kExternalSerialFlag = std::uint64_t{1} << 63;
@@ -38,11 +41,16 @@ TimeWarpEngine::Implementation::Implementation(
       local_indexes_(model.get_object_count(), snapshot.objects),
       prefetcher_(model, snapshot.objects),
       arena_(snapshot.objects),
+      log_(!options.object_blocks.empty()),
       context_(model.get_object_count(), &log_),
+      unlogged_context_(model.get_object_count()),
+      has_compact_records_(!options.object_blocks.empty() &&
+                           !options.records_history),
       history_(snapshot.time),
       snapshot_index_(options.snapshot_times, snapshot.objects.size()),
       committed_time_(snapshot.time),
-      reading_digest_(snapshot.reading_digest) {
+      reading_digest_(snapshot.reading_digest),
+      queue_(options.object_blocks, snapshot.objects) {
   TWINWARP_CHECK(owners_->size() == model.get_object_count());
   objects_.reserve(snapshot.objects.size());
   for (const ObjectState& state : snapshot.objects) {
@@ -74,10 +82,36 @@ void TimeWarpEngine::Implementation::add_external_event(const Event& event) {
 }
 
 [[gnu::always_inline]] inline void
+TimeWarpEngine::Implementation::execute_with_compact_record(
+    const Transmission& event, std::uint32_t index) {
+  ObjectTimeline& object = objects_[index];
+  RecordLink& link = object.latest;
+  ExecutionRecord& record = log_.add_compact_record(
+      event, link, object.state.get_bytes(), object.checkpoint_chunk);
+  const std::uint32_t send_count = link.get_send_count(event.time);
+  record.get_send_counters() = {next_serial_, send_count};
+  invoke_handler(model_, event, object.state, send_count, unlogged_context_);
+  record.send_count = unlogged_context_.get_send_count();
+  link = {event.time, &record};
+  object.compact_time = event.time;
+  for (const Event& sent : unlogged_context_.get_outputs()) {
+    Transmission output;
+    send_output(sent, index, output);
+  }
+}
+
+[[gnu::always_inline]] inline void
 TimeWarpEngine::Implementation::execute_in_order(const Transmission& event,
                                                  std::uint32_t index) {
   ObjectTimeline& object = objects_[index];
   snapshot_index_.add_execution(index, event, object.latest.time, object.state);
+  if (object.full_record_count > 0) {
+    --object.full_record_count;
+  } else if (has_compact_records_ &&
+             object.state.get_size() <= kMaxCheckpointSize) {
+    return execute_with_compact_record(event, index);
+  }
+  object.checkpoint_chunk = 0;
   ExecutionRecord& record = execute_handler(event, index, object.latest);
   Transmission* output = record.get_outputs().data();
   for (const Event& sent : context_.get_outputs()) {
@@ -85,22 +119,36 @@ TimeWarpEngine::Implementation::execute_in_order(const Transmission& event,
   }
 }
 
+[[gnu::always_inline]] inline void
+TimeWarpEngine::Implementation::prefetch_upcoming(const QueueEntry* next) {
+  if (!queue_.is_blocked()) {
+    return prefetcher_.prefetch_events(queue_.get_ordered_queue(), next,
+                                       objects_.data());
+  }
+  std::span<const std::uint32_t>& upcoming = queue_.get_upcoming_objects();
+  if (upcoming.empty()) return;
+  if (upcoming.size() > 2) __builtin_prefetch(&objects_[upcoming[2]]);
+  prefetcher_.prefetch_whole_object(upcoming[0], objects_.data());
+  upcoming = upcoming.subspan(1);
+}
+
 std::size_t TimeWarpEngine::Implementation::run_events(
     Time horizon, std::size_t event_limit) {
   const std::uint64_t initial_count = statistics_.executed_count;
   // Below this size of the log, no event needs the exact test of the budget.
-  const std::size_t unchecked_log_bytes = get_log_allowance() / 4;
+  const std::size_t unchecked_log_bytes =
+      get_log_allowance() / 4 * (queue_.is_blocked() ? 3 : 1);
   while (statistics_.executed_count - initial_count < event_limit) {
-    const QueueEntry* first = queue_.find_first();
-    if (first == nullptr || first->time > horizon) break;
+    const QueueEntry* first = queue_.find_next(horizon);
+    if (first == nullptr) break;
     if (log_.get_memory_bytes() > unchecked_log_bytes) [[unlikely]] {
-      if (!reclaim_memory(first->time)) break;
-      first = queue_.find_first();
-      if (first == nullptr || first->time > horizon) break;
+      first = reclaim_memory() ? queue_.find_next(horizon) : nullptr;
+      if (first == nullptr) break;
     }
-    prefetcher_.prefetch_events(queue_, first, objects_.data());
+    prefetch_upcoming(first);
     const std::uint32_t index = first->object;
     const ObjectTimeline& object = objects_[index];
+    last_receiver_ = object.object;
     const Transmission& event = queue_.pop_first(first);
     if (object.latest.is_after(event) || options_.verifies_rollback ||
         (object.annotation_count > 0 && annotations_.contains(event.get_id())))
@@ -130,11 +178,15 @@ inline void TimeWarpEngine::Implementation::receive_transmission(
   }
 }
 
-void TimeWarpEngine::Implementation::release_deferred_events() {
+// Returns the time of the earliest pending event.
+Time TimeWarpEngine::Implementation::prepare_gvt_report() {
   for (const Transmission& event : deferred_events_) {
     queue_.push_item(event, get_local_index(event.receiver));
   }
   deferred_events_.clear();
+  queue_.set_blocked(log_.get_memory_bytes() < get_log_allowance() / 3 * 2);
+  const QueueEntry* first = find_first_uncancelled();
+  return first == nullptr ? kMaxTime : first->time;
 }
 
 std::size_t TimeWarpEngine::Implementation::get_memory_bytes() const {
@@ -182,7 +234,7 @@ std::size_t TimeWarpEngine::run_events(Time horizon, std::size_t event_limit) {
 }
 
 ObjectIndex TimeWarpEngine::get_last_receiver() const {
-  return implementation_->context_.get_object();
+  return implementation_->last_receiver_;
 }
 
 void TimeWarpEngine::flush_batches(
@@ -198,16 +250,12 @@ void TimeWarpEngine::flush_batch_views(
 }
 
 GvtReport TimeWarpEngine::report_gvt(std::uint64_t wave, Time limit) {
-  implementation_->release_deferred_events();
-  const QueueEntry* first = implementation_->find_first_uncancelled();
   return implementation_->exchange_.report_gvt(
-      wave, first == nullptr ? kMaxTime : first->time, limit);
+      wave, implementation_->prepare_gvt_report(), limit);
 }
 
 Time TimeWarpEngine::report_barrier_gvt() {
-  implementation_->release_deferred_events();
-  const QueueEntry* first = implementation_->find_first_uncancelled();
-  return std::min(first == nullptr ? kMaxTime : first->time,
+  return std::min(implementation_->prepare_gvt_report(),
                   implementation_->exchange_.take_minimum_due_time());
 }
 
@@ -304,6 +352,11 @@ void TimeWarpEngine::reserve_memory(Time time, std::size_t bytes) {
 bool TimeWarpEngine::has_pending_event(Time horizon) {
   const QueueEntry* first = implementation_->queue_.find_first();
   return first != nullptr && first->time <= horizon;
+}
+
+double TimeWarpEngine::get_log_usage() const {
+  return static_cast<double>(implementation_->log_.get_memory_bytes()) /
+         static_cast<double>(implementation_->get_log_allowance() / 4 * 3 + 1);
 }
 
 TimeWarpStatistics TimeWarpEngine::get_statistics() const {

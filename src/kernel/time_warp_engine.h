@@ -51,6 +51,11 @@ struct TimeWarpOptions {
   // Sorted times at which take_snapshot need not undo the later events. Each
   // costs a copy of every state, from its execution until its commit.
   std::vector<Time> snapshot_times;
+  // If not empty, the block of every object of the model: a few dozen objects
+  // that send mostly to each other. While memory allows, one block runs through
+  // the horizon before the next, which keeps its states and events in the
+  // cache.
+  std::vector<std::uint32_t> object_blocks;
   // Cancels the outputs of an undone event at once, instead of waiting for its
   // re-execution. This stops wrong events sooner: turn it on for a model in
   // which a straggler changes nearly every later output. It is off because on
@@ -147,6 +152,10 @@ class TimeWarpEngine {
 
   // Returns the cut of the local objects at the committed time.
   Snapshot take_snapshot() const;
+
+  // Returns the size of the saved states, as a share of the size at which
+  // speculation stops.
+  double get_log_usage() const;
 
   // Takes constant time.
   TimeWarpStatistics get_statistics() const;

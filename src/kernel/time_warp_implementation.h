@@ -9,7 +9,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
 #include "kernel/batch_exchange.h"
-#include "kernel/event_queue.h"
+#include "kernel/blocked_queue.h"
 #include "kernel/execution_log.h"
 #include "kernel/history_recorder.h"
 #include "kernel/local_index_map.h"
@@ -52,18 +52,23 @@ class TimeWarpEngine::Implementation {
   void enqueue_transmission(const Transmission& transmission,
                             std::uint32_t index);
   std::size_t run_events(Time horizon, std::size_t event_limit);
+  void execute_with_compact_record(const Transmission& event,
+                                   std::uint32_t index);
   void execute_in_order(const Transmission& event, std::uint32_t index);
   ExecutionRecord& execute_handler(const Transmission& event,
                                    std::uint32_t index, RecordLink& link);
   void send_output(const Event& event, std::uint32_t sender_index,
                    Transmission& output);
   void receive_transmission(const Transmission& transmission);
-  void release_deferred_events();
+  Time prepare_gvt_report();
+  void prefetch_upcoming(const QueueEntry* next);
   std::size_t get_memory_bytes() const;
 
   // time_warp_rollback.cc
   bool is_cancelled(const Transmission& event) const;
   const QueueEntry* find_first_uncancelled();
+  void expand_records(ObjectTimeline& object, Time time);
+  RecordLink* expand_segment(RecordLink& link, Time time);
   void execute_with_rollback(Transmission event, std::uint32_t index);
   void verify_rollback(const Transmission& event, std::uint32_t index,
                        RecordLink link);
@@ -74,7 +79,7 @@ class TimeWarpEngine::Implementation {
   void apply_anti_message(const AntiMessage& anti_message);
   void purge_cancelled_events();
   std::size_t get_log_allowance() const;
-  bool reclaim_memory(Time time);
+  bool reclaim_memory();
   void roll_back_after(Time time);
 
   const Model& model_;
@@ -87,6 +92,9 @@ class TimeWarpEngine::Implementation {
   mutable HugePageVector<ObjectTimeline> objects_;
   ExecutionLog log_;
   EventContext context_;
+  EventContext unlogged_context_;
+  const bool has_compact_records_;
+  StateBuffer replayed_state_;
   BatchExchange exchange_;
   HistoryRecorder history_;
   SnapshotIndex snapshot_index_;
@@ -101,6 +109,7 @@ class TimeWarpEngine::Implementation {
   // Of the last external events, whose states have yet to be prefetched.
   std::array<std::uint32_t, 8> recent_receivers_{};
   TimeWarpStatistics statistics_;
+  ObjectIndex last_receiver_ = 0;
 
   // Never iterated, because its order differs between processes.
   absl::flat_hash_map<TransmissionId, Annotation> annotations_;
@@ -111,12 +120,13 @@ class TimeWarpEngine::Implementation {
   // Scratch space for ObjectTimeline::rewind_state.
   std::vector<ExecutionRecord*> undone_;
   StragglerCursor straggler_cursor_;
-  EventQueue<Transmission> queue_;
+  BlockedQueue queue_;
   // Received, and queued at the next GVT report.
   std::vector<Transmission> deferred_events_;
 };
 
-inline void TimeWarpEngine::Implementation::enqueue_transmission(
+[[gnu::always_inline]] inline void
+TimeWarpEngine::Implementation::enqueue_transmission(
     const Transmission& transmission, std::uint32_t index) {
   queue_.push_item(transmission, index);
   if (options_.records_history) history_.add_transmission(transmission, index);
@@ -130,8 +140,7 @@ TimeWarpEngine::Implementation::execute_handler(const Transmission& event,
                                                 RecordLink& link) {
   log_.start_record(event, link);
   invoke_handler(model_, event, objects_[index].state,
-                 link.time == event.time ? link.record->send_count : 0,
-                 context_);
+                 link.get_send_count(event.time), context_);
   ExecutionRecord& record = log_.finish_record(context_.get_outputs().size(),
                                                context_.get_send_count());
   link = {event.time, &record};
@@ -142,7 +151,7 @@ TimeWarpEngine::Implementation::execute_handler(const Transmission& event,
 }
 
 // Sends `event` as a new transmission, and stores that in `output`.
-inline void TimeWarpEngine::Implementation::send_output(
+[[gnu::always_inline]] inline void TimeWarpEngine::Implementation::send_output(
     const Event& event, std::uint32_t sender_index, Transmission& output) {
   output = {event, next_serial_++};
   const std::uint32_t index = event.receiver == event.sender

@@ -33,6 +33,7 @@ const QueueEntry* TimeWarpEngine::Implementation::find_first_uncancelled() {
 TimeWarpEngine::Implementation::Annotation
 TimeWarpEngine::Implementation::take_annotation(const TransmissionId& id,
                                                 ObjectTimeline& object) {
+  if (object.annotation_count == 0) return {};
   const auto entry = annotations_.find(id);
   if (entry == annotations_.end()) return {};
   Annotation annotation = std::move(entry->second);
@@ -42,13 +43,64 @@ TimeWarpEngine::Implementation::take_annotation(const TransmissionId& id,
   return annotation;
 }
 
+// Replaces the compact records at or after `time` by full ones.
+void TimeWarpEngine::Implementation::expand_records(ObjectTimeline& object,
+                                                    Time time) {
+  constexpr std::uint32_t kFullRecordCount = 64;
+  object.full_record_count = kFullRecordCount;
+  object.checkpoint_chunk = 0;
+  if (object.compact_time < time) return;
+  object.compact_time = time - 1;
+  for (RecordLink* link = &object.latest; link->time >= time;) {
+    link = link->record->is_compact() ? expand_segment(*link, time)
+                                      : &link->record->previous;
+  }
+}
+
+// Replays the records from a checkpoint through `link`. Returns the link to the
+// record before those that it has replaced.
+RecordLink* TimeWarpEngine::Implementation::expand_segment(RecordLink& link,
+                                                           Time time) {
+  absl::InlinedVector<ExecutionRecord*, 64> records = {link.record};
+  while (records.back()->get_checkpoint().empty())
+    records.push_back(records.back()->previous.record);
+  const std::string_view checkpoint = records.back()->get_checkpoint();
+  replayed_state_.resize_bytes(checkpoint.size());
+  std::ranges::copy(checkpoint, replayed_state_.get_data());
+  for (; records.back()->event.time < time; records.pop_back()) {
+    invoke_handler(model_, records.back()->event, replayed_state_,
+                   records.back()->get_send_counters().send_count,
+                   unlogged_context_);
+  }
+  link = records.back()->previous;
+  RecordLink* earlier_link = nullptr;
+  for (; !records.empty(); records.pop_back()) {
+    ExecutionRecord& compact = *records.back();
+    log_.start_record(compact.event, link);
+    invoke_handler(model_, compact.event, replayed_state_,
+                   compact.get_send_counters().send_count, context_);
+    ExecutionRecord& record = log_.finish_record(context_.get_outputs().size(),
+                                                 context_.get_send_count());
+    link = {compact.event.time, &record};
+    Transmission* output = record.get_outputs().data();
+    std::uint64_t serial = compact.get_send_counters().serial;
+    for (const Event& sent : context_.get_outputs())
+      *output++ = {sent, serial++};
+    ExecutionLog::discard_record(compact);
+    if (earlier_link == nullptr) earlier_link = &record.previous;
+  }
+  return earlier_link;
+}
+
 // Handles a dequeued event that may be cancelled, be a straggler or have held
 // outputs.
 void TimeWarpEngine::Implementation::execute_with_rollback(
     Transmission event, std::uint32_t index) {
   ObjectTimeline& object = objects_[index];
+  prefetch_bytes<kTypicalRecordSize>(object.latest.record);
   Annotation annotation = take_annotation(event.get_id(), object);
   if (annotation.is_cancelled) return;
+  expand_records(object, event.time);
 
   RecordLink& first_undone =
       straggler_cursor_.skip_unchanged_records(object, event);
@@ -162,6 +214,8 @@ void TimeWarpEngine::Implementation::apply_anti_message(
   TWINWARP_CHECK(anti_message.send_time > committed_time_);
   const std::uint32_t index = get_local_index(anti_message.receiver);
   ObjectTimeline& object = objects_[index];
+  prefetch_bytes<kTypicalRecordSize>(object.latest.record);
+  expand_records(object, anti_message.time);
   for (RecordLink link = object.latest; link.time >= anti_message.time;
        link = link.record->previous) {
     if (link.record->event.get_id() != anti_message.get_id()) continue;
@@ -189,16 +243,10 @@ void TimeWarpEngine::Implementation::apply_anti_message(
 
 // Cancelled events that are due in the far future would otherwise accumulate.
 void TimeWarpEngine::Implementation::purge_cancelled_events() {
-  EventQueue<Transmission> queue;
-  for (const QueueEntry& entry : queue_.list_entries()) {
-    const Transmission& event = queue_.get_item(entry);
-    if (is_cancelled(event)) {
-      take_annotation(event.get_id(), objects_[entry.object]);
-    } else {
-      queue.push_item(event, entry.object);
-    }
-  }
-  queue_ = std::move(queue);
+  queue_.erase_items_if([this](const Transmission& event, std::uint32_t index) {
+    return is_cancelled(event) &&
+           take_annotation(event.get_id(), objects_[index]).is_cancelled;
+  });
 }
 
 // The log keeps a share of the budget however long the queue is, because only
@@ -209,9 +257,11 @@ std::size_t TimeWarpEngine::Implementation::get_log_allowance() const {
   return std::max(budget - std::min(budget, other_bytes), budget / 8);
 }
 
-// Returns whether an event at `time` may run, after undoing later events if
+// Returns whether the earliest event may run, after undoing later events if
 // that is needed to free memory.
-bool TimeWarpEngine::Implementation::reclaim_memory(Time time) {
+bool TimeWarpEngine::Implementation::reclaim_memory() {
+  queue_.set_blocked(false);
+  const Time time = queue_.find_next(kMaxTime)->time;
   const std::size_t reserve = time <= reserve_end_time_ ? reserve_bytes_ : 0;
   while (time < log_.get_max_time() &&
          log_.get_memory_bytes() >= get_log_allowance() + reserve) {

@@ -11,4 +11,7 @@ if(TWINWARP_BUILD_TESTS)
     TWINWARP_EXAMPLES_DIRECTORY="${PROJECT_SOURCE_DIR}/examples")
   add_executable(run_benchmark EXCLUDE_FROM_ALL run/run_benchmark_main.cc)
   target_link_libraries(run_benchmark PRIVATE twinwarp_scenario)
+  add_executable(time_warp_benchmark EXCLUDE_FROM_ALL
+    run/time_warp_benchmark_main.cc)
+  target_link_libraries(time_warp_benchmark PRIVATE twinwarp_plant tcmalloc_minimal)
 endif()
