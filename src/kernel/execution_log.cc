@@ -8,9 +8,8 @@ namespace twinwarp {
 namespace {
 
 constexpr std::size_t kChunkSize = 8192;
+constexpr std::size_t kLargeChunkSize = 65536;
 constexpr std::size_t kMaxSpareChunkCount = 256;
-constexpr std::size_t kSlabSize = std::size_t{2} << 20;
-constexpr std::size_t kSlabChunkSize = std::size_t{64} << 10;
 
 absl::InlinedVector<UndoEntry*, 16> list_changes(ExecutionRecord& record) {
   absl::InlinedVector<UndoEntry*, 16> changes;
@@ -69,27 +68,19 @@ void ExecutionLog::move_record_to_new_chunk(std::size_t extra_size) {
   const std::size_t required_size =
       sizeof(ChunkHeader) + partial_record.size() + extra_size;
   retire_active_chunk();
-  if (keeps_memory_ && spare_chunks_.empty()) add_slab();
-  if (required_size <= kChunkSize && !spare_chunks_.empty()) {
+  const std::size_t chunk_size = exceeds_cache_ ? kLargeChunkSize : kChunkSize;
+  if (required_size <= chunk_size && !spare_chunks_.empty()) {
     active_ = std::move(spare_chunks_.back());
     spare_chunks_.pop_back();
   } else {
-    active_.size = required_size <= kChunkSize ? kChunkSize : 2 * required_size;
-    active_.allocation = std::make_unique_for_overwrite<char[]>(active_.size);
-    active_.bytes = active_.allocation.get();
+    active_.size = required_size <= chunk_size ? chunk_size : 2 * required_size;
+    active_.bytes = std::make_unique_for_overwrite<char[]>(active_.size);
   }
-  ++chunk_count_;
-  active_header_ = new (active_.bytes) ChunkHeader{0};
-  record_start_ = active_.bytes + sizeof(ChunkHeader);
+  active_header_ = new (active_.bytes.get()) ChunkHeader{0};
+  record_start_ = active_.bytes.get() + sizeof(ChunkHeader);
   cursor_ =
       std::copy(partial_record.begin(), partial_record.end(), record_start_);
-  limit_ = active_.bytes + active_.size;
-}
-
-void ExecutionLog::add_slab() {
-  char* const slab = slabs_.emplace_back(kSlabSize).data();
-  for (std::size_t offset = 0; offset < kSlabSize; offset += kSlabChunkSize)
-    spare_chunks_.push_back({.bytes = slab + offset, .size = kSlabChunkSize});
+  limit_ = active_.bytes.get() + active_.size;
 }
 
 void ExecutionLog::retire_active_chunk() {
@@ -107,9 +98,9 @@ void ExecutionLog::release_chunks_if(Predicate should_release) {
     if (!should_release(chunk)) continue;
     full_bytes_ -= chunk.size;
     Chunk released = std::exchange(chunk, {});
-    if (released.allocation == nullptr ||
-        (released.size == kChunkSize &&
-         spare_chunks_.size() < kMaxSpareChunkCount)) {
+    if (exceeds_cache_ ? released.size == kLargeChunkSize
+                       : released.size == kChunkSize &&
+                             spare_chunks_.size() < kMaxSpareChunkCount) {
       spare_chunks_.push_back(std::move(released));
     }
   }

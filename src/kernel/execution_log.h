@@ -24,39 +24,14 @@ struct RecordLink {
   // Returns whether the record's event has a greater key than `event`, which
   // must be uncommitted.
   bool is_after(const Event& event) const;
-  // Returns how many events the object has sent at `instant` through this
-  // record.
-  std::uint32_t get_send_count(Time instant) const;
 
   Time time = kMinTime;
   ExecutionRecord* record = nullptr;
 };
 
-// What numbers the outputs of an execution.
-struct SendCounters {
-  std::uint64_t serial : 44;
-  std::uint64_t send_count : 20;
-};
-
 // Everything needed to undo one execution. Followed in memory by `change_size`
 // bytes of UndoEntry entries, and then by the outputs.
-//
-// A *compact* record must be expanded before it is undone. Its changes are the
-// SendCounters before it, and the whole state before it unless
-// `previous` is a compact record in the same chunk.
 struct ExecutionRecord {
-  static constexpr std::uint32_t kCompactOutputCount = ~std::uint32_t{0};
-
-  bool is_compact() const { return output_count == kCompactOutputCount; }
-  // These two require is_compact().
-  SendCounters& get_send_counters() {
-    return *reinterpret_cast<SendCounters*>(this + 1);
-  }
-  std::string_view get_checkpoint() {
-    return std::string_view(get_changes(), change_size)
-        .substr(sizeof(SendCounters));
-  }
-
   char* get_changes() { return reinterpret_cast<char*>(this + 1); }
   std::span<Transmission> get_outputs() {
     return {reinterpret_cast<Transmission*>(get_changes() + change_size),
@@ -77,10 +52,6 @@ struct ExecutionRecord {
 inline bool RecordLink::is_after(const Event& event) const {
   return time > event.time ||
          (time == event.time && record->event.get_key() > event.get_key());
-}
-
-inline std::uint32_t RecordLink::get_send_count(Time instant) const {
-  return time == instant ? record->send_count : 0;
 }
 
 // A write to a state, followed in memory by the other version of the `size`
@@ -105,15 +76,14 @@ void redo_changes(ExecutionRecord& record, StateBuffer& state);
 // collection frees whole chunks and visits no record.
 class ExecutionLog {
  public:
-  // With `keeps_memory`, chunks are on huge pages and are reused until the log
-  // is destroyed.
-  explicit ExecutionLog(bool keeps_memory = false)
-      : keeps_memory_(keeps_memory) {}
+  // A log that `exceeds_cache` has large chunks, prefetches them, and reuses
+  // all of them until it is destroyed.
+  explicit ExecutionLog(bool exceeds_cache) : exceeds_cache_(exceeds_cache) {}
 
   // Starts a record. It may move until finish_record returns its address.
   void start_record(const Transmission& event, RecordLink previous) {
     record_start_ = cursor_;
-    if (keeps_memory_)
+    if (exceeds_cache_ && limit_ - cursor_ > kPrefetchDistance)
       prefetch_bytes<kTypicalRecordSize>(cursor_ + kPrefetchDistance);
     auto* record = reinterpret_cast<ExecutionRecord*>(
         extend_record(sizeof(ExecutionRecord)));
@@ -143,34 +113,10 @@ class ExecutionLog {
     record.change_size = static_cast<std::uint32_t>(change_size);
     record.output_count = static_cast<std::uint32_t>(output_count);
     record.send_count = send_count;
-    count_record(record);
-    return record;
-  }
-
-  // Call before the execution, and then set the record's send_count.
-  // `checkpoint_chunk` is 0 unless `previous` is compact, and is updated.
-  ExecutionRecord& add_compact_record(const Transmission& event,
-                                      RecordLink previous,
-                                      std::string_view state,
-                                      std::uint64_t& checkpoint_chunk) {
-    constexpr std::size_t kSize =
-        sizeof(ExecutionRecord) + sizeof(SendCounters);
-    record_start_ = cursor_;
-    prefetch_bytes<kSize>(cursor_ + kPrefetchDistance);
-    char* const start = extend_record(kSize + (state.size() + 7) / 8 * 8);
-    auto& record = *reinterpret_cast<ExecutionRecord*>(start);
-    record.event = event;
-    record.previous = previous;
-    record.change_size = sizeof(SendCounters);
-    record.output_count = ExecutionRecord::kCompactOutputCount;
-    if (std::exchange(checkpoint_chunk, chunk_count_) == chunk_count_) {
-      cursor_ = start + kSize;
-    } else {
-      prefetch_bytes<kTypicalRecordSize>(start + kSize + kPrefetchDistance);
-      std::memcpy(start + kSize, state.data(), state.size());
-      record.change_size += state.size();
-    }
-    count_record(record);
+    record.chunk_offset = static_cast<std::uint32_t>(
+        record_start_ - reinterpret_cast<char*>(active_header_));
+    ++active_header_->live_count;
+    active_max_time_ = std::max(active_max_time_, record.event.time);
     return record;
   }
 
@@ -196,7 +142,7 @@ class ExecutionLog {
   std::size_t get_memory_bytes() const { return full_bytes_ + active_.size; }
 
  private:
-  static constexpr std::size_t kPrefetchDistance = 1024;
+  static constexpr std::ptrdiff_t kPrefetchDistance = 1024;
 
   struct ChunkHeader {
     std::uint64_t live_count;
@@ -204,12 +150,10 @@ class ExecutionLog {
 
   struct Chunk {
     std::uint64_t get_live_count() const {
-      return reinterpret_cast<const ChunkHeader*>(bytes)->live_count;
+      return reinterpret_cast<const ChunkHeader*>(bytes.get())->live_count;
     }
 
-    char* bytes = nullptr;
-    // Null if `bytes` is in a slab.
-    std::unique_ptr<char[]> allocation;
+    std::unique_ptr<char[]> bytes;
     std::size_t size = 0;
     Time max_time = kMinTime;
   };
@@ -221,33 +165,22 @@ class ExecutionLog {
     return std::exchange(cursor_, cursor_ + size);
   }
 
-  void count_record(ExecutionRecord& record) {
-    record.chunk_offset = static_cast<std::uint32_t>(
-        record_start_ - reinterpret_cast<char*>(active_header_));
-    ++active_header_->live_count;
-    active_max_time_ = std::max(active_max_time_, record.event.time);
-  }
-
   void move_record_to_new_chunk(std::size_t extra_size);
-  void add_slab();
   void retire_active_chunk();
   template <typename Predicate>
   void release_chunks_if(Predicate should_release);
 
-  const bool keeps_memory_;
+  const bool exceeds_cache_;
   char* record_start_ = nullptr;
   char* cursor_ = nullptr;
   char* limit_ = nullptr;
   ChunkHeader* active_header_ = nullptr;
   Time active_max_time_ = kMinTime;
   Chunk active_;
-  // The number of chunks that have been active.
-  std::uint64_t chunk_count_ = 0;
   std::vector<Chunk> full_chunks_;
   std::size_t full_bytes_ = 0;
   Time full_max_time_ = kMinTime;
   std::vector<Chunk> spare_chunks_;
-  std::vector<HugePageVector<char>> slabs_;
 };
 
 }  // namespace twinwarp

@@ -53,12 +53,6 @@ struct alignas(kCacheLineSize) ObjectTimeline {
   ObjectIndex object = 0;
   // The number of its queued events that are cancelled or have held outputs.
   std::uint32_t annotation_count = 0;
-  // No later record is compact.
-  Time compact_time = kMinTime;
-  // See ExecutionLog::add_compact_record.
-  std::uint64_t checkpoint_chunk = 0;
-  // This many of its next records are not compact, because it has rolled back.
-  std::uint32_t full_record_count = 0;
 };
 
 }  // namespace twinwarp

@@ -2,10 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <string>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "kernel/state_buffer.h"
 #include "kernel/transmission.h"
 
@@ -16,15 +16,6 @@ namespace twinwarp {
 // records, however far the engine has run ahead.
 class SnapshotIndex {
  public:
-  struct Entry {
-    Transmission event;
-    // The time of the object's preceding execution.
-    Time previous_time = 0;
-    // The state before `event`, if a snapshot time lies in
-    // [previous_time, event.time).
-    std::string state;
-  };
-
   // Requires: `times` is sorted.
   SnapshotIndex(std::vector<Time> times, std::size_t object_count);
 
@@ -44,24 +35,54 @@ class SnapshotIndex {
   // Drops what no snapshot at or after `committed_time` needs.
   void release_through(Time committed_time);
 
-  std::span<const Entry> get_entries(std::uint32_t index) const {
-    return entries_[index];
+  // Visits the executions after `time` that a snapshot at `time` needs. `state`
+  // is the object's state at `time`, or empty.
+  void visit_executions(
+      Time time, absl::FunctionRef<void(std::uint32_t index, const Event& event,
+                                        std::string_view state)>
+                     visit) const;
+  std::size_t get_memory_bytes() const {
+    return entries_.size() * sizeof(Entry) + states_.size();
   }
-  std::size_t get_memory_bytes() const { return memory_bytes_; }
 
  private:
+  static constexpr std::uint32_t kNoEntry = ~std::uint32_t{0};
+
+  struct Entry {
+    // Its time is kMinTime once the execution is removed.
+    Transmission event;
+    // The time of the object's preceding execution.
+    Time previous_time = 0;
+    // The state before `event`, if a snapshot time lies in
+    // [previous_time, event.time).
+    std::size_t state_offset = 0;
+    std::uint32_t state_size = 0;
+    std::uint32_t object_index = 0;
+    // Of the same object.
+    std::uint32_t previous_entry = kNoEntry;
+  };
+
+  // An object's list of entries, and their latest event time.
+  struct EntryList {
+    std::uint32_t last_entry = kNoEntry;
+    Time max_time = kMinTime;
+  };
+
   void add_if_spanning(std::uint32_t index, const Transmission& event,
                        Time previous_time, const StateBuffer& state);
-  template <typename Predicate>
-  void erase_entries_if(std::vector<Entry>& entries, Predicate should_erase);
+  void link_entry(std::uint32_t entry_index);
+  void compact_entries();
 
   // Without those before the committed time.
   std::vector<Time> times_;
   // No snapshot time lies strictly between these two.
   Time interval_start_ = kMinTime;
   Time interval_end_ = kMinTime;
-  std::vector<std::vector<Entry>> entries_;
-  std::size_t memory_bytes_ = 0;
+  std::vector<Entry> entries_;
+  std::string states_;
+  std::vector<EntryList> entry_lists_;
+  // The part of get_memory_bytes() that removed executions have.
+  std::size_t removed_bytes_ = 0;
 };
 
 }  // namespace twinwarp

@@ -13,9 +13,6 @@ namespace {
 // report.
 constexpr std::uint32_t kDeferredDepth = 128;
 
-// An object with a larger state has no compact records.
-constexpr std::size_t kMaxCheckpointSize = 2048;
-
 // Set in the serial numbers that a receiver gives to readings and to the events
 // of its snapshot, to keep them apart from those that senders give.
 constexpr std::uint64_t kExternalSerialFlag = std::uint64_t{1} << 63;
@@ -43,9 +40,6 @@ TimeWarpEngine::Implementation::Implementation(
       arena_(snapshot.objects),
       log_(!options.object_blocks.empty()),
       context_(model.get_object_count(), &log_),
-      unlogged_context_(model.get_object_count()),
-      has_compact_records_(!options.object_blocks.empty() &&
-                           !options.records_history),
       history_(snapshot.time),
       snapshot_index_(options.snapshot_times, snapshot.objects.size()),
       committed_time_(snapshot.time),
@@ -82,36 +76,10 @@ void TimeWarpEngine::Implementation::add_external_event(const Event& event) {
 }
 
 [[gnu::always_inline]] inline void
-TimeWarpEngine::Implementation::execute_with_compact_record(
-    const Transmission& event, std::uint32_t index) {
-  ObjectTimeline& object = objects_[index];
-  RecordLink& link = object.latest;
-  ExecutionRecord& record = log_.add_compact_record(
-      event, link, object.state.get_bytes(), object.checkpoint_chunk);
-  const std::uint32_t send_count = link.get_send_count(event.time);
-  record.get_send_counters() = {next_serial_, send_count};
-  invoke_handler(model_, event, object.state, send_count, unlogged_context_);
-  record.send_count = unlogged_context_.get_send_count();
-  link = {event.time, &record};
-  object.compact_time = event.time;
-  for (const Event& sent : unlogged_context_.get_outputs()) {
-    Transmission output;
-    send_output(sent, index, output);
-  }
-}
-
-[[gnu::always_inline]] inline void
 TimeWarpEngine::Implementation::execute_in_order(const Transmission& event,
                                                  std::uint32_t index) {
   ObjectTimeline& object = objects_[index];
   snapshot_index_.add_execution(index, event, object.latest.time, object.state);
-  if (object.full_record_count > 0) {
-    --object.full_record_count;
-  } else if (has_compact_records_ &&
-             object.state.get_size() <= kMaxCheckpointSize) {
-    return execute_with_compact_record(event, index);
-  }
-  object.checkpoint_chunk = 0;
   ExecutionRecord& record = execute_handler(event, index, object.latest);
   Transmission* output = record.get_outputs().data();
   for (const Event& sent : context_.get_outputs()) {
@@ -148,7 +116,6 @@ std::size_t TimeWarpEngine::Implementation::run_events(
     prefetch_upcoming(first);
     const std::uint32_t index = first->object;
     const ObjectTimeline& object = objects_[index];
-    last_receiver_ = object.object;
     const Transmission& event = queue_.pop_first(first);
     if (object.latest.is_after(event) || options_.verifies_rollback ||
         (object.annotation_count > 0 && annotations_.contains(event.get_id())))
@@ -234,7 +201,7 @@ std::size_t TimeWarpEngine::run_events(Time horizon, std::size_t event_limit) {
 }
 
 ObjectIndex TimeWarpEngine::get_last_receiver() const {
-  return implementation_->last_receiver_;
+  return implementation_->context_.get_object();
 }
 
 void TimeWarpEngine::flush_batches(
@@ -317,17 +284,24 @@ Snapshot TimeWarpEngine::take_snapshot() const {
   };
   snapshot.objects.reserve(engine.objects_.size());
   const bool is_indexed = engine.snapshot_index_.contains_time(snapshot.time);
+  std::vector<std::string_view> indexed_states;
+  if (is_indexed) {
+    indexed_states.resize(engine.objects_.size());
+    engine.snapshot_index_.visit_executions(
+        snapshot.time,
+        [&](std::uint32_t index, const Event& event, std::string_view state) {
+          add_uncommitted_event(event);
+          if (!state.empty()) indexed_states[index] = state;
+        });
+  }
   for (std::uint32_t index = 0; index < engine.objects_.size(); ++index) {
     count_work_steps(2);
     ObjectTimeline& object = engine.objects_[index];
     if (is_indexed) {
-      std::string_view state = object.state.get_bytes();
-      for (const auto& entry : engine.snapshot_index_.get_entries(index)) {
-        if (entry.event.time <= snapshot.time) continue;
-        add_uncommitted_event(entry.event);
-        if (entry.previous_time <= snapshot.time) state = entry.state;
-      }
-      snapshot.objects.push_back({object.object, std::string(state)});
+      snapshot.objects.push_back(
+          {object.object,
+           std::string(indexed_states[index].empty() ? object.state.get_bytes()
+                                                     : indexed_states[index])});
       continue;
     }
     snapshot.objects.push_back(

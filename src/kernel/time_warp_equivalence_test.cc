@@ -79,6 +79,15 @@ std::vector<Time> list_snapshot_times() {
   return times;
 }
 
+// One block is large enough to need its heap.
+TimeWarpOptions create_blocked_options(std::size_t memory_budget_bytes) {
+  TimeWarpOptions options = {.memory_budget_bytes = memory_budget_bytes,
+                             .snapshot_times = list_snapshot_times()};
+  for (ObjectIndex object = 0; object < 200; ++object)
+    options.object_blocks.push_back(object % 2 == 0 ? 0 : object / 8);
+  return options;
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Options, TimeWarpEquivalenceTest,
     testing::Values(
@@ -90,6 +99,8 @@ INSTANTIATE_TEST_SUITE_P(
         Configuration{"IndexedSnapshotsWithSmallBudget",
                       {.memory_budget_bytes = 60'000,
                        .snapshot_times = list_snapshot_times()}},
+        Configuration{"Blocks", create_blocked_options(128 << 20)},
+        Configuration{"BlocksWithSmallBudget", create_blocked_options(200'000)},
         Configuration{"SmallBudget", {.memory_budget_bytes = 60'000}},
         Configuration{"ZeroBudget", {.memory_budget_bytes = 0}}),
     [](const auto& parameter) { return parameter.param.name; });

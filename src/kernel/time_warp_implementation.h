@@ -52,8 +52,6 @@ class TimeWarpEngine::Implementation {
   void enqueue_transmission(const Transmission& transmission,
                             std::uint32_t index);
   std::size_t run_events(Time horizon, std::size_t event_limit);
-  void execute_with_compact_record(const Transmission& event,
-                                   std::uint32_t index);
   void execute_in_order(const Transmission& event, std::uint32_t index);
   ExecutionRecord& execute_handler(const Transmission& event,
                                    std::uint32_t index, RecordLink& link);
@@ -67,8 +65,6 @@ class TimeWarpEngine::Implementation {
   // time_warp_rollback.cc
   bool is_cancelled(const Transmission& event) const;
   const QueueEntry* find_first_uncancelled();
-  void expand_records(ObjectTimeline& object, Time time);
-  RecordLink* expand_segment(RecordLink& link, Time time);
   void execute_with_rollback(Transmission event, std::uint32_t index);
   void verify_rollback(const Transmission& event, std::uint32_t index,
                        RecordLink link);
@@ -92,9 +88,6 @@ class TimeWarpEngine::Implementation {
   mutable HugePageVector<ObjectTimeline> objects_;
   ExecutionLog log_;
   EventContext context_;
-  EventContext unlogged_context_;
-  const bool has_compact_records_;
-  StateBuffer replayed_state_;
   BatchExchange exchange_;
   HistoryRecorder history_;
   SnapshotIndex snapshot_index_;
@@ -109,7 +102,6 @@ class TimeWarpEngine::Implementation {
   // Of the last external events, whose states have yet to be prefetched.
   std::array<std::uint32_t, 8> recent_receivers_{};
   TimeWarpStatistics statistics_;
-  ObjectIndex last_receiver_ = 0;
 
   // Never iterated, because its order differs between processes.
   absl::flat_hash_map<TransmissionId, Annotation> annotations_;
@@ -140,7 +132,8 @@ TimeWarpEngine::Implementation::execute_handler(const Transmission& event,
                                                 RecordLink& link) {
   log_.start_record(event, link);
   invoke_handler(model_, event, objects_[index].state,
-                 link.get_send_count(event.time), context_);
+                 link.time == event.time ? link.record->send_count : 0,
+                 context_);
   ExecutionRecord& record = log_.finish_record(context_.get_outputs().size(),
                                                context_.get_send_count());
   link = {event.time, &record};

@@ -43,55 +43,6 @@ TimeWarpEngine::Implementation::take_annotation(const TransmissionId& id,
   return annotation;
 }
 
-// Replaces the compact records at or after `time` by full ones.
-void TimeWarpEngine::Implementation::expand_records(ObjectTimeline& object,
-                                                    Time time) {
-  constexpr std::uint32_t kFullRecordCount = 64;
-  object.full_record_count = kFullRecordCount;
-  object.checkpoint_chunk = 0;
-  if (object.compact_time < time) return;
-  object.compact_time = time - 1;
-  for (RecordLink* link = &object.latest; link->time >= time;) {
-    link = link->record->is_compact() ? expand_segment(*link, time)
-                                      : &link->record->previous;
-  }
-}
-
-// Replays the records from a checkpoint through `link`. Returns the link to the
-// record before those that it has replaced.
-RecordLink* TimeWarpEngine::Implementation::expand_segment(RecordLink& link,
-                                                           Time time) {
-  absl::InlinedVector<ExecutionRecord*, 64> records = {link.record};
-  while (records.back()->get_checkpoint().empty())
-    records.push_back(records.back()->previous.record);
-  const std::string_view checkpoint = records.back()->get_checkpoint();
-  replayed_state_.resize_bytes(checkpoint.size());
-  std::ranges::copy(checkpoint, replayed_state_.get_data());
-  for (; records.back()->event.time < time; records.pop_back()) {
-    invoke_handler(model_, records.back()->event, replayed_state_,
-                   records.back()->get_send_counters().send_count,
-                   unlogged_context_);
-  }
-  link = records.back()->previous;
-  RecordLink* earlier_link = nullptr;
-  for (; !records.empty(); records.pop_back()) {
-    ExecutionRecord& compact = *records.back();
-    log_.start_record(compact.event, link);
-    invoke_handler(model_, compact.event, replayed_state_,
-                   compact.get_send_counters().send_count, context_);
-    ExecutionRecord& record = log_.finish_record(context_.get_outputs().size(),
-                                                 context_.get_send_count());
-    link = {compact.event.time, &record};
-    Transmission* output = record.get_outputs().data();
-    std::uint64_t serial = compact.get_send_counters().serial;
-    for (const Event& sent : context_.get_outputs())
-      *output++ = {sent, serial++};
-    ExecutionLog::discard_record(compact);
-    if (earlier_link == nullptr) earlier_link = &record.previous;
-  }
-  return earlier_link;
-}
-
 // Handles a dequeued event that may be cancelled, be a straggler or have held
 // outputs.
 void TimeWarpEngine::Implementation::execute_with_rollback(
@@ -100,7 +51,6 @@ void TimeWarpEngine::Implementation::execute_with_rollback(
   prefetch_bytes<kTypicalRecordSize>(object.latest.record);
   Annotation annotation = take_annotation(event.get_id(), object);
   if (annotation.is_cancelled) return;
-  expand_records(object, event.time);
 
   RecordLink& first_undone =
       straggler_cursor_.skip_unchanged_records(object, event);
@@ -215,7 +165,6 @@ void TimeWarpEngine::Implementation::apply_anti_message(
   const std::uint32_t index = get_local_index(anti_message.receiver);
   ObjectTimeline& object = objects_[index];
   prefetch_bytes<kTypicalRecordSize>(object.latest.record);
-  expand_records(object, anti_message.time);
   for (RecordLink link = object.latest; link.time >= anti_message.time;
        link = link.record->previous) {
     if (link.record->event.get_id() != anti_message.get_id()) continue;

@@ -38,12 +38,10 @@ struct DistributedWorker::Core {
       receive_batches();
       commit_before_sample();
     }
-    has_reached_horizon = false;
-    if (run_events(required_time, kMaxTime)) {
-      has_reached_horizon = run_events(horizon, deadline);
-      can_exchange =
-          has_reached_horizon || clock.get_monotonic_time() >= deadline;
-    }
+    has_reached_horizon = run_events(horizon, deadline);
+    can_exchange =
+        has_reached_horizon || (clock.get_monotonic_time() >= deadline &&
+                                run_events(required_time, kMaxTime));
     can_exchange |=
         engine->get_statistics().executed_count - statistics.executed_count >
         kMaxRoundEventCount;
@@ -86,7 +84,8 @@ struct DistributedWorker::Core {
               .max_executed_count =
                   statistics.executed_count - previous.executed_count,
               .max_rolled_back_count =
-                  statistics.rolled_back_count - previous.rolled_back_count};
+                  statistics.rolled_back_count - previous.rolled_back_count,
+              .max_log_usage = engine->get_log_usage()};
   }
 
   bool is_sample_due() const {

@@ -13,6 +13,7 @@
 #include "plant/file/plant_file.h"
 #include "plant/generator/generator.h"
 #include "plant/model/plant_model.h"
+#include "plant/model/plant_tiling.h"
 #include "scenario/run/time_warp_run.h"
 
 namespace twinwarp {
@@ -214,10 +215,13 @@ class VirtualTimeRun {
     }
     std::vector<Snapshot> parts = split_snapshot(
         create_initial_snapshot(model, 0), *owners, worker_count);
+    const TimeWarpOptions options = {
+        .snapshot_times = plan.sample_times,
+        .object_blocks =
+            plant::create_plant_tiling(model.get_definition()).object_tiles};
     for (WorkerIndex self = 0; self < worker_count; ++self) {
       auto engine = std::make_unique<TimeWarpEngine>(
-          model, std::move(parts[self]), owners, self,
-          TimeWarpOptions{.snapshot_times = plan.sample_times});
+          model, std::move(parts[self]), owners, self, options);
       workers_.emplace_back(
           plan, self,
           executors_.emplace_back(*this, *engine, self == 1 ? slowdown : 1),

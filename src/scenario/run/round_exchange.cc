@@ -25,6 +25,7 @@ void RoundReport::merge(const RoundReport& other) {
   max_rolled_back_count =
       std::max(max_rolled_back_count, other.max_rolled_back_count);
   max_executed_count = std::max(max_executed_count, other.max_executed_count);
+  max_log_usage = std::max(max_log_usage, other.max_log_usage);
 }
 
 RoundExchange::RoundExchange(WorkerGrid grid, WorkerIndex self,

@@ -31,6 +31,8 @@ struct RoundReport {
   Duration max_busy_duration = 0;
   std::uint64_t max_executed_count = 0;
   std::uint64_t max_rolled_back_count = 0;
+  // See TimeWarpEngine::get_log_usage.
+  double max_log_usage = 0;
 };
 
 struct RoutedBatch {

@@ -20,6 +20,10 @@ constexpr double kCacheMissShare = 0.03;
 // The window does not limit progress if GVT needs more rounds to cross it.
 constexpr double kMaxRoundsPerWindow = 7;
 constexpr double kMaxWindow = 1e17;
+// The window grows up to the first, and shrinks above the second, since a
+// worker at its memory budget undoes valid events.
+constexpr double kTargetLogUsage = 0.7;
+constexpr double kMaxLogUsage = 0.85;
 // Bounds how many rounds a worker that is always slow causes.
 constexpr double kRequiredWindowShare = 0.3;
 // A multiple of the workers' mean busy time.
@@ -88,17 +92,24 @@ void RoundPacer::update_window(const RoundReport& report) {
   const double wasted_duration =
       (2 * rolled_back_count_ + kCacheMissShare * executed_count_) *
       event_duration;
+  const double previous_window = window_;
   // 1 without waste, and 0 at the target.
   const double headroom =
       1 - wasted_duration / (options_.target_waste_ratio * exchange_duration);
-  if (headroom < 0) {
+  if (report.max_log_usage > kMaxLogUsage) {
+    // The horizon does not retreat, so the usage falls only rounds later.
+    if (window_ > gvt_advance_ / 2) window_ *= 0.9;
+  } else if (headroom < 0) {
     window_ *= 1 + 0.05 * std::max(headroom, -1.0);
   } else if (gvt_ > horizon_) {
     window_ *= 1 + headroom;
   } else if (window_ < kMaxRoundsPerWindow * gvt_advance_) {
     window_ *= 1 + 0.2 * headroom;
   }
-  window_ = std::clamp(window_, 1.0, kMaxWindow);
+  const double max_growth =
+      std::max(1.0, kTargetLogUsage / std::max(report.max_log_usage, 0.01));
+  window_ = std::clamp(std::min(window_, previous_window * max_growth), 1.0,
+                       kMaxWindow);
 }
 
 }  // namespace twinwarp

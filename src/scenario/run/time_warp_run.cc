@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "plant/model/plant_tiling.h"
 #include "rpc/message_codec.h"
 #include "scenario/run/distributed_worker.h"
 
@@ -39,7 +40,9 @@ class PlantWorker : public WorkerProgram {
         options_.self,
         TimeWarpOptions{
             .memory_budget_bytes = options_.memory_budget_bytes,
-            .snapshot_times = options_.program.inputs->sample_times});
+            .snapshot_times = options_.program.inputs->sample_times,
+            .object_blocks =
+                plant::create_plant_tiling(get_definition()).object_tiles});
     for (const Reading& reading : readings) engine->add_reading(reading);
     return engine;
   }
