@@ -13,5 +13,6 @@ if(TWINWARP_BUILD_TESTS)
   target_link_libraries(run_benchmark PRIVATE twinwarp_scenario)
   add_executable(time_warp_benchmark EXCLUDE_FROM_ALL
     run/time_warp_benchmark_main.cc)
-  target_link_libraries(time_warp_benchmark PRIVATE twinwarp_plant tcmalloc_minimal)
+  target_link_libraries(time_warp_benchmark PRIVATE
+    twinwarp_plant tcmalloc_minimal)
 endif()

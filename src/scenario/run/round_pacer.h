@@ -9,8 +9,9 @@ struct PacingOptions {
   // How far the first horizon is ahead of the start.
   Duration initial_window = kMillisecond;
   // The time that the busiest worker may spend on undone events, as a multiple
-  // of the time that it spends waiting for exchanges.
-  double target_waste_ratio = 0.5;
+  // of the time that it spends waiting for exchanges. On a fast network, most
+  // of that wait is for slower workers, and a wider window does not save it.
+  double target_waste_ratio = 0.15;
   // An exchange counts as at least this long. One that execution hides still
   // takes CPU time from the protocol thread.
   Duration min_exchange_duration = 200 * kMicrosecond;

@@ -10,7 +10,6 @@ namespace twinwarp {
 inline constexpr WorkerIndex kMaxGridExtent = 8;
 inline constexpr PacingOptions kPlantPacing = {
     .initial_window = 4 * kMinute,
-
     .target_waste_ratio = 1,
     .min_exchange_duration = 4 * kMillisecond};
 
