@@ -162,7 +162,7 @@ def test_lost_node_costs_only_its_baselines(api):
 def test_idle_nodes_copy_a_baseline_in_demand(start_cluster, plant):
     options = ("--forecast-horizon", "0s", "--baseline-threshold", "0s")
     api = ApiClient(start_cluster(*options, plant=plant))
-    empty_cache_line = b'twinwarp_memory_used_bytes{consumer="what_ifs"} 0\n'
+    empty_cache_line = b"twinwarp_scenario_baselines 0\n"
 
     def count_nodes_with_baselines():
         return sum(

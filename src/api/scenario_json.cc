@@ -214,6 +214,7 @@ json describe_scenario(const pb::ScenarioRecord& record) {
         {"time_warp_run_count", execution.time_warp_run_count()},
         {"differential_run_count", execution.differential_run_count()},
         {"shared_run_count", execution.shared_run_count()},
+        {"recovered_run_count", execution.recovered_run_count()},
         {"worker_count", execution.worker_count()},
         {"failed_attempt_count", execution.failed_attempt_count()},
         {"round_count", execution.round_count()},

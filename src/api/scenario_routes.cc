@@ -205,6 +205,8 @@ void write_metrics(const ScenarioApi& api, MetricWriter& writer) {
   writer.add_gauge("scenario_workers",
                    "What-if and forecast runs on this node.",
                    static_cast<double>(statistics.active_worker_count));
+  writer.add_gauge("scenario_baselines", "Baselines in this node's cache.",
+                   static_cast<double>(statistics.baseline_count));
 }
 
 }  // namespace

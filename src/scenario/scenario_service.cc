@@ -190,7 +190,8 @@ void ScenarioService::query_forecast(const pb::ForecastQuery& query,
 ScenarioStatistics ScenarioService::get_statistics() const {
   const std::optional<Scheduler>& scheduler = implementation_->scheduler;
   return {scheduler ? scheduler->count_unfinished_scenarios() : 0,
-          implementation_->host.count_active_workers()};
+          implementation_->host.count_active_workers(),
+          implementation_->host.count_baselines()};
 }
 
 }  // namespace twinwarp

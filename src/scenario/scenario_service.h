@@ -31,6 +31,7 @@ struct ScenarioStatistics {
   std::size_t unfinished_scenario_count = 0;
   // Of this node.
   std::size_t active_worker_count = 0;
+  std::size_t baseline_count = 0;
 };
 
 // What-ifs and the rolling forecast, as seen from any node. Deterministic: it

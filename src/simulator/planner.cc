@@ -48,27 +48,27 @@ void Planner::verify_results(const ReadingSet& history) const {
     const pb::ScenarioRequest& request = record.request();
     pb::ScenarioResult result;
     result.ParseFromString(decompress_bytes(record.result()).value_or(""));
-    for (std::uint32_t run = 0; run < request.replication_count(); ++run) {
-      const std::uint64_t expected =
-          compute_expected_digest(get_cluster().get_model().partitioned,
-                                  history, request, request.seed() + run);
-      const int index = static_cast<int>(run);
-      if (index >= result.scenario_runs_size() ||
-          result.scenario_runs(index).digest() != expected) {
-        throw Violation(
-            "replication {} of scenario {} differs from the sequential engine",
-            run, id);
+    const auto verify_runs = [&](const pb::ScenarioRequest& run_request,
+                                 const auto& outcomes) {
+      for (std::uint32_t run = 0; run < request.replication_count(); ++run) {
+        const std::uint64_t expected =
+            compute_expected_digest(get_cluster().get_model().partitioned,
+                                    history, run_request, request.seed() + run);
+        const int index = static_cast<int>(run);
+        if (index >= outcomes.size() || outcomes[index].digest() != expected) {
+          throw Violation(
+              "replication {} of scenario {} with changes={} differs from the "
+              "sequential engine",
+              run, request.id(), run_request.changes());
+        }
       }
-    }
+    };
+    verify_runs(request, result.scenario_runs());
+    if (!request.includes_baseline()) continue;
+    pb::ScenarioRequest unchanged = request;
+    unchanged.set_changes("[]");
+    verify_runs(unchanged, result.baseline_runs());
   }
-}
-
-std::size_t Planner::count_restarted_runs() const {
-  std::size_t count = 0;
-  for (const auto& [id, record] : finished_records_) {
-    count += record.execution().failed_attempt_count();
-  }
-  return count;
 }
 
 void Planner::perform_action() {
@@ -81,7 +81,7 @@ void Planner::perform_action() {
   }
 }
 
-pb::ScenarioRequest Planner::draw_request() const {
+pb::ScenarioRequest Planner::draw_request() {
   Random& random = get_random();
   pb::ScenarioRequest request;
   request.set_fork_time(
@@ -89,12 +89,28 @@ pb::ScenarioRequest Planner::draw_request() const {
   request.set_horizon(random.draw_uniform(2, 20) * kSecond);
   request.set_sample_interval(request.horizon() / (1 + random.draw_index(8)));
   request.set_seed(random.draw_index(1000));
-  request.set_replication_count(1 + random.draw_index(2));
+  if (previous_request_ && !random.draw_one_in(3)) {
+    // It can share, copy and extend the baselines of the previous request.
+    request.set_fork_time(previous_request_->fork_time());
+    request.set_seed(previous_request_->seed());
+    request.set_sample_interval(
+        std::min(previous_request_->sample_interval(), request.horizon()));
+  }
+  previous_request_ = request;
+  request.set_replication_count(1 + random.draw_index(3));
+  request.set_includes_baseline(!random.draw_one_in(3));
   request.set_changes(R"([{"object": "weld", "stop_for": "1s"}])");
-  request.set_engine(random.draw_one_in(4) ? pb::ScenarioRequest::SEQUENTIAL
-                                           : pb::ScenarioRequest::TIME_WARP);
+  request.set_engine(random.draw_choice<pb::ScenarioRequest::Engine>(
+      {pb::ScenarioRequest::AUTOMATIC, pb::ScenarioRequest::TIME_WARP}));
+  if (random.draw_one_in(8))
+    request.set_engine(pb::ScenarioRequest::SEQUENTIAL);
   if (request.engine() == pb::ScenarioRequest::TIME_WARP) {
     request.set_worker_count(2);
+  } else if (random.draw_one_in(3)) {
+    // As a request without "at" and "seed", which starts the ensemble.
+    request.set_fork_time(get_checker().get_commit_point());
+    request.set_allows_earlier_fork(true);
+    request.clear_seed();
   }
   return request;
 }
@@ -136,7 +152,9 @@ void Planner::poll_scenario(const std::string& id) {
               record.ok() ? record->error() : record.status().ToString());
         }
         std::erase(unfinished_ids_, id);
-        finished_records_[id] = *record;
+        if (!finished_records_.insert_or_assign(id, *record).second) return;
+        restarted_run_count_ += record->execution().failed_attempt_count();
+        differential_run_count_ += record->execution().differential_run_count();
       });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,17 +24,23 @@ class Planner : public Client {
 
   std::size_t get_result_count() const { return finished_records_.size(); }
   // The runs that the cluster restarted after a failure.
-  std::size_t count_restarted_runs() const;
+  std::size_t get_restarted_run_count() const { return restarted_run_count_; }
+  std::size_t get_differential_run_count() const {
+    return differential_run_count_;
+  }
 
  private:
   void perform_action() override;
-  pb::ScenarioRequest draw_request() const;
+  pb::ScenarioRequest draw_request();
   void submit_scenario();
   void poll_scenario(const std::string& id);
 
   int remaining_submission_count_ = 4;
   std::vector<std::string> unfinished_ids_;
   std::map<std::string, pb::ScenarioRecord> finished_records_;
+  std::optional<pb::ScenarioRequest> previous_request_;
+  std::size_t restarted_run_count_ = 0;
+  std::size_t differential_run_count_ = 0;
 };
 
 }  // namespace twinwarp::simulator

@@ -101,6 +101,7 @@ class SeedRunner {
     total_.remote_anti_message_count += report.remote_anti_message_count;
     total_.scenario_count += report.scenario_count;
     total_.restarted_run_count += report.restarted_run_count;
+    total_.differential_run_count += report.differential_run_count;
     total_.version_switch_count += report.version_switch_count;
     total_.resend_count += report.resend_count;
     total_.settings_change_count += report.settings_change_count;
@@ -112,7 +113,8 @@ class SeedRunner {
         "simulated_seconds={} faults={} declarations={} messages={} "
         "readings={} "
         "rolled_back_events={} remote_anti_messages={} scenarios={} "
-        "restarted_runs={} version_switches={} resends={} settings_changes={} "
+        "restarted_runs={} differential_runs={} version_switches={} resends={} "
+        "settings_changes={} "
         "fingerprint={:016x}\n",
         options_.simulation.seed, pass_count_, failure_count_,
         static_cast<double>(cpu_time_) / kSecond,
@@ -120,8 +122,8 @@ class SeedRunner {
         total_.declaration_count, total_.message_count, total_.reading_count,
         total_.rolled_back_count, total_.remote_anti_message_count,
         total_.scenario_count, total_.restarted_run_count,
-        total_.version_switch_count, total_.resend_count,
-        total_.settings_change_count, total_.fingerprint);
+        total_.differential_run_count, total_.version_switch_count,
+        total_.resend_count, total_.settings_change_count, total_.fingerprint);
   }
 
   const SeedRunOptions& options_;

@@ -440,7 +440,8 @@ class Simulation {
     report_.fingerprint = environment_.get_fingerprint();
     report_.simulated_duration = environment_.get_time() - kSimulationStart;
     report_.scenario_count = planner_.get_result_count();
-    report_.restarted_run_count = planner_.count_restarted_runs();
+    report_.restarted_run_count = planner_.get_restarted_run_count();
+    report_.differential_run_count = planner_.get_differential_run_count();
     report_.declaration_count =
         injector_.get_operator().get_declaration_count();
     report_.settings_change_count = settings_changer_.get_change_count();

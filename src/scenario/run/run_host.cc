@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/lifetime.h"
+#include "scenario/inventory.pb.h"
 #include "scenario/run/forecast_recorders.h"
 #include "scenario/run/sequential_run.h"
 #include "scenario/run/time_warp_run.h"
@@ -19,6 +20,8 @@ constexpr Duration kLeaseDuration = 3 * kSecond;
 // task for each kBackgroundSliceInterval.
 constexpr Duration kMaxPreemptionDuration = 10 * kSecond;
 constexpr Duration kBackgroundSliceInterval = 200 * kMillisecond;
+// Cached results get one in this many bytes of the memory limit.
+constexpr std::size_t kResultMemoryDivisor = 32;
 
 std::optional<WorkerIndex> find_worker(
     const pb::RunSpecification& specification, NodeIndex node) {
@@ -78,6 +81,9 @@ RunHost::RunHost(const ScenarioContext& context)
       baselines_(context.twin.get_messenger(), context.clock,
                  context.executor) {
   register_fork_function(context.twin);
+  context.twin.register_history_function(
+      kInventoryFunction,
+      {.map_node = [this](std::string_view) { return encode_inventory(); }});
   Messenger& messenger = context.twin.get_messenger();
   messenger.register_receiver<pb::RunMessage>(
       [this](Peer sender, pb::RunMessage& message) {
@@ -161,6 +167,16 @@ void RunHost::tick() {
   pace_background_runs();
 }
 
+std::string RunHost::encode_inventory() const {
+  pb::NodeInventory inventory;
+  inventory.set_node(context_.twin.get_node_index());
+  const std::vector<pb::CachedBaseline> baselines = baselines_.list_baselines();
+  inventory.mutable_baselines()->Add(baselines.begin(), baselines.end());
+  for (const ResultCache::Entry& entry : results_.get_entries())
+    inventory.add_result_keys(entry.key);
+  return inventory.SerializeAsString();
+}
+
 void RunHost::limit_memory() {
   std::size_t run_bytes = 0;
   for (const auto& [id, run] : runs_) {
@@ -180,6 +196,9 @@ void RunHost::limit_memory() {
       std::min(context_.memory_budget_bytes,
                subtract_bytes(account.get_room_bytes(),
                               account.get_budget_bytes() / 16));
+  results_.evict_results(context_.get_monotonic_time(),
+                         limit_bytes / kResultMemoryDivisor);
+  run_bytes += results_.get_size_bytes();
   baselines_.evict_baselines(subtract_bytes(limit_bytes, run_bytes));
   const std::size_t used_bytes = run_bytes + baselines_.get_size_bytes();
   // The scheduler bounds the runs, so they must not cause refusals either.
@@ -226,6 +245,12 @@ void RunHost::start_run(Run& run, pb::RunSpecification specification) {
   run.specification = std::move(specification);
   run.inputs =
       std::make_shared<const RunInputs>(context_.definition, run.specification);
+  if (const std::string* const result =
+          results_.find_result(run.specification.result_key())) {
+    run.specification.clear_result_key();
+    run.status.set_is_recovered(true);
+    return complete_run(run, *result);
+  }
   run.children = WorkerGrid(run.specification.nodes_size(), kMaxGridExtent)
                      .list_children(run.self);
   pb::RunMessage message;
@@ -359,6 +384,8 @@ void RunHost::abort_run(std::uint64_t run_id) {
 }
 
 void RunHost::complete_run(Run& run, std::string result) {
+  if (const std::string& key = run.specification.result_key(); !key.empty())
+    results_.add_result({key, result, context_.get_monotonic_time()});
   run.status.set_result(std::move(result));
   for (pb::CachedBaseline& baseline : baselines_.list_baselines()) {
     *run.status.add_cached_baselines() = std::move(baseline);

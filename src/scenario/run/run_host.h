@@ -10,6 +10,7 @@
 
 #include "scenario/context.h"
 #include "scenario/run/baseline_cache.h"
+#include "scenario/run/result_cache.h"
 #include "scenario/run/run_driver.h"
 #include "scenario/run/sequential_run.h"
 #include "scenario/scenario.pb.h"
@@ -19,6 +20,9 @@ namespace twinwarp {
 // Takes a pb::RunPoll and answers with a pb::RunStatus, when the run has an
 // outcome or after kRunPollInterval.
 inline constexpr Duration kRunPollInterval = 250 * kMillisecond;
+
+// A query function that returns each node's pb::NodeInventory.
+inline constexpr char kInventoryFunction[] = "scenario.inventory";
 
 // Executes this node's workers. A run exists only while its scheduler polls
 // worker 0, which passes the lease down the run's tree. Nothing is stored:
@@ -31,6 +35,9 @@ class RunHost {
   void tick();
 
   std::size_t count_active_workers() const;
+  std::size_t count_baselines() const {
+    return baselines_.list_baselines().size();
+  }
 
  private:
   struct Run;
@@ -41,6 +48,7 @@ class RunHost {
   void start_run(Run& run, pb::RunSpecification specification);
   std::unique_ptr<RunDriver> start_driver(Run& run);
   BaselineOptions select_baseline_options(Run& run);
+  std::string encode_inventory() const;
   void limit_memory();
   void pace_background_runs();
   // Empty `lps` means all LPs.
@@ -63,6 +71,7 @@ class RunHost {
 
   const ScenarioContext& context_;
   BaselineCache baselines_;
+  ResultCache results_;
   Time background_slice_time_ = 0;
   std::map<std::uint64_t, std::unique_ptr<Run>> runs_;
 };

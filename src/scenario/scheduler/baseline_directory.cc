@@ -251,10 +251,15 @@ pb::BaselineUse BaselineDirectory::assign_copy(BaselineEntry& entry,
 }
 
 void BaselineDirectory::update_copies(const RunMonitor& run) {
-  if (run.get_nodes().size() > 1) return;
-  const NodeIndex node = run.get_nodes().front();
+  if (run.get_nodes().size() == 1)
+    set_copies(run.get_nodes().front(), run.get_status().cached_baselines());
+}
+
+void BaselineDirectory::set_copies(
+    NodeIndex node,
+    const google::protobuf::RepeatedPtrField<pb::CachedBaseline>& baselines) {
   for (const auto& [key, entry] : entries_) entry->copies.erase(node);
-  for (const pb::CachedBaseline& cached : run.get_status().cached_baselines()) {
+  for (const pb::CachedBaseline& cached : baselines) {
     const pb::BaselineId& id = cached.id();
     const Duration horizon = cached.end_time() - id.fork_time();
     find_or_add_entry({id.fork_time(), id.seed(), id.sample_interval()})

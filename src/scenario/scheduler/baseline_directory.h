@@ -80,6 +80,9 @@ class BaselineDirectory {
 
   // Takes the contents of a node's cache from `run`, which has a result.
   void update_copies(const RunMonitor& run);
+  void set_copies(
+      NodeIndex node,
+      const google::protobuf::RepeatedPtrField<pb::CachedBaseline>& baselines);
 
   // Restarts slow recordings on idle nodes of `pool`, each at most once.
   void move_stragglers(NodePool& pool);

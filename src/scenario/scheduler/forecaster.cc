@@ -17,7 +17,7 @@ constexpr Duration kRefreshPeriod = 50 * kSecond;
 // Few workers waste the least CPU time; these take about 10 s for a shift.
 constexpr std::size_t kObjectsPerWorker = 6000;
 constexpr std::size_t kCheckpointBytesPerObject = 100;
-constexpr std::size_t kMaxRunningQueryCount = 2;
+constexpr std::size_t kMaxRunningForecastReadCount = 2;
 constexpr std::size_t kMaxQueryCount = 64;
 
 // Returns the least stride at which two forecasts fit the checkpoint budget.
@@ -77,7 +77,8 @@ std::vector<NodeIndex> Forecaster::tick() {
   refresh_forecast();
   std::size_t running_count = 0;
   for (auto query = queries_.begin();
-       query != queries_.end() && running_count < kMaxRunningQueryCount;) {
+       query != queries_.end() &&
+       running_count < kMaxRunningForecastReadCount;) {
     if (advance_query(*query)) {
       query = queries_.erase(query);
     } else {

@@ -1,5 +1,6 @@
 #include "scenario/scheduler/scenario_job.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -23,6 +24,7 @@ constexpr Duration kLongRunAge = 3 * kSecond;
 constexpr double kMinRestartWorkerRatio = 3;
 // Bounds the results that wait in memory for an earlier replication.
 constexpr std::uint32_t kMaxUnaggregatedRunCount = 128;
+constexpr std::size_t kMaxResultFetchCount = 2;
 // Compressed, for one view of one area in one interval.
 constexpr std::size_t kProgressBytesPerRow = 200;
 
@@ -64,6 +66,26 @@ void ScenarioJob::restore_progress(const pb::ScenarioRecord& record) {
   baseline_plan_.release_entries(record.saved_replication_count());
 }
 
+std::string ScenarioJob::get_result_key(std::uint32_t run_index) const {
+  return fmt::format("{}/{}", get_request().id(), run_index);
+}
+
+void ScenarioJob::recover_results(const ResultLocations& locations) {
+  for (const std::uint32_t index : pending_runs_) {
+    const auto location = locations.find(get_result_key(index));
+    if (location != locations.end()) cached_runs_[index] = location->second;
+  }
+}
+
+void ScenarioJob::fetch_cached_results() {
+  std::size_t fetch_count = 0;
+  for (const auto& [index, node] : cached_runs_) {
+    if (pending_runs_.contains(index) && is_in_window(index))
+      launch_run(index, {node}, specify_run(get_request(), index));
+    if (runs_.contains(index) && ++fetch_count == kMaxResultFetchCount) return;
+  }
+}
+
 std::size_t ScenarioJob::estimate_progress_bytes() const {
   const std::size_t row_count =
       (context_.definition->areas.size() + 1) *
@@ -81,6 +103,8 @@ std::vector<NodeIndex> ScenarioJob::tick() {
   for (auto next = runs_.begin(); next != runs_.end();) {
     const auto entry = next++;
     const pb::RunStatus& status = entry->second->get_status();
+    if (status.has_result() || status.has_failure())
+      cached_runs_.erase(entry->first);
     if (status.has_result()) {
       complete_run(entry->first, std::move(entry->second));
       runs_.erase(entry);
@@ -97,6 +121,7 @@ std::vector<NodeIndex> ScenarioJob::tick() {
   }
   if (!is_finished()) {
     take_shared_results();
+    fetch_cached_results();
     update_progress();
     submit_aggregation();
   }
@@ -119,6 +144,7 @@ ScenarioJob::StartOutcome ScenarioJob::start_planned_run(NodePool& pool,
   const std::vector<NodeIndex> idle_nodes = pool.list_idle_nodes();
   for (const std::uint32_t index : pending_runs_) {
     if (!is_in_window(index)) break;
+    if (cached_runs_.contains(index)) continue;
     const BaselinePlan::Step step =
         baseline_plan_.take_step(index, idle_nodes, has_spare_nodes);
     if (step.kind == Kind::kWait) continue;
@@ -174,6 +200,8 @@ void ScenarioJob::launch_run(std::uint32_t run_index,
   context_.run_costs.assign_workers(nodes, context_.get_monotonic_time(),
                                     specification);
   specification.set_is_background(is_replicated() && nodes.size() == 1);
+  if (specification.is_background())
+    specification.set_result_key(get_result_key(run_index));
   runs_[run_index] = std::make_unique<RunMonitor>(
       context_, std::move(specification), stall_timeout_);
 }
@@ -276,6 +304,8 @@ void ScenarioJob::complete_run(std::uint32_t run_index,
     execution.set_differential_run_count(execution.differential_run_count() +
                                          1);
   }
+  if (run->get_status().is_recovered())
+    execution.set_recovered_run_count(execution.recovered_run_count() + 1);
   const auto worker_count = static_cast<std::uint32_t>(run->get_nodes().size());
   if (worker_count == 1) {
     execution.set_sequential_run_count(execution.sequential_run_count() + 1);

@@ -10,6 +10,7 @@
 
 #include "base/lifetime.h"
 #include "scenario/scheduler/baseline_plan.h"
+#include "scenario/scheduler/cache_inventory.h"
 #include "scenario/scheduler/node_pool.h"
 #include "scenario/scheduler/result_collector.h"
 #include "scenario/scheduler/run_monitor.h"
@@ -28,6 +29,8 @@ class ScenarioJob {
 
   // Continues after the saved replications of `record`. Must be the first call.
   void restore_progress(const pb::ScenarioRecord& record);
+  // Takes the results that nodes have cached instead of computing them again.
+  void recover_results(const ResultLocations& locations);
   // Makes the next aggregation create a record with saved replications.
   void request_progress_record() { is_progress_requested_ = true; }
   std::optional<pb::ScenarioRecord> take_progress_record() {
@@ -84,6 +87,8 @@ class ScenarioJob {
                   pb::RunSpecification specification);
   void launch_step(std::uint32_t run_index, const BaselinePlan::Step& step,
                    NodePool& pool);
+  std::string get_result_key(std::uint32_t run_index) const;
+  void fetch_cached_results();
   void take_shared_results();
   void complete_run(std::uint32_t run_index, std::unique_ptr<RunMonitor> run);
   void retry_run(std::uint32_t run_index, const pb::RunFailure& failure);
@@ -101,6 +106,8 @@ class ScenarioJob {
   std::set<std::uint32_t> pending_runs_;
   std::map<std::uint32_t, std::unique_ptr<RunMonitor>> runs_;
   std::map<std::uint32_t, std::string> results_;
+  // The node of each cached result, until the attempt to fetch it has ended.
+  std::map<std::uint32_t, NodeIndex> cached_runs_;
   // The pending run that start_run starts.
   std::uint32_t next_run_index_ = 0;
   std::unique_ptr<RunMonitor> retained_run_;

@@ -259,7 +259,10 @@ void Scheduler::synchronize_store() {
 }
 
 void Scheduler::adopt_stored_scenarios() {
-  if (context_.get_monotonic_time() < next_adoption_time_) return;
+  if (!inventory_.poll_completion() ||
+      context_.get_monotonic_time() < next_adoption_time_) {
+    return;
+  }
   next_adoption_time_ = context_.get_monotonic_time() + kAdoptionInterval;
   pb::ScenarioRead read;
   read.set_detail(pb::ScenarioRead::AREA_SERIES);
@@ -283,6 +286,7 @@ Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRecord& record) {
   entry.job =
       std::make_unique<ScenarioJob>(context_, baselines_, request, mode);
   entry.job->restore_progress(record);
+  entry.job->recover_results(inventory_.get_result_locations());
   entry.save_time = context_.get_monotonic_time();
   return entry;
 }

@@ -113,6 +113,7 @@ class Scheduler {
   ScenarioContext& context_;
   ReplicatedStore& store_;
   BaselineDirectory baselines_;
+  CacheInventory inventory_{context_, baselines_};
   LiveChangeMonitor live_changes_;
   ForkTimeSelector fork_time_selector_;
   Ensemble ensemble_;
