@@ -6,7 +6,7 @@ namespace twinwarp {
 namespace {
 
 // A lower duty slows what-ifs and gains no lag.
-constexpr double kMinDuty = 0.6;
+constexpr double kMinDuty = 0.75;
 // The node's other threads cause delays up to this length.
 constexpr Duration kOrdinaryDelay = 3 * kMillisecond;
 // The duty is steady if longer delays take this share of the time.

@@ -17,7 +17,7 @@ class DutyController {
   double get_duty() const { return duty_; }
 
  private:
-  double duty_ = 0.7;
+  double duty_ = 0.8;
 };
 
 // Converts a duty to the pauses of one thread. A thread that waits anyway, as
