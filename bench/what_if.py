@@ -8,8 +8,10 @@ import contextlib
 import dataclasses
 import json
 import random
+import re
 import sys
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Optional
 
@@ -19,13 +21,14 @@ from harness.deployment import add_deployment_options, open_deployment
 from harness.feed import run_feed
 from percentiles import compute_percentiles
 
-CASES = ("single", "burst", "replicated", "shift-change")
+CASES = ("single", "burst", "cold", "replicated", "shift-change")
 # The interval between polls is this share of the wait so far, or the minimum.
 POLL_INTERVAL_SHARE = 0.03
 MIN_POLL_INTERVAL_SECONDS = 0.05
 SHIFT_CHANGE_SECONDS = 30
 # At a shift change, one in this many planners stops an area.
 AREA_STOP_STRIDE = 5
+THREAD_SECONDS_PATTERN = re.compile(r'_thread_seconds_total\{state="(\w+)"\} (\S+)')
 
 
 def parse_options() -> argparse.Namespace:
@@ -131,8 +134,11 @@ class WhatIfBenchmark:
         self._checked_scenarios.append(burst[-1])
         return describe_singles(burst)
 
-    def measure_replicated(self) -> dict[str, Any]:
-        scenario = self.run_scenario(self.create_replicated_request())
+    def measure_cold(self) -> dict[str, Any]:
+        return self.measure_replicated(at="now")
+
+    def measure_replicated(self, **fields: Any) -> dict[str, Any]:
+        scenario = self.run_scenario(self.create_replicated_request(**fields))
         self._checked_scenarios.append(scenario)
         return describe_replicated([scenario])
 
@@ -185,9 +191,20 @@ def describe_replicated(scenarios: list[TimedScenario]) -> dict[str, Any]:
     }
 
 
+def read_thread_seconds(client: Client) -> dict[str, float]:
+    """Returns the time of all nodes' what-if threads in each state."""
+    seconds: dict[str, float] = defaultdict(float)
+    for client.node in range(len(client.urls)):
+        text = client.get_body("/metrics").decode()
+        for state, value in THREAD_SECONDS_PATTERN.findall(text):
+            seconds[state] += float(value)
+    return seconds
+
+
 def measure_cases(endpoints: Endpoints, options: argparse.Namespace) -> dict[str, Any]:
     benchmark = WhatIfBenchmark(endpoints, options)
     reports = []
+    client = Client(endpoints)
     with CommitSampler(endpoints) as sampler:
 
         def describe_lag(start: int, end: int) -> dict[str, float]:
@@ -196,11 +213,17 @@ def measure_cases(endpoints: Endpoints, options: argparse.Namespace) -> dict[str
         for case in options.cases:
             pause_start = get_time()
             time.sleep(options.pause)
+            pause_end = get_time()
+            start_seconds = read_thread_seconds(client)
             start = get_time()
             report = {"case": case}
             report |= getattr(benchmark, "measure_" + case.replace("-", "_"))()
             report["commit_lag_ms"] = describe_lag(start, get_time())
-            report["pause_commit_lag_ms"] = describe_lag(pause_start, start)
+            report["pause_commit_lag_ms"] = describe_lag(pause_start, pause_end)
+            report["thread_seconds"] = {
+                state: round(seconds - start_seconds[state])
+                for state, seconds in read_thread_seconds(client).items()
+            }
             print(json.dumps(report), file=sys.stderr, flush=True)
             reports.append(report)
     return {"cases": reports, "is_correct": benchmark.check_results()}

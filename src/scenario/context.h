@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "plant/model/definition.h"
 #include "scenario/executor.h"
+#include "scenario/scheduler/fork_relay_tree.h"
 #include "scenario/scheduler/run_cost_model.h"
 #include "twin/twin_service.h"
 
@@ -55,6 +56,7 @@ struct ScenarioContext {
   // Starts at a random value.
   std::uint64_t last_id = 0;
   std::map<std::string, ForecastFunction> forecast_functions;
+  ForkRelayTree fork_relays;
   RunCostModel run_costs{twin.get_model().object_lps,
                          twin.get_model().lp_count};
 };

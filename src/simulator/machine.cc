@@ -79,8 +79,12 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
     register_history_functions(service, machine_.context_.model);
     if (!machine_.context_.parameters.runs_scenarios) return;
     scenarios_.emplace(
-        ScenarioOptions{.incarnation = id_, .forecast_horizon = 0}, service,
-        *this, storage_, executor_);
+        ScenarioOptions{
+            .incarnation = id_,
+            .memory_budget_bytes =
+                machine_.context_.parameters.scenario_memory_budget_bytes,
+            .forecast_horizon = 0},
+        service, *this, storage_, executor_);
   }
 
   TwinNodeOptions create_options() {

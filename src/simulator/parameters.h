@@ -43,6 +43,7 @@ struct Parameters {
   bool uses_plant = false;
   // Requires uses_plant.
   bool runs_scenarios = false;
+  std::size_t scenario_memory_budget_bytes = std::size_t{256} << 20;
   // The writer without a hold asks for resends of its late readings.
   bool requests_resends = false;
   // While faults are injected.

@@ -13,9 +13,12 @@ namespace twinwarp::simulator {
 // A running cluster of five simulated nodes that accepts what-ifs.
 class ScenarioFixture : public testing::Test {
  protected:
-  explicit ScenarioFixture(Duration max_bulk_latency = 5 * kMillisecond)
+  explicit ScenarioFixture(Duration max_bulk_latency = 5 * kMillisecond,
+                           std::size_t memory_budget_bytes = std::size_t{256}
+                                                             << 20)
       : parameters_{.uses_plant = true,
                     .runs_scenarios = true,
+                    .scenario_memory_budget_bytes = memory_budget_bytes,
                     .settings = get_default_settings(),
                     .memory_budget_bytes = std::size_t{512} << 20,
                     .network = {.max_bulk_latency = max_bulk_latency},

@@ -10,6 +10,8 @@ namespace {
 
 class ScenarioSchedulingTest : public ScenarioFixture {
  protected:
+  using ScenarioFixture::ScenarioFixture;
+
   static pb::ScenarioRequest create_paired_request(
       std::uint32_t replication_count) {
     pb::ScenarioRequest request = create_request();
@@ -106,6 +108,79 @@ TEST_F(ScenarioSchedulingTest, NewSchedulerFindsTheCachedBaselines) {
 
   EXPECT_EQ(run_scenario(create_default_request(10)).request().fork_time(),
             fork_time);
+}
+
+TEST_F(ScenarioSchedulingTest, LargeScenarioYieldsItsTurnToALaterOne) {
+  std::vector<std::string> ids;
+  for (int planner = 0; planner < 2; ++planner) {
+    pb::ScenarioRequest request = create_request();
+    request.set_planner(std::to_string(planner));
+    request.set_engine(pb::ScenarioRequest::SEQUENTIAL);
+    request.set_replication_count(planner == 0 ? 200 : 20);
+    ids.push_back(submit_scenario(request));
+  }
+
+  wait_until_done(ids[1]);
+
+  const pb::ScenarioRecord large =
+      wait_for_record(ids[0], [](const auto& /*record*/) { return true; });
+  EXPECT_GT(large.progress(), 0.05);
+  EXPECT_LT(large.progress(), 0.5);
+}
+
+TEST_F(ScenarioSchedulingTest,
+       EnsembleRenewsBaselinesUnlessOtherRequestsDeferIt) {
+  run_scenario(create_default_request(4));
+  const std::size_t first_count = count_baselines();
+  environment_.run_for(30 * kSecond);
+  for (int index = 0; index < 8; ++index) {
+    run_scenario(create_request());
+    environment_.run_for(5 * kSecond);
+  }
+  EXPECT_EQ(count_baselines(), first_count);
+
+  environment_.run_for(6 * kSecond);
+
+  EXPECT_EQ(count_baselines(), first_count + 4);
+  const pb::ScenarioRequest request = create_default_request(4);
+  const pb::ScenarioRecord record = run_scenario(request);
+  EXPECT_LT(record.request().fork_time(), request.fork_time());
+  EXPECT_EQ(record.execution().differential_run_count(), 4);
+}
+
+TEST_F(ScenarioSchedulingTest, RunsBypassALostForkSource) {
+  pb::ScenarioRequest request = create_request();
+  request.set_engine(pb::ScenarioRequest::SEQUENTIAL);
+  request.set_replication_count(2);
+  // Nodes 4 and 3 become the ancestors of nodes 1 and 0.
+  run_scenario(request);
+  cluster_.get_machine(3).begin_outage(Machine::StopMode::kPowerLoss);
+  environment_.run_for(3 * kSecond);
+
+  request.set_replication_count(4);
+  const pb::ScenarioRecord record = run_scenario(request);
+
+  EXPECT_EQ(record.execution().failed_attempt_count(), 0);
+}
+
+class SmallCacheTest : public ScenarioSchedulingTest {
+ protected:
+  SmallCacheTest() : ScenarioSchedulingTest(5 * kMillisecond, 256 << 10) {}
+};
+
+TEST_F(SmallCacheTest, RequestsShareEachBaselineBeforeItIsEvicted) {
+  constexpr std::uint32_t kReplicationCount = 60;
+  std::vector<std::shared_ptr<std::string>> ids(4);
+  for (auto& id : ids)
+    id = send_scenario(create_paired_request(kReplicationCount));
+  environment_.run_for(kSecond);
+
+  for (const auto& id : ids) {
+    const pb::ScenarioExecution execution = wait_until_done(*id).execution();
+    EXPECT_EQ(execution.shared_run_count(), kReplicationCount);
+    EXPECT_GT(execution.differential_run_count(), kReplicationCount * 0.9);
+  }
+  EXPECT_LT(count_baselines(), kReplicationCount / 2);
 }
 
 }  // namespace

@@ -80,12 +80,23 @@ void BaselineCache::copy_baseline(const pb::BaselineId& id, Time end_time,
 
 void BaselineCache::request_piece(Copy& copy) {
   const std::size_t piece_count = copy.baseline->get_pieces().size();
+  copy.request_time = clock_.get_monotonic_time();
   copy.request.set_piece_count(piece_count);
   copy.request.set_prefix_hash(copy.baseline->get_prefix_hash(piece_count));
   messenger_.call_peer<pb::BaselinePiece>(
       copy.source, Lane::kBulk, copy.request, kBaselinePieceTimeout,
       copy.lifetime.guard_callback(std::bind_front(
           &BaselineCache::receive_piece, this, std::ref(copy))));
+}
+
+// A copy runs at the priority of the live twin, so it must leave both nodes
+// idle for part of the time.
+void BaselineCache::schedule_next_piece(Copy& copy) {
+  const Duration pause = (clock_.get_monotonic_time() - copy.request_time) / 3;
+  if (pause == 0) return request_piece(copy);
+  messenger_.get_tasks().schedule_timer(
+      pause,
+      copy.lifetime.guard_callback([this, &copy] { request_piece(copy); }));
 }
 
 void BaselineCache::receive_piece(Copy& copy,
@@ -105,7 +116,7 @@ void BaselineCache::receive_piece(Copy& copy,
                           piece->prefix_hash()) {
     return finish_copy(key);
   }
-  if (!piece->is_last()) return request_piece(copy);
+  if (!piece->is_last()) return schedule_next_piece(copy);
   add_baseline(copy.request.id(), std::move(copy.baseline));
   finish_copy(key);
 }

@@ -55,6 +55,7 @@ class BaselineCache {
   struct Copy {
     pb::BaselinePieceRequest request;
     NodeIndex source = 0;
+    Time request_time = 0;
     std::shared_ptr<Baseline> baseline;
     // Of the pieces that `baseline` shares with an Entry.
     std::size_t shared_bytes = 0;
@@ -71,6 +72,7 @@ class BaselineCache {
   absl::StatusOr<pb::BaselinePiece> read_piece(
       const pb::BaselinePieceRequest& request);
   void request_piece(Copy& copy);
+  void schedule_next_piece(Copy& copy);
   void receive_piece(Copy& copy, absl::StatusOr<pb::BaselinePiece> piece);
   void finish_copy(const Key& key);
 

@@ -1,9 +1,5 @@
 #include "scenario/run/fork.h"
 
-#include <algorithm>
-#include <iterator>
-#include <numeric>
-
 #include "base/check.h"
 #include "base/compression.h"
 #include "cluster/version_history.h"
@@ -13,10 +9,6 @@ namespace twinwarp {
 namespace {
 
 constexpr char kForkFunction[] = "scenario.fork";
-// Many nodes load a whole fork at once. In one query each, that burst would
-// delay the live twin. See journal/what-if-duty.md.
-constexpr std::size_t kForkPageObjectCount = 3000;
-constexpr Duration kForkPageInterval = 20 * kMillisecond;
 
 std::string compress_snapshot(const Snapshot& snapshot) {
   return compress_bytes(pack_snapshot(snapshot).SerializeAsString());
@@ -38,41 +30,6 @@ std::string create_lp_fork(const TwinService& twin, LpState state,
   return compress_snapshot(state.snapshot);
 }
 
-struct ForkLoad {
-  Time time = 0;
-  std::vector<LpIndex> remaining_lps;
-  HistoryResult parts;
-  Callback<Fork> done;
-};
-
-void load_fork_page(TwinService& twin, const std::shared_ptr<ForkLoad>& load) {
-  const PartitionedModel& model = twin.get_model();
-  std::vector<LpIndex>& remaining_lps = load->remaining_lps;
-  const std::size_t count = std::clamp<std::size_t>(
-      kForkPageObjectCount * model.lp_count / model.object_lps.size(), 1,
-      remaining_lps.size());
-  std::vector<LpIndex> lps(
-      remaining_lps.end() - static_cast<std::ptrdiff_t>(count),
-      remaining_lps.end());
-  remaining_lps.resize(remaining_lps.size() - count);
-  std::ranges::sort(lps);
-  twin.query_history(
-      {.function = kForkFunction,
-       .from = load->time,
-       .to = load->time,
-       .lps = std::move(lps)},
-      [&twin, load](absl::StatusOr<HistoryResult> page) {
-        if (!page.ok()) return load->done(page.status());
-        std::ranges::move(*page, std::back_inserter(load->parts));
-        if (load->remaining_lps.empty()) {
-          return load->done(
-              std::make_shared<const HistoryResult>(std::move(load->parts)));
-        }
-        twin.get_messenger().get_tasks().schedule_timer(
-            kForkPageInterval, [&twin, load] { load_fork_page(twin, load); });
-      });
-}
-
 }  // namespace
 
 void register_fork_function(TwinService& twin) {
@@ -87,19 +44,15 @@ void register_fork_function(TwinService& twin) {
 
 void load_fork(TwinService& twin, Time time, std::vector<LpIndex> lps,
                Callback<Fork> done) {
-  if (lps.empty()) {
-    lps.resize(twin.get_model().lp_count);
-    std::iota(lps.begin(), lps.end(), 0);
-    // Each node starts at other LPs, and so asks other nodes.
-    const std::size_t offset = twin.get_node_index() * lps.size() /
-                               twin.get_genesis().node_count() % lps.size();
-    std::rotate(lps.begin(), lps.begin() + static_cast<std::ptrdiff_t>(offset),
-                lps.end());
-  }
-  load_fork_page(
-      twin, std::make_shared<ForkLoad>(ForkLoad{.time = time,
-                                                .remaining_lps = std::move(lps),
-                                                .done = std::move(done)}));
+  twin.query_history(
+      {.function = kForkFunction,
+       .from = time,
+       .to = time,
+       .lps = std::move(lps)},
+      [done = std::move(done)](absl::StatusOr<HistoryResult> parts) {
+        if (!parts.ok()) return done(parts.status());
+        done(std::make_shared<const HistoryResult>(*std::move(parts)));
+      });
 }
 
 Fork compress_fork(const Snapshot& snapshot) {

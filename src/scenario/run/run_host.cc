@@ -20,7 +20,8 @@ constexpr Duration kLeaseDuration = 3 * kSecond;
 // task for each kBackgroundSliceInterval.
 constexpr Duration kMaxPreemptionDuration = 10 * kSecond;
 constexpr Duration kBackgroundSliceInterval = 200 * kMillisecond;
-// Cached results get one in this many bytes of the memory limit.
+// These caches get one in this many bytes of the memory limit.
+constexpr std::size_t kForkMemoryDivisor = 32;
 constexpr std::size_t kResultMemoryDivisor = 32;
 
 std::optional<WorkerIndex> find_worker(
@@ -46,7 +47,10 @@ struct RunHost::Run {
   bool has_outcome() const {
     return status.outcome_case() != pb::RunStatus::OUTCOME_NOT_SET;
   }
-  bool is_active() const { return is_started() && !has_outcome(); }
+  bool is_active() const {
+    return is_started() && !has_outcome() &&
+           !specification.baseline_use().is_copy_only();
+  }
   bool uses_baseline() const {
     const pb::BaselineId& baseline_id = specification.baseline_use().id();
     return specification.has_baseline_use() && !specification.has_query() &&
@@ -198,7 +202,8 @@ void RunHost::limit_memory() {
                               account.get_budget_bytes() / 16));
   results_.evict_results(context_.get_monotonic_time(),
                          limit_bytes / kResultMemoryDivisor);
-  run_bytes += results_.get_size_bytes();
+  forks_.evict_pages(limit_bytes / kForkMemoryDivisor);
+  run_bytes += results_.get_size_bytes() + forks_.get_size_bytes();
   baselines_.evict_baselines(subtract_bytes(limit_bytes, run_bytes));
   const std::size_t used_bytes = run_bytes + baselines_.get_size_bytes();
   // The scheduler bounds the runs, so they must not cause refusals either.
@@ -258,11 +263,13 @@ void RunHost::start_run(Run& run, pb::RunSpecification specification) {
   send_to_children(run, message);
   if (const pb::BaselineUse& use = run.specification.baseline_use();
       run.uses_baseline() && use.has_source_node()) {
+    const auto continue_run = [this, &run, &use] {
+      if (use.is_copy_only()) return complete_run(run, "copied");
+      run.driver = start_driver(run);
+    };
     return baselines_.copy_baseline(use.id(), run.inputs->get_end_time(),
                                     use.source_node(),
-                                    run.lifetime.guard_callback([this, &run] {
-                                      run.driver = start_driver(run);
-                                    }));
+                                    run.lifetime.guard_callback(continue_run));
   }
   run.driver = start_driver(run);
   for (const auto& [sender, body] : std::exchange(run.early_messages, {})) {
@@ -334,6 +341,12 @@ void RunHost::load_program(Run& run, std::vector<LpIndex> lps,
           return on_loaded({run.inputs, *std::move(fork), recorder});
         fail_run(run, fork.status(), context_.twin.get_node_index());
       };
+  if (lps.empty()) {
+    const auto& sources = run.specification.fork_sources();
+    return forks_.load_plant_fork(run.inputs->start_time,
+                                  {sources.begin(), sources.end()},
+                                  run.lifetime.guard_callback(handle_fork));
+  }
   load_fork(context_.twin, run.inputs->start_time, std::move(lps),
             run.lifetime.guard_callback(handle_fork));
 }

@@ -10,6 +10,7 @@
 
 #include "scenario/context.h"
 #include "scenario/run/baseline_cache.h"
+#include "scenario/run/fork_cache.h"
 #include "scenario/run/result_cache.h"
 #include "scenario/run/run_driver.h"
 #include "scenario/run/sequential_run.h"
@@ -71,6 +72,7 @@ class RunHost {
 
   const ScenarioContext& context_;
   BaselineCache baselines_;
+  ForkCache forks_{context_};
   ResultCache results_;
   Time background_slice_time_ = 0;
   std::map<std::uint64_t, std::unique_ptr<Run>> runs_;

@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "base/check.h"
+#include "cluster/settings.h"
 #include "scenario/membership.h"
 
 namespace twinwarp {
@@ -18,8 +20,11 @@ constexpr std::size_t kMaxUnusedEntryCount = 256;
 // From the choice of a request's fork time to its submission.
 constexpr Duration kReservationDuration = kSecond;
 constexpr Duration kRecordingStallTimeout = 30 * kSecond;
-// The runs of two baselines on one node wait for each other.
-constexpr double kUsedBaselinePenalty = 0.3;
+// The runs of two baselines on one node wait for each other. A node counts as
+// slower by this factor for each baseline in use of which it has the only copy.
+constexpr double kUsedBaselinePenalty = 2;
+constexpr std::size_t kMaxCopyCount = 8;
+constexpr std::uint32_t kMaxFailedTransferCount = 2;
 // Applies until a baseline is measured.
 constexpr double kAssumedBytesPerObjectHour = 280;
 
@@ -27,10 +32,33 @@ constexpr double kAssumedBytesPerObjectHour = 280;
 
 Duration BaselineEntry::get_cached_horizon() const {
   Duration horizon = 0;
-  for (const auto& [node, copy] : copies) {
-    if (copy.is_confirmed) horizon = std::max(horizon, copy.horizon);
-  }
+  for (const auto& [node, copy] : copies)
+    horizon = std::max(horizon, copy.horizon);
   return horizon;
+}
+
+std::optional<NodeIndex> BaselineEntry::find_copy(
+    const std::vector<NodeIndex>& nodes) const {
+  for (const NodeIndex node : nodes) {
+    if (copies.contains(node)) return node;
+  }
+  return std::nullopt;
+}
+
+pb::BaselineUse BaselineEntry::specify_use(NodeIndex node) const {
+  pb::BaselineUse use;
+  *use.mutable_id() = id;
+  const Duration horizon = get_cached_horizon();
+  if (copies.contains(node) && copies.at(node).horizon == horizon) return use;
+  std::set<NodeIndex> busy_sources;
+  for (const auto& [target, run] : transfers)
+    busy_sources.insert(run->get_specification().baseline_use().source_node());
+  for (const auto& [source, copy] : copies) {
+    if (copy.horizon < horizon) continue;
+    use.set_source_node(source);
+    if (!busy_sources.contains(source)) break;
+  }
+  return use;
 }
 
 std::vector<NodeIndex> BaselineDirectory::tick() {
@@ -38,6 +66,7 @@ std::vector<NodeIndex> BaselineDirectory::tick() {
   remove_lost_copies();
   std::vector<NodeIndex> suspected_nodes;
   for (const auto& [key, entry] : entries_) {
+    poll_transfers(*entry);
     if (entry->recording == nullptr) continue;
     RunMonitor& run = *entry->recording;
     if (run.get_status().has_result()) {
@@ -46,9 +75,11 @@ std::vector<NodeIndex> BaselineDirectory::tick() {
       if (std::exchange(recorded_horizon_, horizon) != horizon)
         stragglers_ = {};
       stragglers_.record_duration(run.get_age());
-      entry->results[horizon] = run.take_result();
+      entry->results[horizon] =
+          std::make_shared<const std::string>(run.take_result());
       ++entry->completed_recording_count;
     } else if (run.get_status().has_failure()) {
+      update_copies(run);
       const pb::RunFailure& failure = run.get_status().failure();
       spdlog::info("recording the baseline with seed={} failed: {}",
                    entry->id.seed(), failure.message());
@@ -64,6 +95,23 @@ std::vector<NodeIndex> BaselineDirectory::tick() {
   return suspected_nodes;
 }
 
+void BaselineDirectory::poll_transfers(BaselineEntry& entry) {
+  std::erase_if(entry.transfers, [&](const auto& item) {
+    const auto& [node, run] = item;
+    if (!run->has_outcome()) {
+      run->tick();
+      return false;
+    }
+    update_copies(*run);
+    if (entry.copies.contains(node)) {
+      transfer_duration_ = run->get_age();
+    } else {
+      ++entry.failed_transfer_count;
+    }
+    return true;
+  });
+}
+
 void BaselineDirectory::remove_unused_entries() {
   const Time now = context_.get_monotonic_time();
   std::size_t unused_count = 0;
@@ -72,6 +120,7 @@ void BaselineDirectory::remove_unused_entries() {
       entry->last_use_time = now;
     } else {
       entry->recording.reset();
+      entry->transfers.clear();
       ++unused_count;
     }
   }
@@ -91,10 +140,16 @@ void BaselineDirectory::remove_lost_copies() {
       configuration.epoch()) {
     return;
   }
+  const std::vector<NodeIndex> spared_nodes = list_spared_nodes(
+      configuration, get_voter_count(context_.twin.get_genesis().node_count()));
+  const std::vector<NodeIndex> worker_nodes = list_worker_nodes(configuration);
+  eligible_nodes_ = {worker_nodes.begin(), worker_nodes.end()};
+  for (const NodeIndex node : spared_nodes) eligible_nodes_.erase(node);
   for (const auto& [key, entry] : entries_) {
     std::erase_if(entry->copies, [&](const auto& item) {
-      return get_active_incarnation(configuration, item.first) !=
-             item.second.incarnation;
+      return !eligible_nodes_.contains(item.first) ||
+             get_active_incarnation(configuration, item.first) !=
+                 item.second.incarnation;
     });
   }
 }
@@ -182,72 +237,133 @@ std::optional<Time> BaselineDirectory::find_best_fork_time(
   return best_time;
 }
 
-bool BaselineDirectory::fits_cache(Duration horizon) const {
+bool BaselineDirectory::fits_cache(Duration horizon,
+                                   std::size_t used_bytes) const {
   const double byte_rate = measured_byte_rate_.value_or(
       static_cast<double>(context_.definition->objects.size()) *
       kAssumedBytesPerObjectHour / kHour);
+  const std::size_t size_bytes =
+      horizon == latest_copy_.horizon
+          ? latest_copy_.size_bytes
+          : static_cast<std::size_t>(byte_rate * static_cast<double>(horizon));
   // The remainder is for the run that uses the baseline.
-  return byte_rate * static_cast<double>(horizon) <=
-         static_cast<double>(context_.memory_budget_bytes) * 2 / 3;
+  return used_bytes + size_bytes <= context_.memory_budget_bytes * 2 / 3;
 }
 
-NodeIndex BaselineDirectory::start_recording(
-    BaselineEntry& entry, Duration horizon,
-    const std::vector<NodeIndex>& idle_nodes) {
-  TWINWARP_CHECK(entry.recording == nullptr);
-  const NodeIndex node = choose_node(entry, idle_nodes);
+void BaselineDirectory::reset_demand() {
+  for (const auto& [key, entry] : entries_) {
+    if (std::exchange(entry->demand, 0) == 0)
+      entry->last_served_time = context_.get_monotonic_time();
+  }
+}
+
+std::unique_ptr<RunMonitor> BaselineDirectory::start_run(
+    const pb::BaselineUse& use, Duration horizon, NodeIndex node) {
   pb::RunSpecification specification;
   pb::ScenarioRequest& request = *specification.mutable_request();
   request.set_id("baseline");
-  request.set_fork_time(entry.id.fork_time());
-  request.set_seed(entry.id.seed());
-  request.set_sample_interval(entry.id.sample_interval());
+  request.set_fork_time(use.id().fork_time());
+  request.set_seed(use.id().seed());
+  request.set_sample_interval(use.id().sample_interval());
   request.set_horizon(horizon);
   specification.set_is_background(true);
-  *specification.mutable_baseline_use() = assign_copy(entry, node);
-  specification.mutable_baseline_use()->set_is_recorded(true);
+  *specification.mutable_baseline_use() = use;
   context_.run_costs.assign_workers({node}, context_.get_monotonic_time(),
                                     specification);
-  entry.recording = std::make_unique<RunMonitor>(
-      context_, std::move(specification), kRecordingStallTimeout);
+  return std::make_unique<RunMonitor>(context_, std::move(specification),
+                                      kRecordingStallTimeout);
+}
+
+std::optional<NodeIndex> BaselineDirectory::start_recording(
+    BaselineEntry& entry, Duration horizon,
+    const std::vector<NodeIndex>& idle_nodes) {
+  TWINWARP_CHECK(entry.recording == nullptr);
+  std::optional<NodeIndex> node = entry.find_copy(idle_nodes);
+  if (!node) node = choose_node(horizon, idle_nodes);
+  if (!node) return std::nullopt;
+  pb::BaselineUse use = entry.specify_use(*node);
+  use.set_is_recorded(true);
+  entry.recording = start_run(use, horizon, *node);
   return node;
 }
 
-NodeIndex BaselineDirectory::choose_node(
-    const BaselineEntry& entry,
-    const std::vector<NodeIndex>& idle_nodes) const {
-  TWINWARP_CHECK(!idle_nodes.empty());
-  for (const NodeIndex node : idle_nodes) {
-    if (entry.copies.contains(node)) return node;
+std::optional<NodeIndex> BaselineDirectory::choose_node(
+    Duration horizon, const std::vector<NodeIndex>& nodes) const {
+  struct CacheLoad {
+    double penalty = 1;
+    // Of the baselines for which runs wait.
+    std::size_t size_bytes = 0;
+  };
+  std::map<NodeIndex, CacheLoad> loads;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.use_count() == 1) continue;
+    for (const auto& [node, copy] : entry->copies) {
+      loads[node].penalty +=
+          kUsedBaselinePenalty / static_cast<double>(entry->copies.size());
+      if (entry->demand > 0) loads[node].size_bytes += copy.size_bytes;
+    }
   }
-  std::map<NodeIndex, int> used_counts;
-  for (const auto& [key, other] : entries_) {
-    if (other.use_count() == 1) continue;
-    for (const auto& [node, copy] : other->copies) ++used_counts[node];
+  std::optional<NodeIndex> best_node;
+  double best_cost = INFINITY;
+  for (const NodeIndex node : nodes) {
+    const CacheLoad& load = loads[node];
+    const double cost = load.penalty * context_.run_costs.get_slowdown(
+                                           node, context_.get_monotonic_time());
+    if (cost < best_cost &&
+        (load.size_bytes == 0 || fits_cache(horizon, load.size_bytes))) {
+      best_node = node;
+      best_cost = cost;
+    }
   }
-  return std::ranges::min(idle_nodes, {}, [&](NodeIndex node) {
-    return context_.run_costs.get_slowdown(node,
-                                           context_.get_monotonic_time()) *
-           (1 + kUsedBaselinePenalty * used_counts[node]);
-  });
+  return best_node;
 }
 
-pb::BaselineUse BaselineDirectory::assign_copy(BaselineEntry& entry,
-                                               NodeIndex node) {
-  pb::BaselineUse use;
-  *use.mutable_id() = entry.id;
-  const BaselineEntry::Copy expected_copy = {
-      .incarnation =
-          get_active_incarnation(context_.twin.get_configuration(), node),
-      .is_confirmed = false};
-  Duration horizon =
-      entry.copies.try_emplace(node, expected_copy).first->second.horizon;
-  for (const auto& [source, copy] : entry.copies) {
-    if (copy.horizon <= horizon) continue;
-    horizon = copy.horizon;
-    use.set_source_node(source);
+BaselineEntry* BaselineDirectory::choose_entry_to_copy() const {
+  BaselineEntry* best_entry = nullptr;
+  Duration longest_wait = 0;
+  for (const auto& [key, entry] : entries_) {
+    const std::size_t count = entry->copies.size() + entry->transfers.size();
+    // Each copy is the source of one transfer at a time.
+    if (entry->demand == 0 || entry->recording != nullptr ||
+        entry->transfers.size() >= entry->copies.size() ||
+        count >= kMaxCopyCount ||
+        entry->failed_transfer_count >= kMaxFailedTransferCount) {
+      continue;
+    }
+    // The runs that occupy its nodes may last as long again as they have.
+    const Duration wait = (entry->demand + context_.get_monotonic_time() -
+                           entry->last_served_time) /
+                          static_cast<Duration>(count);
+    if (wait > std::max(longest_wait, transfer_duration_)) {
+      best_entry = entry.get();
+      longest_wait = wait;
+    }
   }
-  return use;
+  return best_entry;
+}
+
+void BaselineDirectory::start_transfers(std::vector<NodeIndex> idle_nodes) {
+  for (const auto& [key, entry] : entries_) {
+    for (const auto& [node, run] : entry->transfers)
+      std::erase(idle_nodes, node);
+  }
+  while (BaselineEntry* const entry = choose_entry_to_copy()) {
+    const Duration horizon = entry->get_cached_horizon();
+    std::vector<NodeIndex> targets = idle_nodes;
+    for (const auto& [node, copy] : entry->copies) std::erase(targets, node);
+    const std::optional<NodeIndex> target = choose_node(horizon, targets);
+    if (!target) return;
+    pb::BaselineUse use = entry->specify_use(*target);
+    use.set_is_copy_only(true);
+    entry->transfers[*target] = start_run(use, horizon, *target);
+    std::erase(idle_nodes, *target);
+  }
+}
+
+bool BaselineDirectory::has_awaited_transfers() const {
+  return std::ranges::any_of(entries_, [](const auto& item) {
+    return item.second->demand > 0 && !item.second->transfers.empty();
+  });
 }
 
 void BaselineDirectory::update_copies(const RunMonitor& run) {
@@ -258,14 +374,17 @@ void BaselineDirectory::update_copies(const RunMonitor& run) {
 void BaselineDirectory::set_copies(
     NodeIndex node,
     const google::protobuf::RepeatedPtrField<pb::CachedBaseline>& baselines) {
+  remove_lost_copies();
+  if (!eligible_nodes_.contains(node)) return;
   for (const auto& [key, entry] : entries_) entry->copies.erase(node);
   for (const pb::CachedBaseline& cached : baselines) {
     const pb::BaselineId& id = cached.id();
     const Duration horizon = cached.end_time() - id.fork_time();
-    find_or_add_entry({id.fork_time(), id.seed(), id.sample_interval()})
-        ->copies[node] = {
-        horizon,
+    latest_copy_ = {
+        horizon, cached.size_bytes(),
         get_active_incarnation(context_.twin.get_configuration(), node)};
+    find_or_add_entry({id.fork_time(), id.seed(), id.sample_interval()})
+        ->copies[node] = latest_copy_;
     // The start state dominates the size of a shorter baseline.
     if (horizon >= kHour) {
       measured_byte_rate_ = static_cast<double>(cached.size_bytes()) /
@@ -282,13 +401,20 @@ void BaselineDirectory::move_stragglers(NodePool& pool) {
         !stragglers_.is_straggler(run->estimate_remaining_duration())) {
       continue;
     }
-    const std::vector<NodeIndex> idle_nodes = pool.list_idle_nodes();
-    if (idle_nodes.empty()) return;
+    const auto node = choose_node(recorded_horizon_, pool.list_idle_nodes());
+    if (!node) return;
     entry->has_moved_recording = true;
-    entry->copies.erase(run->get_nodes().front());
-    entry->recording.reset();
-    pool.add_run({start_recording(*entry, recorded_horizon_, idle_nodes)},
-                 /*is_long=*/false);
+    pb::BaselineUse use = entry->specify_use(*node);
+    use.set_is_recorded(true);
+    entry->recording = start_run(use, recorded_horizon_, *node);
+    pool.add_run({*node}, /*is_long=*/false);
+  }
+}
+
+void BaselineDirectory::reserve_used_nodes(NodePool& pool) const {
+  for (const auto& [key, entry] : entries_) {
+    if (entry.use_count() > 1 && entry->copies.size() == 1)
+      pool.add_run({entry->copies.begin()->first}, /*is_long=*/false);
   }
 }
 

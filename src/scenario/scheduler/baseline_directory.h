@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -14,27 +15,40 @@
 
 namespace twinwarp {
 
+// A serialized pb::RunResult.
+using SharedResult = std::shared_ptr<const std::string>;
+
 // What the scheduler knows of one baseline. It may be outdated, which costs
 // time: a run that misses its baseline simulates the whole plant.
 struct BaselineEntry {
   struct Copy {
     Duration horizon = 0;
+    std::size_t size_bytes = 0;
     std::uint64_t incarnation = 0;
-    // False while the node is fetching it.
-    bool is_confirmed = true;
   };
 
-  // Returns the horizon of the longest confirmed copy, or 0.
+  // Returns the horizon of the longest copy, or 0.
   Duration get_cached_horizon() const;
+  // Returns the first of `nodes` that has a copy.
+  std::optional<NodeIndex> find_copy(const std::vector<NodeIndex>& nodes) const;
+  // Returns how a run on `node` gets the longest copy.
+  pb::BaselineUse specify_use(NodeIndex node) const;
 
   pb::BaselineId id;
   std::map<NodeIndex, Copy> copies;
-  // The serialized pb::RunResult of each recorded horizon.
-  std::map<Duration, std::string> results;
+  // By recorded horizon.
+  std::map<Duration, SharedResult> results;
   std::unique_ptr<RunMonitor> recording;
   std::uint32_t completed_recording_count = 0;
   std::uint32_t failed_recording_count = 0;
   bool has_moved_recording = false;
+  // The copies in progress, by target node.
+  std::map<NodeIndex, std::unique_ptr<RunMonitor>> transfers;
+  std::uint32_t failed_transfer_count = 0;
+  // The expected duration of all runs that wait for this baseline.
+  Duration demand = 0;
+  // When no run waited for it, or one started.
+  Time last_served_time = 0;
   Time last_use_time = 0;
 };
 
@@ -61,24 +75,28 @@ class BaselineDirectory {
                                           Time min_time,
                                           bool counts_unrecorded) const;
 
-  bool fits_cache(Duration horizon) const;
+  // `used_bytes` of a node's cache are taken by other baselines.
+  bool fits_cache(Duration horizon, std::size_t used_bytes = 0) const;
   // Returns the median of the recent recordings with `horizon`, or 0.
   Duration get_recording_duration(Duration horizon) const {
     return horizon == recorded_horizon_ ? stragglers_.get_median_duration() : 0;
   }
 
+  // Precedes the addition of each waiting run to BaselineEntry::demand.
+  void reset_demand();
+
   // Records or extends `entry` on a node of `idle_nodes`, which it returns.
-  NodeIndex start_recording(BaselineEntry& entry, Duration horizon,
-                            const std::vector<NodeIndex>& idle_nodes);
+  // Starts nothing if that would evict a baseline for which a run waits.
+  std::optional<NodeIndex> start_recording(
+      BaselineEntry& entry, Duration horizon,
+      const std::vector<NodeIndex>& idle_nodes);
 
-  // Returns the one of `idle_nodes`, which must not be empty, that has `entry`,
-  // or else a fast one with few baselines in use.
-  NodeIndex choose_node(const BaselineEntry& entry,
-                        const std::vector<NodeIndex>& idle_nodes) const;
-  // Returns how a run on `node` gets `entry`, and expects a copy there.
-  pb::BaselineUse assign_copy(BaselineEntry& entry, NodeIndex node);
+  // Copies the baselines with the longest waits to `idle_nodes`, as far as a
+  // copy takes less time than it saves.
+  void start_transfers(std::vector<NodeIndex> idle_nodes);
+  bool has_awaited_transfers() const;
 
-  // Takes the contents of a node's cache from `run`, which has a result.
+  // Takes the contents of a node's cache from `run`, which has an outcome.
   void update_copies(const RunMonitor& run);
   void set_copies(
       NodeIndex node,
@@ -88,6 +106,8 @@ class BaselineDirectory {
   void move_stragglers(NodePool& pool);
 
   void add_runs_to_pool(NodePool& pool) const;
+  // Adds a run on each node that has the only copy of a baseline in use.
+  void reserve_used_nodes(NodePool& pool) const;
 
  private:
   // The fork time, the seed and the sample interval.
@@ -97,17 +117,30 @@ class BaselineDirectory {
                                Time fork_time, std::uint32_t replication) const;
   const BaselineReference& find_or_add_entry(const Key& key);
   bool is_expected(const BaselineEntry& entry) const;
+  // Returns a fast one of `nodes` that has few baselines in use, and the memory
+  // for another with `horizon`.
+  std::optional<NodeIndex> choose_node(
+      Duration horizon, const std::vector<NodeIndex>& nodes) const;
+  std::unique_ptr<RunMonitor> start_run(const pb::BaselineUse& use,
+                                        Duration horizon, NodeIndex node);
+  BaselineEntry* choose_entry_to_copy() const;
+  void poll_transfers(BaselineEntry& entry);
   void remove_unused_entries();
   void remove_lost_copies();
 
   ScenarioContext& context_;
   std::map<Key, BaselineReference> entries_;
+  BaselineEntry::Copy latest_copy_;
   // Of the latest recording, for each nanosecond of its horizon.
   std::optional<double> measured_byte_rate_;
   // Of the recordings with recorded_horizon_.
   StragglerDetector stragglers_;
   Duration recorded_horizon_ = 0;
+  // Of the latest transfer.
+  Duration transfer_duration_ = 0;
   std::uint64_t checked_epoch_ = 0;
+  // Those that get runs. No run may wait for a copy on another node.
+  std::set<NodeIndex> eligible_nodes_;
 };
 
 }  // namespace twinwarp

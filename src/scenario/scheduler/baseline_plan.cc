@@ -18,7 +18,6 @@ constexpr double kMaxOvertakenProgress = 0.25;
 // These end a cycle of recording and eviction, or of recording and failure.
 constexpr std::uint32_t kMaxCompletedRecordingCount = 3;
 constexpr std::uint32_t kMaxFailedRecordingCount = 2;
-constexpr std::size_t kMaxCopyCount = 4;
 
 bool has_narrow_changes(const pb::ScenarioRequest& request) {
   return request.selected_object_count() <= kMaxNarrowObjectCount;
@@ -91,6 +90,7 @@ BaselinePlan::BaselinePlan(BaselineDirectory& directory,
       sample_interval_(request.sample_interval()),
       runs_per_replication_(count_runs_per_replication(request)),
       has_changes_(has_changes(request)),
+      has_narrow_changes_(has_narrow_changes(request)),
       has_watched_parts_(!list_watched_parts(request).empty()),
       entries_(count_runs(request) / runs_per_replication_) {
   if (mode == BaselineMode::kUnused) return;
@@ -107,11 +107,11 @@ bool BaselinePlan::is_computed_by_recording(std::uint32_t run_index) const {
          entry->id.sample_interval() == sample_interval_;
 }
 
-const std::string* BaselinePlan::find_result(std::uint32_t run_index) const {
+SharedResult BaselinePlan::find_result(std::uint32_t run_index) const {
   if (!is_computed_by_recording(run_index)) return nullptr;
   const auto& results = entries_[run_index / runs_per_replication_]->results;
   const auto result = results.find(horizon_);
-  return result == results.end() ? nullptr : &result->second;
+  return result == results.end() ? nullptr : result->second;
 }
 
 bool BaselinePlan::needs_recording(const BaselineReference& entry) const {
@@ -124,7 +124,7 @@ bool BaselinePlan::needs_recording(const BaselineReference& entry) const {
 
 BaselinePlan::Step BaselinePlan::take_step(
     std::uint32_t run_index, const std::vector<NodeIndex>& idle_nodes,
-    bool has_spare_nodes) {
+    bool has_spare_nodes, Time now) {
   using Kind = Step::Kind;
   const BaselineReference& entry = entries_[run_index / runs_per_replication_];
   if (entry == nullptr) return {Kind::kIndependent};
@@ -136,24 +136,44 @@ BaselinePlan::Step BaselinePlan::take_step(
       const bool overtakes_recording =
           has_spare_nodes && cached_horizon == 0 &&
           !is_computed_by_recording(run_index) &&
-          entry->recording->get_status().progress() < kMaxOvertakenProgress;
+          (!has_narrow_changes_ ||
+           entry->recording->get_status().progress() < kMaxOvertakenProgress);
       return {overtakes_recording ? Kind::kRun : Kind::kWait,
               idle_nodes.front()};
     }
     if (needs_recording(entry)) {
-      return {Kind::kRecording,
-              directory_.start_recording(*entry, horizon_, idle_nodes)};
+      const auto node =
+          directory_.start_recording(*entry, horizon_, idle_nodes);
+      return node ? Step{Kind::kRecording, *node} : Step{Kind::kWait};
     }
     if (cached_horizon < horizon_ / 2) return {Kind::kIndependent};
   }
-  const bool has_idle_copy = std::ranges::any_of(
-      idle_nodes, [&](NodeIndex node) { return entry->copies.contains(node); });
-  if (!has_idle_copy &&
-      (!has_spare_nodes || entry->copies.size() >= kMaxCopyCount)) {
-    return {Kind::kWait};
+  if (const std::optional<NodeIndex> node = entry->find_copy(idle_nodes)) {
+    entry->last_served_time = now;
+    return {Kind::kRun, *node, entry->specify_use(*node)};
   }
-  const NodeIndex node = directory_.choose_node(*entry, idle_nodes);
-  return {Kind::kRun, node, directory_.assign_copy(*entry, node)};
+  // The baseline would save a wide change less than the wait for it costs.
+  return {has_spare_nodes && !has_narrow_changes_ ? Kind::kRun : Kind::kWait,
+          idle_nodes.front()};
+}
+
+std::optional<BaselinePlan::Step> BaselinePlan::find_differential_step(
+    std::uint32_t run_index, const std::vector<NodeIndex>& idle_nodes) const {
+  const BaselineReference& entry = entries_[run_index / runs_per_replication_];
+  if (entry == nullptr || entry->get_cached_horizon() < horizon_)
+    return std::nullopt;
+  const std::optional<NodeIndex> node = entry->find_copy(idle_nodes);
+  if (!node) return std::nullopt;
+  return Step{Step::Kind::kRun, *node, entry->specify_use(*node)};
+}
+
+double BaselinePlan::get_assumed_cost() const {
+  return has_narrow_changes_ ? kNarrowChangeCost : kWideChangeCost;
+}
+
+void BaselinePlan::add_demand(std::uint32_t run_index, Duration run_duration) {
+  if (const auto& entry = entries_[run_index / runs_per_replication_])
+    entry->demand += std::max<Duration>(run_duration, 1);
 }
 
 void BaselinePlan::release_entries(std::uint32_t replication_count) {

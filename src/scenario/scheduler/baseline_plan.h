@@ -48,15 +48,22 @@ class BaselinePlan {
   BaselinePlan(BaselineDirectory& directory, const pb::ScenarioRequest& request,
                BaselineMode mode);
 
-  // Returns the serialized pb::RunResult if a recording has computed the run.
-  const std::string* find_result(std::uint32_t run_index) const;
+  // Returns null unless a recording has computed the run.
+  SharedResult find_result(std::uint32_t run_index) const;
 
-  // With `has_spare_nodes`, no other run needs
-  // `idle_nodes`, so they may copy a baseline or do without it. The caller must
-  // start the run if the step is kRun.
+  // With `has_spare_nodes`, no other run needs `idle_nodes`, so they may do
+  // without the baseline. The caller must start the run if the step is kRun.
   Step take_step(std::uint32_t run_index,
-                 const std::vector<NodeIndex>& idle_nodes,
-                 bool has_spare_nodes);
+                 const std::vector<NodeIndex>& idle_nodes, bool has_spare_nodes,
+                 Time now);
+  // Returns a kRun step if one of `idle_nodes` has the whole baseline.
+  std::optional<Step> find_differential_step(
+      std::uint32_t run_index, const std::vector<NodeIndex>& idle_nodes) const;
+
+  // The duration of a differential run, relative to a full one.
+  double get_assumed_cost() const;
+  // Adds a waiting run to BaselineEntry::demand.
+  void add_demand(std::uint32_t run_index, Duration run_duration);
 
   // Ends the use of the baselines of the first `replication_count`.
   void release_entries(std::uint32_t replication_count);
@@ -71,6 +78,7 @@ class BaselinePlan {
   const Duration sample_interval_;
   const std::uint32_t runs_per_replication_;
   const bool has_changes_;
+  const bool has_narrow_changes_;
   const bool has_watched_parts_;
   // By replication.
   std::vector<BaselineReference> entries_;

@@ -111,8 +111,9 @@ void Ensemble::start_runs(NodePool& pool) {
             divide_rounding_up(pool.count_threads(), kPeakThreadDivisor)) {
       return;
     }
-    pool.add_run({directory_.start_recording(*entry, horizon_, idle_nodes)},
-                 /*is_long=*/false);
+    const auto node = directory_.start_recording(*entry, horizon_, idle_nodes);
+    if (!node) return;
+    pool.add_run({*node}, /*is_long=*/false);
   }
 }
 

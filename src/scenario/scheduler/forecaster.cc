@@ -124,7 +124,7 @@ void Forecaster::add_runs_to_pool(NodePool& pool) const {
   if (next_ != nullptr) next_->add_runs_to_pool(pool);
 }
 
-void Forecaster::start_run(NodePool& pool) {
+void Forecaster::start_run(NodePool& pool, Sharing sharing) {
   if (!can_start_run()) return;
   const auto range = pool.get_worker_range(next_->get_request());
   last_error_ = range.status();
@@ -133,7 +133,7 @@ void Forecaster::start_run(NodePool& pool) {
       *range,
       std::min(context_.definition->objects.size() / kObjectsPerWorker,
                (pool.count_threads() + 1) / 2),
-      Sharing::kAlways);
+      sharing);
   if (nodes.empty()) return;
   next_->start_run(nodes, choose_checkpoint_stride(
                               context_, next_->get_request(), nodes.size()));

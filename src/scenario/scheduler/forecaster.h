@@ -26,7 +26,7 @@ class Forecaster {
   }
   void add_runs_to_pool(NodePool& pool) const;
   // Starts the next forecast if it is due and `pool` has nodes for it.
-  void start_run(NodePool& pool);
+  void start_run(NodePool& pool, Sharing sharing);
 
   absl::StatusOr<pb::ScenarioRecord> read_record(
       pb::ScenarioRead::Detail detail) const;

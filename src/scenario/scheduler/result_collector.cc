@@ -15,9 +15,9 @@ ResultCollector::Update ResultCollector::add_replications(
   pb::ScenarioExecution& counters = *update.record.mutable_execution();
   for (const auto& [replication, results] : replications) {
     std::vector<pb::RunResult> runs;
-    for (const std::string& result : results) {
+    for (const auto& result : results) {
       const pb::RunResult& run =
-          runs.emplace_back(parse_message<pb::RunResult>(result));
+          runs.emplace_back(parse_message<pb::RunResult>(*result));
       add_run_counters(run, run.profile().round_count(), counters);
       update.profiles.push_back(run.profile());
     }

@@ -29,7 +29,8 @@ void add_run_counters(const auto& source, std::uint64_t round_count,
 class ResultCollector {
  public:
   // The serialized pb::RunResult messages of each replication.
-  using Replications = std::map<std::uint32_t, std::vector<std::string>>;
+  using Replications =
+      std::map<std::uint32_t, std::vector<std::shared_ptr<const std::string>>>;
 
   struct Update {
     // Has the result, the area series, and the counters of the added runs.

@@ -31,6 +31,14 @@ RunMonitor::RunMonitor(ScenarioContext& context,
   pb::RunPoll poll;
   poll.set_run_id(run_id_);
   *poll.mutable_specification() = specification_;
+  if (nodes_.size() == 1 && !specification_.has_query() &&
+      (!specification_.has_baseline_use() ||
+       specification_.baseline_use().is_recorded())) {
+    for (const NodeIndex source : context.fork_relays.add_node(
+             specification_.request().fork_time(), nodes_[0], start_time_)) {
+      poll.mutable_specification()->add_fork_sources(source);
+    }
+  }
   send_poll(poll);
 }
 

@@ -38,6 +38,9 @@ class RunMonitor {
 
   // A result becomes a failure if a node of the run fails later.
   const pb::RunStatus& get_status() const { return status_; }
+  bool has_outcome() const {
+    return status_.has_result() || status_.has_failure();
+  }
   // Returns the serialized pb::RunResult, once.
   std::string take_result() { return std::move(*status_.mutable_result()); }
 

@@ -19,9 +19,13 @@ constexpr Duration kMaxStallTimeout = 4 * kMinute;
 constexpr Duration kRetryDelay = 100 * kMillisecond;
 // A run of this age no longer keeps other scenarios off its nodes.
 constexpr Duration kLongRunAge = 3 * kSecond;
-// A restart must provide this many times the workers that would break even,
-// since a wider run is less efficient.
-constexpr double kMinRestartWorkerRatio = 3;
+// A run gets a full backup if it needs this many times as long as that would.
+constexpr double kMinBackupSpeedup = 1.5;
+constexpr Duration kRunStartDuration = kSecond;
+// After an aggregation, a job waits this many times as long before the next,
+// which bounds its share of the control node's CPU time.
+constexpr Duration kAggregationPauseFactor = 8;
+constexpr Duration kMaxAggregationPause = 2 * kSecond;
 // Bounds the results that wait in memory for an earlier replication.
 constexpr std::uint32_t kMaxUnaggregatedRunCount = 128;
 constexpr std::size_t kMaxResultFetchCount = 2;
@@ -58,6 +62,8 @@ void ScenarioJob::restore_progress(const pb::ScenarioRecord& record) {
                  get_request().replication_count());
   collector_ = std::make_shared<ResultCollector>(context_.definition, record);
   record_ = record;
+  result_.swap(*record_.mutable_result());
+  area_series_.swap(*record_.mutable_area_series());
   record_.clear_saved_replication_count();
   aggregated_run_count_ = record.saved_replication_count() *
                           count_runs_per_replication(get_request());
@@ -99,12 +105,16 @@ std::vector<NodeIndex> ScenarioJob::tick() {
     retained_run_->tick();
     if (retained_run_->get_status().has_failure()) retained_run_.reset();
   }
+  poll_backup_runs();
   std::vector<NodeIndex> suspected_nodes;
   for (auto next = runs_.begin(); next != runs_.end();) {
     const auto entry = next++;
     const pb::RunStatus& status = entry->second->get_status();
-    if (status.has_result() || status.has_failure())
+    if (entry->second->has_outcome()) {
+      baselines_.update_copies(*entry->second);
       cached_runs_.erase(entry->first);
+      backup_runs_.erase(entry->first);
+    }
     if (status.has_result()) {
       complete_run(entry->first, std::move(entry->second));
       runs_.erase(entry);
@@ -142,11 +152,12 @@ ScenarioJob::StartOutcome ScenarioJob::start_planned_run(NodePool& pool,
                                                          bool has_spare_nodes) {
   using Kind = BaselinePlan::Step::Kind;
   const std::vector<NodeIndex> idle_nodes = pool.list_idle_nodes();
+  const Time now = context_.get_monotonic_time();
   for (const std::uint32_t index : pending_runs_) {
     if (!is_in_window(index)) break;
     if (cached_runs_.contains(index)) continue;
     const BaselinePlan::Step step =
-        baseline_plan_.take_step(index, idle_nodes, has_spare_nodes);
+        baseline_plan_.take_step(index, idle_nodes, has_spare_nodes, now);
     if (step.kind == Kind::kWait) continue;
     if (step.kind == Kind::kIndependent) {
       next_run_index_ = index;
@@ -168,18 +179,16 @@ void ScenarioJob::launch_step(std::uint32_t run_index,
   launch_run(run_index, {step.node}, std::move(specification));
 }
 
-void ScenarioJob::move_stragglers(NodePool& pool) {
-  using Kind = BaselinePlan::Step::Kind;
-  for (const auto& [index, run] : runs_) {
-    if (moved_runs_.contains(index) ||
-        !stragglers_.is_straggler(run->estimate_remaining_duration())) {
-      continue;
-    }
-    const BaselinePlan::Step step = baseline_plan_.take_step(
-        index, pool.list_idle_nodes(), /*has_spare_nodes=*/true);
-    if (step.kind == Kind::kWait || step.kind == Kind::kIndependent) continue;
-    moved_runs_.insert(index);
-    launch_step(index, step, pool);
+void ScenarioJob::add_baseline_demand() {
+  Duration run_duration = stragglers_.get_median_duration();
+  if (run_duration == 0) {
+    run_duration =
+        static_cast<Duration>(baseline_plan_.get_assumed_cost() *
+                              static_cast<double>(estimate_run_duration(
+                                  context_, get_request().horizon())));
+  }
+  for (const std::uint32_t index : pending_runs_) {
+    if (is_in_window(index)) baseline_plan_.add_demand(index, run_duration);
   }
 }
 
@@ -202,43 +211,71 @@ void ScenarioJob::launch_run(std::uint32_t run_index,
   specification.set_is_background(is_replicated() && nodes.size() == 1);
   if (specification.is_background())
     specification.set_result_key(get_result_key(run_index));
-  runs_[run_index] = std::make_unique<RunMonitor>(
-      context_, std::move(specification), stall_timeout_);
+  (runs_.contains(run_index) ? backup_runs_ : runs_)[run_index] =
+      std::make_unique<RunMonitor>(context_, std::move(specification),
+                                   stall_timeout_);
 }
 
-void ScenarioJob::scale_out_slowest_run(NodePool& pool) {
-  if (!pending_runs_.empty()) return;
-  std::optional<std::uint32_t> slowest_index;
-  double least_worker_count = INFINITY;
+void ScenarioJob::start_backup_runs(NodePool& pool) {
+  std::multimap<Duration, std::uint32_t, std::greater<>> slow_runs;
   for (const auto& [index, run] : runs_) {
-    const double worker_count = kMinRestartWorkerRatio *
-                                static_cast<double>(run->get_nodes().size()) /
-                                (1 - run->get_status().progress());
-    if (run->get_age() >= kLongRunAge && worker_count < least_worker_count) {
-      slowest_index = index;
-      least_worker_count = std::ceil(worker_count);
+    const std::optional<Duration> remaining =
+        run->estimate_remaining_duration();
+    if (!remaining || backup_runs_.contains(index)) continue;
+    const bool is_slow = stragglers_.get_median_duration() == 0
+                             ? !run->get_status().is_differential()
+                             : stragglers_.is_straggler(remaining);
+    const auto step = is_slow ? baseline_plan_.find_differential_step(
+                                    index, pool.list_idle_nodes())
+                              : std::nullopt;
+    if (step) {
+      launch_step(index, *step, pool);
+    } else {
+      slow_runs.emplace(*remaining, index);
     }
   }
+  if (slow_runs.empty() || has_pending_runs()) return;
   const auto range = pool.get_worker_range(get_request());
-  if (!slowest_index || !range.ok() ||
-      least_worker_count > static_cast<double>(range->maximum)) {
-    return;
-  }
-  const RunMonitor& slowest_run = *runs_.at(*slowest_index);
-  const double progress = slowest_run.get_status().progress();
-  // A differential run does less work than its replacement would.
-  if (slowest_run.get_specification().has_baseline_use() &&
-      static_cast<double>(slowest_run.get_age()) * (1 - progress) <
-          progress * static_cast<double>(estimate_run_duration(
-                         context_, get_request().horizon(),
-                         static_cast<std::size_t>(least_worker_count)))) {
+  if (!range.ok()) return;
+  // The job ends sooner only if all runs that are nearly as slow get a backup.
+  const auto [remaining, index] = *slow_runs.begin();
+  const std::size_t worker_count = std::clamp<std::size_t>(
+      pool.list_idle_nodes().size() /
+          std::distance(slow_runs.begin(),
+                        slow_runs.upper_bound(remaining * 2 / 3)),
+      range->minimum, range->maximum);
+  start_full_backup_run(index, remaining, worker_count, pool);
+}
+
+void ScenarioJob::start_full_backup_run(std::uint32_t run_index,
+                                        Duration remaining_duration,
+                                        std::size_t worker_count,
+                                        NodePool& pool) {
+  const Duration backup_duration =
+      kRunStartDuration +
+      estimate_run_duration(context_, get_request().horizon(), worker_count);
+  if (static_cast<double>(remaining_duration) <
+      kMinBackupSpeedup * static_cast<double>(backup_duration)) {
     return;
   }
   const std::vector<NodeIndex> nodes = pool.allocate_nodes(
-      {static_cast<std::size_t>(least_worker_count), range->maximum},
-      pool.count_threads() / runs_.size(), Sharing::kNever);
-  if (nodes.empty()) return;
-  launch_run(*slowest_index, nodes, specify_run(get_request(), *slowest_index));
+      {worker_count, worker_count}, worker_count, Sharing::kNever);
+  if (!nodes.empty())
+    launch_run(run_index, nodes, specify_run(get_request(), run_index));
+}
+
+void ScenarioJob::poll_backup_runs() {
+  for (auto& [index, backup] : backup_runs_) {
+    if (backup == nullptr) continue;
+    if (backup->get_status().has_failure()) {
+      backup.reset();
+    } else if (backup->get_status().has_result() ||
+               runs_.at(index)->get_status().has_failure()) {
+      runs_.at(index) = std::move(backup);
+    } else {
+      backup->tick();
+    }
+  }
 }
 
 void ScenarioJob::finish_job(pb::ScenarioRecord::State state,
@@ -251,16 +288,20 @@ void ScenarioJob::finish_job(pb::ScenarioRecord::State state,
   if (state == pb::ScenarioRecord::DONE) record_.set_progress(1);
   pending_runs_.clear();
   runs_.clear();
+  backup_runs_.clear();
   results_.clear();
   baseline_plan_.release_entries(get_request().replication_count());
 }
 
 void ScenarioJob::add_runs_to_pool(NodePool& pool,
                                    bool includes_background) const {
-  for (const auto& [index, run] : runs_) {
-    if (!includes_background && run->get_specification().is_background())
-      continue;
-    pool.add_run(run->get_nodes(), run->get_age() >= kLongRunAge);
+  for (const auto* runs : {&runs_, &backup_runs_}) {
+    for (const auto& [index, run] : *runs) {
+      if (run != nullptr &&
+          (includes_background || !run->get_specification().is_background())) {
+        pool.add_run(run->get_nodes(), run->get_age() >= kLongRunAge);
+      }
+    }
   }
 }
 
@@ -277,17 +318,18 @@ bool ScenarioJob::is_first_replication_next() const {
 pb::ScenarioRecord ScenarioJob::copy_record(
     pb::ScenarioRead::Detail detail) const {
   pb::ScenarioRecord copy = record_;
-  if (detail < pb::ScenarioRead::RESULT) copy.clear_result();
-  if (detail < pb::ScenarioRead::AREA_SERIES) copy.clear_area_series();
+  if (detail >= pb::ScenarioRead::RESULT) copy.set_result(result_);
+  if (detail >= pb::ScenarioRead::AREA_SERIES)
+    copy.set_area_series(area_series_);
   return copy;
 }
 
 void ScenarioJob::take_shared_results() {
   pb::ScenarioExecution& execution = *record_.mutable_execution();
   std::erase_if(pending_runs_, [&](std::uint32_t run_index) {
-    const std::string* const result = baseline_plan_.find_result(run_index);
+    SharedResult result = baseline_plan_.find_result(run_index);
     if (result == nullptr || !is_in_window(run_index)) return false;
-    results_[run_index] = *result;
+    results_[run_index] = std::move(result);
     execution.set_sequential_run_count(execution.sequential_run_count() + 1);
     execution.set_shared_run_count(execution.shared_run_count() + 1);
     return true;
@@ -296,8 +338,7 @@ void ScenarioJob::take_shared_results() {
 
 void ScenarioJob::complete_run(std::uint32_t run_index,
                                std::unique_ptr<RunMonitor> run) {
-  baselines_.update_copies(*run);
-  results_[run_index] = run->take_result();
+  results_[run_index] = std::make_shared<const std::string>(run->take_result());
   pb::ScenarioExecution& execution = *record_.mutable_execution();
   if (run->get_status().is_differential()) {
     stragglers_.record_duration(run->get_age());
@@ -349,7 +390,11 @@ ResultCollector::Replications ScenarioJob::take_complete_replications() {
 }
 
 void ScenarioJob::submit_aggregation() {
-  if (is_aggregating_) return;
+  const Time now = context_.get_monotonic_time();
+  if (is_aggregating_ ||
+      (now < next_aggregation_time_ && count_incomplete_runs() > 0)) {
+    return;
+  }
   ResultCollector::Replications replications = take_complete_replications();
   if (replications.empty()) return;
   record_.set_is_started(true);
@@ -360,18 +405,26 @@ void ScenarioJob::submit_aggregation() {
         saves_progress = is_progress_requested_] {
          *update = collector->add_replications(replications, saves_progress);
        },
-       lifetime_.guard_callback(
-           [this, update] { complete_aggregation(*update); })});
+       lifetime_.guard_callback([this, update, now] {
+         const Time end_time = context_.get_monotonic_time();
+         spdlog::debug("aggregated: id={} total_ms={} result_bytes={}",
+                       get_request().id(), (end_time - now) / kMillisecond,
+                       update->record.ByteSizeLong());
+         next_aggregation_time_ =
+             end_time + std::min(kAggregationPauseFactor * (end_time - now),
+                                 kMaxAggregationPause);
+         complete_aggregation(*update);
+       })});
 }
 
-void ScenarioJob::complete_aggregation(const ResultCollector::Update& update) {
+void ScenarioJob::complete_aggregation(ResultCollector::Update& update) {
   is_aggregating_ = false;
   for (const pb::RunProfile& profile : update.profiles) {
     context_.run_costs.record_run(profile, context_.get_monotonic_time());
   }
   if (is_finished()) return;
-  record_.set_result(update.record.result());
-  record_.set_area_series(update.record.area_series());
+  result_.swap(*update.record.mutable_result());
+  area_series_.swap(*update.record.mutable_area_series());
   const pb::ScenarioExecution& counters = update.record.execution();
   add_run_counters(counters, counters.round_count(),
                    *record_.mutable_execution());

@@ -41,6 +41,7 @@ class ScenarioJob {
   // Returns the suspected node of each attempt that has failed.
   std::vector<NodeIndex> tick();
 
+  bool has_pending_runs() const { return !pending_runs_.empty(); }
   bool can_start_run() const;
   // Starts the first run or recording that the baseline plan can place on an
   // idle node of `pool`. After kNeedsNodes, the caller may call start_run.
@@ -49,13 +50,11 @@ class ScenarioJob {
   void start_run(const std::vector<NodeIndex>& nodes,
                  std::uint32_t checkpoint_stride = 0);
 
-  // Restarts the run that would gain most from the idle nodes of `pool`, if one
-  // would finish sooner on them.
-  void scale_out_slowest_run(NodePool& pool);
-
-  // Restarts slow runs with a baseline on idle nodes of `pool`, each at most
-  // once.
-  void move_stragglers(NodePool& pool);
+  // Adds the pending runs to the demand for their baselines.
+  void add_baseline_demand();
+  // Starts a second attempt at each run that would end sooner on idle nodes of
+  // `pool`. The first result counts.
+  void start_backup_runs(NodePool& pool);
 
   // Aborts the runs and keeps the result so far. Does nothing if finished.
   void finish_job(pb::ScenarioRecord::State state, std::string error = {});
@@ -83,10 +82,15 @@ class ScenarioJob {
 
  private:
   bool is_in_window(std::uint32_t run_index) const;
+  // Starts a backup if the run is in progress.
   void launch_run(std::uint32_t run_index, const std::vector<NodeIndex>& nodes,
                   pb::RunSpecification specification);
   void launch_step(std::uint32_t run_index, const BaselinePlan::Step& step,
                    NodePool& pool);
+  void start_full_backup_run(std::uint32_t run_index,
+                             Duration remaining_duration,
+                             std::size_t worker_count, NodePool& pool);
+  void poll_backup_runs();
   std::string get_result_key(std::uint32_t run_index) const;
   void fetch_cached_results();
   void take_shared_results();
@@ -94,18 +98,23 @@ class ScenarioJob {
   void retry_run(std::uint32_t run_index, const pb::RunFailure& failure);
   ResultCollector::Replications take_complete_replications();
   void submit_aggregation();
-  void complete_aggregation(const ResultCollector::Update& update);
+  void complete_aggregation(ResultCollector::Update& update);
   void update_progress();
 
   ScenarioContext& context_;
   BaselineDirectory& baselines_;
   BaselinePlan baseline_plan_;
   const Time start_time_;
+  // Without its large fields, which most reads do not need.
   pb::ScenarioRecord record_;
+  std::string result_;
+  std::string area_series_;
   // By the index of the run.
   std::set<std::uint32_t> pending_runs_;
   std::map<std::uint32_t, std::unique_ptr<RunMonitor>> runs_;
-  std::map<std::uint32_t, std::string> results_;
+  // Each of these also has an attempt in runs_. Null after a failure.
+  std::map<std::uint32_t, std::unique_ptr<RunMonitor>> backup_runs_;
+  std::map<std::uint32_t, SharedResult> results_;
   // The node of each cached result, until the attempt to fetch it has ended.
   std::map<std::uint32_t, NodeIndex> cached_runs_;
   // The pending run that start_run starts.
@@ -113,7 +122,6 @@ class ScenarioJob {
   std::unique_ptr<RunMonitor> retained_run_;
   // Of the differential runs.
   StragglerDetector stragglers_;
-  std::set<std::uint32_t> moved_runs_;
   Time retry_time_ = 0;
   Duration stall_timeout_;
   // The collector has the runs before this index, and early_replications_.
@@ -122,6 +130,7 @@ class ScenarioJob {
   // Belongs to the executor while is_aggregating_.
   std::shared_ptr<ResultCollector> collector_;
   bool is_aggregating_ = false;
+  Time next_aggregation_time_ = 0;
   bool is_progress_requested_ = false;
   std::optional<pb::ScenarioRecord> progress_record_;
   Lifetime lifetime_;

@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <tuple>
+#include <array>
 
 #include "cluster/settings.h"
+#include "scenario/arithmetic.h"
 #include "scenario/membership.h"
 #include "scenario/request.h"
 
@@ -26,7 +27,7 @@ constexpr std::size_t kMaxStartedReplicatedCount = 16;
 constexpr std::size_t kPreemptedThreadDivisor = 3;
 // For the progress of all scenarios, whose writes share the disks of the
 // control nodes with the commit rounds.
-constexpr Duration kProgressBytesPerSecond = 250'000;
+constexpr Duration kProgressBytesPerSecond = 50'000;
 
 // Returns the number of workers for the next run of `job`, which may use
 // `thread_count` threads in all. The first replication also gets the threads
@@ -288,6 +289,7 @@ Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRecord& record) {
   entry.job->restore_progress(record);
   entry.job->recover_results(inventory_.get_result_locations());
   entry.save_time = context_.get_monotonic_time();
+  entry.turn = ++turn_count_;
   return entry;
 }
 
@@ -386,34 +388,66 @@ Scheduler::PlannerLoads Scheduler::measure_planner_loads() const {
   return planners;
 }
 
-// Chooses the planner with the fewest workers, then that planner's scenario
-// with the fewest; ties go to the one that started a run least recently.
-Scheduler::Entry* Scheduler::choose_next_entry(
-    const PlannerLoads& planners,
-    const std::set<const Entry*>& excluded_entries) {
+std::vector<Scheduler::Entry*> Scheduler::list_admitted_entries() {
   std::size_t started_replicated_count = 0;
   for (const auto& [id, entry] : entries_) {
     if (entry.job->is_replicated() && entry.job->is_started())
       ++started_replicated_count;
   }
-  const auto get_priority = [&planners](const Entry& entry) {
-    const PlannerLoad& planner =
-        planners.at(entry.job->get_request().planner());
-    return std::tuple(planner.worker_count, planner.last_start,
-                      entry.job->count_busy_workers(), entry.last_start);
-  };
-  Entry* next = nullptr;
+  std::vector<Entry*> admitted_entries;
   for (auto& [id, entry] : entries_) {
-    const bool is_admitted =
-        entry.job->is_started() || !entry.job->is_replicated() ||
-        started_replicated_count < kMaxStartedReplicatedCount;
-    if (is_admitted && !excluded_entries.contains(&entry) &&
-        entry.job->can_start_run() &&
-        (next == nullptr || get_priority(entry) < get_priority(*next))) {
-      next = &entry;
+    if (entry.job->can_start_run() &&
+        (entry.job->is_started() || !entry.job->is_replicated() ||
+         started_replicated_count < kMaxStartedReplicatedCount)) {
+      admitted_entries.push_back(&entry);
     }
   }
-  return next;
+  return admitted_entries;
+}
+
+// Chooses the planner with the fewest workers, then that planner's scenario
+// with the fewest; ties go to the one that started a run least recently.
+// Replicated scenarios that have a worker pool their shares and use them in
+// turn, because equal shares would make all of them end last.
+Scheduler::Entry* Scheduler::choose_next_entry(
+    const PlannerLoads& planners,
+    const std::set<const Entry*>& excluded_entries) {
+  std::vector<Entry*> entries = list_admitted_entries();
+  std::erase_if(entries, [&](const Entry* entry) {
+    return excluded_entries.contains(entry);
+  });
+  if (entries.empty()) return nullptr;
+  const std::size_t mean_worker_count =
+      divide_rounding_up(measure_total_load().worker_count, planners.size());
+  return std::ranges::min(entries, {}, [&](const Entry* entry) {
+    using Priority = std::array<std::uint64_t, 4>;
+    const std::size_t worker_count = entry->job->count_busy_workers();
+    if (entry->job->is_replicated() && worker_count > 0)
+      return Priority{mean_worker_count, start_count_ + 1, entry->turn};
+    const PlannerLoad& planner =
+        planners.at(entry->job->get_request().planner());
+    return Priority{planner.worker_count, planner.last_start, worker_count,
+                    entry->last_start};
+  });
+}
+
+// A turn ends with the scenario's last run, or after one run for each thread.
+// All scenarios of its planner then follow those of the other planners.
+void Scheduler::record_start(Entry& entry, std::size_t thread_count) {
+  entry.last_start = ++start_count_;
+  if (!entry.job->is_replicated() || (++entry.turn_run_count < thread_count &&
+                                      entry.job->has_pending_runs())) {
+    return;
+  }
+  entry.turn_run_count = 0;
+  entry.turn = ++turn_count_;
+  std::map<std::uint64_t, Entry*> planner_entries;
+  for (auto& [id, other] : entries_) {
+    if (other.job->get_request().planner() ==
+        entry.job->get_request().planner())
+      planner_entries[other.turn] = &other;
+  }
+  for (const auto& [turn, other] : planner_entries) other->turn = ++turn_count_;
 }
 
 // Returns how many threads `job` may use regardless of background runs.
@@ -495,7 +529,7 @@ bool Scheduler::start_scenario_runs(NodePool& pool, bool has_spare_nodes) {
       waiting_entries.insert(entry);
       continue;
     }
-    entry->last_start = ++start_count_;
+    record_start(*entry, pool.count_threads());
     planners = measure_planner_loads();
     if (++started_count == kMaxStartsPerTick) {
       next_start_time_ = 0;
@@ -505,18 +539,43 @@ bool Scheduler::start_scenario_runs(NodePool& pool, bool has_spare_nodes) {
   return !needs_nodes;
 }
 
+// The forecast suspends the replications on its nodes, and slows a distributed
+// run that shares one.
+void Scheduler::start_forecast(NodePool& pool) {
+  if (!forecaster_.can_start_run()) return;
+  NodePool spare_pool = pool;
+  baselines_.reserve_used_nodes(spare_pool);
+  NodePool foreground_pool = create_loaded_pool(/*includes_background=*/false);
+  for (NodePool candidates : {spare_pool, pool, foreground_pool})
+    forecaster_.start_run(candidates, Sharing::kNever);
+  forecaster_.start_run(foreground_pool, Sharing::kAlways);
+  forecaster_.add_runs_to_pool(pool);
+}
+
 void Scheduler::start_runs() {
   NodePool pool = create_loaded_pool(/*includes_background=*/true);
-  forecaster_.start_run(pool);
+  start_forecast(pool);
   if (entries_.empty()) calibrator_.start_run(pool);
-  if (!start_scenario_runs(pool, /*has_spare_nodes=*/false) ||
+  update_baseline_demand();
+  if (!start_scenario_runs(pool, /*has_spare_nodes=*/false)) return;
+  const std::vector<NodeIndex> spare_nodes = pool.list_idle_nodes();
+  if (spare_nodes.empty() ||
       !start_scenario_runs(pool, /*has_spare_nodes=*/true)) {
     return;
   }
+  update_baseline_demand();
+  baselines_.start_transfers(spare_nodes);
   baselines_.move_stragglers(pool);
-  for (auto& [id, entry] : entries_) entry.job->move_stragglers(pool);
-  for (auto& [id, entry] : entries_) entry.job->scale_out_slowest_run(pool);
+  // The idle nodes will soon have work for the waiting runs.
+  if (baselines_.has_awaited_transfers()) return;
+  for (auto& [id, entry] : entries_) entry.job->start_backup_runs(pool);
   ensemble_.start_runs(pool);
+}
+
+void Scheduler::update_baseline_demand() {
+  baselines_.reset_demand();
+  for (Entry* const entry : list_admitted_entries())
+    entry->job->add_baseline_demand();
 }
 
 }  // namespace twinwarp

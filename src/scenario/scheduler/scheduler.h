@@ -50,6 +50,9 @@ class Scheduler {
     std::unique_ptr<ScenarioJob> job;
     // The value of start_count_ at the start of its latest run.
     std::uint64_t last_start = 0;
+    // Replicated scenarios take turns, in increasing order of this.
+    std::uint64_t turn = 0;
+    std::size_t turn_run_count = 0;
     bool is_writing = false;
     // When it was added, or its progress was last saved.
     Time save_time = 0;
@@ -97,6 +100,10 @@ class Scheduler {
   PlannerLoads measure_planner_loads() const;
   NodePool create_loaded_pool(bool includes_background) const;
   BaselineMode choose_mode(const pb::ScenarioRequest& request) const;
+  // Returns those that may start runs.
+  std::vector<Entry*> list_admitted_entries();
+  void record_start(Entry& entry, std::size_t thread_count);
+  void start_forecast(NodePool& pool);
   Entry* choose_next_entry(const PlannerLoads& planners,
                            const std::set<const Entry*>& excluded_entries);
   std::size_t count_preemptible_threads(const ScenarioJob& job,
@@ -109,6 +116,7 @@ class Scheduler {
   // Returns whether no run waits for more idle nodes.
   bool start_scenario_runs(NodePool& pool, bool has_spare_nodes);
   void start_runs();
+  void update_baseline_demand();
 
   ScenarioContext& context_;
   ReplicatedStore& store_;
@@ -123,6 +131,7 @@ class Scheduler {
   // The time until which each node gets no new run.
   std::map<NodeIndex, Time> suspicion_end_times_;
   std::uint64_t start_count_ = 0;
+  std::uint64_t turn_count_ = 0;
   // When the last successful synchronization started.
   Time last_synchronization_time_ = kMinTime;
   Time next_synchronization_time_ = 0;
