@@ -165,7 +165,7 @@ TEST_F(ScenarioSchedulingTest, RunsBypassALostForkSource) {
 
 class SmallCacheTest : public ScenarioSchedulingTest {
  protected:
-  SmallCacheTest() : ScenarioSchedulingTest(5 * kMillisecond, 256 << 10) {}
+  SmallCacheTest() : ScenarioSchedulingTest(5 * kMillisecond, 64 << 10) {}
 };
 
 TEST_F(SmallCacheTest, RequestsShareEachBaselineBeforeItIsEvicted) {

@@ -57,7 +57,15 @@ absl::StatusOr<WorkerRange> NodePool::get_worker_range(
     const pb::ScenarioRequest& request) const {
   std::size_t limit =
       std::clamp<std::size_t>(max_group_node_count_, 1, sizing_.lp_count);
-  if (request.engine() == pb::ScenarioRequest::SEQUENTIAL) limit = 1;
+  // Only Time Warp needs memory for speculation.
+  const bool fits_only_one_node =
+      sizing_.estimate_worker_bytes(limit) > sizing_.memory_budget_bytes &&
+      sizing_.estimate_worker_bytes(1) <= sizing_.memory_budget_bytes;
+  if (request.engine() == pb::ScenarioRequest::SEQUENTIAL ||
+      (request.engine() == pb::ScenarioRequest::AUTOMATIC &&
+       fits_only_one_node)) {
+    limit = 1;
+  }
   if (request.worker_count() != 0) {
     limit = std::min<std::size_t>(limit, request.worker_count());
   }
