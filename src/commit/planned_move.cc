@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/control.pb.h"
+#include "membership/peer_connector.h"
 #include "membership/placement.h"
 
 namespace twinwarp {
@@ -31,16 +32,26 @@ PlannedMove::PlannedMove(const NodeContext& context, const Proposer& proposer,
       tail.set_source_incarnation(find_member(current, source)->incarnation());
     }
   }
-  pending_count_ = requests.size();
+  const auto send_request = [&](NodeIndex node, const auto& request) {
+    ++pending_count_;
+    context.messenger.call_peer<pb::Empty>(
+        node, Lane::kLive, request, kRecoveryTimeout,
+        lifetime_.guard_callback(
+            [this](const absl::StatusOr<pb::Empty>&) { --pending_count_; }));
+  };
+  for (const pb::Member& member : members_) {
+    const NodeIndex node = member.index();
+    if (is_participant(next, node) && !is_participant(current, node)) {
+      send_request(node,
+                   plan_connections(next, node, context.get_replica_count()));
+    }
+  }
   for (auto& [node, request] : requests) {
     request.set_epoch(current.epoch());
     request.set_commit_time(proposer.get_commit_time());
     *request.mutable_epoch_ends() = current.epoch_ends();
     *request.mutable_switches() = proposer.get_state().switches();
-    context.messenger.call_peer<pb::Empty>(
-        node, Lane::kLive, request, kRecoveryTimeout,
-        lifetime_.guard_callback(
-            [this](const absl::StatusOr<pb::Empty>&) { --pending_count_; }));
+    send_request(node, request);
   }
 }
 

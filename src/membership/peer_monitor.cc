@@ -51,7 +51,6 @@ void PeerMonitor::replace_connections() {
       context_.messenger.reset_link(member.index());
     }
   }
-  connect_to_partners();
 }
 
 void PeerMonitor::tick(bool has_disk_problem) {
@@ -62,10 +61,6 @@ void PeerMonitor::tick(bool has_disk_problem) {
   observed_time_ += std::min(gap, kMaxObservedGap);
   max_delay_ = std::max(max_delay_, gap);
   for (auto& [peer, watch] : watches_) check_peer(peer, watch);
-  // Not at once, because the handshakes would delay this epoch's recovery.
-  if (observed_time_ > kSecond && !std::exchange(has_connected_, true)) {
-    connect_to_partners();
-  }
   if ((suspects_.empty() && !has_disk_problem) || now < next_report_time_)
     return;
   next_report_time_ = now + context_.get_heartbeat_interval();
@@ -97,18 +92,6 @@ bool PeerMonitor::is_connected() const {
   }
   // One responsive peer may be cut off together with this node.
   return responsive_count >= std::min<std::size_t>(2, watches_.size());
-}
-
-// They may share an LP with this node after two failures, so the recovery need
-// not wait for their TLS handshakes.
-void PeerMonitor::connect_to_partners() const {
-  for (const NodeIndex node :
-       list_ring_neighbors(configuration_, context_.get_index(),
-                           context_.get_replica_count() + 1)) {
-    for (const Lane lane : {Lane::kLive, Lane::kBulk}) {
-      context_.messenger.send_message(node, pb::Empty(), lane);
-    }
-  }
 }
 
 void PeerMonitor::check_peer(NodeIndex peer, Watch& watch) {

@@ -68,7 +68,6 @@ class PeerMonitor {
     bool has_newer_epoch = false;
   };
 
-  void connect_to_partners() const;
   void check_peer(NodeIndex peer, Watch& watch);
   void send_ping(NodeIndex peer);
   void handle_ping_reply(NodeIndex peer, Time ping_time,
@@ -86,7 +85,6 @@ class PeerMonitor {
   // tell whether its peers are.
   Duration observed_time_ = 0;
   Duration max_delay_ = 0;
-  bool has_connected_ = false;
   bool has_replaced_connections_ = false;
   Time next_report_time_ = 0;
   std::uint32_t report_count_ = 0;

@@ -28,6 +28,7 @@ Participant::Participant(const NodeContext& context, NodeState& state,
 void Participant::tick() {
   context_.backoff.set_recovering(!is_active());
   if (epoch_) epoch_->tick();
+  connector_.tick();
   const Time now = context_.get_running_time();
   const bool is_connected = epoch_ && epoch_->is_connected();
   state_.view.is_connected = is_connected && epoch_->is_active();
@@ -140,6 +141,7 @@ void Participant::handle_directive(pb::Directive& directive) {
     epoch->handle_directive(directive);
     if (!was_active) {
       state_.view.is_connected = true;
+      connector_.start_epoch(state_.view.configuration);
       on_activated_();
     }
   } else {

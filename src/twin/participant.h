@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "membership/peer_connector.h"
 #include "replication/replica_server.h"
 #include "twin/epoch.h"
 
@@ -36,6 +37,7 @@ class Participant {
   NodeState& state_;
   const std::function<void()> on_activated_;
   ReplicaServer replica_server_;
+  PeerConnector connector_{context_};
   NodeStatistics statistics_;
   std::unique_ptr<Epoch> epoch_;
   // The running time of the last directive.
