@@ -108,8 +108,12 @@ void ReplicaServer::serve_fence(pb::FenceRequest& request,
   result.set_incarnation(context_.self.incarnation());
   result.set_announced_time(replicas_.get_commit_time());
   if (const Replica* replica = find_valid_replica(target)) {
-    // The next epoch's replicas copy only the tail.
-    replicas_.seal_segments(target.lp(), target.previous());
+    // An installation needs a migrated tail that is not being sealed. Other
+    // sealing waits until commit continues.
+    if (replica->sealer ||
+        replica->tail.version != get_newest_version(context_.genesis)) {
+      replicas_.seal_segments(target.lp(), target.previous());
+    }
     result.set_is_valid(true);
     result.set_is_trusted(replica->is_trusted);
     result.set_has_log_gap(replica->has_log_gap);
@@ -131,6 +135,8 @@ void ReplicaServer::serve_tail(pb::TailRequest& request,
   const Segment& tail = replica->tail;
   pb::TailReply result;
   if (request.includes_history()) {
+    // The next epoch's replicas copy only the tail.
+    replicas_.seal_segments(request.target().lp(), request.target().previous());
     result.set_history(encode_segment({.checkpoint = tail.checkpoint,
                                        .changes = tail.changes,
                                        .events = tail.events,

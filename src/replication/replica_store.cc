@@ -223,6 +223,8 @@ void ReplicaStore::apply_reset(const pb::Reset& reset) {
 }
 
 void ReplicaStore::assign_missing_ids() {
+  const VersionIndex version = get_newest_version(context_.genesis);
+  if (std::exchange(identified_version_, version) == version) return;
   for (LpIndex lp = 0; lp < replicas_.size(); ++lp) assign_missing_id(lp);
 }
 

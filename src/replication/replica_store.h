@@ -143,6 +143,8 @@ class ReplicaStore {
                             return replicas_[lp] ? &replicas_[lp]->tail.readings
                                                  : nullptr;
                           }};
+  // Every replica of this version or an earlier one has an id.
+  VersionIndex identified_version_ = 0;
   // The next record, and who waits for it.
   pb::LogRecord record_;
   std::uint64_t sequence_ = 0;
