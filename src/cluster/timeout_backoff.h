@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/time.h"
+#include "cluster/control.pb.h"
 #include "cluster/timeouts.h"
 
 namespace twinwarp {
@@ -43,7 +44,13 @@ class TimeoutBackoff {
 
   // On the coordinator: a node that had not failed took `delay` to respond.
   void record_delay(Duration delay, Time now) {
-    set_healthy_delay(std::max(update_healthy_delay(now), delay), now);
+    decay_delays(now);
+    if (delay > std::max(healthy_delay_, peak_delay_) &&
+        now - start_time_ > kStartupDuration) {
+      peak_delay_ = delay;
+      peak_time_ = now;
+    }
+    healthy_delay_ = std::max(healthy_delay_, delay);
   }
 
   // On the coordinator: an epoch ended because of suspects that all respond.
@@ -58,28 +65,30 @@ class TimeoutBackoff {
     }
   }
 
-  // On the coordinator: returns the decaying maximum of the recorded delays,
-  // which its directives distribute.
-  Duration update_healthy_delay(Time now) {
+  // On the coordinator.
+  void write_delays(Time now, pb::Directive& directive) {
+    decay_delays(now);
+    directive.set_healthy_delay(healthy_delay_);
+    directive.set_peak_delay(peak_delay_);
+  }
+  // Replaces this node's own observations, which may be of its own failure.
+  void adopt_delays(const pb::Directive& directive, Time now) {
+    decay_delays(now);
+    if (directive.peak_delay() != peak_delay_) peak_time_ = now;
+    healthy_delay_ = directive.healthy_delay();
+    peak_delay_ = directive.peak_delay();
+  }
+
+ private:
+  void decay_delays(Time now) {
+    start_time_ = std::min(start_time_, now);
+    if (now - peak_time_ > kPeakLifetime) peak_delay_ = 0;
     healthy_delay_ = static_cast<Duration>(
         static_cast<double>(healthy_delay_) *
         std::exp2(static_cast<double>(update_time_ - now) / kDelayHalfLife));
     update_time_ = now;
-    return healthy_delay_;
-  }
-  void set_healthy_delay(Duration delay, Time now) {
-    start_time_ = std::min(start_time_, now);
-    if (now - peak_time_ > kPeakLifetime) peak_delay_ = 0;
-    if (delay > std::max(healthy_delay_, peak_delay_) &&
-        now - start_time_ > kStartupDuration) {
-      peak_delay_ = delay;
-      peak_time_ = now;
-    }
-    healthy_delay_ = delay;
-    update_time_ = now;
   }
 
- private:
   // Two real failures may interrupt two attempts.
   static constexpr int kFreeAttemptCount = 2;
   static constexpr int kMaxExponent = 4;

@@ -16,6 +16,10 @@ class ControlNode {
               ClusterClock& clock);
 
   void tick();
+  // Cheap; called before messages are flushed.
+  void advance_failover() {
+    if (coordinator_ && coordinator_->has_urgent_step()) tick();
+  }
   void record_watermarks(const pb::Watermarks& watermarks);
 
  private:

@@ -51,6 +51,13 @@ void Coordinator::tick() {
   if (driver_) driver_->advance_round();
 }
 
+bool Coordinator::has_urgent_step() const {
+  if (!is_elected() || has_ended()) return has_ended();
+  return machine_.get_phase() == Phase::kCheckingHealth
+             ? membership_.is_health_check_finished()
+             : membership_.has_suspects(configuration_.epoch());
+}
+
 pb::CommitPoint Coordinator::get_commit_point() const {
   pb::CommitPoint point;
   point.set_epoch(configuration_.epoch());
@@ -226,8 +233,7 @@ void Coordinator::start_recovery() {
   directive.set_epoch(configuration_.epoch());
   directive.set_commit_time(proposer_.get_commit_time());
   directive.set_now(clock_.get_time());
-  directive.set_healthy_delay(
-      context_.backoff.update_healthy_delay(context_.get_running_time()));
+  context_.backoff.write_delays(context_.get_running_time(), directive);
   pb::Directive::Recover recover;
   *recover.mutable_previous() = previous;
   *recover.mutable_batch_counts() = proposer_.get_value().batch_counts();

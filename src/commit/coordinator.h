@@ -24,6 +24,8 @@ class Coordinator {
   Coordinator(const NodeContext& context, CoordinatorState& state);
 
   void tick();
+  // Whether a tick now would shorten a stall.
+  bool has_urgent_step() const;
   bool has_ended() const {
     return machine_.get_outcome() != Outcome::kPending ||
            proposer_.has_failed();

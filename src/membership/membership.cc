@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/check.h"
 #include "membership/placement.h"
 
 namespace twinwarp {
@@ -100,7 +101,8 @@ void Membership::send_probes(bool is_blocked) {
 }
 
 bool Membership::is_health_check_finished() const {
-  const Time start_time = check_start_time_.value_or(0);
+  TWINWARP_CHECK(check_start_time_.has_value());
+  const Time start_time = *check_start_time_;
   std::size_t absent_count = 0;
   for (const NodeIndex index : checked_nodes_) {
     const auto node = nodes_.find(index);
@@ -123,7 +125,8 @@ bool Membership::is_health_check_finished() const {
 std::vector<pb::Member> Membership::finish_health_check(
     std::uint64_t epoch, const std::set<NodeIndex>& drained,
     bool ignores_quarantine) {
-  const Time start_time = check_start_time_.value_or(0);
+  TWINWARP_CHECK(check_start_time_.has_value());
+  const Time start_time = *check_start_time_;
   const Time now = context_.get_running_time();
   if (is_false_positive())
     context_.backoff.record_false_positive(context_.get_failure_timeout(), now);
@@ -161,6 +164,8 @@ std::vector<pb::Member> Membership::finish_health_check(
   }
   check_start_time_.reset();
   checked_nodes_.clear();
+  TWINWARP_CHECK(own_epochs_.empty() || *own_epochs_.rbegin() < epoch);
+  TWINWARP_CHECK(!nodes_.at(context_.get_index()).is_evicted);
   own_epochs_.insert(epoch);
 
   std::vector<pb::Member> members;

@@ -116,6 +116,7 @@ void PeerMonitor::check_peer(NodeIndex peer, Watch& watch) {
     return;
   pb::SilenceReport report;
   report.set_node(peer);
+  report.set_duration(wait);
   report.set_incarnation(find_member(configuration_, peer)->incarnation());
   for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
     context_.messenger.send_message(voter, report);

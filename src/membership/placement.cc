@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "base/check.h"
 #include "cluster/settings.h"
 
 namespace twinwarp {
@@ -63,6 +64,7 @@ std::vector<NodeIndex> assign_homes(const pb::Configuration& previous,
   for (const auto& [node, vacancy] : vacancies) {
     for (LpIndex index = 0; index < vacancy; ++index) homes[*next++] = node;
   }
+  TWINWARP_CHECK(next == displaced.end());
   return homes;
 }
 
@@ -159,6 +161,8 @@ void place_lps(const pb::Configuration& previous,
   }
   erase_dedicated_nodes(next.members_size(), lp_count, candidates);
   const std::vector<NodeIndex> active = list_ring_nodes(next, lp_count);
+  // Otherwise one node would hold two replicas of an LP.
+  TWINWARP_CHECK(active.size() >= replica_count && next.lps().empty());
   const std::vector<NodeIndex> homes =
       assign_homes(previous, candidates, lp_count);
   for (LpIndex lp = 0; lp < lp_count; ++lp) {
@@ -196,6 +200,7 @@ TreePosition find_tree_position(const pb::Configuration& configuration,
   const std::vector<NodeIndex> order = list_tree_nodes(configuration);
   const std::size_t rank =
       std::find(order.begin(), order.end(), node) - order.begin();
+  TWINWARP_CHECK(rank < order.size());
   TreePosition position{.parent =
                             order[rank == 0 ? 0 : (rank - 1) / kTreeFanOut]};
   for (std::size_t child = rank * kTreeFanOut + 1;

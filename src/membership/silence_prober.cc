@@ -1,17 +1,15 @@
 #include "membership/silence_prober.h"
 
-#include "cluster/control.pb.h"
-
 namespace twinwarp {
 
 SilenceProber::SilenceProber(const NodeContext& context) : context_(context) {
   context.messenger.register_receiver<pb::SilenceReport>(
-      [this](Peer, pb::SilenceReport& report) {
-        send_ping(report.node(), report.incarnation());
-      });
+      [this](Peer, pb::SilenceReport& report) { send_ping(report); });
 }
 
-void SilenceProber::send_ping(NodeIndex node, std::uint64_t incarnation) {
+void SilenceProber::send_ping(const pb::SilenceReport& report) {
+  const NodeIndex node = report.node();
+  const std::uint64_t incarnation = report.incarnation();
   // More silent nodes mean overload, which more pings would make worse.
   constexpr std::size_t kMaxPingCount = 8;
   const Time ping_time = context_.get_running_time();
@@ -19,8 +17,7 @@ void SilenceProber::send_ping(NodeIndex node, std::uint64_t incarnation) {
       !ping_times_.emplace(node, ping_time).second) {
     return;
   }
-  const Time silence_start_time =
-      ping_time - 2 * context_.get_heartbeat_interval();
+  const Time silence_start_time = ping_time - report.duration();
   // Those delays include TLS handshakes, and have a longer timeout already.
   const bool is_recovering = context_.backoff.is_recovering();
   context_.messenger.call_peer<pb::PingReply>(

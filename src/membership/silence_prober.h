@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/control.pb.h"
 #include "cluster/node_context.h"
 
 namespace twinwarp {
@@ -19,7 +20,7 @@ class SilenceProber {
   }
 
  private:
-  void send_ping(NodeIndex node, std::uint64_t incarnation);
+  void send_ping(const pb::SilenceReport& report);
 
   const NodeContext& context_;
   std::map<NodeIndex, Time> ping_times_;

@@ -126,6 +126,7 @@ void LpRecovery::install_replicas() {
     return done_(outcome);
   }
   const auto& nodes = get_replicas(plan_.next(), lp_);
+  TWINWARP_CHECK(pending_count_ == 0 && installers_.empty());
   pending_count_ = nodes.size();
   std::string initial_tail;
   for (const NodeIndex node : nodes) {
@@ -171,6 +172,7 @@ InstallationPlan LpRecovery::plan_installation(NodeIndex node) const {
       plan.sources.push_back({route, fence.incarnation()});
     }
   }
+  TWINWARP_CHECK(is_first_epoch() || own.is_valid() || !plan.sources.empty());
   return plan;
 }
 

@@ -78,6 +78,24 @@ TEST_F(FailoverTest, TheTimeoutFollowsTheDelaysOfHealthyNodes) {
   EXPECT_THAT(list_members(7, pb::Member::EVICTED), ::testing::ElementsAre(5));
 }
 
+TEST_F(FailoverTest, EveryNodeHasTheCoordinatorsTimeout) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  cluster.run_for(11 * kSecond);
+  // Only control node 2 sees node 6 answer later than the timeout.
+  isolate_nodes({6});
+  cluster.run_for(180 * kMillisecond);
+  cluster.get_network().heal_links();
+  cluster.get_network().cut_links(6, {2});
+  cluster.run_for(300 * kMillisecond);
+  cluster.get_network().heal_links();
+  cluster.run_for(kMinute);
+  for (const NodeIndex node : cluster.list_nodes()) {
+    EXPECT_EQ(cluster.get_service(node).get_statistics().failure_timeout,
+              get_default_settings().failure_timeout())
+        << "node=" << node;
+  }
+}
+
 TEST_F(FailoverTest, TheSameDelayDoesNotEvictTwice) {
   start_cluster({.node_count = 8});
   for (const NodeIndex node : {5, 6, 3}) {

@@ -51,6 +51,7 @@ void LiveTwin::tick() {
 }
 
 void LiveTwin::flush_buffers() {
+  if (control_node_) control_node_->advance_failover();
   commit_reader_.advance_reads();
   state_.replicas.flush_log();
   relay_.flush_watermarks();

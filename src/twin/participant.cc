@@ -129,7 +129,6 @@ Epoch* Participant::find_epoch(std::uint64_t number) const {
 
 void Participant::handle_directive(pb::Directive& directive) {
   const Time cluster_time = directive.now();
-  const Duration healthy_delay = directive.healthy_delay();
   bool is_recent = false;
   if (directive.has_compressed_recover()) {
     if (!start_epoch(directive)) return;
@@ -150,7 +149,7 @@ void Participant::handle_directive(pb::Directive& directive) {
   directive_time_ = context_.get_running_time();
   if (epoch_->get_parent() != context_.get_index()) {
     state_.clock.set_time(cluster_time, is_recent);
-    context_.backoff.set_healthy_delay(healthy_delay, directive_time_);
+    context_.backoff.adopt_delays(directive, directive_time_);
   }
 }
 
