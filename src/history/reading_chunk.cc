@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "history/codec.h"
+#include "kernel/snapshot.h"
 
 namespace twinwarp {
 namespace {
@@ -10,10 +11,30 @@ thread_local std::size_t cache_fill_count = 0;
 
 }  // namespace
 
+void ReadingTotals::add_reading(const Reading& reading) {
+  digest += hash_reading(reading);
+  resend_count += reading.value.is_resent() ? 1 : 0;
+}
+
+void ReadingChunk::insert_reading(std::size_t index, const Reading& reading) {
+  std::optional<ReadingTotals> totals = totals_;
+  if (totals) totals->add_reading(reading);
+  std::vector<Reading>& readings = modify_readings();
+  readings.insert(readings.begin() + index, reading);
+  totals_ = totals;
+}
+
+void ReadingChunk::cache_totals() {
+  if (totals_) return;
+  ReadingTotals& totals = totals_.emplace();
+  for (const Reading& reading : get_readings()) totals.add_reading(reading);
+}
+
 std::size_t ReadingChunk::get_cache_fill_count() { return cache_fill_count; }
 
 void ReadingChunk::pack_in_place(Storage* storage) {
   TWINWARP_CHECK(!packed_ && !readings_.empty());
+  cache_totals();
   thread_local pb::Readings columns;
   columns.Clear();
   for (const Reading& reading : readings_) append_reading(reading, columns);

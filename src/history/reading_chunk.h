@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,6 +11,14 @@
 #include "storage/storage.h"
 
 namespace twinwarp {
+
+struct ReadingTotals {
+  void add_reading(const Reading& reading);
+
+  // The wrapping sum of hash_reading.
+  std::uint64_t digest = 0;
+  std::size_t resend_count = 0;
+};
 
 // A sorted array of readings, which can be packed to about a third of its size,
 // and then spilled to disk. Reading a packed chunk caches the decoded array, so
@@ -32,8 +42,15 @@ class ReadingChunk {
   std::vector<Reading>& modify_readings() {
     get_readings();
     packed_.reset();
+    totals_.reset();
     return readings_;
   }
+  // Keeps the cached totals.
+  void insert_reading(std::size_t index, const Reading& reading);
+
+  void cache_totals();
+  // Present from cache_totals or pack_in_place until modify_readings.
+  const std::optional<ReadingTotals>& get_totals() const { return totals_; }
 
   // These do not decode.
   std::size_t size() const {
@@ -75,6 +92,7 @@ class ReadingChunk {
   // While packed, this is the cache and may be empty.
   mutable std::vector<Reading> readings_;
   mutable std::unique_ptr<Packed> packed_;
+  std::optional<ReadingTotals> totals_;
 };
 
 }  // namespace twinwarp

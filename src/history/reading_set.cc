@@ -28,6 +28,32 @@ std::size_t find_partition_index(const std::vector<Element>& elements,
 
 }  // namespace
 
+ReadingSet::const_iterator ReadingSet::const_iterator::skip_readings(
+    std::size_t count, const_iterator last) const {
+  const Chunk* chunk = chunk_;
+  std::size_t index = index_ + count;
+  for (; chunk != last.chunk_ && index >= chunk->size(); ++chunk) {
+    index -= chunk->size();
+  }
+  return {chunk, chunk == last.chunk_ ? std::min(index, last.index_) : index};
+}
+
+ReadingTotals ReadingSet::const_iterator::compute_totals(
+    const_iterator last) const {
+  ReadingTotals totals;
+  for (const_iterator position = *this; position != last;) {
+    const std::optional<ReadingTotals>& cached = position.chunk_->get_totals();
+    if (cached && position.index_ == 0 && position.chunk_ != last.chunk_) {
+      totals.digest += cached->digest;
+      totals.resend_count += cached->resend_count;
+      ++position.chunk_;
+    } else {
+      totals.add_reading(*position++);
+    }
+  }
+  return totals;
+}
+
 ReadingSet::const_iterator ReadingSet::lower_bound(const Reading& key) const {
   const auto is_before = [&key](const Reading& reading) {
     return ReadingOrder()(reading, key);
@@ -66,6 +92,7 @@ std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
     if (chunks_.empty()) {
       chunks_.emplace_back();
     } else if (chunks_.back().size() >= kChunkFillCount) {
+      chunks_.back().cache_totals();
       chunks_.emplace_back().modify_readings().reserve(kChunkCapacity);
     }
     Chunk& chunk = chunks_.back();
@@ -82,6 +109,8 @@ std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
     upper_half.modify_readings().assign(lower_half.begin() + kSplitIndex,
                                         lower_half.end());
     lower_half.resize(kSplitIndex);
+    chunk->cache_totals();
+    upper_half.cache_totals();
     chunk = chunks_.insert(chunk + 1, std::move(upper_half));
     if (index < kSplitIndex) {
       --chunk;
@@ -89,8 +118,8 @@ std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
       index -= kSplitIndex;
     }
   }
-  std::vector<Reading>& readings = modify_chunk(chunk);
-  readings.insert(readings.begin() + index, reading);
+  if (chunk->is_packed()) packed_chunk_count_ = 0;
+  chunk->insert_reading(index, reading);
   return {{&*chunk, index}, true};
 }
 

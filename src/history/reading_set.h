@@ -53,6 +53,10 @@ class ReadingSet {
     }
     bool operator==(const const_iterator&) const = default;
 
+    // These two take time proportional to the number of chunks.
+    const_iterator skip_readings(std::size_t count, const_iterator last) const;
+    ReadingTotals compute_totals(const_iterator last) const;
+
    private:
     friend class ReadingSet;
     const Chunk* chunk_ = nullptr;

@@ -58,9 +58,7 @@ std::vector<Event> restore_pending_events(const Segment& segment, Time time) {
 }
 
 std::uint64_t hash_readings(ReadingRange readings) {
-  std::uint64_t digest = 0;
-  for (const Reading& reading : readings) digest += hash_reading(reading);
-  return digest;
+  return readings.first.compute_totals(readings.last).digest;
 }
 
 void update_last_readings(ReadingRange readings,

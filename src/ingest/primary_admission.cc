@@ -34,9 +34,11 @@ PrimaryAdmission::PrimaryAdmission(
   // This epoch admits readings before the uncommitted resends of the last one.
   for (const LpIndex lp :
        list_primary_lps(view.configuration, context.get_index())) {
-    for (const Reading& reading :
-         get_readings_after(replicas.find_replica(lp)->tail.readings,
-                            view.commit_point.time())) {
+    const ReadingRange readings = get_readings_after(
+        replicas.find_replica(lp)->tail.readings, view.commit_point.time());
+    if (readings.first.compute_totals(readings.last).resend_count == 0)
+      continue;
+    for (const Reading& reading : readings) {
       if (reading.value.is_resent()) resend_planner_.record_resend(reading);
     }
   }

@@ -117,9 +117,9 @@ void ReplicaServer::serve_fence(pb::FenceRequest& request,
     result.set_is_valid(true);
     result.set_is_trusted(replica->is_trusted);
     result.set_has_log_gap(replica->has_log_gap);
-    result.set_reading_digest(summarize_readings(
-        get_readings_after(replica->tail.readings, target.previous().time()),
-        *result.mutable_runs()));
+    result.set_reading_digest(summarize_readings(replica->tail.readings,
+                                                 target.previous().time(),
+                                                 *result.mutable_runs()));
   } else {
     prefetcher_.describe_tail(target, result);
   }

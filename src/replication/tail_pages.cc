@@ -1,15 +1,14 @@
 #include "replication/tail_pages.h"
 
 #include <algorithm>
-#include <iterator>
 
 #include "history/codec.h"
 
 namespace twinwarp {
 namespace {
 
-constexpr std::ptrdiff_t kMinRunLength = 128;
-constexpr std::ptrdiff_t kMaxRunCount = 64;
+constexpr std::size_t kMinRunLength = 128;
+constexpr std::size_t kMaxRunCount = 64;
 
 pb::ReadingKey pack_key(const Reading& reading) {
   pb::ReadingKey key;
@@ -31,13 +30,15 @@ PageLimits::PageLimits(std::size_t memory_budget_bytes)
       transfer_count(std::clamp<std::size_t>(
           (memory_budget_bytes >> 11) / reading_count, 4, 32)) {}
 
-std::uint64_t summarize_readings(ReadingRange readings, ReadingRuns& runs) {
-  std::ptrdiff_t remaining_count = std::distance(readings.first, readings.last);
-  const std::ptrdiff_t length =
+std::uint64_t summarize_readings(const ReadingSet& tail, Time time,
+                                 ReadingRuns& runs) {
+  ReadingRange readings = get_readings_after(tail, time);
+  std::size_t remaining_count = tail.size() - tail.count_before(readings.first);
+  const std::size_t length =
       std::max(kMinRunLength, remaining_count / kMaxRunCount);
   std::uint64_t digest = 0;
   for (; remaining_count >= length; remaining_count -= length) {
-    const auto end = std::next(readings.first, length);
+    const auto end = readings.first.skip_readings(length, readings.last);
     pb::ReadingRun& run = *runs.Add();
     *run.mutable_first_key() = pack_key(*readings.first);
     run.set_length(length);
@@ -61,8 +62,7 @@ void read_page(const ReadingSet& readings, const pb::TailRequest& request,
       continue;
     }
     if (!ReadingOrder()(unpack_key(run->first_key()), *reading)) {
-      const auto end =
-          std::ranges::next(reading, run->length(), readings.end());
+      const auto end = reading.skip_readings(run->length(), readings.end());
       if (hash_readings({reading, end}) == run->digest()) reading = end;
     }
     ++run;

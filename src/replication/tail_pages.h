@@ -21,9 +21,10 @@ struct PageLimits {
   std::size_t transfer_count;
 };
 
-// Divides `readings` into a bounded number of runs and a short remainder, and
-// adds the runs to `runs`. Returns hash_readings(readings).
-std::uint64_t summarize_readings(ReadingRange readings, ReadingRuns& runs);
+// Divides the readings of `tail` after `time` into a bounded number of runs and
+// a short remainder, and adds the runs to `runs`. Returns the hash of them all.
+std::uint64_t summarize_readings(const ReadingSet& tail, Time time,
+                                 ReadingRuns& runs);
 
 // Sets page.readings and page.next_key.
 void read_page(const ReadingSet& readings, const pb::TailRequest& request,

@@ -13,9 +13,11 @@ namespace {
 std::size_t copy_pages(const ReadingSet& source, ReadingSet& receiver) {
   pb::TailRequest request;
   request.set_max_reading_count(100);
-  const ReadingRange known{receiver.begin(), receiver.end()};
-  EXPECT_EQ(summarize_readings(known, *request.mutable_known_runs()),
-            hash_readings(known));
+  std::uint64_t digest = 0;
+  for (const Reading& reading : receiver) digest += hash_reading(reading);
+  EXPECT_EQ(
+      summarize_readings(receiver, kMinTime, *request.mutable_known_runs()),
+      digest);
   for (std::size_t sent_count = 0;;) {
     pb::TailReply page;
     read_page(source, request, page);
@@ -44,6 +46,29 @@ TEST(TailPagesTest, TheReceiverGetsTheUnionAndFewReadingsTwice) {
     }
     EXPECT_LE(copy_pages(source, receiver), 129 * (difference_count + 1));
     EXPECT_EQ(receiver.size(), size) << "seed=" << seed;
+  }
+}
+
+TEST(TailPagesTest, CachedDigestsFollowEveryModification) {
+  std::mt19937 random(1);
+  ReadingSet readings;
+  for (Time step = 0; step < 6000; ++step) {
+    const Reading reading{
+        step * 8 - static_cast<Time>(random() % (step % 3 == 0 ? 9000 : 8))};
+    readings.insert(reading);
+    if (step % 97 == 0) readings.erase(reading);
+    if (step % 701 == 0)
+      readings.erase_prefix(find_reading_after(readings, step));
+    if (std::size_t chunk_count = 3; step % 211 == 0)
+      readings.pack_through(step * 7, chunk_count);
+    if (step % 50 != 0) continue;
+    std::uint64_t digest = 0;
+    for (const Reading& later : get_readings_after(readings, step * 2)) {
+      digest += hash_reading(later);
+    }
+    ReadingRuns runs;
+    ASSERT_EQ(summarize_readings(readings, step * 2, runs), digest)
+        << "step=" << step;
   }
 }
 

@@ -39,7 +39,7 @@ void TailPrefetcher::describe_tail(const pb::RecoveryTarget& target,
   }
   fence.set_prefetch_source_incarnation(origin->second.incarnation);
   const ReadingSet& readings = replica->tail.readings;
-  summarize_readings({readings.begin(), readings.end()}, *fence.mutable_runs());
+  summarize_readings(readings, kMinTime, *fence.mutable_runs());
 }
 
 void TailPrefetcher::start_next_tail(Job& job) {
@@ -65,8 +65,7 @@ void TailPrefetcher::start_next_tail(Job& job) {
   request.mutable_first_key()->set_time(kMinTime);
   request.set_max_reading_count(limits_.reading_count);
   const ReadingSet& readings = replicas_.find_replica(tail.lp())->tail.readings;
-  summarize_readings({readings.begin(), readings.end()},
-                     *request.mutable_known_runs());
+  summarize_readings(readings, kMinTime, *request.mutable_known_runs());
   fetch_page(job, tail.source(), request);
 }
 
