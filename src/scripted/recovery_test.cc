@@ -1,3 +1,5 @@
+#include <array>
+
 #include "consensus/register.pb.h"
 #include "scripted/cluster_fixture.h"
 #include "storage/storage_key.h"
@@ -154,6 +156,14 @@ TEST_F(RecoveryTest, ALateSwitchDoesNotMoveTheCommitPointBackward) {
   cluster.run_for(200 * kMillisecond);
   const Time reported = read_commit_point(0).value();
   ASSERT_GT(reported, previous);
+  // Voters outside the fastest quorum get it only with the next heartbeat.
+  ASSERT_TRUE(cluster.run_until(kSecond, [&] {
+    return std::ranges::all_of(std::array{3, 4}, [&](NodeIndex node) {
+      return parse_message<pb::VoterState>(cluster.get_disk(node).image["v"])
+                 .value()
+                 .commit_time() >= reported;
+    });
+  }));
   cluster.stop_nodes(cluster.list_nodes());
   cluster.get_disk(0).image = old_image;
   for (const NodeIndex node : {1, 2}) {
