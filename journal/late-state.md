@@ -72,3 +72,16 @@ for theory until the bridge's test produced it, with a null 1 ns after the late 
 The same search stores quality that recovers. Telegraf sends good, bad and good with one timestamp,
 and the third was a duplicate of the first. Values with one timestamp can only be ordered by arrival,
 so a node that was suspended for over 1.5 s answers line protocol with 503.
+
+## Bad quality that superseded an event
+
+The simulator found a resend of a counter's bad quality after a newer count. That count arrived later, with exactly
+the resend's time, or an earlier one that a new epoch had opened again. A state is repeated in that case, but a repeated
+event would be another job.
+
+| Option | Flaw |
+|---|---|
+| Refuse the newer reading | Its source may hold the commit point before it |
+| Store the resend only as its time closes, and drop it in recovery | The reply would wait for a watermark that waits for the reply |
+| Repeat the event with a mark that the model ignores | A body ID has no room for an original time, and an export shows two jobs |
+| **The model and the last readings ignore bad quality that is older than the last good reading** | A replay needs `original_time`. A gate does not record an unchanged polled value, and so is released until the next sample. |

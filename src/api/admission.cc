@@ -148,7 +148,8 @@ void add_named_reading(const plant::PlantDefinition& plant,
              !status.ok()) {
     request.add_invalid(index, std::string(status.message()));
   } else {
-    request.readings.push_back({time, *sensor_index, sequence, value});
+    request.readings.push_back(
+        {time, *sensor_index, sequence, value.without_original_time()});
     request.indexes.push_back(index);
   }
 }

@@ -124,6 +124,7 @@ absl::StatusOr<NamedReading> parse_reading_fields(
   bool has_sensor = false;
   bool has_time = false;
   bool has_value = false;
+  std::optional<Time> original_time;
   for (const simdjson::dom::key_value_pair field : fields) {
     if (field.key == "sensor") {
       if (!field.value.is_string()) {
@@ -146,13 +147,19 @@ absl::StatusOr<NamedReading> parse_reading_fields(
     } else if (field.key == "sequence") {
       TWINWARP_ASSIGN_OR_RETURN(reading.sequence,
                                 parse_sequence_json(field.value));
-    } else if (field.key != "original_time") {
-      // An export has that field on resends; a replay does not depend on it.
+    } else if (field.key == "original_time") {
+      if (const auto time = parse_time_json(field.value); time.ok())
+        original_time = *time;
+    } else {
       return absl::InvalidArgumentError(fmt::format(
           "unknown field \"{:.80}\"; a reading has the fields sensor, time, "
           "value and sequence",
           field.key));
     }
+  }
+  // An export has it on all resends; a replay needs it only for bad quality.
+  if (original_time && reading.value.get_type() == Value::Type::kBadQuality) {
+    reading.value = reading.value.with_original_time(*original_time);
   }
   if (has_sensor && has_time && has_value) return reading;
   const char* const missing_field = has_time ? "value" : "time";
@@ -222,6 +229,10 @@ void append_reading_json(std::string& output, const NamedReading& reading) {
   if (reading.sequence != 0) {
     output += R"(,"sequence":)";
     output += fmt::format_int(reading.sequence).c_str();
+  }
+  if (const std::optional<Time> time = reading.value.get_original_time()) {
+    output += R"(,"original_time":)";
+    output += fmt::format_int(*time).c_str();
   }
   output += '}';
 }

@@ -247,6 +247,9 @@ absl::Status ReadingWriter::handle_response(const Request& request,
         if (!is_valid) break;
         NamedReading& reading =
             result.resends.emplace_back(request.readings[index]).reading;
+        if (reading.value.get_type() == Value::Type::kBadQuality) {
+          reading.value = reading.value.with_original_time(reading.time);
+        }
         reading.time = *time;
         reading.sequence =
             static_cast<std::uint32_t>(std::uint64_t(resend["sequence"]));

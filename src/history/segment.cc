@@ -69,7 +69,22 @@ void update_last_readings(ReadingRange readings,
   };
   absl::flat_hash_map<SensorIndex, Update> updates;
   updates.reserve(last_readings.size());
+  const auto find_valid_time = [&](SensorIndex sensor) {
+    if (const auto update = updates.find(sensor);
+        update != updates.end() && update->second.valid != nullptr) {
+      return update->second.valid->get_original_time();
+    }
+    const auto last =
+        std::ranges::find(last_readings, sensor, &Reading::sensor);
+    return last == last_readings.end() || has_bad_quality(*last)
+               ? kMinTime
+               : last->get_original_time();
+  };
   for (const Reading& reading : readings) {
+    if (has_bad_quality(reading) && reading.value.is_resent() &&
+        reading.is_outdated_by(find_valid_time(reading.sensor))) {
+      continue;
+    }
     Update& update = updates[reading.sensor];
     if (has_bad_quality(reading)) {
       update.bad_quality = &reading;

@@ -375,5 +375,22 @@ TEST(SegmentLayoutTest, EachTimeIsInOneSegmentOfEachLp) {
   EXPECT_NE(layout.get_end_time({0, 3}), layout.get_end_time({1, 3}));
 }
 
+TEST(LastReadingsTest, IgnoreAResendOfBadQualityThatIsOlderThanTheValue) {
+  const Reading good{.time = 20};
+  for (const Time original_time : {10, 25}) {
+    const Reading resend{
+        .time = 30,
+        .value = Value::from_bad_quality().with_original_time(original_time)};
+    const auto expected = original_time < good.time ? std::vector{good}
+                                                    : std::vector{good, resend};
+    EXPECT_EQ(restore_last_readings({.readings = {good, resend}}, 30),
+              expected);
+    EXPECT_EQ(restore_last_readings({.checkpoint = {.last_readings = {good}},
+                                     .readings = {resend}},
+                                    30),
+              expected);
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp

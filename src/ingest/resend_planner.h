@@ -45,6 +45,7 @@ class ResendPlanner {
 
   // Returns the resends that keep the newly admitted `reading` from being
   // superseded by a recorded resend of an older value, and records them.
+  // An event or a counter needs none; see Reading::is_outdated_by.
   std::vector<Reading> plan_corrections(const Reading& reading);
   bool has_open_resends() const { return !open_resends_.empty(); }
 

@@ -47,7 +47,8 @@ class Value {
   std::string_view get_string() const { return {bytes_.data(), size_}; }
 
   // A resend is stored later than its value was measured, and carries the time
-  // of the measurement. The model and the digests do not see that attribute.
+  // of the measurement. Digests omit that attribute, and the model sees it
+  // only on bad quality.
   // Requires: not kString, whose bytes it shares.
   Value with_original_time(Time time) const {
     TWINWARP_CHECK(type_ != Type::kString);
@@ -94,6 +95,13 @@ struct Reading {
   Time get_original_time() const {
     return value.get_original_time().value_or(time);
   }
+  // Whether this is a resend of bad quality that a good reading at `good_time`
+  // has ended. It then has no effect, because an event cannot be repeated after
+  // it.
+  bool is_outdated_by(Time good_time) const {
+    return value.get_type() == Value::Type::kBadQuality && value.is_resent() &&
+           get_original_time() < good_time;
+  }
   bool operator==(const Reading&) const = default;
 
   Time time = 0;
@@ -115,7 +123,10 @@ inline Event convert_to_event(const Reading& reading, ObjectIndex receiver) {
           .sender = reading.sensor | kSensorSenderFlag,
           .index = reading.sequence,
           .receiver = receiver,
-          .payload = Payload::encode(reading.value.without_original_time())};
+          .payload = Payload::encode(
+              reading.value.get_type() == Value::Type::kBadQuality
+                  ? reading.value
+                  : reading.value.without_original_time())};
 }
 
 // Requires: event.is_reading().

@@ -82,6 +82,11 @@ std::map<SensorIndex, Time> ResendChecker::verify_order(
     if (is_outage_reading(reading)) continue;
     Time& newest_time =
         newest_times.try_emplace(reading.sensor, kMinTime).first->second;
+    // No correction can repeat an event, so states ignore such a resend.
+    if (reading.is_outdated_by(newest_time) &&
+        !model_.partitioned.model->is_state_sensor(reading.sensor)) {
+      continue;
+    }
     if (reading.get_original_time() < newest_time) {
       outdated_resends[{reading.sensor, reading.time}] = reading;
     } else {

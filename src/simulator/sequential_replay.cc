@@ -32,6 +32,10 @@ void SequentialReplay::run_until(Time time) {
     lp_reading_digests_[model_->get_sensor_lp(reading.sensor)] +=
         hash_reading(reading);
     std::vector<Reading>& last_readings = last_readings_[reading.sensor];
+    if (!last_readings.empty() && !has_bad_quality(last_readings.front()) &&
+        reading.is_outdated_by(last_readings.front().get_original_time())) {
+      continue;
+    }
     std::erase_if(last_readings, [&](const Reading& earlier) {
       return has_bad_quality(earlier) || !has_bad_quality(reading);
     });

@@ -201,15 +201,6 @@ Reading PlainWriter::draw_new_reading() {
 }
 
 void PlainWriter::send_batch(IngestBatch batch, int retry_count) {
-  // Known fault: a resend of bad quality supersedes a newer event or count at
-  // or before its time, because ResendPlanner cannot repeat that reading.
-  for (const Reading& reading : batch.readings) {
-    if (reading.value == Value::from_bad_quality() &&
-        !get_cluster().get_model().partitioned.model->is_state_sensor(
-            reading.sensor)) {
-      batch.resend_options = {};
-    }
-  }
   submit_batch(
       get_cluster().draw_node(), batch, [] { return kMaxTime; },
       [this, batch, retry_count](const absl::Status& status) {

@@ -89,7 +89,9 @@ bool has_effect(const PlantModel& model, const Reading& reading,
                             .process_time.mean);
   }
   if (reading.value.get_type() == Value::Type::kBadQuality) {
-    return sensor.kind == SensorKind::kVerdict ||
+    return (sensor.kind == SensorKind::kVerdict &&
+            !reading.is_outdated_by(
+                state.copy_record<VerdictRecord>().reading_time)) ||
            sensor.kind == SensorKind::kCount;
   }
   if (!is_status_sensor(sensor.kind)) return true;

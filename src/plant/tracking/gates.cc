@@ -378,6 +378,7 @@ bool changes_gate(const StateView& state, const SensorDefinition& sensor,
   const bool is_bad = reading.value.get_type() == Value::Type::kBadQuality;
   // Of several readers on one object, the first to report is the gate.
   if (gate->sensor != reading.sensor) return !is_bad && !gate->is_closed();
+  if (reading.is_outdated_by(gate->reading_time)) return false;
   if (is_bad) return gate->status != GateStatus::kBadQuality;
   if (sensor.timeout || gate->status == GateStatus::kBadQuality) return true;
   if (sensor.kind == SensorKind::kBodyId) {

@@ -116,6 +116,18 @@ TEST(GateTest, RestoredCountSettlesTheJobsDuringBadQuality) {
   EXPECT_EQ(get_gate(plant)["written_off_count"], 0);
 }
 
+TEST(GateTest, ResentBadQualityCountsOnlyIfItIsNewerThanTheLastCount) {
+  for (const Time original_time : {kSecond, 3 * kSecond}) {
+    TestPlant plant = create_weld_line("counter");
+    plant.add_reading(2 * kSecond, "weld.counter", 500);
+    plant.add_reading(4 * kSecond, "weld.counter",
+                      Value::from_bad_quality().with_original_time(
+                          kTestStartTime + original_time));
+    EXPECT_EQ(plant.run_until(kHour).get_totals().shipped > 0,
+              original_time > 2 * kSecond);
+  }
+}
+
 TEST(GateTest, FallToZeroIsAWrapOnlyWithADeclaredMax) {
   for (const auto& [fields, expected] : {std::pair{Json(), 0},
                                          {Json{{"max", 65535}}, 0},
