@@ -5,6 +5,7 @@
 
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/endian/conversion.hpp>
 #include <chrono>
 #include <utility>
 
@@ -23,6 +24,26 @@ using boost::system::error_code;
 // further ones are closed without one.
 constexpr std::size_t kMaxRefusingConnectionCount = 128;
 constexpr std::chrono::milliseconds kAcceptRetryDelay(100);
+
+// Some systems' clients begin with a P-384 key, which takes the server eight
+// times as long. OpenSSL asks for another only if it lacks the client's group.
+int prefer_x25519(SSL* connection, int* /*alert*/, void* /*argument*/) {
+  constexpr unsigned kX25519GroupId = 29;
+  const unsigned char* groups = nullptr;
+  std::size_t size = 0;
+  if (SSL_client_hello_get0_ext(connection, TLSEXT_TYPE_supported_groups,
+                                &groups, &size) == 0) {
+    return SSL_CLIENT_HELLO_SUCCESS;
+  }
+  // A length of two bytes precedes the ids.
+  for (std::size_t offset = 2; offset + 2 <= size; offset += 2) {
+    if (boost::endian::load_big_u16(groups + offset) == kX25519GroupId) {
+      SSL_set1_groups_list(connection, "X25519:P-256");
+      break;
+    }
+  }
+  return SSL_CLIENT_HELLO_SUCCESS;
+}
 
 }  // namespace
 
@@ -87,6 +108,8 @@ absl::Status HttpServer::enable_tls(const std::string& certificate_file,
     // A ticket would make an idle connection readable, which clients take as
     // the sign that the server has closed it.
     SSL_CTX_set_num_tickets(tls_context->native_handle(), 0);
+    SSL_CTX_set_client_hello_cb(tls_context->native_handle(), prefer_x25519,
+                                nullptr);
     tls_context->use_certificate_chain_file(certificate_file);
     tls_context->use_private_key_file(private_key_file, context::pem);
     listener_->group->tls_context = std::move(tls_context);
