@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <utility>
 
@@ -15,7 +16,10 @@ namespace twinwarp {
 class QueryWorker {
  public:
   QueryWorker(boost::asio::io_context& io_context, QueryScheduler& scheduler)
-      : scheduler_(scheduler), pool_(io_context, /*thread_count=*/1) {}
+      : scheduler_(scheduler), pool_(io_context, /*thread_count=*/1) {
+    // On Linux this affects only the calling thread.
+    pool_.run_task([] { return nice(10); }, [](int /*niceness*/) {});
+  }
 
   // As WorkerPool::run_task.
   template <typename Work, typename Done>

@@ -19,7 +19,7 @@ void QueryShareController::record_tick_delay(Duration delay) {
       policy_.target_tick_delay - std::clamp<Duration>(delay, 0, kMaxTickDelay);
   share_ = std::clamp(
       share_ * std::exp(static_cast<double>(headroom) / kShareTimeConstant),
-      kMinQueryShare, policy_.max_share);
+      policy_.min_share, policy_.max_share);
 }
 
 }  // namespace twinwarp

@@ -11,12 +11,14 @@ struct QuerySharePolicy {
   // The share is steady at this mean delay of ticks.
   Duration target_tick_delay = 500 * kMicrosecond;
   double max_share = kMaxQueryShare;
+  double min_share = kMinQueryShare;
 };
 
 // A few whole-plant queries get the idle time of a node that is not saturated,
 // since they end sooner for it. A flood would only get more answers.
 inline constexpr QuerySharePolicy kPlantQueryPolicy{4 * kMillisecond, 0.95};
-inline constexpr QuerySharePolicy kQueryFloodPolicy{.max_share = 0.2};
+inline constexpr QuerySharePolicy kQueryFloodPolicy{.max_share = 0.2,
+                                                    .min_share = 0.05};
 
 // Chooses the share of one core's time that a class of queries may use. It
 // falls while the protocol thread's ticks are late, whether because of the
