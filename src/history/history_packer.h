@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "history/packed_format.h"
+
+namespace twinwarp {
+
+// Delta-encodes the changes and events of one LP as a sequence of blocks. Each
+// can be decoded from the object states at its start.
+class HistoryPacker {
+ public:
+  // A state change, or an event with a positive delay at its send time.
+  struct Entry {
+    Time time = 0;
+    // The state or the Event, padded with zeros to whole words.
+    const packed::Word* words = nullptr;
+    std::uint32_t size = 0;
+    // The index of the object, or the receiver, in Snapshot::objects.
+    std::uint32_t position : 31 = 0;
+    std::uint32_t is_event : 1 = 0;
+  };
+
+  explicit HistoryPacker(Snapshot start);
+
+  // Requires: `entries` are sorted by time and position, are later than those
+  // of earlier calls, and have at most one state for each time and position.
+  void pack_entries(std::span<const Entry> entries);
+  // In the current block.
+  std::size_t get_entry_count() const { return block_.entry_count; }
+  Time get_begin_time() const { return block_.begin_time; }
+
+  // Returns a serialized pb::PackedHistory, and starts the next block at
+  // `end_time`. Requires: all entries through `end_time` are packed.
+  std::string finish_block(Time end_time);
+  // Returns the state at the start of the block, without a reading digest.
+  // Requires: the block is empty.
+  Snapshot take_snapshot() const;
+
+ private:
+  class EntryEncoder;
+  using TemplateHash = std::pair<std::uint64_t, std::uint64_t>;
+
+  struct Block {
+    Time begin_time = 0;
+    // Of the last entry.
+    Time time = begin_time;
+    std::uint32_t position = 0;
+    std::size_t entry_count = 0;
+    std::array<std::string, packed::kStreamCount> streams;
+    packed::RecentWords recent;
+    // A hash table of indexes in `recent`.
+    std::array<std::uint8_t, 1024> recent_indexes{};
+    absl::flat_hash_map<TemplateHash, std::uint32_t> template_ids;
+  };
+
+  std::vector<packed::Object> objects_;
+  // Also has some that are no longer pending.
+  std::vector<Event> pending_events_;
+  Block block_;
+};
+
+}  // namespace twinwarp

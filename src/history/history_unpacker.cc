@@ -1,0 +1,232 @@
+#include "history/history_unpacker.h"
+
+#include <google/protobuf/wire_format_lite.h>
+
+#include <bit>
+
+#include "base/compression.h"
+#include "base/status.h"
+#include "history/history.pb.h"
+#include "kernel/event_context.h"
+
+namespace twinwarp {
+
+absl::Status HistoryUnpacker::open_block(std::string_view block,
+                                         std::span<const ObjectState> objects) {
+  pb::PackedHistory message;
+  if (!message.ParseFromArray(block.data(), static_cast<int>(block.size())) ||
+      message.streams_size() != packed::kStreamCount) {
+    return absl::DataLossError("packed history is not a valid message");
+  }
+  for (int stream = 0; stream < packed::kStreamCount; ++stream) {
+    TWINWARP_ASSIGN_OR_RETURN(inputs_[stream].bytes,
+                              decompress_bytes(message.streams(stream)));
+  }
+  objects_ = std::vector<packed::Object>(objects.begin(), objects.end());
+  time_ = message.begin_time();
+  remaining_count_ = message.entry_count();
+  if (remaining_count_ > 0) read_header();
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> HistoryUnpacker::unpack_entries(Time time,
+                                                     std::size_t max_count,
+                                                     Segment* entries) {
+  for (; !is_damaged_; --max_count) {
+    if (remaining_count_ == 0 || time_ > time) return false;
+    if (max_count == 0) return true;
+    unpack_entry(time, entries);
+    if (--remaining_count_ > 0) read_header();
+  }
+  return absl::DataLossError("packed history has inconsistent streams");
+}
+
+void HistoryUnpacker::append_state(Time time, Segment& entries) const {
+  for (const packed::Object& object : objects_) {
+    entries.changes.push_back({time, object.copy_state()});
+  }
+  entries.events.insert(entries.events.end(), pending_events_.begin(),
+                        pending_events_.end());
+}
+
+inline std::uint8_t HistoryUnpacker::read_byte(packed::Stream stream) {
+  Input& input = inputs_[stream];
+  if (input.offset < input.bytes.size()) return input.bytes[input.offset++];
+  is_damaged_ = true;
+  return 0;
+}
+
+inline std::uint64_t HistoryUnpacker::read_varint(packed::Stream stream) {
+  std::uint64_t value = 0;
+  for (int shift = 0; shift < 64; shift += 7) {
+    const std::uint64_t byte = read_byte(stream);
+    value |= (byte & 0x7f) << shift;
+    if (byte < 0x80) break;
+  }
+  return value;
+}
+
+packed::Word HistoryUnpacker::read_literal() {
+  packed::Word value = 0;
+  for (unsigned mask = read_byte(packed::kArguments); mask != 0;
+       mask &= mask - 1) {
+    value |= packed::Word{read_byte(packed::kLiterals)}
+             << 8 * std::countr_zero(mask);
+  }
+  return value;
+}
+
+void HistoryUnpacker::read_template() {
+  const std::uint64_t size = read_varint(packed::kTemplates);
+  const Input& input = inputs_[packed::kTemplates];
+  const std::uint64_t end = input.offset + size;
+  Template& result = templates_.emplace_back();
+  result.flags = read_byte(packed::kTemplates);
+  result.begin = operations_.size();
+  for (std::uint32_t offset = 0; input.offset < end && !is_damaged_;) {
+    const std::uint8_t gap = read_byte(packed::kTemplates);
+    offset += gap;
+    is_damaged_ |= offset > kMaxStateSize;
+    if (gap == packed::kLongGap) continue;
+    Operation operation{offset++, read_byte(packed::kTemplates)};
+    is_damaged_ |= operation.opcode >= packed::kOpcodeCount;
+    if (operation.opcode >= packed::kAddToHalves) {
+      operation.immediate = read_byte(packed::kTemplates);
+    }
+    operations_.push_back(operation);
+  }
+  result.end = operations_.size();
+}
+
+void HistoryUnpacker::read_header() {
+  std::uint64_t id = read_varint(packed::kTemplateIds);
+  if (id == 0 || id > templates_.size()) {
+    is_damaged_ |= id != 0;
+    read_template();
+    id = templates_.size();
+  }
+  template_ = templates_[id - 1];
+  const std::uint8_t step = template_.flags & packed::kStepMask;
+  position_ = step < packed::kSameTime ? position_ + step
+                                       : read_varint(packed::kObjects);
+  is_damaged_ |= position_ >= objects_.size();
+  if (step == packed::kDueTime) {
+    const std::uint64_t position = position_ + read_varint(packed::kArguments);
+    is_damaged_ |= position >= objects_.size();
+    if (!is_damaged_) time_ = objects_[position].due_time;
+  } else if (step == packed::kLiteralTime) {
+    time_ = static_cast<Time>(time_ + read_literal());
+  }
+}
+
+void HistoryUnpacker::unpack_entry(Time time, Segment* entries) {
+  packed::Object& object = objects_[position_];
+  if ((template_.flags & packed::kEventFlag) != 0) {
+    packed::EventWords words{};
+    apply_template(words, object);
+    const Event event = packed::convert_from_words(words, time_, object.index);
+    object.due_time = event.time;
+    if (entries != nullptr) {
+      entries->events.push_back(event);
+    } else if (event.time > time) {
+      pending_events_.push_back(event);
+    }
+    return;
+  }
+  if ((template_.flags & packed::kResizeFlag) != 0) {
+    const std::uint64_t size = read_varint(packed::kArguments);
+    is_damaged_ |= size > kStateHeaderSize + kMaxStateSize;
+    if (is_damaged_) return;
+    const std::size_t word_count = packed::count_words(size);
+    for (std::size_t index = word_count; index < object.words.size(); ++index) {
+      recent_.add_word(object.words[index]);
+    }
+    object.words.resize(word_count);
+    object.size = size;
+  }
+  apply_template(object.words, object);
+  if (entries != nullptr) {
+    entries->changes.push_back({time_, object.copy_state()});
+  }
+}
+
+void HistoryUnpacker::apply_template(std::span<packed::Word> words,
+                                     packed::Object& object) {
+  using packed::Word;
+  const std::span operations(operations_.begin() + template_.begin,
+                             operations_.begin() + template_.end);
+  if (!operations.empty() && operations.back().offset >= words.size()) {
+    is_damaged_ = true;
+    return;
+  }
+  for (const Operation& operation : operations) {
+    recent_.add_word(words[operation.offset]);
+  }
+  std::array<Word, packed::kBaseCount> bases = {0, static_cast<Word>(time_), 0};
+  Word elapsed = 0;
+  Word microseconds = 0;
+  std::uint8_t next_recent = 0;
+  for (const auto [offset, opcode, immediate] : operations) {
+    Word& word = words[offset];
+    switch (opcode) {
+      case packed::kSetTime:
+        if (elapsed == 0) {
+          elapsed = time_ - word;
+          microseconds = packed::count_microseconds(word, time_);
+        }
+        word = time_;
+        break;
+      case packed::kAddElapsed:
+        word += elapsed;
+        if (bases[packed::kClockBase] == 0) bases[packed::kClockBase] = word;
+        break;
+      case packed::kSubtractElapsed:
+        word -= elapsed;
+        break;
+      case packed::kAddMicroseconds:
+        word += microseconds;
+        break;
+      case packed::kAddMicrosecondMultiple:
+        word += microseconds * read_varint(packed::kArguments);
+        break;
+      case packed::kSetZero:
+        word = 0;
+        break;
+      case packed::kSetMaximum:
+        word = packed::kMaximumWord;
+        break;
+      case packed::kCopyRecent:
+        next_recent = recent_.end - read_byte(packed::kDistances);
+        [[fallthrough]];
+      case packed::kCopyNext:
+        word = recent_.words[next_recent++];
+        break;
+      case packed::kAddLiteral:
+        word += google::protobuf::internal::WireFormatLite::ZigZagDecode64(
+            read_literal());
+        recent_.add_word(word);
+        break;
+      case packed::kAddToHalves:
+        word += ((Word{immediate} << 28 | immediate) & packed::kHalvesMask) -
+                packed::kHalvesBias;
+        break;
+      default:
+        if (opcode >= packed::kSetByte) {
+          const int shift = 8 * (opcode - packed::kSetByte);
+          word = (word & ~(Word{0xff} << shift)) | Word{immediate} << shift;
+        } else if (opcode >= packed::kCachedOperand) {
+          const std::size_t code = opcode - packed::kCachedOperand;
+          const Word operand = object.operands[code % packed::kOperandCount];
+          object.promote_operand(code % packed::kOperandCount, operand);
+          word = bases[code / packed::kOperandCount] + operand;
+        } else {
+          const Word operand = read_literal();
+          object.promote_operand(packed::kOperandCount - 1, operand);
+          word = bases[opcode - packed::kLiteralOperand] + operand;
+          recent_.add_word(word);
+        }
+    }
+  }
+}
+
+}  // namespace twinwarp

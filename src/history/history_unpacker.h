@@ -1,0 +1,75 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "history/packed_format.h"
+#include "history/segment.h"
+
+namespace twinwarp {
+
+// Decodes a block of a HistoryPacker, in time order. Errors are kDataLoss.
+class HistoryUnpacker {
+ public:
+  // Must be the first call. `objects` are the states at the start of `block`.
+  absl::Status open_block(std::string_view block,
+                          std::span<const ObjectState> objects);
+
+  // Decodes at most `max_count` entries through `time`, and appends them to
+  // `entries` unless that is null. Returns whether more remain through `time`.
+  absl::StatusOr<bool> unpack_entries(Time time, std::size_t max_count,
+                                      Segment* entries);
+
+  // Appends the states and the pending events after the decoded entries.
+  // Requires: those are the entries through `time`, and none was appended.
+  void append_state(Time time, Segment& entries) const;
+
+ private:
+  struct Input {
+    std::string bytes;
+    std::size_t offset = 0;
+  };
+  struct Operation {
+    std::uint32_t offset = 0;
+    std::uint8_t opcode = 0;
+    std::uint8_t immediate = 0;
+  };
+  struct Template {
+    std::uint8_t flags = 0;
+    // In operations_.
+    std::uint32_t begin = 0;
+    std::uint32_t end = 0;
+  };
+
+  // These set is_damaged_ at the end of their stream.
+  std::uint8_t read_byte(packed::Stream stream);
+  std::uint64_t read_varint(packed::Stream stream);
+  packed::Word read_literal();
+
+  void read_template();
+  // Sets template_, time_ and position_ for the next entry.
+  void read_header();
+  void unpack_entry(Time time, Segment* entries);
+  void apply_template(std::span<packed::Word> words, packed::Object& object);
+
+  std::array<Input, packed::kStreamCount> inputs_;
+  std::vector<packed::Object> objects_;
+  std::vector<Template> templates_;
+  std::vector<Operation> operations_;
+  packed::RecentWords recent_;
+  // The skipped events that are due after the time of unpack_entries.
+  std::vector<Event> pending_events_;
+  std::uint64_t remaining_count_ = 0;
+  Template template_;
+  Time time_ = 0;
+  std::uint64_t position_ = 0;
+  bool is_damaged_ = false;
+};
+
+}  // namespace twinwarp
