@@ -75,8 +75,10 @@ struct ChangeHeader {
 class ChangeMapper : public SegmentMapper, private SegmentVisitor {
  public:
   ChangeMapper(const pb::Genesis& genesis, const MapArguments& arguments)
-      : SegmentVisitor(
-            {.to = arguments.to, .has_readings = false, .has_events = false}),
+      : SegmentVisitor({.to = arguments.to,
+                        .has_readings = false,
+                        .has_events = false,
+                        .compacted_time = arguments.from}),
         object_(decode_record<ObjectIndex>(arguments.argument)),
         model_version_(get_model_version(genesis, arguments.version)),
         from_(arguments.from) {

@@ -11,6 +11,8 @@ namespace twinwarp {
 // zstd levels. journal/storage-engine.md compares them.
 inline constexpr int kDefaultCompressionLevel = 3;
 inline constexpr int kFastCompressionLevel = -1;
+// For bytes that are compressed already.
+inline constexpr int kNoCompressionLevel = -1000;
 
 // Returns a zstd frame with a checksum.
 std::string compress_bytes(std::string_view bytes,

@@ -22,6 +22,8 @@ constexpr std::size_t kMaxWaveCount = 10;
 // Waves that keep failing are paced, so that they leave the nodes time to work.
 constexpr std::uint32_t kUnpacedWaveCount = 3;
 constexpr Duration kWavePause = 4 * kMillisecond;
+// Each wave makes every node send its events, at about 100 us for a packet.
+constexpr Duration kBulkWaveInterval = 10 * kMillisecond;
 // How long a report of blocked ingest holds; longer than until the next wave.
 constexpr Duration kBlockedDuration = 5 * kIdleWaveInterval;
 constexpr Duration kStallDuration = kSecond;
@@ -54,7 +56,25 @@ CommitDriver::CommitDriver(const NodeContext& context, Proposer& proposer,
       close_time_(commit_time_),
       grants_(count_primaries(proposer.get_state().configuration())) {}
 
+bool CommitDriver::advance_bulk_steps() {
+  // However short the epochs are, each advances the commit point.
+  if (!waves_.empty() || final_time_ == initial_commit_time_) {
+    return bulk_steps_.is_active();
+  }
+  const Time now = context_.get_running_time();
+  if (const auto end_time = bulk_steps_.start_step(final_time_, close_time_,
+                                                   get_target_time(), now)) {
+    close_time_ = *end_time;
+    start_wave();
+  } else if (bulk_steps_.is_active() &&
+             now - wave_start_time_ >= kBulkWaveInterval) {
+    start_wave();
+  }
+  return bulk_steps_.is_active();
+}
+
 void CommitDriver::advance_round() {
+  if (advance_bulk_steps()) return;
   const Time now = context_.get_running_time();
   const Time target = std::min(get_target_time(), commit_time_ + kMaxCloseStep);
   const bool may_repeat =
@@ -127,9 +147,18 @@ void CommitDriver::handle_report(const pb::Report& report) {
   const Time final_time = gvt ? *gvt - 1 : final_time_;
   TWINWARP_CHECK(final_time <= wave.close_time);
   ++failed_wave_count_;
+  std::optional<Time> written_time;
   if (final_time > final_time_) {
-    losses_.record_final_time(final_time);
-    write_final_time(final_time, list_batch_counts(report));
+    written_time = final_time_ = final_time;
+  }
+  if (bulk_steps_.is_active()) {
+    written_time = bulk_steps_.take_written_step(
+        final_time_,
+        report.has_unwritten_time() ? report.unwritten_time() : kMaxTime);
+  }
+  if (written_time) {
+    losses_.record_final_time(*written_time);
+    write_final_time(*written_time, list_batch_counts(report));
   } else if (now < confirmation_end_time_) {
     proposer_.confirm_leadership(
         [this, number = report.wave()] { confirmed_wave_number_ = number; });
@@ -178,7 +207,7 @@ void CommitDriver::use_grants(Time target) {
 
 void CommitDriver::write_final_time(
     Time time, const std::vector<std::uint64_t>& batch_counts) {
-  final_time_ = time;
+  final_time_ = std::max(final_time_, time);
   advance_time_ = context_.get_running_time();
   failed_wave_count_ = 0;
   proposer_.write_commit_time(
@@ -273,6 +302,7 @@ void CommitDriver::start_wave() {
   wave.set_number(++wave_number_);
   wave.set_close_time(close_time_);
   wave.set_final_time(final_time_);
+  wave.set_is_bulk(bulk_steps_.is_active());
   wave.set_has_lost_messages(in_flight_since_ &&
                              wave_start_time_ - *in_flight_since_ >
                                  2 * context_.get_heartbeat_interval());

@@ -11,6 +11,7 @@
 
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
+#include "commit/bulk_steps.h"
 #include "commit/cluster_clock.h"
 #include "commit/grant_table.h"
 #include "commit/loss_announcer.h"
@@ -72,6 +73,8 @@ class CommitDriver {
   // The time to which ingest could be closed now.
   Time get_target_time() const;
   Duration get_wave_interval(Time target) const;
+  // Returns whether bulk steps determine the waves.
+  bool advance_bulk_steps();
   void start_wave();
   void use_grants(Time target);
   void control_flow(const pb::FlowReport& report);
@@ -107,6 +110,9 @@ class CommitDriver {
   Time announced_time_ = kMinTime;
   Time final_time_;
   Time close_time_;
+  const Time initial_commit_time_ = commit_time_;
+  BulkSteps bulk_steps_{context_.get_settings().segment_duration(),
+                        context_.memory_budget_bytes};
   std::optional<pb::Report> report_;
   FlowController flow_;
   std::set<std::pair<Time, NodeIndex>> commit_waiters_;

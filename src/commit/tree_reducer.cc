@@ -15,6 +15,11 @@ void merge_report(pb::Report& merged, pb::Report report) {
     merged.set_minimum_time(report.minimum_time());
     merged.set_minimum_node(report.minimum_node());
   }
+  if (report.has_unwritten_time() &&
+      (!merged.has_unwritten_time() ||
+       report.unwritten_time() < merged.unwritten_time())) {
+    merged.set_unwritten_time(report.unwritten_time());
+  }
   merge_load_report(report.load(), *merged.mutable_load());
   merged.set_max_delay(std::max(merged.max_delay(), report.max_delay()));
   merged.mutable_primaries()->MergeFrom(report.primaries());

@@ -17,7 +17,8 @@ namespace {
 
 using packed::Word;
 
-// A word this close to a time, a clock or its old value is coded relative to it.
+// A word this close to a time, a clock or its old value is coded relative to
+// it.
 constexpr Word kMaxOffset = Word{1} << 43;
 // The lowest level with entropy coding. The streams have few repetitions.
 constexpr int kStreamCompressionLevel = 1;

@@ -33,7 +33,7 @@ absl::StatusOr<bool> HistoryUnpacker::unpack_entries(Time time,
                                                      std::size_t max_count,
                                                      Segment* entries) {
   for (; !is_damaged_; --max_count) {
-    if (remaining_count_ == 0 || time_ > time) return false;
+    if (!has_entry_through(time)) return false;
     if (max_count == 0) return true;
     unpack_entry(time, entries);
     if (--remaining_count_ > 0) read_header();

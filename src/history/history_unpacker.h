@@ -20,6 +20,10 @@ class HistoryUnpacker {
   // Must be the first call. `objects` are the states at the start of `block`.
   absl::Status open_block(std::string_view block,
                           std::span<const ObjectState> objects);
+  // Whether an entry through `time` remains.
+  bool has_entry_through(Time time) const {
+    return remaining_count_ > 0 && time_ <= time;
+  }
 
   // Decodes at most `max_count` entries through `time`, and appends them to
   // `entries` unless that is null. Returns whether more remain through `time`.

@@ -118,6 +118,7 @@ void update_last_readings(ReadingRange readings,
 }
 
 Snapshot restore_snapshot(const Segment& segment, Time time) {
+  TWINWARP_CHECK(segment.packed_history.empty());
   return {time, restore_objects(segment, time),
           restore_pending_events(segment, time),
           segment.checkpoint.snapshot.reading_digest +
@@ -133,6 +134,14 @@ std::vector<Reading> restore_last_readings(const Segment& segment, Time time) {
 LpState restore_lp(const Segment& segment, Time time) {
   return {restore_snapshot(segment, time),
           restore_last_readings(segment, time)};
+}
+
+void advance_checkpoint(Segment& segment, Time time) {
+  if (time <= segment.checkpoint.snapshot.time) return;
+  segment.checkpoint = restore_lp(segment, time);
+  erase_batches(segment,
+                [time](Time entry_time) { return entry_time <= time; });
+  segment.readings.erase_prefix(find_reading_after(segment.readings, time));
 }
 
 }  // namespace twinwarp

@@ -43,6 +43,9 @@ struct Segment {
   std::vector<Event> events;
   // Determines the layout of the states and events.
   VersionIndex version = 0;
+  // A block of a HistoryPacker that follows `changes` and `events`. Only a
+  // sealed span has one, and only the scans read it.
+  std::string packed_history;
 };
 
 // Erases the changes made, and the events sent, at the times that match.
@@ -69,6 +72,8 @@ LpState restore_lp(const Segment& segment, Time time);
 Snapshot restore_snapshot(const Segment& segment, Time time);
 // LpState::last_readings alone.
 std::vector<Reading> restore_last_readings(const Segment& segment, Time time);
+// Replaces the history through `time` by a checkpoint.
+void advance_checkpoint(Segment& segment, Time time);
 // The parts of a snapshot that do not depend on the readings.
 std::vector<ObjectState> restore_objects(const Segment& segment, Time time);
 std::vector<Event> restore_pending_events(const Segment& segment, Time time);

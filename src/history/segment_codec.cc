@@ -6,6 +6,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "base/compression.h"
+#include "base/record_codec.h"
 #include "base/status.h"
 #include "history/codec.h"
 
@@ -16,6 +17,8 @@ namespace {
 constexpr std::size_t kPartReadingCount = 2048;
 constexpr std::size_t kPartBytes = 64 << 10;
 constexpr std::size_t kReservedBytesPerReading = 24;
+// No zstd frame starts with it.
+constexpr std::string_view kLinkMagic = "link";
 
 std::size_t get_entry_bytes(const StateChange& change) {
   return sizeof(change) + change.state.bytes.size();
@@ -82,7 +85,16 @@ class SegmentReader {
         last_part_.preceding_part_count() != frames_.size() - 1) {
       return absl::DataLossError("segment lacks some of its frames");
     }
+    if (last_part_.has_packed_history() && frames_.size() > 1) {
+      packed_frame_ = frames_.end()[-2];
+      frames_.erase(frames_.end() - 2);
+    }
     return absl::OkStatus();
+  }
+
+  absl::StatusOr<std::string> read_packed_history() const {
+    if (!last_part_.has_packed_history()) return "";
+    return decompress_bytes(packed_frame_);
   }
 
   const pb::Segment& get_last_part() const { return last_part_; }
@@ -120,6 +132,7 @@ class SegmentReader {
   }
 
   std::vector<std::string_view> frames_;
+  std::string_view packed_frame_;
   Arena arena_;
   pb::Segment& last_part_ = *Arena::CreateMessage<pb::Segment>(&arena_);
   pb::Segment& part_ = *Arena::CreateMessage<pb::Segment>(&arena_);
@@ -198,6 +211,11 @@ bool SegmentEncoder::pack_reading_part(const Segment& segment,
 std::string SegmentEncoder::finish_encoding(const Segment& segment) {
   pb::Segment part;
   part.set_version(segment.version);
+  if (!segment.packed_history.empty()) {
+    encoded_ += compress_bytes(segment.packed_history, kNoCompressionLevel);
+    ++part_count_;
+    part.set_has_packed_history(true);
+  }
   part.set_preceding_part_count(part_count_);
   part.mutable_reading_part_end_times()->Add(reading_part_end_times_.begin(),
                                              reading_part_end_times_.end());
@@ -231,6 +249,8 @@ absl::StatusOr<Segment> decode_segment(std::string_view encoded) {
     TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
     unpack_part(*part, {}, segment);
   }
+  TWINWARP_ASSIGN_OR_RETURN(segment.packed_history,
+                            reader.read_packed_history());
   return segment;
 }
 
@@ -238,6 +258,9 @@ struct EncodedSegmentScan::State {
   std::string encoded;
   SegmentReader reader;
   std::size_t part_index = 0;
+  // The input of packed_scan, if the selection needs that.
+  Segment span;
+  PackedHistoryScan packed_scan;
 };
 
 EncodedSegmentScan::EncodedSegmentScan(std::string encoded)
@@ -255,9 +278,20 @@ absl::StatusOr<VersionIndex> EncodedSegmentScan::open_segment() {
 absl::StatusOr<bool> EncodedSegmentScan::scan_part(SegmentVisitor& visitor) {
   SegmentReader& reader = state_->reader;
   std::size_t& index = state_->part_index;
-  const SegmentSelection selection = visitor.get_selection();
-  if (index == 0 && selection.has_checkpoint) {
-    visitor.visit_checkpoint(reader.unpack_checkpoint());
+  Segment& span = state_->span;
+  if (index == reader.get_part_count()) {
+    return state_->packed_scan.scan_part(span, visitor);
+  }
+  SegmentSelection selection = visitor.get_selection();
+  const bool is_packed = reader.get_last_part().has_packed_history() &&
+                         selection.has_changes_or_events();
+  if (is_packed) {
+    selection.changes = std::max(selection.changes,
+                                 SegmentSelection::Changes::kLastOfEachObject);
+  }
+  if (index == 0 && (selection.has_checkpoint || is_packed)) {
+    span.checkpoint = reader.unpack_checkpoint();
+    if (selection.has_checkpoint) visitor.visit_checkpoint(span.checkpoint);
   }
   while (reader.is_reading_part(index) &&
          (!selection.has_readings ||
@@ -265,8 +299,7 @@ absl::StatusOr<bool> EncodedSegmentScan::scan_part(SegmentVisitor& visitor) {
           reader.get_first_reading_time(index + 1) <= selection.from)) {
     ++index;
   }
-  if (!reader.is_reading_part(index) && !selection.has_events &&
-      selection.changes == SegmentSelection::Changes::kNone) {
+  if (!reader.is_reading_part(index) && !selection.has_changes_or_events()) {
     index = reader.get_part_count() - 1;
   }
   TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
@@ -277,7 +310,14 @@ absl::StatusOr<bool> EncodedSegmentScan::scan_part(SegmentVisitor& visitor) {
   }
   visitor.visit_changes(entries.changes);
   visitor.visit_events(entries.events);
-  return ++index < reader.get_part_count();
+  const bool is_last = ++index == reader.get_part_count();
+  if (!is_packed) return !is_last;
+  move_entries(std::move(entries.changes), span.changes);
+  if (is_last) {
+    TWINWARP_ASSIGN_OR_RETURN(span.packed_history,
+                              reader.read_packed_history());
+  }
+  return true;
 }
 
 absl::StatusOr<ReadingSet> find_encoded_readings(std::string_view encoded,
@@ -301,7 +341,17 @@ absl::StatusOr<ReadingSet> find_encoded_readings(std::string_view encoded,
   return found;
 }
 
+std::string encode_segment_link(std::uint64_t target_index) {
+  return std::string(kLinkMagic) + encode_record(target_index);
+}
+
+std::optional<std::uint64_t> decode_segment_link(std::string_view encoded) {
+  const auto target_index = remove_trailer<std::uint64_t>(encoded);
+  return encoded == kLinkMagic ? target_index : std::nullopt;
+}
+
 absl::Status check_encoded_segment(std::string_view encoded) {
+  if (decode_segment_link(encoded)) return absl::OkStatus();
   SegmentReader reader;
   TWINWARP_RETURN_IF_ERROR(reader.open_segment(encoded));
   for (std::size_t index = 0; index < reader.get_part_count(); ++index) {

@@ -13,6 +13,9 @@
 // An encoded segment is a sequence of checksummed zstd frames, each with a
 // pb::Segment. Full parts of readings come first, and then full parts of
 // changes and events. The last frame has the checkpoint and the remainder.
+// Packed history has a frame of its own, before the last.
+//
+// A span is stored as its last segment. Each earlier one is a link to that.
 namespace twinwarp {
 
 namespace pb {
@@ -71,6 +74,10 @@ class EncodedSegmentScan {
 // parts that could have them.
 absl::StatusOr<ReadingSet> find_encoded_readings(std::string_view encoded,
                                                  const ReadingSet& keys);
+
+std::string encode_segment_link(std::uint64_t target_index);
+// Returns nothing unless `encoded` is a link.
+std::optional<std::uint64_t> decode_segment_link(std::string_view encoded);
 
 // Verifies that all frames are present and match their checksums.
 absl::Status check_encoded_segment(std::string_view encoded);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
+#include "base/status.h"
 
 namespace twinwarp {
 namespace {
@@ -38,7 +39,39 @@ std::span<const Entry> take_entries(const std::vector<Entry>& entries,
 
 }  // namespace
 
+absl::StatusOr<bool> PackedHistoryScan::scan_part(const Segment& segment,
+                                                  SegmentVisitor& visitor) {
+  const SegmentSelection selection = visitor.get_selection();
+  if (!unpacker_) {
+    unpacker_ = std::make_unique<HistoryUnpacker>();
+    TWINWARP_RETURN_IF_ERROR(unpacker_->open_block(
+        segment.packed_history, restore_objects(segment, kMaxTime)));
+    const Time time = selection.changes == SegmentSelection::Changes::kAll
+                          ? std::min(selection.compacted_time, selection.to)
+                          : selection.to;
+    if (unpacker_->has_entry_through(time)) compacted_time_ = time;
+    return true;
+  }
+  Segment entries;
+  TWINWARP_ASSIGN_OR_RETURN(
+      bool has_entries,
+      compacted_time_ ? unpacker_->unpack_entries(*compacted_time_,
+                                                  kScanStepEntryCount, nullptr)
+                      : unpacker_->unpack_entries(
+                            selection.to, kScanStepEntryCount / 4, &entries));
+  if (compacted_time_ && !has_entries) {
+    unpacker_->append_state(*compacted_time_, entries);
+    compacted_time_.reset();
+    has_entries = unpacker_->has_entry_through(selection.to);
+  }
+  visitor.visit_changes(entries.changes);
+  visitor.visit_events(entries.events);
+  return has_entries;
+}
+
 bool SegmentScan::scan_part(const Segment& segment, SegmentVisitor& visitor) {
+  // decode_segment has verified the checksum.
+  if (packed_scan_) return packed_scan_->scan_part(segment, visitor).value();
   const SegmentSelection selection = visitor.get_selection();
   if (!std::exchange(has_started_, true) && selection.has_checkpoint) {
     visitor.visit_checkpoint(segment.checkpoint);
@@ -67,7 +100,11 @@ bool SegmentScan::scan_part(const Segment& segment, SegmentVisitor& visitor) {
     visitor.visit_events(take_entries(segment.events, selection.to,
                                       event_index_, remaining_count));
   }
-  return remaining_count == 0;
+  if (remaining_count > 0 && !segment.packed_history.empty() &&
+      selection.has_changes_or_events()) {
+    packed_scan_.emplace();
+  }
+  return remaining_count == 0 || packed_scan_;
 }
 
 void SegmentCopier::visit_changes(std::span<const StateChange> changes) {

@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 
+#include "history/history_unpacker.h"
 #include "history/segment.h"
 
 namespace twinwarp {
@@ -13,6 +15,10 @@ namespace twinwarp {
 struct SegmentSelection {
   enum class Changes : std::uint8_t { kNone, kLastOfEachObject, kAll };
 
+  bool has_changes_or_events() const {
+    return changes != Changes::kNone || has_events;
+  }
+
   // Selects the readings in (from, to], and the other entries through `to`.
   Time from = kMinTime;
   Time to = kMaxTime;
@@ -20,6 +26,9 @@ struct SegmentSelection {
   bool has_readings = true;
   Changes changes = Changes::kAll;
   bool has_events = true;
+  // Of the changes and events through this time, only their result is needed.
+  // Without Changes::kAll, that holds through `to`.
+  Time compacted_time = kMinTime;
 };
 
 inline SegmentSelection select_readings(Time from, Time to) {
@@ -32,7 +41,8 @@ inline SegmentSelection select_readings(Time from, Time to) {
 
 // Receives the checkpoint of a segment, and then its entries in groups of
 // bounded size, in stored order. Changes and events may be a superset of the
-// selected ones. An argument is valid only during its call.
+// selected ones. In a span, the checkpoint is that of its first segment. An
+// argument is valid only during its call.
 class SegmentVisitor {
  public:
   explicit SegmentVisitor(const SegmentSelection& selection)
@@ -54,6 +64,20 @@ class SegmentVisitor {
   SegmentSelection selection_;
 };
 
+// Visits Segment::packed_history in steps of bounded cost.
+class PackedHistoryScan {
+ public:
+  // Returns whether another step must follow. `segment` needs no readings and
+  // events, and only the last change of each object.
+  absl::StatusOr<bool> scan_part(const Segment& segment,
+                                 SegmentVisitor& visitor);
+
+ private:
+  std::unique_ptr<HistoryUnpacker> unpacker_;
+  // The entries through this time have yet to be visited as one state.
+  std::optional<Time> compacted_time_;
+};
+
 // Visits a segment in steps of bounded cost. Between the steps, entries after
 // SegmentSelection::to may be appended and erased.
 class SegmentScan {
@@ -66,6 +90,8 @@ class SegmentScan {
   std::optional<Reading> last_reading_;
   std::size_t change_index_ = 0;
   std::size_t event_index_ = 0;
+  // Present once all other entries are visited.
+  std::optional<PackedHistoryScan> packed_scan_;
 };
 
 class SegmentCopier : public SegmentVisitor {

@@ -3,7 +3,33 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/compression.h"
+#include "history/codec.h"
+
 namespace twinwarp {
+namespace {
+
+// The checksums of the log and the network protect a span.
+Snapshot decode_end_snapshot(const pb::Span& span) {
+  pb::Snapshot packed;
+  const bool is_valid =
+      packed.ParseFromString(decompress_bytes(span.end_snapshot()).value());
+  TWINWARP_CHECK(is_valid && packed.time() == span.end_time());
+  return unpack_snapshot(packed);
+}
+
+// Inserts `block`, which starts at the checkpoint, before the other entries.
+void insert_remainder(std::string_view block, Segment& tail) {
+  HistoryUnpacker unpacker;
+  const absl::Status status =
+      unpacker.open_block(block, tail.checkpoint.snapshot.objects);
+  std::vector<StateChange> later_changes = std::exchange(tail.changes, {});
+  TWINWARP_CHECK(status.ok() &&
+                 unpacker.unpack_entries(kMaxTime, SIZE_MAX, &tail).ok());
+  std::ranges::move(later_changes, std::back_inserter(tail.changes));
+}
+
+}  // namespace
 
 SegmentSealer::SegmentSealer(Segment& tail, Time end_time)
     : encoder_(end_time),
@@ -25,15 +51,26 @@ bool SegmentSealer::seal_part(const Segment& tail) {
   return true;
 }
 
-SegmentSealer::Result SegmentSealer::finish_sealing(Segment& tail) {
+SegmentSealer::Result SegmentSealer::finish_sealing(Segment& tail,
+                                                    const pb::Span* span) {
   const Time end_time = encoder_.get_end_time();
   const ReadingRange remaining = encoder_.get_remaining_readings(tail);
   apply_readings(remaining);
+  if (span != nullptr) tail.packed_history = span->history();
   std::string encoded = encoder_.finish_encoding(tail);
-  tail.checkpoint = {{end_time, restore_objects(tail, end_time),
-                      restore_pending_events(tail, end_time), reading_digest_},
+  // Also frees the buffer.
+  std::string().swap(tail.packed_history);
+  tail.checkpoint = {span != nullptr
+                         ? decode_end_snapshot(*span)
+                         : Snapshot{end_time, restore_objects(tail, end_time),
+                                    restore_pending_events(tail, end_time)},
                      std::move(last_readings_)};
+  TWINWARP_CHECK(tail.checkpoint.snapshot.time == end_time);
+  tail.checkpoint.snapshot.reading_digest = reading_digest_;
   erase_batches(tail, [end_time](Time time) { return time <= end_time; });
+  if (span != nullptr && !span->remainder().empty()) {
+    insert_remainder(span->remainder(), tail);
+  }
   return {std::move(encoded), tail.readings.erase_prefix(remaining.last)};
 }
 

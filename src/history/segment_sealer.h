@@ -9,6 +9,10 @@
 
 namespace twinwarp {
 
+namespace pb {
+class Span;
+}
+
 // Splits the history through `end_time`, which is committed, off a tail, in
 // steps of bounded cost. Between the steps, the tail stays readable, and its
 // entries after `end_time` may be inserted and erased.
@@ -24,8 +28,9 @@ class SegmentSealer {
     // See ReadingSet::erase_prefix.
     std::vector<ReadingChunk> erased_chunks;
   };
-  // Moves the checkpoint of `tail` to `end_time`. Must be the last call.
-  Result finish_sealing(Segment& tail);
+  // Moves the checkpoint of `tail` to `end_time`. Must be the last call. If not
+  // null, `span` has the rest of the changes and events through `end_time`.
+  Result finish_sealing(Segment& tail, const pb::Span* span = nullptr);
 
  private:
   void apply_readings(ReadingRange readings);

@@ -58,6 +58,17 @@ void SegmentStore::store_segment(SegmentId id, std::string encoded,
   store_segments(id.lp, std::move(segments), std::move(on_durable));
 }
 
+void SegmentStore::store_span(SegmentId first, SegmentIndex last_index,
+                              std::string encoded) {
+  std::map<SegmentIndex, std::string> segments;
+  for (SegmentIndex index = first.index; index < last_index; ++index) {
+    segments.emplace_hint(segments.end(), index,
+                          encode_segment_link(last_index));
+  }
+  segments[last_index] = std::move(encoded);
+  store_segments(first.lp, std::move(segments), {});
+}
+
 void SegmentStore::store_segments(LpIndex lp,
                                   std::map<SegmentIndex, std::string> segments,
                                   std::function<void()> on_durable) {
@@ -109,16 +120,25 @@ std::optional<std::string> SegmentStore::read_encoded_segment(SegmentId id) {
   return encoded;
 }
 
+std::optional<std::string> SegmentStore::read_link_target(SegmentId& id) {
+  std::optional<std::string> encoded = read_encoded_segment(id);
+  const auto target_index =
+      encoded ? decode_segment_link(*encoded) : std::nullopt;
+  if (!target_index) return encoded;
+  id.index = *target_index;
+  return read_encoded_segment(id);
+}
+
 std::shared_ptr<const Segment> SegmentStore::read_segment(SegmentId id) {
   if (auto cached = find_cached(id)) return cached;
-  const std::optional<std::string> encoded = read_encoded_segment(id);
+  const std::optional<std::string> encoded = read_link_target(id);
   return encoded ? decode_stored(id, *encoded) : nullptr;
 }
 
 std::shared_ptr<const Segment> SegmentStore::search_segment(
     SegmentId id, const ReadingSet& keys) {
   if (auto cached = find_cached(id)) return cached;
-  const std::optional<std::string> encoded = read_encoded_segment(id);
+  const std::optional<std::string> encoded = read_link_target(id);
   if (!encoded) return nullptr;
   if (encoded->size() > kMaxWhollySearchedSize) {
     if (auto found = find_encoded_readings(*encoded, keys); found.ok()) {
@@ -137,6 +157,7 @@ std::shared_ptr<const Segment> SegmentStore::find_cached(SegmentId id) {
 
 std::shared_ptr<const Segment> SegmentStore::decode_stored(
     SegmentId id, const std::string& encoded) {
+  if (auto cached = find_cached(id)) return cached;
   absl::StatusOr<Segment> decoded = decode_segment(encoded);
   if (!decoded.ok()) {
     mark_damaged(id.lp, {id.index});

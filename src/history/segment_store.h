@@ -27,6 +27,10 @@ class SegmentStore {
   // The segment is readable at once. `on_durable` may be empty.
   void store_segment(SegmentId id, std::string encoded,
                      std::function<void()> on_durable);
+  // The same for the segments of first.lp from first.index through
+  // `last_index`.
+  void store_span(SegmentId first, SegmentIndex last_index,
+                  std::string encoded);
 
   // The same for segments that this node's log cannot recreate.
   void store_copies(LpIndex lp, std::map<SegmentIndex, std::string> segments,
@@ -40,9 +44,11 @@ class SegmentStore {
   // Calls `done`, possibly at once, when all stored segments are durable.
   void await_durable(std::function<void()> done);
 
-  // Both return nothing for a missing segment, and treat a damaged one as
+  // These return nothing for a missing segment, and treat a damaged one as
   // missing until a read succeeds or it is stored again.
   std::optional<std::string> read_encoded_segment(SegmentId id);
+  // These three follow a link. This one sets `id` to its target.
+  std::optional<std::string> read_link_target(SegmentId& id);
   std::shared_ptr<const Segment> read_segment(SegmentId id);
   // Like read_segment, but the result may have nothing except the readings with
   // the identities of `keys`.

@@ -9,6 +9,9 @@ namespace twinwarp {
 void HistoryRecorder::add_transmission(const Transmission& transmission,
                                        std::uint32_t index) {
   if (transmission.time == transmission.send_time) return;
+  if (transmission.send_time <= observed_time_) {
+    return observer_->add_event(transmission, index);
+  }
   events_.try_emplace({transmission.send_time, transmission.get_id()},
                       ReceivedEvent{transmission, index});
   revise_history(transmission.send_time, index);
@@ -16,8 +19,28 @@ void HistoryRecorder::add_transmission(const Transmission& transmission,
 
 void HistoryRecorder::cancel_transmission(const AntiMessage& anti_message,
                                           std::uint32_t index) {
+  if (anti_message.time == anti_message.send_time) return;
+  if (anti_message.send_time <= observed_time_) {
+    return observer_->remove_event(anti_message.get_id(), index);
+  }
   if (events_.erase({anti_message.send_time, anti_message.get_id()}) > 0) {
     revise_history(anti_message.send_time, index);
+  }
+}
+
+void HistoryRecorder::undo_state_change(const Transmission& event,
+                                        std::uint32_t index) {
+  if (event.time > observed_time_) return revise_history(event.time, index);
+  observer_->remove_state(event.get_id(), index);
+}
+
+void HistoryRecorder::observe_through(Time time, ExecutionObserver& observer) {
+  TWINWARP_CHECK(time > exported_time_ && revisions_.empty());
+  observer_ = &observer;
+  observed_time_ = exported_time_ = time;
+  state_changes_ = {};
+  for (const auto& [key, received] : std::exchange(events_, {})) {
+    add_transmission({received.event, key.second.second}, received.index);
   }
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "kernel/execution_observer.h"
 #include "kernel/object_timeline.h"
 #include "kernel/time_warp_engine.h"
 #include "kernel/transmission.h"
@@ -27,12 +28,19 @@ class HistoryRecorder {
   void cancel_transmission(const AntiMessage& anti_message,
                            std::uint32_t index);
 
-  void add_state_change(Time time, std::uint32_t index) {
-    if (time <= exported_time_) return revise_history(time, index);
-    state_changes_.emplace(time, index);
+  // `event` has resulted in `state`.
+  void add_state_change(const Transmission& event, std::uint32_t index,
+                        std::string_view state) {
+    if (event.time <= observed_time_) {
+      return observer_->add_state(event, index, state);
+    }
+    if (event.time <= exported_time_) return revise_history(event.time, index);
+    state_changes_.emplace(event.time, index);
   }
-  // Records that what was exported of the object is wrong from `time` on.
-  void revise_history(Time time, std::uint32_t index);
+  void undo_state_change(const Transmission& event, std::uint32_t index);
+
+  // See TimeWarpEngine::observe_history. Requires: no later event is executed.
+  void observe_through(Time time, ExecutionObserver& observer);
 
   Time get_exported_time() const { return exported_time_; }
   Time get_unexported_time() const {
@@ -64,12 +72,17 @@ class HistoryRecorder {
       absl::btree_map<std::pair<Time, TransmissionId>, ReceivedEvent>;
   using TimedIndex = std::pair<Time, std::uint32_t>;
 
+  // Records that what was exported of the object is wrong from `time` on.
+  void revise_history(Time time, std::uint32_t index);
   // The export of the object is right through the returned time.
   Time get_valid_time(std::uint32_t index) const;
   void record_states(Time from, Time to, ObjectTimeline& object,
                      CommitSink& sink);
 
   Time exported_time_;
+  // Receives the uncommitted history through observed_time_.
+  ExecutionObserver* observer_ = nullptr;
+  Time observed_time_ = kMinTime;
   EventMap events_;
   // After exported_time_. An entry stays after a rollback.
   std::priority_queue<TimedIndex, std::vector<TimedIndex>, std::greater<>>

@@ -244,6 +244,14 @@ Time TimeWarpEngine::get_pending_time() {
   return time;
 }
 
+void TimeWarpEngine::observe_history(Time time, ExecutionObserver& observer) {
+  Implementation& engine = *implementation_;
+  TWINWARP_CHECK(engine.options_.records_history &&
+                 engine.history_.get_exported_time() == engine.committed_time_);
+  engine.roll_back_after(engine.committed_time_);
+  engine.history_.observe_through(time, observer);
+}
+
 Time TimeWarpEngine::get_unexported_time() const {
   return implementation_->history_.get_unexported_time();
 }

@@ -41,6 +41,8 @@ class TentativeSink : public CommitSink {
   virtual void revoke_history(Time time, ObjectIndex object) = 0;
 };
 
+class ExecutionObserver;
+
 struct TimeWarpOptions {
   // Bounds saved states, queues and unsent messages. At the budget only the
   // earliest work runs, and later work is undone to free memory for it.
@@ -129,6 +131,10 @@ class TimeWarpEngine {
   // Updates `sink` to the history that has been executed so far, through `time`
   // or the latest time of an earlier call. Requires: records_history.
   void export_history(Time time, TentativeSink& sink);
+  // Undoes all uncommitted events, and passes the history through `time` to
+  // `observer`, which must live until that is committed. It counts as exported.
+  // Requires: records_history, and no exported history is uncommitted.
+  void observe_history(Time time, ExecutionObserver& observer);
   // The exported history equals the executed history before the returned time.
   // A caller of export_history caps its GVT reports there.
   Time get_unexported_time() const;

@@ -125,7 +125,7 @@ void TimeWarpEngine::Implementation::requeue_undone_events(std::uint32_t index,
       ++objects_[index].annotation_count;
     }
     if (options_.records_history && record->change_size > 0) {
-      history_.revise_history(record->event.time, index);
+      history_.undo_state_change(record->event, index);
     }
     queue_.push_item(record->event, index);
     snapshot_index_.remove_execution(index, record->event);

@@ -7,16 +7,20 @@
 namespace twinwarp {
 namespace {
 
-// Encodes a segment through the query's time.
+// Encodes a segment through the query's time, without the rest of its span.
 class BackupMapper : public SegmentMapper {
  public:
   explicit BackupMapper(const MapArguments& arguments)
-      : copier_(SegmentSelection{.to = arguments.to}), encoder_(arguments.to) {
+      : copier_(SegmentSelection{.to = arguments.to,
+                                 .compacted_time = arguments.begin_time}),
+        encoder_(arguments.to) {
     copier_.get_copy().version = arguments.version;
   }
 
   SegmentVisitor& get_visitor() override { return copier_; }
   std::optional<std::string> finish_mapping() override {
+    advance_checkpoint(copier_.get_copy(),
+                       copier_.get_selection().compacted_time);
     if (encoder_.encode_part(copier_.get_copy())) return std::nullopt;
     return encoder_.finish_encoding(copier_.get_copy());
   }

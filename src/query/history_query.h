@@ -54,6 +54,7 @@ struct MapArguments {
   Time from = 0;
   Time to = 0;
   // Of the segment.
+  Time begin_time = 0;
   VersionIndex version = 0;
   // Outlives the mapper.
   std::string_view argument;

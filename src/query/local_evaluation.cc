@@ -46,6 +46,7 @@ LocalEvaluation::Item LocalEvaluation::create_item() const {
   return {id,
           {.from = std::max(header_.from(), layout.get_begin_time(id)),
            .to = std::min(header_.to(), layout.get_end_time(id)),
+           .begin_time = layout.get_begin_time(id),
            .argument = header_.argument()}};
 }
 
@@ -105,8 +106,8 @@ void LocalEvaluation::scan_sealed_segment() {
   if (!item_.encoded_scan) {
     // Discards a scan of the tail, which has been sealed meanwhile.
     item_ = {item_.id, item_.arguments};
-    std::optional<std::string> encoded =
-        context_.segments.read_encoded_segment(item_.id);
+    SegmentId id = item_.id;
+    std::optional<std::string> encoded = context_.segments.read_link_target(id);
     if (!encoded) return load_segment();
     item_.encoded_scan =
         std::make_unique<EncodedSegmentScan>(*std::move(encoded));

@@ -29,6 +29,7 @@ class LogWriter : public TentativeSink {
   // Writes what was recorded since the last call as the history batch that
   // changes the interval [first_time, covered_time].
   void write_batch(Time first_time, Time covered_time);
+  std::uint64_t get_batch_count() const { return batch_count_; }
   std::uint64_t get_durable_batch_count() const { return durable_batch_count_; }
   // The earliest time that an unfinished write changes; kMaxTime without any.
   Time get_undurable_time() const;
@@ -37,6 +38,9 @@ class LogWriter : public TentativeSink {
   void record_state(Time time, ObjectIndex object,
                     std::string_view state) override;
   void record_event(const Event& event) override;
+  void record_span(pb::Span span) {
+    get_append(span.lp()).add_spans()->Swap(&span);
+  }
 
   // Calls `done`, possibly at once, when all writes so far are durable on every
   // replica or one has failed.

@@ -7,6 +7,9 @@
 namespace twinwarp {
 namespace {
 
+// Logging a reading costs about as much as this many bytes of a span.
+constexpr std::size_t kSpanBytesPerReading = 32;
+
 void free_in_steps(std::vector<ReadingChunk> chunks, TaskQueue& tasks) {
   constexpr std::size_t kStepChunkCount = 256;
   if (chunks.size() <= kStepChunkCount) return;
@@ -19,11 +22,34 @@ void free_in_steps(std::vector<ReadingChunk> chunks, TaskQueue& tasks) {
 
 }  // namespace
 
+bool ReplicaStore::has_span_through(Time time) const {
+  return std::ranges::any_of(replicas_, [time](const auto& replica) {
+    return replica && !replica->spans.empty() &&
+           replica->spans.front().end_time() <= time;
+  });
+}
+
+std::size_t ReplicaStore::get_span_bytes() const {
+  std::size_t bytes = 0;
+  for (const std::optional<Replica>& replica : replicas_) {
+    if (!replica) continue;
+    for (const pb::Span& span : replica->spans) bytes += span.ByteSizeLong();
+  }
+  return bytes;
+}
+
+Time ReplicaStore::get_sealing_time(const Replica& replica) const {
+  const Time end_time = context_.get_layout().get_end_time(replica.id);
+  return !replica.spans.empty() && replica.spans.front().begin_time() < end_time
+             ? replica.spans.front().end_time()
+             : end_time;
+}
+
 bool ReplicaStore::has_complete_segment(LpIndex lp,
                                         const pb::CommitPoint& commit) const {
   const Replica* replica = find_replica(lp);
   if (replica == nullptr) return false;
-  const Time end_time = context_.get_layout().get_end_time(replica->id);
+  const Time end_time = get_sealing_time(*replica);
   return end_time <= commit.time() && replica->has_history(commit, end_time);
 }
 
@@ -39,8 +65,7 @@ bool ReplicaStore::advance_sealing(LpIndex lp, const pb::CommitPoint& commit) {
   migrate_checkpoint(replica);
   if (has_complete_segment(lp, commit)) {
     if (!replica.sealer) {
-      replica.sealer.emplace(replica.tail,
-                             context_.get_layout().get_end_time(replica.id));
+      replica.sealer.emplace(replica.tail, get_sealing_time(replica));
     }
     if (!replica.sealer->seal_part(replica.tail)) store_first_segment(replica);
     return true;
@@ -81,8 +106,19 @@ void ReplicaStore::store_first_segment(Replica& replica) {
   TWINWARP_CHECK(replica.sealer.has_value());
   Segment& tail = replica.tail;
   const std::size_t initial_count = tail.readings.size();
-  auto [encoded, erased_chunks] = replica.sealer->finish_sealing(tail);
-  segments_.store_segment(replica.id, std::move(encoded), {});
+  const Time end_time = get_sealing_time(replica);
+  std::vector<pb::Span>& spans = replica.spans;
+  const bool is_span = !spans.empty() && spans.front().begin_time() < end_time;
+  auto [encoded, erased_chunks] =
+      replica.sealer->finish_sealing(tail, is_span ? &spans.front() : nullptr);
+  const SegmentId first = replica.id;
+  if (is_span) {
+    replica.id = context_.get_layout().find_segment(first.lp, end_time);
+    replica.sealed_reading_count +=
+        spans.front().ByteSizeLong() / kSpanBytesPerReading;
+    spans.erase(spans.begin());
+  }
+  segments_.store_span(first, replica.id.index, std::move(encoded));
   free_in_steps(std::move(erased_chunks), context_.tasks);
   replica.sealer.reset();
   replica.final_change_count = replica.final_event_count = 0;

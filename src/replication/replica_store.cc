@@ -96,7 +96,7 @@ void ReplicaStore::append_history(pb::Append append) {
 void ReplicaStore::install_replica(pb::Reset reset) {
   std::optional<Replica>& replica = replicas_[reset.lp()];
   extend_replica(std::move(reset));
-  TWINWARP_CHECK(replica.has_value());
+  TWINWARP_CHECK(replica.has_value() && replica->spans.empty());
   replica->is_trusted = true;
 }
 
@@ -138,6 +138,7 @@ void ReplicaStore::log_tail(LpIndex lp) {
   reset.set_covered_time(replica.covered_time);
   *reset.mutable_position() = replica.position;
   reset.set_has_log_gap(replica.has_log_gap);
+  reset.mutable_spans()->Add(replica.spans.begin(), replica.spans.end());
   reset.set_tail(encode_segment(replica.tail, kMaxTime));
 }
 
@@ -183,6 +184,9 @@ void ReplicaStore::apply_append(const pb::Append& append) {
       replica->tail.events.push_back(event);
     }
   }
+  for (const pb::Span& span : append.spans()) {
+    if (auto& replica = replicas_[span.lp()]) replica->spans.push_back(span);
+  }
   for (const LpIndex lp : append.covered_lps()) {
     if (auto& replica = replicas_[lp]) {
       replica->covered_time = append.covered_time();
@@ -219,6 +223,10 @@ void ReplicaStore::apply_reset(const pb::Reset& reset) {
   replica->final_change_count = replica->final_event_count = 0;
   erase_batches(replica->tail,
                 [&](Time time) { return time > reset.covered_time(); });
+  std::erase_if(replica->spans, [&](const pb::Span& span) {
+    return span.end_time() > reset.covered_time();
+  });
+  std::ranges::copy(reset.spans(), std::back_inserter(replica->spans));
   insert_readings(reset.readings());
 }
 

@@ -23,6 +23,9 @@ struct Replica {
 
   // Starts with the checkpoint of segment `id`, and has all that followed it.
   Segment tail;
+  // In time order. The tail lacks their changes and events, so they are sealed
+  // before their time is read.
+  std::vector<pb::Span> spans;
   SegmentId id;
   // False while the genesis lacks the switch to `tail.version`, without which
   // `id` is unknown. A damaged disk can have an older genesis than its log.
@@ -97,6 +100,9 @@ class ReplicaStore {
     return tail_memory_.get_used_bytes(reading_count_);
   }
 
+  // Whether a span that ends by `time` has yet to be sealed.
+  bool has_span_through(Time time) const;
+  std::size_t get_span_bytes() const;
   // Whether seal_segments would seal any.
   bool has_complete_segment(LpIndex lp, const pb::CommitPoint& commit) const;
   // Whether advance_sealing has anything to seal or to log.
@@ -129,6 +135,8 @@ class ReplicaStore {
   void insert_readings(const pb::Readings& readings);
   bool should_log_tail(LpIndex lp) const;
   bool depends_on_unsynced_segment(const pb::LogRecord& record) const;
+  // The end of the first segment, or of the span that begins in it.
+  Time get_sealing_time(const Replica& replica) const;
   void store_first_segment(Replica& replica);
   // Does nothing unless the checkpoint has an earlier version than its segment.
   void migrate_checkpoint(Replica& replica);

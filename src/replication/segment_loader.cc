@@ -55,15 +55,23 @@ SegmentLoader::SegmentLoader(const NodeContext& context,
 void SegmentLoader::load_segment(
     SegmentId id, Callback<std::shared_ptr<const Segment>> done) {
   if (auto segment = segments_.read_segment(id)) return done(segment);
+  // Of a span, either the link or its target is missing.
+  segments_.read_link_target(id);
   const auto [load, is_new] = loads_.try_emplace(id);
   load->second.push_back(std::move(done));
   if (!is_new) return;
   const auto finish_load = [this, id] {
     absl::StatusOr<std::shared_ptr<const Segment>> segment =
         segments_.read_segment(id);
-    if (*segment == nullptr) segment = get_missing_error(id);
+    SegmentId target = id;
+    if (*segment == nullptr) {
+      segments_.read_link_target(target);
+      segment = get_missing_error(id);
+    }
     const auto waiters = loads_.extract(id);
-    for (const auto& waiter : waiters.mapped()) waiter(segment);
+    for (const auto& waiter : waiters.mapped()) {
+      target == id ? waiter(segment) : load_segment(target, waiter);
+    }
   };
   request_segments(std::make_shared<Transfer>(Transfer{
                        id, id.index + 1, list_candidates(id), finish_load}),

@@ -15,9 +15,15 @@ class CatchUpWindow {
  public:
   static constexpr Duration kMinWidth = 100 * kMillisecond;
   static constexpr Duration kMaxWidth = 10 * kSecond;
+  // A bulk step advances by about this much in each wave.
+  static constexpr Duration kMaxBulkWidth = 30 * kMinute;
+
+  // Keeps the width, since the storm would recur.
+  void start_engine() { last_statistics_ = {}; }
 
   // Call whenever GVT advances, with the engine's cumulative counts.
-  void record_advance(const TimeWarpStatistics& statistics) {
+  void record_advance(const TimeWarpStatistics& statistics,
+                      Duration max_width = kMaxWidth) {
     const std::uint64_t executed_count =
         statistics.executed_count - last_statistics_.executed_count;
     const std::uint64_t rolled_back_count =
@@ -26,7 +32,7 @@ class CatchUpWindow {
     const bool is_storm =
         rolled_back_count > std::max(kMinStormCount, executed_count / 2);
     width_ = std::clamp(is_storm ? width_ / 2 : width_ + width_ / 8, kMinWidth,
-                        kMaxWidth);
+                        max_width);
   }
 
   Duration get_width() const { return width_; }

@@ -89,7 +89,7 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   view.flow = wave.has_flow() ? std::optional(wave.flow()) : std::nullopt;
   view.limiting_source = wave.limiting_source();
   active_->admission.handle_wave(wave);
-  timeline_->close_time(wave.close_time());
+  timeline_->close_time(wave.close_time(), wave.is_bulk());
   if (timeline_->release_through(wave.final_time())) {
     ++statistics_.commit_round_count;
     links_.release_through(wave.final_time());
@@ -141,7 +141,9 @@ void Epoch::tick() {
 bool Epoch::run_slice() {
   if (!active_) return false;
   const bool has_work = timeline_->run_slice();
-  if (!has_work) active_->load.record_idle_engine();
+  timeline_->write_spans(active_->writer);
+  // In a bulk step, a busy engine is no sign of a slow node.
+  if (!has_work || timeline_->is_bulk()) active_->load.record_idle_engine();
   if (!has_work && std::exchange(has_new_readings_, false)) {
     timeline_->write_history_ahead(active_->writer);
   }
@@ -231,9 +233,9 @@ void Epoch::finish_lp_recovery(const absl::Status& status) {
   if (machine_.get_phase() == ParticipantMachine::Phase::kRecovered) {
     Snapshot snapshot = merge_snapshots(std::move(snapshots_));
     snapshot.time = recover_.commit_time();
-    timeline_ = std::make_unique<LiveTimeline>(context_, get_configuration(),
-                                               state_.replicas, state_.clock,
-                                               links_, std::move(snapshot));
+    timeline_ = std::make_unique<LiveTimeline>(
+        context_, get_configuration(), state_.replicas, state_.clock, links_,
+        state_.window, std::move(snapshot));
   }
   tree_.add_own_report(std::move(recovery_report_));
 }
@@ -246,6 +248,9 @@ void Epoch::report_wave(const Wave& wave) {
   report.set_wave(wave.number);
   report.set_minimum_time(gvt.minimum_time);
   report.set_in_flight_count(gvt.in_flight_count);
+  if (const auto time = timeline_->get_unwritten_time()) {
+    report.set_unwritten_time(*time);
+  }
   report.set_missing_segment_count(active_->maintainer.get_missing_count() +
                                    active_->maintainer.get_unverified_count() +
                                    state_.missing_record_count);
@@ -299,7 +304,8 @@ void Epoch::update_statistics() {
   statistics_.remote_anti_message_count =
       initial.remote_anti_message_count + engine.remote_anti_message_count;
   statistics_.engine_memory_bytes = engine.memory_bytes;
-  state_.memory.set_usage(MemoryConsumer::kEngine, engine.memory_bytes);
+  state_.memory.set_usage(MemoryConsumer::kEngine,
+                          engine.memory_bytes + timeline_->get_bulk_bytes());
   statistics_.missing_segment_count = active_->maintainer.get_missing_count();
   statistics_.unverified_segment_count =
       active_->maintainer.get_unverified_count();

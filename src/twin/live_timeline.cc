@@ -17,6 +17,9 @@ constexpr Duration kMaxSpeculation = 5 * kSecond;
 constexpr Duration kUnboundedLead = kMinute;
 // The horizon moves in steps, so that a peer gets few and large batches.
 constexpr Duration kHorizonStep = 100 * kMillisecond;
+// In a bulk step, while the previous one had fewer readings than this.
+constexpr Duration kLongHorizonStep = kSecond;
+constexpr std::size_t kMaxLongStepReadingCount = 1000;
 
 // History is written this far past the time that could be closed now, so that a
 // wave finds it durable. See journal/write-ahead-commit.md.
@@ -28,6 +31,8 @@ constexpr std::uint64_t kMaxBatchEventCount = 20000;
 
 constexpr Duration kSliceDuration = kMillisecond;
 constexpr std::size_t kMaxSliceEventCount = 4096;
+// In a bulk step the clock is read once for this many events.
+constexpr std::size_t kBulkRunEventCount = 16;
 
 std::size_t get_engine_budget(const NodeContext& context) {
   return context.memory_budget_bytes / 8;
@@ -70,7 +75,7 @@ LiveTimeline::LiveTimeline(const NodeContext& context,
                            const pb::Configuration& configuration,
                            const ReplicaStore& replicas,
                            const ClusterClock& clock, EventLinks& links,
-                           Snapshot snapshot)
+                           CatchUpWindow& window, Snapshot snapshot)
     : context_(context),
       lps_(list_primary_lps(configuration, context.get_index())),
       replicas_(replicas),
@@ -80,12 +85,15 @@ LiveTimeline::LiveTimeline(const NodeContext& context,
       closed_time_(snapshot.time),
       covered_time_(snapshot.time),
       horizon_(snapshot.time),
+      window_(window),
       problems_(*context.model.model, snapshot),
       engine_(*context.model.model, std::move(snapshot),
               list_owners(context.model, configuration), context.get_index(),
               {.memory_budget_bytes = get_engine_budget(context),
                .records_history = true,
-               .cancels_aggressively = context.has_unbounded_optimism}) {}
+               .cancels_aggressively = context.has_unbounded_optimism}) {
+  window.start_engine();
+}
 
 void LiveTimeline::add_reading(const Reading& reading) {
   if (reading.time <= horizon_) engine_.add_reading(reading);
@@ -100,55 +108,96 @@ Time LiveTimeline::get_unbatched_time() const {
   return std::min(engine_.get_unexported_time(), unbatched_reading_time_);
 }
 
-void LiveTimeline::close_time(Time time) {
+void LiveTimeline::close_time(Time time, bool is_bulk) {
+  if (!is_bulk || lps_.empty()) {
+    TWINWARP_CHECK(!recorder_ || !recorder_->get_unwritten_time());
+    bulk_begin_time_.reset();
+    recorder_.reset();
+  } else if (time > closed_time_) {
+    // The same on all nodes, and not before any node's covered_time_.
+    bulk_begin_time_ = closed_time_ + (recorder_ ? 0 : kLead + kWriteAhead);
+    TWINWARP_CHECK(covered_time_ <= bulk_begin_time_ &&
+                   bulk_begin_time_ < time);
+  }
   closed_time_ = std::max(closed_time_, time);
   // Speculation, and the records of its rollbacks, may have filled the engine.
   // MemoryAccount keeps a quarter for the work that advances the commit point.
   engine_.reserve_memory(closed_time_, context_.memory_budget_bytes / 4);
 }
 
+void LiveTimeline::start_bulk_step() {
+  if (final_time_ != bulk_begin_time_ || covered_time_ == closed_time_) return;
+  if (!recorder_) {
+    recorder_.emplace(context_, lps_, replicas_, problems_,
+                      engine_.take_snapshot());
+  }
+  recorder_->add_step(closed_time_);
+  engine_.observe_history(closed_time_, *recorder_);
+  covered_time_ = closed_time_;
+  // The last batch of the step follows all of its readings.
+  unbatched_reading_time_ = std::max(unbatched_reading_time_, closed_time_ + 1);
+  steps_.clear();
+}
+
+Time LiveTimeline::get_bulk_limit() const {
+  return std::max(bulk_begin_time_.value_or(kMaxTime), covered_time_);
+}
+
+bool LiveTimeline::is_memory_short() const {
+  const std::size_t budget = get_engine_budget(context_);
+  return engine_.get_statistics().memory_bytes > budget / 2 ||
+         (recorder_ && recorder_->get_buffered_bytes() > budget);
+}
+
 // The engine's queue so holds one step's readings, however long the backlog.
 bool LiveTimeline::advance_horizon() {
   // More queued readings would leave even less memory for executing them.
   if (lps_.empty() || engine_.has_pending_event(horizon_)) return false;
+  if (horizon_ >= get_bulk_limit()) return false;
   const Time now = clock_.get_time();
   const Time limit =
       context_.has_unbounded_optimism
           ? now + kUnboundedLead
           : std::min(now + kLead, closed_time_ + kMaxSpeculation);
-  const Time target = horizon_ + kHorizonStep;
+  const Time target =
+      horizon_ + (recorder_ && step_reading_count_ < kMaxLongStepReadingCount
+                      ? kLongHorizonStep
+                      : kHorizonStep);
   if ((horizon_ >= closed_time_ && target > limit) ||
-      (horizon_ > final_time_ + kLead && engine_.get_statistics().memory_bytes >
-                                             get_engine_budget(context_) / 2)) {
+      (horizon_ > final_time_ + kLead && is_memory_short())) {
     return false;
   }
+  step_reading_count_ = 0;
   for (const LpIndex lp : lps_) {
     for (const Reading& reading : get_readings_after(
              replicas_.find_replica(lp)->tail.readings, horizon_)) {
       if (reading.time > target) break;
       engine_.add_reading(reading);
+      ++step_reading_count_;
     }
   }
   const std::uint64_t executed_count = engine_.get_statistics().executed_count;
-  steps_.emplace_back(
-      horizon_,
-      executed_count - std::exchange(step_start_count_, executed_count));
+  if (horizon_ >= covered_time_) {
+    steps_.emplace_back(horizon_, executed_count - step_start_count_);
+  }
+  step_start_count_ = executed_count;
   horizon_ = target;
   return true;
 }
 
 Time LiveTimeline::get_execution_limit() const {
+  const Time limit = std::min(horizon_, get_bulk_limit());
   return context_.has_unbounded_optimism || closed_time_ - final_time_ <= kLead
-             ? horizon_
-             : std::min(horizon_, final_time_ + window_.get_width());
+             ? limit
+             : std::min(limit, final_time_ + window_.get_width());
 }
 
 Time LiveTimeline::get_batch_end_time() const {
   const Time closable_time =
       std::clamp(clock_.get_time() - context_.get_settings().lateness(),
                  closed_time_, closed_time_ + kLead);
-  const Time target =
-      std::clamp(closable_time + kWriteAhead, covered_time_, horizon_);
+  const Time target = std::clamp(closable_time + kWriteAhead, covered_time_,
+                                 std::min(horizon_, get_bulk_limit()));
   std::uint64_t event_count = 0;
   for (const auto& [end_time, count] : steps_) {
     if (end_time >= target) break;
@@ -170,18 +219,50 @@ void LiveTimeline::receive_batch(NodeIndex sender,
 bool LiveTimeline::run_slice() {
   const Time end_time = context_.clock.get_monotonic_time() + kSliceDuration;
   bool has_work = true;
+  start_bulk_step();
+  for (std::size_t count = 1; recorder_ && recorder_->pack_next_lp(final_time_);
+       ++count) {
+    if (count == kMaxSliceEventCount ||
+        context_.clock.get_monotonic_time() >= end_time) {
+      return true;
+    }
+  }
+  const std::size_t run_count = recorder_ ? kBulkRunEventCount : 1;
   // The clock is read for each event: a few slow handlers in one slice would
   // make the node look slow, and its relief would only move them to the next.
   for (std::size_t count = 0; has_work && count < kMaxSliceEventCount &&
                               context_.clock.get_monotonic_time() < end_time;
-       ++count) {
-    has_work =
-        engine_.run_events(get_execution_limit(), 1) == 1 || advance_horizon();
+       count += run_count) {
+    has_work = engine_.run_events(get_execution_limit(), run_count) > 0 ||
+               advance_horizon();
   }
+  // In a bulk step, the packets of each slice would cost as much as its events.
+  if (!recorder_ || !has_work) send_batches();
+  return has_work;
+}
+
+void LiveTimeline::send_batches() {
   engine_.flush_batches([this](WorkerIndex receiver, std::string messages) {
     links_.send_batch(receiver, std::move(messages));
   });
-  return has_work;
+}
+
+void LiveTimeline::write_spans(LogWriter& writer) {
+  if (recorder_) recorder_->write_spans(writer);
+}
+
+// Delaying the next commit for the sealing of the last bounds the memory.
+std::optional<Time> LiveTimeline::get_unwritten_time() const {
+  if (!recorder_) return std::nullopt;
+  const Time commit_time = replicas_.get_commit_time();
+  return replicas_.has_span_through(commit_time)
+             ? commit_time
+             : recorder_->get_unwritten_time();
+}
+
+std::size_t LiveTimeline::get_bulk_bytes() const {
+  return recorder_ ? recorder_->get_memory_bytes() + replicas_.get_span_bytes()
+                   : 0;
 }
 
 void LiveTimeline::write_needed_history(LogWriter& writer) {
@@ -193,7 +274,7 @@ void LiveTimeline::write_history_ahead(LogWriter& writer) {
 }
 
 void LiveTimeline::write_history_through(Time time, LogWriter& writer) {
-  if (get_unbatched_time() <= time) write_batch(writer);
+  if (!recorder_ && get_unbatched_time() <= time) write_batch(writer);
 }
 
 void LiveTimeline::write_batch(LogWriter& writer) {
@@ -211,9 +292,12 @@ void LiveTimeline::write_batch(LogWriter& writer) {
 }
 
 GvtReport LiveTimeline::report_gvt(std::uint64_t wave, Time close_time) {
-  TWINWARP_CHECK(close_time <= closed_time_ && covered_time_ <= horizon_);
+  TWINWARP_CHECK(close_time <= closed_time_ &&
+                 (recorder_ || covered_time_ <= horizon_));
+  send_batches();
   GvtReport report = engine_.report_gvt(wave, close_time + 1);
   report.merge({.minimum_time = get_unbatched_time()});
+  if (recorder_) report.merge({.minimum_time = horizon_ + 1});
   return report;
 }
 
@@ -222,7 +306,9 @@ bool LiveTimeline::release_through(Time time) {
   TWINWARP_CHECK(time < get_unbatched_time());
   engine_.commit_through(time, nullptr);
   final_time_ = time;
-  window_.record_advance(engine_.get_statistics());
+  window_.record_advance(
+      engine_.get_statistics(),
+      is_bulk() ? CatchUpWindow::kMaxBulkWidth : CatchUpWindow::kMaxWidth);
   return true;
 }
 

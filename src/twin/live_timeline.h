@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "commit/cluster_clock.h"
 #include "kernel/time_warp_engine.h"
 #include "replication/log_writer.h"
+#include "twin/bulk_recorder.h"
 #include "twin/catch_up_window.h"
 #include "twin/event_links.h"
 #include "twin/problem_recorder.h"
@@ -25,12 +27,14 @@ class LiveTimeline {
   LiveTimeline(const NodeContext& context,
                const pb::Configuration& configuration,
                const ReplicaStore& replicas, const ClusterClock& clock,
-               EventLinks& links, Snapshot snapshot);
+               EventLinks& links, CatchUpWindow& window, Snapshot snapshot);
 
   // Call for each reading that is added to a tail.
   void add_reading(const Reading& reading);
   // No further reading at or before `time` will be added.
-  void close_time(Time time);
+  // `is_bulk` is that of the wave.
+  void close_time(Time time, bool is_bulk);
+  bool is_bulk() const { return bulk_begin_time_.has_value(); }
 
   void receive_batch(NodeIndex sender, const pb::EventBatch& batch);
   // Executes about a millisecond of events and sends their messages. Returns
@@ -48,10 +52,16 @@ class LiveTimeline {
 
   // Everything before this time is executed and in the written batches.
   Time get_unfinished_time() {
+    if (is_bulk()) return replicas_.get_commit_time() + 1;
     return std::min(engine_.get_pending_time(), get_unbatched_time());
   }
+  // Writes what a bulk step has finished. Call it after each slice.
+  void write_spans(LogWriter& writer);
+  // See Report.unwritten_time.
+  std::optional<Time> get_unwritten_time() const;
 
-  // Nothing before the reported time is missing from the written batches.
+  // Nothing before the reported time is missing from the written batches,
+  // except for the spans of bulk steps.
   // Requires: no event was received or added since the last run_slice.
   GvtReport report_gvt(std::uint64_t wave, Time close_time);
   // Frees the history through `time`, which is final. Returns whether that
@@ -61,11 +71,19 @@ class LiveTimeline {
   // Requires: this node is the primary of `object`.
   pb::SpeculativeReply read_state(ObjectIndex object) const;
   TimeWarpStatistics get_statistics() const { return engine_.get_statistics(); }
+  // The memory for bulk steps, including that of this node's replicas.
+  std::size_t get_bulk_bytes() const;
   void add_problems(Time commit_time, pb::Report& report) {
     problems_.add_problems(commit_time, report);
   }
 
  private:
+  // Does nothing until the history before the step is final.
+  void start_bulk_step();
+  // The time through which the history of a bulk step can be recorded.
+  Time get_bulk_limit() const;
+  bool is_memory_short() const;
+  void send_batches();
   // Adds one step of readings to the engine, if it may run that far.
   bool advance_horizon();
   // The time through which events may be executed now.
@@ -84,7 +102,7 @@ class LiveTimeline {
   // The engine has freed its history through this time.
   Time final_time_;
   Time closed_time_;
-  // The end of the last history batch.
+  // The end of the last history batch, or of the bulk step being recorded.
   Time covered_time_;
   // The earliest reading since the last history batch.
   Time unbatched_reading_time_ = kMaxTime;
@@ -93,8 +111,12 @@ class LiveTimeline {
   // The earlier horizons after covered_time_, with the events executed in each.
   std::deque<std::pair<Time, std::uint64_t>> steps_;
   std::uint64_t step_start_count_ = 0;
-  CatchUpWindow window_;
+  std::size_t step_reading_count_ = 0;
+  CatchUpWindow& window_;
   ProblemRecorder problems_;
+  // Of the bulk step that ends at closed_time_.
+  std::optional<Time> bulk_begin_time_;
+  std::optional<BulkRecorder> recorder_;
   TimeWarpEngine engine_;
 };
 

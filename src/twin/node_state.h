@@ -10,6 +10,7 @@
 #include "query/query_service.h"
 #include "replication/replica_store.h"
 #include "replication/segment_loader.h"
+#include "twin/catch_up_window.h"
 
 namespace twinwarp {
 
@@ -38,6 +39,7 @@ struct NodeState {
   QueryService queries;
   GateSources gate_sources;
   WatermarkShortcut shortcut;
+  CatchUpWindow window;
   // See TwinService::set_missing_record_count.
   std::uint64_t missing_record_count = 0;
 };

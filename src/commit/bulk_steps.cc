@@ -1,0 +1,63 @@
+#include "commit/bulk_steps.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace twinwarp {
+namespace {
+
+// Exceeds the history that a primary may have written ahead of the closed time.
+constexpr Duration kWriteAheadMargin = 2 * kSecond;
+// Sealing a span stores a link for each of its segments, in one task.
+constexpr Duration kMaxStepSegmentCount = 1024;
+// Each step costs a checkpoint of every LP. A longer one takes more memory, and
+// loses more work when the epoch ends. See journal/bulk-catch-up.md.
+constexpr Duration kMinStepDuration = 250 * kMillisecond;
+constexpr Duration kMaxStepDuration = 2500 * kMillisecond;
+constexpr Duration kStepDurationPerMebibyte = 5 * kMillisecond;
+constexpr double kMaxStepGrowth = 8;
+constexpr std::size_t kMaxStepCount = 2;
+
+}  // namespace
+
+BulkSteps::BulkSteps(Duration segment_duration, std::size_t memory_budget_bytes)
+    // The first segment of a version may have twice the duration.
+    : min_length_(2 * segment_duration + kWriteAheadMargin),
+      max_length_(
+          std::max(min_length_, kMaxStepSegmentCount * segment_duration)),
+      step_duration_(
+          std::clamp(static_cast<Duration>(memory_budget_bytes >> 20) *
+                         kStepDurationPerMebibyte,
+                     kMinStepDuration, kMaxStepDuration)) {}
+
+std::optional<Time> BulkSteps::start_step(Time final_time, Time close_time,
+                                          Time target_time, Time running_time) {
+  TWINWARP_CHECK(!is_active() || close_time == end_times_.back());
+  if (target_time - close_time < min_length_ ||
+      end_times_.size() == kMaxStepCount ||
+      (is_active() && final_time < close_time)) {
+    return std::nullopt;
+  }
+  const double growth = std::min(
+      kMaxStepGrowth, static_cast<double>(step_duration_) /
+                          static_cast<double>(running_time - start_time_ + 1));
+  length_ =
+      std::clamp(static_cast<Duration>(static_cast<double>(length_) * growth),
+                 min_length_, std::min(max_length_, target_time - close_time));
+  start_time_ = running_time;
+  return end_times_.emplace_back(close_time + length_);
+}
+
+std::optional<Time> BulkSteps::take_written_step(Time final_time,
+                                                 Time unwritten_time) {
+  std::optional<Time> end_time;
+  for (; is_active() && end_times_.front() <= final_time &&
+         end_times_.front() < unwritten_time;
+       end_times_.pop_front()) {
+    end_time = end_times_.front();
+  }
+  return end_time;
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <optional>
+
+#include "base/time.h"
+
+namespace twinwarp {
+
+// Divides a long backlog into steps. The primaries write the history of a step
+// as spans, so only its end can be committed. One step is simulated while the
+// previous one is written. Performs no I/O and reads no clock.
+class BulkSteps {
+ public:
+  BulkSteps(Duration segment_duration, std::size_t memory_budget_bytes);
+
+  // While true, no time but a result of take_written_step may be committed.
+  bool is_active() const { return !end_times_.empty(); }
+
+  // Returns the end of a new step after `close_time`, if one is due. A wave
+  // must then close that time.
+  std::optional<Time> start_step(Time final_time, Time close_time,
+                                 Time target_time, Time running_time);
+  // Returns the latest end through `final_time` and before `unwritten_time`.
+  std::optional<Time> take_written_step(Time final_time, Time unwritten_time);
+
+ private:
+  const Duration min_length_;
+  const Duration max_length_;
+  // The running time that a step should take.
+  const Duration step_duration_;
+  std::deque<Time> end_times_;
+  // Of the last step.
+  Duration length_ = 0;
+  Time start_time_ = 0;
+};
+
+}  // namespace twinwarp

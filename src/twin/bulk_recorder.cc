@@ -1,0 +1,206 @@
+#include "twin/bulk_recorder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/compression.h"
+#include "history/codec.h"
+
+namespace twinwarp {
+namespace {
+
+// A query decodes a span from its start, at about 100 ns for an entry or a
+// reading.
+constexpr std::size_t kMaxSpanEntryCount = 32768;
+// The streams and the template table of an unfinished block.
+constexpr std::size_t kBytesPerPackedEntry = 16;
+// Packing this much takes about 0.2 ms.
+constexpr std::size_t kMaxJournalBytes = 512 << 10;
+// Pings and readings wait behind the batches that are not durable yet.
+constexpr std::size_t kSpanBatchBytes = 256 << 10;
+constexpr std::uint64_t kMaxUndurableBatchCount = 3;
+
+}  // namespace
+
+BulkRecorder::BulkRecorder(const NodeContext& context,
+                           const std::vector<LpIndex>& lps,
+                           const ReplicaStore& replicas,
+                           ProblemRecorder& problems, Snapshot start)
+    : context_(context),
+      replicas_(replicas),
+      problems_(problems),
+      covered_time_(start.time) {
+  const auto find_lp_position = [&](ObjectIndex object) -> std::uint32_t {
+    return std::ranges::lower_bound(lps, context.model.object_lps[object]) -
+           lps.begin();
+  };
+  std::vector<Snapshot> parts(lps.size(), Snapshot{.time = start.time});
+  for (ObjectState& state : start.objects) {
+    const std::uint32_t lp_position = find_lp_position(state.object);
+    std::vector<ObjectState>& objects = parts.at(lp_position).objects;
+    locations_.push_back(
+        {lp_position, static_cast<std::uint32_t>(objects.size())});
+    objects.push_back(std::move(state));
+  }
+  for (const Event& event : start.pending_events) {
+    parts.at(find_lp_position(event.receiver)).pending_events.push_back(event);
+  }
+  lps_.reserve(lps.size());
+  for (Snapshot& part : parts) {
+    Lp& lp = lps_.emplace_back(
+        Lp{lps[lps_.size()], HistoryPacker(std::move(part)), start.time});
+    lp.segment_end_time = find_segment_end(lp);
+  }
+}
+
+void BulkRecorder::add_step(Time end_time) {
+  steps_.push_back({end_time, lps_.size()});
+  for (Lp& lp : lps_) lp.step_end_time = std::min(lp.step_end_time, end_time);
+}
+
+void BulkRecorder::add_state(const Transmission& event, std::uint32_t index,
+                             std::string_view state) {
+  const auto [lp_position, position] = locations_[index];
+  lps_[lp_position].journal.add_entry(
+      {.time = event.time, .position = position}, event.get_id(), state);
+}
+
+void BulkRecorder::remove_state(const TransmissionId& id, std::uint32_t index) {
+  lps_[locations_[index].lp_position].journal.remove_entry(id, false);
+}
+
+void BulkRecorder::add_event(const Transmission& event, std::uint32_t index) {
+  const auto [lp_position, position] = locations_[index];
+  lps_[lp_position].journal.add_entry(
+      {.time = event.send_time, .position = position, .is_event = true},
+      event.get_id(),
+      {reinterpret_cast<const char*>(static_cast<const Event*>(&event)),
+       sizeof(Event)});
+}
+
+void BulkRecorder::remove_event(const TransmissionId& id, std::uint32_t index) {
+  lps_[locations_[index].lp_position].journal.remove_entry(id, true);
+}
+
+bool BulkRecorder::pack_next_lp(Time final_time) {
+  for (std::size_t count = 0; count < lps_.size(); ++count) {
+    if (++next_position_ >= lps_.size()) next_position_ = 0;
+    Lp& lp = lps_[next_position_];
+    const Time end_time = std::min(lp.segment_end_time, lp.step_end_time);
+    const std::size_t bytes = lp.journal.get_memory_bytes();
+    const bool is_large =
+        bytes > kMaxJournalBytes ||
+        bytes * lps_.size() > context_.memory_budget_bytes / 16;
+    if (final_time == lp.time || (final_time < end_time && !is_large)) continue;
+    TWINWARP_CHECK(lp.time < final_time && lp.step_end_time != kMaxTime);
+    lp.time = std::min(end_time, final_time);
+    lp.journal.pack_through(lp.time, lp.packer);
+    if (lp.time == lp.segment_end_time) finish_segment(lp);
+    if (lp.time == lp.step_end_time) finish_step(lp);
+    return true;
+  }
+  return false;
+}
+
+Time BulkRecorder::find_segment_end(const Lp& lp) const {
+  const SegmentLayout layout = context_.get_layout();
+  return layout.get_end_time(layout.find_segment(lp.index, lp.time + 1));
+}
+
+std::deque<BulkRecorder::Step>::iterator BulkRecorder::find_step(Time time) {
+  return std::ranges::lower_bound(steps_, time, {}, &Step::end_time);
+}
+
+bool BulkRecorder::is_span_full(const Lp& lp) const {
+  const ReadingSet& readings = replicas_.find_replica(lp.index)->tail.readings;
+  const auto count_readings = [&](Time time) {
+    return readings.count_before(find_reading_after(readings, time));
+  };
+  return lp.packer.get_entry_count() + count_readings(lp.time) -
+             count_readings(lp.packer.get_begin_time()) >=
+         kMaxSpanEntryCount;
+}
+
+void BulkRecorder::finish_segment(Lp& lp) {
+  lp.segment_end_time = find_segment_end(lp);
+  const bool is_last = lp.segment_end_time > lp.step_end_time;
+  if (!is_last && !is_span_full(lp)) return;
+  lp.span.set_lp(lp.index);
+  lp.span.set_begin_time(lp.packer.get_begin_time());
+  lp.span.set_end_time(lp.time);
+  lp.span.set_history(lp.packer.finish_block(lp.time));
+  lp.span.set_end_snapshot(compress_bytes(
+      pack_snapshot(lp.packer.take_snapshot()).SerializeAsString(),
+      kFastCompressionLevel));
+  if (!is_last) enqueue_span(lp);
+}
+
+void BulkRecorder::finish_step(Lp& lp) {
+  TWINWARP_CHECK(!lp.span.history().empty());
+  lp.span.set_remainder(lp.packer.finish_block(lp.time));
+  enqueue_span(lp);
+  // No earlier time of the step is ever the commit point.
+  for (const ObjectState& state : lp.packer.take_snapshot().objects) {
+    problems_.record_state(lp.time, state.object, state.bytes);
+  }
+  auto step = find_step(lp.time);
+  --step->unfinished_lp_count;
+  lp.step_end_time = ++step == steps_.end() ? kMaxTime : step->end_time;
+}
+
+void BulkRecorder::enqueue_span(Lp& lp) {
+  unwritten_bytes_ += lp.span.ByteSizeLong();
+  find_step(lp.time)->unwritten_spans.push_back(std::exchange(lp.span, {}));
+}
+
+void BulkRecorder::write_spans(LogWriter& writer) {
+  while (!steps_.empty() &&
+         writer.get_batch_count() <
+             writer.get_durable_batch_count() + kMaxUndurableBatchCount) {
+    auto& [end_time, unfinished_lp_count, spans] = steps_.front();
+    if (unfinished_lp_count > 0 &&
+        (spans.empty() || unwritten_bytes_ < kSpanBatchBytes)) {
+      break;
+    }
+    std::size_t bytes = 0;
+    for (; !spans.empty() && bytes < kSpanBatchBytes; spans.pop_front()) {
+      bytes += spans.front().ByteSizeLong();
+      writer.record_span(std::move(spans.front()));
+    }
+    unwritten_bytes_ -= bytes;
+    const bool is_last = unfinished_lp_count == 0 && spans.empty();
+    if (is_last) covered_time_ = end_time;
+    // No report waits for it: get_unwritten_time delays the commit instead.
+    writer.write_batch(kMaxTime, covered_time_);
+    if (!is_last) continue;
+    written_steps_.emplace_back(end_time, writer.get_batch_count());
+    steps_.pop_front();
+  }
+  while (!written_steps_.empty() &&
+         written_steps_.front().second <= writer.get_durable_batch_count()) {
+    written_steps_.pop_front();
+  }
+}
+
+std::optional<Time> BulkRecorder::get_unwritten_time() const {
+  if (!written_steps_.empty()) return written_steps_.front().first;
+  if (!steps_.empty()) return steps_.front().end_time;
+  return std::nullopt;
+}
+
+std::size_t BulkRecorder::get_buffered_bytes() const {
+  std::size_t bytes =
+      unwritten_bytes_ - std::min(unwritten_bytes_, kSpanBatchBytes);
+  for (const Lp& lp : lps_) bytes += lp.journal.get_memory_bytes();
+  return bytes;
+}
+
+std::size_t BulkRecorder::get_memory_bytes() const {
+  std::size_t bytes = get_buffered_bytes();
+  for (const Lp& lp : lps_) {
+    bytes += lp.packer.get_entry_count() * kBytesPerPackedEntry;
+  }
+  return bytes;
+}
+
+}  // namespace twinwarp
