@@ -14,8 +14,8 @@ constexpr Duration kMaxStepSegmentCount = 1024;
 // Each step costs a checkpoint of every LP. A longer one takes more memory, and
 // loses more work when the epoch ends. See journal/bulk-catch-up.md.
 constexpr Duration kMinStepDuration = 250 * kMillisecond;
-constexpr Duration kMaxStepDuration = 2500 * kMillisecond;
-constexpr Duration kStepDurationPerMebibyte = 5 * kMillisecond;
+constexpr Duration kMaxStepDuration = 8 * kSecond;
+constexpr Duration kStepDurationPerMebibyte = 16 * kMillisecond;
 constexpr double kMaxStepGrowth = 8;
 constexpr std::size_t kMaxStepCount = 2;
 
@@ -26,7 +26,7 @@ BulkSteps::BulkSteps(Duration segment_duration, std::size_t memory_budget_bytes)
     : min_length_(2 * segment_duration + kWriteAheadMargin),
       max_length_(
           std::max(min_length_, kMaxStepSegmentCount * segment_duration)),
-      step_duration_(
+      max_step_duration_(
           std::clamp(static_cast<Duration>(memory_budget_bytes >> 20) *
                          kStepDurationPerMebibyte,
                      kMinStepDuration, kMaxStepDuration)) {}
@@ -39,8 +39,12 @@ std::optional<Time> BulkSteps::start_step(Time final_time, Time close_time,
       (is_active() && final_time < close_time)) {
     return std::nullopt;
   }
+  first_start_time_ = std::min(first_start_time_, running_time);
+  // The end of the epoch so loses at most about a third of its work.
+  const Duration step_duration = std::min(
+      max_step_duration_, kSecond + (running_time - first_start_time_) / 3);
   const double growth = std::min(
-      kMaxStepGrowth, static_cast<double>(step_duration_) /
+      kMaxStepGrowth, static_cast<double>(step_duration) /
                           static_cast<double>(running_time - start_time_ + 1));
   length_ =
       std::clamp(static_cast<Duration>(static_cast<double>(length_) * growth),

@@ -28,8 +28,9 @@ class BulkSteps {
  private:
   const Duration min_length_;
   const Duration max_length_;
-  // The running time that a step should take.
-  const Duration step_duration_;
+  // The running time that a step should take at most.
+  const Duration max_step_duration_;
+  Time first_start_time_ = kMaxTime;
   std::deque<Time> end_times_;
   // Of the last step.
   Duration length_ = 0;

@@ -22,23 +22,17 @@ using packed::Word;
 constexpr Word kMaxOffset = Word{1} << 43;
 // The lowest level with entropy coding. The streams have few repetitions.
 constexpr int kStreamCompressionLevel = 1;
-constexpr std::size_t kPrefetchDistance = 4;
+constexpr std::size_t kPrefetchDistance = 6;
 
 Word encode_zigzag(Word value) {
   return google::protobuf::internal::WireFormatLite::ZigZagEncode64(
       static_cast<std::int64_t>(value));
 }
 
-void append_varint(std::string& bytes, std::uint64_t value) {
+[[gnu::always_inline]] inline void append_varint(std::string& bytes,
+                                                 std::uint64_t value) {
   for (; value >= 0x80; value >>= 7) bytes += static_cast<char>(value | 0x80);
   bytes += static_cast<char>(value);
-}
-
-void prefetch_words(const Word* words, std::size_t size) {
-  for (std::size_t offset = 0; offset < std::min<std::size_t>(size, 512);
-       offset += 64) {
-    __builtin_prefetch(reinterpret_cast<const char*>(words) + offset);
-  }
 }
 
 }  // namespace
@@ -47,43 +41,36 @@ void prefetch_words(const Word* words, std::size_t size) {
 class HistoryPacker::EntryEncoder {
  public:
   EntryEncoder(HistoryPacker& packer, std::size_t entry_count)
-      : packer_(packer), block_(packer.block_) {
+      : packer_(packer), block_(packer.block_), text_(24 * entry_count) {
     templates_.reserve(entry_count);
   }
 
-  // Encodes the first of `entries`.
-  void encode_entry(std::span<const Entry> entries) {
-    const Entry& entry = entries.front();
-    packed::Object& object = packer_.objects_[entry.position];
-    const std::size_t word_count = packed::count_words(entry.size);
-    if (text_.size() < text_size_ + 4 * word_count + 1) {
-      text_.resize(2 * text_size_ + 4 * word_count + 4096);
+  // Removes the first event, or the first change, from `entries`.
+  void encode_entry(std::span<const Entry>& entries) {
+    const Event* const event = entries.front().event;
+    packed::Object& object = packer_.objects_[entries.front().position];
+    std::uint8_t flags = encode_step(entries);
+    packed::EventWords zeros{};
+    if (event != nullptr) {
+      flags |= packed::kEventFlag;
+      packer_.pending_events_.push_back(*event);
+      object.due_time = event->time;
+      list_event_words(*event);
+      entries = entries.subspan(1);
+    } else if (merge_executions(entries, object)) {
+      flags |= packed::kResizeFlag;
+      append_varint(block_.streams[packed::kArguments], object.size);
     }
-    if (offsets_.size() <= word_count) offsets_.resize(2 * word_count + 1);
+    const std::size_t max_size =
+        3 * change_count_ + object.words.size() / packed::kLongGap + 1;
+    if (text_.size() < text_size_ + max_size) {
+      text_.resize(2 * text_size_ + max_size);
+    }
     std::uint8_t* const begin = &text_[text_size_];
-    std::uint8_t* end = nullptr;
-    *begin = encode_step(entries);
-    if (entry.is_event) {
-      *begin |= packed::kEventFlag;
-      Event& event = packer_.pending_events_.emplace_back();
-      std::memcpy(static_cast<void*>(&event), entry.words, sizeof(event));
-      object.due_time = event.time;
-      packed::EventWords zeros{};
-      end = encode_words(packed::convert_to_words(event).data(), zeros, object,
-                         begin + 1);
-    } else {
-      if (entry.size != object.size) {
-        *begin |= packed::kResizeFlag;
-        append_varint(block_.streams[packed::kArguments], entry.size);
-        for (std::size_t index = word_count; index < object.words.size();
-             ++index) {
-          add_recent_word(object.words[index]);
-        }
-        object.words.resize(word_count);
-        object.size = entry.size;
-      }
-      end = encode_words(entry.words, object.words, object, begin + 1);
-    }
+    *begin = flags;
+    const std::uint8_t* const end =
+        encode_words(event != nullptr ? zeros.data() : object.words.data(),
+                     object, begin + 1);
     text_size_ += end - begin;
     // With 128 bits, a collision is far less likely than a hardware fault.
     const XXH128_hash_t hash = XXH3_128bits(begin, end - begin);
@@ -109,6 +96,10 @@ class HistoryPacker::EntryEncoder {
   }
 
  private:
+  struct Change {
+    std::uint32_t offset = 0;
+    Word word = 0;
+  };
   // What the earlier words of an entry define.
   struct Registers {
     Word time = 0;
@@ -122,7 +113,7 @@ class HistoryPacker::EntryEncoder {
     const Entry& entry = entries.front();
     TWINWARP_CHECK(entry.time >= block_.time && entry.time > block_.begin_time);
     const std::uint32_t increase =
-        entry.position - std::exchange(block_.position, +entry.position);
+        entry.position - std::exchange(block_.position, entry.position);
     const Duration delay = entry.time - std::exchange(block_.time, entry.time);
     if (delay == 0 && increase < packed::kSameTime) return increase;
     append_varint(block_.streams[packed::kObjects], entry.position);
@@ -139,28 +130,88 @@ class HistoryPacker::EntryEncoder {
     return packed::kLiteralTime;
   }
 
-  // Updates `words` to `new_words`. Returns the end of the template.
-  std::uint8_t* encode_words(const Word* new_words, std::span<Word> words,
-                             packed::Object& object, std::uint8_t* text) {
-    std::uint32_t* const offsets = offsets_.data();
-    std::size_t count = 0;
-    for (std::uint32_t offset = 0; offset < words.size(); ++offset) {
-      offsets[count] = offset;
-      count += new_words[offset] != words[offset] ? 1 : 0;
+  void list_event_words(const Event& event) {
+    change_count_ = 0;
+    std::uint32_t offset = 0;
+    for (const Word word : packed::convert_to_words(event)) {
+      changes_[change_count_] = {offset++, word};
+      change_count_ += word != 0 ? 1 : 0;
     }
-    const std::span changed_offsets(offsets, count);
-    for (const std::uint32_t offset : changed_offsets) {
-      add_recent_word(words[offset]);
+  }
+
+  // Fills changes_, and resizes `object`. Returns whether its size has changed.
+  bool merge_executions(std::span<const Entry>& entries,
+                        packed::Object& object) {
+    const Entry& first = entries.front();
+    std::uint32_t size = 0;
+    std::uint32_t max_offset = 0;
+    // In a register, since most states have no other words.
+    Word first_mask = 0;
+    do {
+      for (const ChangedWord word : entries.front().words) {
+        if (word.offset < 64) {
+          first_mask |= Word{1} << word.offset;
+        } else {
+          max_offset = std::max(max_offset, +word.offset);
+          if (word.offset >= values_.size()) reserve_words(2 * word.offset);
+          masks_[word.offset / 64] |= Word{1} << word.offset % 64;
+        }
+        values_[word.offset] = word.value;
+      }
+      size = entries.front().state_size;
+      entries = entries.subspan(1);
+    } while (!entries.empty() && entries.front().time == first.time &&
+             entries.front().position == first.position);
+    masks_[0] = first_mask;
+
+    const std::size_t word_count = packed::count_words(size);
+    for (std::size_t index = word_count; index < object.words.size(); ++index) {
+      add_recent_word(object.words[index]);
     }
+    object.words.resize(word_count);
+    const Word* const values = values_.data();
+    const Word* const old_values = object.words.data();
+    Change* end = changes_.data();
+    for (std::uint32_t index = 0; index <= max_offset / 64; ++index) {
+      for (Word mask = std::exchange(masks_[index], 0); mask != 0;
+           mask &= mask - 1) {
+        const std::uint32_t offset = 64 * index + std::countr_zero(mask);
+        if (offset >= word_count) break;
+        *end = {offset, values[offset]};
+        end += values[offset] != old_values[offset] ? 1 : 0;
+      }
+    }
+    change_count_ = end - changes_.data();
+    return std::exchange(object.size, size) != size;
+  }
+
+  void reserve_words(std::uint32_t count) {
+    values_.resize(count);
+    masks_.resize(count / 64 + 1);
+    changes_.resize(count);
+  }
+
+  // Applies changes_ to `words`. Returns the end of the template.
+  std::uint8_t* encode_words(Word* words, packed::Object& object,
+                             std::uint8_t* text) {
+    const std::span<const Change> changes(changes_.data(), change_count_);
+    // With locals, the stores of bytes do not force the compiler to reload.
+    Block& block = block_;
+    std::uint8_t recent_end = block.recent.end;
+    for (const Change& change : changes) {
+      const Word word = words[change.offset];
+      block.recent_indexes[hash_word(word)] = recent_end;
+      recent_end = block.recent.store_word(recent_end, word);
+    }
+    block.recent.end = recent_end;
     Registers registers{.time = static_cast<Word>(block_.time)};
     std::uint32_t next_offset = 0;
     bool follows_copy = false;
-    for (const std::uint32_t offset : changed_offsets) {
+    for (const auto [offset, word] : changes) {
       std::uint32_t gap = offset - std::exchange(next_offset, offset + 1);
       for (; gap >= packed::kLongGap; gap -= packed::kLongGap) {
         *text++ = packed::kLongGap;
       }
-      const Word word = new_words[offset];
       const std::uint8_t opcode =
           encode_word(std::exchange(words[offset], word), word, follows_copy,
                       registers, object, text[2]);
@@ -234,7 +285,7 @@ class HistoryPacker::EntryEncoder {
       object.promote_operand(index, operand);
       return packed::kCachedOperand + base * packed::kOperandCount + index;
     }
-    if (const std::uint8_t index = get_recent_index(word);
+    if (const std::uint8_t index = block_.recent_indexes[hash_word(word)];
         block_.recent.words[index] == word) {
       block_.streams[packed::kDistances] +=
           static_cast<char>(block_.recent.end - index);
@@ -267,13 +318,13 @@ class HistoryPacker::EntryEncoder {
     block_.streams[packed::kLiterals].append(bytes.data(), count);
   }
 
-  std::uint8_t& get_recent_index(Word word) {
-    // Fibonacci hashing.
-    return block_.recent_indexes[word * 0x9e37'79b9'7f4a'7c15 >> 54];
+  // Fibonacci hashing, into Block::recent_indexes.
+  static std::size_t hash_word(Word word) {
+    return word * 0x9e37'79b9'7f4a'7c15 >> 54;
   }
 
   void add_recent_word(Word word) {
-    get_recent_index(word) = block_.recent.end;
+    block_.recent_indexes[hash_word(word)] = block_.recent.end;
     block_.recent.add_word(word);
   }
 
@@ -283,8 +334,12 @@ class HistoryPacker::EntryEncoder {
   std::vector<std::uint8_t> text_;
   std::size_t text_size_ = 0;
   std::vector<std::pair<TemplateHash, std::size_t>> templates_;
-  // Of the changed words of one entry.
-  std::vector<std::uint32_t> offsets_;
+  // By offset, the words that the executions of a change have written.
+  std::vector<Word> values_ = std::vector<Word>(64);
+  std::vector<Word> masks_ = std::vector<Word>(1);
+  // The first change_count_ are those of the current entry, sorted by offset.
+  std::vector<Change> changes_ = std::vector<Change>(64);
+  std::size_t change_count_ = 0;
 };
 
 HistoryPacker::HistoryPacker(Snapshot start)
@@ -294,20 +349,21 @@ HistoryPacker::HistoryPacker(Snapshot start)
 
 void HistoryPacker::pack_entries(std::span<const Entry> entries) {
   EntryEncoder encoder(*this, entries.size());
-  for (const Entry& entry : entries) {
-    __builtin_prefetch(&objects_[entry.position].operands);
-    __builtin_prefetch(&objects_[entry.position].due_time);
-  }
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    if (index + kPrefetchDistance < entries.size()) {
-      const Entry& later = entries[index + kPrefetchDistance];
-      prefetch_words(later.words, later.size);
-      prefetch_words(objects_[later.position].words.data(), later.size);
+  for (; !entries.empty(); ++block_.entry_count) {
+    if (entries.size() > 2 * kPrefetchDistance) {
+      const packed::Object& object =
+          objects_[entries[2 * kPrefetchDistance].position];
+      __builtin_prefetch(&object.operands);
+      __builtin_prefetch(&object.due_time);
+      const std::vector<Word>& words =
+          objects_[entries[kPrefetchDistance].position].words;
+      for (std::size_t offset = 0; offset < 32; offset += 8) {
+        __builtin_prefetch(words.data() + std::min(offset, words.size()));
+      }
     }
-    encoder.encode_entry(entries.subspan(index));
+    encoder.encode_entry(entries);
   }
   encoder.append_templates();
-  block_.entry_count += entries.size();
   std::erase_if(pending_events_, [this](const Event& event) {
     return event.time <= block_.time;
   });

@@ -10,6 +10,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "history/packed_format.h"
+#include "kernel/execution_observer.h"
 
 namespace twinwarp {
 
@@ -17,21 +18,23 @@ namespace twinwarp {
 // can be decoded from the object states at its start.
 class HistoryPacker {
  public:
-  // A state change, or an event with a positive delay at its send time.
+  // The effect of an execution, as an ExecutionObserver receives it, or an
+  // event with a positive delay at its send time.
   struct Entry {
     Time time = 0;
-    // The state or the Event, padded with zeros to whole words.
-    const packed::Word* words = nullptr;
-    std::uint32_t size = 0;
     // The index of the object, or the receiver, in Snapshot::objects.
-    std::uint32_t position : 31 = 0;
-    std::uint32_t is_event : 1 = 0;
+    std::uint32_t position = 0;
+    std::uint32_t state_size = 0;
+    // Null for an execution.
+    const Event* event = nullptr;
+    std::span<const ChangedWord> words;
   };
 
   explicit HistoryPacker(Snapshot start);
 
-  // Requires: `entries` are sorted by time and position, are later than those
-  // of earlier calls, and have at most one state for each time and position.
+  // Merges the executions of an object at one time into one change.
+  // Requires: `entries` are later than those of earlier calls, and sorted by
+  // time and position, with events first and executions in their order.
   void pack_entries(std::span<const Entry> entries);
   // In the current block.
   std::size_t get_entry_count() const { return block_.entry_count; }

@@ -95,11 +95,12 @@ inline std::size_t count_words(std::size_t size) {
 
 // The last overwritten words and literals. A hand-off moves such words.
 struct RecentWords {
-  // Keeps no zero.
-  void add_word(Word word) {
-    words[end] = word;
-    end += word != 0 ? 1 : 0;
+  // Returns the index for the next word, which overwrites a zero.
+  std::uint8_t store_word(std::uint8_t index, Word word) {
+    words[index] = word;
+    return index + (word != 0 ? 1 : 0);
   }
+  void add_word(Word word) { end = store_word(end, word); }
 
   std::array<Word, 256> words{};
   std::uint8_t end = 0;

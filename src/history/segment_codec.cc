@@ -188,7 +188,7 @@ bool SegmentEncoder::encode_part(const Segment& segment) {
                      segment.readings.count_before(
                          find_reading_after(segment.readings, end_time_)));
   }
-  encoded_ += compress_bytes(part.SerializeAsString());
+  encoded_ += compress_bytes(part.SerializeAsString(), compression_level_);
   return true;
 }
 
@@ -215,6 +215,8 @@ std::string SegmentEncoder::finish_encoding(const Segment& segment) {
     encoded_ += compress_bytes(segment.packed_history, kNoCompressionLevel);
     ++part_count_;
     part.set_has_packed_history(true);
+    // The checkpoint is a small share of a span, and a catch-up lacks CPU time.
+    compression_level_ = kFastCompressionLevel;
   }
   part.set_preceding_part_count(part_count_);
   part.mutable_reading_part_end_times()->Add(reading_part_end_times_.begin(),
@@ -230,11 +232,13 @@ std::string SegmentEncoder::finish_encoding(const Segment& segment) {
                segment.changes.size(), part);
   pack_entries(segment.events, end_time_, event_index_, segment.events.size(),
                part);
-  return std::move(encoded_) + compress_bytes(part.SerializeAsString());
+  return std::move(encoded_) +
+         compress_bytes(part.SerializeAsString(), compression_level_);
 }
 
-std::string encode_segment(const Segment& segment, Time end_time) {
-  SegmentEncoder encoder(end_time);
+std::string encode_segment(const Segment& segment, Time end_time,
+                           int compression_level) {
+  SegmentEncoder encoder(end_time, compression_level);
   while (encoder.encode_part(segment)) {
   }
   return encoder.finish_encoding(segment);

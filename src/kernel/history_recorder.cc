@@ -1,6 +1,7 @@
 #include "kernel/history_recorder.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/check.h"
 
@@ -26,6 +27,44 @@ void HistoryRecorder::cancel_transmission(const AntiMessage& anti_message,
   if (events_.erase({anti_message.send_time, anti_message.get_id()}) > 0) {
     revise_history(anti_message.send_time, index);
   }
+}
+
+void HistoryRecorder::report_state(ExecutionRecord& record, std::uint32_t index,
+                                   std::string_view state) {
+  constexpr std::size_t kWordSize = sizeof(std::uint64_t);
+  // The header of an UndoEntry makes up for a word that it only overlaps.
+  if (changed_words_.size() < record.change_size / kWordSize) {
+    changed_words_.resize(record.change_size / kWordSize);
+  }
+  ChangedWord* end = changed_words_.data();
+  const char* next = record.get_changes();
+  for (const char* const limit = next + record.change_size; next < limit;) {
+    const UndoEntry entry = *reinterpret_cast<const UndoEntry*>(next);
+    const char* saved = next + sizeof(entry);
+    const bool is_resize = entry.offset == UndoEntry::kResizeOffset;
+    next += UndoEntry::get_entry_size(is_resize ? 0 : entry.size);
+    if (is_resize) continue;
+    const std::size_t end_offset = entry.offset + entry.size;
+    std::uint32_t offset = entry.offset / kWordSize;
+    if ((entry.offset | entry.size) % kWordSize == 0 &&
+        end_offset <= state.size()) {
+      for (; saved < next; ++offset, saved += kWordSize) {
+        std::uint64_t value = 0;
+        std::memcpy(&value, &state[offset * kWordSize], kWordSize);
+        *end = {offset, value};
+        end += std::memcmp(&value, saved, kWordSize) != 0 ? 1 : 0;
+      }
+      continue;
+    }
+    for (; offset * kWordSize < end_offset; ++offset) {
+      std::uint64_t value = 0;
+      state.copy(reinterpret_cast<char*>(&value), kWordSize,
+                 std::min(offset * kWordSize, state.size()));
+      *end++ = {offset, value};
+    }
+  }
+  observer_->add_state(record.event, index, state.size(),
+                       {changed_words_.data(), end});
 }
 
 void HistoryRecorder::undo_state_change(const Transmission& event,

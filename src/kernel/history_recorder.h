@@ -28,14 +28,13 @@ class HistoryRecorder {
   void cancel_transmission(const AntiMessage& anti_message,
                            std::uint32_t index);
 
-  // `event` has resulted in `state`.
-  void add_state_change(const Transmission& event, std::uint32_t index,
+  // The execution `record` has resulted in `state`.
+  void add_state_change(ExecutionRecord& record, std::uint32_t index,
                         std::string_view state) {
-    if (event.time <= observed_time_) {
-      return observer_->add_state(event, index, state);
-    }
-    if (event.time <= exported_time_) return revise_history(event.time, index);
-    state_changes_.emplace(event.time, index);
+    const Time time = record.event.time;
+    if (time <= observed_time_) return report_state(record, index, state);
+    if (time <= exported_time_) return revise_history(time, index);
+    state_changes_.emplace(time, index);
   }
   void undo_state_change(const Transmission& event, std::uint32_t index);
 
@@ -72,6 +71,8 @@ class HistoryRecorder {
       absl::btree_map<std::pair<Time, TransmissionId>, ReceivedEvent>;
   using TimedIndex = std::pair<Time, std::uint32_t>;
 
+  void report_state(ExecutionRecord& record, std::uint32_t index,
+                    std::string_view state);
   // Records that what was exported of the object is wrong from `time` on.
   void revise_history(Time time, std::uint32_t index);
   // The export of the object is right through the returned time.
@@ -83,6 +84,8 @@ class HistoryRecorder {
   // Receives the uncommitted history through observed_time_.
   ExecutionObserver* observer_ = nullptr;
   Time observed_time_ = kMinTime;
+  // Scratch space. Never empty.
+  std::vector<ChangedWord> changed_words_{1};
   EventMap events_;
   // After exported_time_. An entry stays after a rollback.
   std::priority_queue<TimedIndex, std::vector<TimedIndex>, std::greater<>>

@@ -138,8 +138,7 @@ TimeWarpEngine::Implementation::execute_handler(const Transmission& event,
                                                context_.get_send_count());
   link = {event.time, &record};
   if (options_.records_history && record.change_size > 0) {
-    history_.add_state_change(record.event, index,
-                              objects_[index].state.get_bytes());
+    history_.add_state_change(record, index, objects_[index].state.get_bytes());
   }
   return record;
 }

@@ -83,9 +83,19 @@ void SegmentFile::rebuild_table() {
   }
 }
 
+std::string SegmentFile::read_slot(Slot slot) const {
+  if (slot.size > kBlockSize) return reader_.read_range(slot.offset, slot.size);
+  if (slot.offset < buffer_offset_ ||
+      slot.offset + slot.size > buffer_offset_ + buffer_.size()) {
+    buffer_offset_ = slot.offset;
+    buffer_ = reader_.read_range(slot.offset, kBlockSize);
+  }
+  return buffer_.substr(slot.offset - buffer_offset_, slot.size);
+}
+
 std::optional<std::string> SegmentFile::read_record(std::uint64_t index,
                                                     Slot slot) const {
-  std::string bytes = reader_.read_range(slot.offset, slot.size);
+  std::string bytes = read_slot(slot);
   const auto header = load_structure<RecordHeader>(bytes);
   bytes.erase(0, sizeof(header));
   // The whole header is compared, because rebuild_table depends on it.

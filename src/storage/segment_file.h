@@ -68,6 +68,7 @@ class SegmentFile {
                                  std::string_view bytes) const;
   std::uint64_t compute_table_checksum() const;
   std::optional<std::string> read_record(std::uint64_t index, Slot slot) const;
+  std::string read_slot(Slot slot) const;
   void read_table();
   void rebuild_table();
 
@@ -76,6 +77,9 @@ class SegmentFile {
   std::uint64_t first_index_;
   BlockReader reader_;
   Table table_;
+  // Serves consecutive small records, such as the links of a span.
+  mutable std::string buffer_;
+  mutable std::uint64_t buffer_offset_ = 0;
   bool has_damaged_table_ = false;
 };
 

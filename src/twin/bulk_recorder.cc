@@ -14,8 +14,8 @@ namespace {
 constexpr std::size_t kMaxSpanEntryCount = 32768;
 // The streams and the template table of an unfinished block.
 constexpr std::size_t kBytesPerPackedEntry = 16;
-// Packing this much takes about 0.2 ms.
-constexpr std::size_t kMaxJournalBytes = 512 << 10;
+// Packing this much takes about 0.5 ms.
+constexpr std::size_t kMaxJournalBytes = 192 << 10;
 // Pings and readings wait behind the batches that are not durable yet.
 constexpr std::size_t kSpanBatchBytes = 256 << 10;
 constexpr std::uint64_t kMaxUndurableBatchCount = 3;
@@ -29,6 +29,7 @@ BulkRecorder::BulkRecorder(const NodeContext& context,
     : context_(context),
       replicas_(replicas),
       problems_(problems),
+      journals_(lps.size()),
       covered_time_(start.time) {
   const auto find_lp_position = [&](ObjectIndex object) -> std::uint32_t {
     return std::ranges::lower_bound(lps, context.model.object_lps[object]) -
@@ -47,9 +48,8 @@ BulkRecorder::BulkRecorder(const NodeContext& context,
   }
   lps_.reserve(lps.size());
   for (Snapshot& part : parts) {
-    Lp& lp = lps_.emplace_back(
-        Lp{lps[lps_.size()], HistoryPacker(std::move(part)), start.time});
-    lp.segment_end_time = find_segment_end(lp);
+    lps_.push_back(
+        {lps[lps_.size()], HistoryPacker(std::move(part)), start.time});
   }
 }
 
@@ -59,80 +59,77 @@ void BulkRecorder::add_step(Time end_time) {
 }
 
 void BulkRecorder::add_state(const Transmission& event, std::uint32_t index,
-                             std::string_view state) {
+                             std::size_t size,
+                             std::span<const ChangedWord> words) {
   const auto [lp_position, position] = locations_[index];
-  lps_[lp_position].journal.add_entry(
-      {.time = event.time, .position = position}, event.get_id(), state);
+  journals_[lp_position].add_state(event, position, size, words);
 }
 
 void BulkRecorder::remove_state(const TransmissionId& id, std::uint32_t index) {
-  lps_[locations_[index].lp_position].journal.remove_entry(id, false);
+  journals_[locations_[index].lp_position].remove_entry(id, false);
 }
 
 void BulkRecorder::add_event(const Transmission& event, std::uint32_t index) {
   const auto [lp_position, position] = locations_[index];
-  lps_[lp_position].journal.add_entry(
-      {.time = event.send_time, .position = position, .is_event = true},
-      event.get_id(),
-      {reinterpret_cast<const char*>(static_cast<const Event*>(&event)),
-       sizeof(Event)});
+  journals_[lp_position].add_event(event, position);
 }
 
 void BulkRecorder::remove_event(const TransmissionId& id, std::uint32_t index) {
-  lps_[locations_[index].lp_position].journal.remove_entry(id, true);
+  journals_[locations_[index].lp_position].remove_entry(id, true);
 }
 
 bool BulkRecorder::pack_next_lp(Time final_time) {
   for (std::size_t count = 0; count < lps_.size(); ++count) {
     if (++next_position_ >= lps_.size()) next_position_ = 0;
     Lp& lp = lps_[next_position_];
-    const Time end_time = std::min(lp.segment_end_time, lp.step_end_time);
-    const std::size_t bytes = lp.journal.get_memory_bytes();
-    const bool is_large =
-        bytes > kMaxJournalBytes ||
-        bytes * lps_.size() > context_.memory_budget_bytes / 16;
-    if (final_time == lp.time || (final_time < end_time && !is_large)) continue;
+    HistoryJournal& journal = journals_[next_position_];
+    const std::size_t bytes = journal.get_size_bytes() - lp.kept_bytes;
+    const bool is_due = final_time >= lp.step_end_time ||
+                        lp.reading_count > kMaxSpanEntryCount ||
+                        bytes > kMaxJournalBytes ||
+                        bytes * lps_.size() > context_.memory_budget_bytes / 32;
+    if (!is_due || final_time == lp.time) continue;
     TWINWARP_CHECK(lp.time < final_time && lp.step_end_time != kMaxTime);
-    lp.time = std::min(end_time, final_time);
-    lp.journal.pack_through(lp.time, lp.packer);
-    if (lp.time == lp.segment_end_time) finish_segment(lp);
+    const Time end_time = std::min(final_time, lp.step_end_time);
+    if (const Time boundary = find_last_boundary(lp, end_time);
+        boundary > lp.time &&
+        (boundary == find_last_boundary(lp, lp.step_end_time) ||
+         is_span_full(lp))) {
+      journal.pack_through(boundary, lp.packer);
+      finish_span(lp, boundary);
+    }
+    journal.pack_through(end_time, lp.packer);
+    lp.kept_bytes = journal.get_size_bytes();
+    lp.time = end_time;
     if (lp.time == lp.step_end_time) finish_step(lp);
     return true;
   }
   return false;
 }
 
-Time BulkRecorder::find_segment_end(const Lp& lp) const {
+Time BulkRecorder::find_last_boundary(const Lp& lp, Time time) const {
   const SegmentLayout layout = context_.get_layout();
-  return layout.get_end_time(layout.find_segment(lp.index, lp.time + 1));
+  return layout.get_begin_time(layout.find_segment(lp.index, time + 1));
 }
 
 std::deque<BulkRecorder::Step>::iterator BulkRecorder::find_step(Time time) {
   return std::ranges::lower_bound(steps_, time, {}, &Step::end_time);
 }
 
-bool BulkRecorder::is_span_full(const Lp& lp) const {
-  const ReadingSet& readings = replicas_.find_replica(lp.index)->tail.readings;
-  const auto count_readings = [&](Time time) {
-    return readings.count_before(find_reading_after(readings, time));
-  };
-  return lp.packer.get_entry_count() + count_readings(lp.time) -
-             count_readings(lp.packer.get_begin_time()) >=
-         kMaxSpanEntryCount;
+bool BulkRecorder::is_span_full(const Lp& lp) {
+  return lp.packer.get_entry_count() + lp.reading_count >= kMaxSpanEntryCount;
 }
 
-void BulkRecorder::finish_segment(Lp& lp) {
-  lp.segment_end_time = find_segment_end(lp);
-  const bool is_last = lp.segment_end_time > lp.step_end_time;
-  if (!is_last && !is_span_full(lp)) return;
+void BulkRecorder::finish_span(Lp& lp, Time end_time) {
+  lp.reading_count = 0;
   lp.span.set_lp(lp.index);
   lp.span.set_begin_time(lp.packer.get_begin_time());
-  lp.span.set_end_time(lp.time);
-  lp.span.set_history(lp.packer.finish_block(lp.time));
+  lp.span.set_end_time(end_time);
+  lp.span.set_history(lp.packer.finish_block(end_time));
   lp.span.set_end_snapshot(compress_bytes(
       pack_snapshot(lp.packer.take_snapshot()).SerializeAsString(),
       kFastCompressionLevel));
-  if (!is_last) enqueue_span(lp);
+  if (end_time < find_last_boundary(lp, lp.step_end_time)) enqueue_span(lp);
 }
 
 void BulkRecorder::finish_step(Lp& lp) {
@@ -191,12 +188,17 @@ std::optional<Time> BulkRecorder::get_unwritten_time() const {
 std::size_t BulkRecorder::get_buffered_bytes() const {
   std::size_t bytes =
       unwritten_bytes_ - std::min(unwritten_bytes_, kSpanBatchBytes);
-  for (const Lp& lp : lps_) bytes += lp.journal.get_memory_bytes();
+  for (const HistoryJournal& journal : journals_) {
+    bytes += journal.get_size_bytes();
+  }
   return bytes;
 }
 
 std::size_t BulkRecorder::get_memory_bytes() const {
-  std::size_t bytes = get_buffered_bytes();
+  std::size_t bytes = unwritten_bytes_;
+  for (const HistoryJournal& journal : journals_) {
+    bytes += journal.get_capacity_bytes();
+  }
   for (const Lp& lp : lps_) {
     bytes += lp.packer.get_entry_count() * kBytesPerPackedEntry;
   }

@@ -26,12 +26,17 @@ class BulkRecorder final : public ExecutionObserver {
   void add_step(Time end_time);
 
   void add_state(const Transmission& event, std::uint32_t index,
-                 std::string_view state) override;
+                 std::size_t size, std::span<const ChangedWord> words) override;
   void remove_state(const TransmissionId& id, std::uint32_t index) override;
   void add_event(const Transmission& event, std::uint32_t index) override;
   void remove_event(const TransmissionId& id, std::uint32_t index) override;
 
-  // Packs at most one segment of one LP. Returns false if none is due.
+  // Call when readings of lps[lp_position] enter the engine.
+  void count_readings(std::size_t lp_position, std::size_t count) {
+    lps_[lp_position].reading_count += count;
+  }
+
+  // Packs the final history of one LP. Returns false if none is due.
   bool pack_next_lp(Time final_time);
   // Writes finished spans, as far as the earlier ones are durable.
   void write_spans(LogWriter& writer);
@@ -48,10 +53,12 @@ class BulkRecorder final : public ExecutionObserver {
     HistoryPacker packer;
     // History is packed through this time.
     Time time = 0;
-    // The next ends of a segment and of a step.
-    Time segment_end_time = 0;
+    // The first end of a step after `time`.
     Time step_end_time = kMaxTime;
-    HistoryJournal journal;
+    // What the last packing left in the journal.
+    std::size_t kept_bytes = 0;
+    // About those of the current span.
+    std::size_t reading_count = 0;
     // The last of the step, which awaits its remainder.
     pb::Span span;
   };
@@ -66,10 +73,11 @@ class BulkRecorder final : public ExecutionObserver {
     std::deque<pb::Span> unwritten_spans;
   };
 
-  Time find_segment_end(const Lp& lp) const;
+  // Returns the last end of a segment at or before `time`.
+  Time find_last_boundary(const Lp& lp, Time time) const;
   std::deque<Step>::iterator find_step(Time time);
-  bool is_span_full(const Lp& lp) const;
-  void finish_segment(Lp& lp);
+  static bool is_span_full(const Lp& lp);
+  void finish_span(Lp& lp, Time end_time);
   void finish_step(Lp& lp);
   void enqueue_span(Lp& lp);
 
@@ -77,6 +85,8 @@ class BulkRecorder final : public ExecutionObserver {
   const ReplicaStore& replicas_;
   ProblemRecorder& problems_;
   std::vector<Lp> lps_;
+  // Apart from lps_, so that they stay in the cache.
+  std::vector<HistoryJournal> journals_;
   std::vector<ObjectLocation> locations_;
   // Those whose last batch has yet to be written.
   std::deque<Step> steps_;

@@ -1,79 +1,110 @@
 #include "twin/history_journal.h"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cstring>
+
+#include "absl/numeric/int128.h"
 
 namespace twinwarp {
 namespace {
 
-constexpr std::size_t kChunkWordCount = 1024;
-
-// An event precedes the state, whose timer is then a known operand.
-std::pair<Time, std::uint32_t> get_sort_key(const HistoryPacker::Entry& entry) {
-  return {entry.time, 2 * std::uint32_t{entry.position} + 1 - entry.is_event};
-}
+// The processor does not prefetch for as many streams as a node has LPs.
+constexpr std::size_t kJournalPrefetchBytes = 512;
 
 }  // namespace
 
-void HistoryJournal::add_entry(HistoryPacker::Entry entry,
-                               const TransmissionId& id,
-                               std::string_view bytes) {
-  const std::size_t count = packed::count_words(bytes.size());
-  if (chunks_.empty() ||
-      chunks_.back().word_count - chunks_.back().used_count < count) {
-    const std::size_t chunk_count = std::max(count, kChunkWordCount);
-    chunks_.push_back(
-        {std::make_unique_for_overwrite<packed::Word[]>(chunk_count),
-         chunk_count});
-    word_count_ += chunk_count;
-  }
-  Chunk& chunk = chunks_.back();
-  packed::Word* const words = &chunk.words[chunk.used_count];
-  words[count - 1] = 0;
-  std::memcpy(words, bytes.data(), bytes.size());
-  chunk.used_count += count;
-  chunk.max_time = std::max(chunk.max_time, entry.time);
-  entry.words = words;
-  entry.size = bytes.size();
-  items_.push_back({entry, id});
+void HistoryJournal::add_state(const Transmission& event,
+                               std::uint32_t position, std::size_t size,
+                               std::span<const ChangedWord> words) {
+  add_entry({event.time, event.serial, event.sender, 2 * position + 1,
+             static_cast<std::uint32_t>(size),
+             static_cast<std::uint32_t>(words.size_bytes())},
+            words.data());
 }
 
-bool HistoryJournal::take_removal(const Item& item) {
+void HistoryJournal::add_event(const Transmission& event,
+                               std::uint32_t position) {
+  add_entry({event.send_time, event.serial, event.sender, 2 * position, 0,
+             sizeof(Event)},
+            static_cast<const Event*>(&event));
+}
+
+std::size_t HistoryJournal::get_entry_size(const Header& header) {
+  return sizeof(Header) +
+         packed::count_words(header.body_size) * sizeof(packed::Word);
+}
+
+inline void HistoryJournal::add_entry(const Header& header, const void* body) {
+  const std::size_t size = get_entry_size(header);
+  if (const std::size_t end = size_ + size + kJournalPrefetchBytes;
+      end > bytes_.size()) {
+    bytes_.reserve(end + end / 4);
+    bytes_.resize(end + end / 4);
+  }
+  char* const entry = &bytes_[std::exchange(size_, size_ + size)];
+  for (std::size_t offset = 0; offset < 256; offset += 64) {
+    __builtin_prefetch(entry + size + kJournalPrefetchBytes - offset, 1);
+  }
+  new (entry) Header(header);
+  std::memcpy(entry + sizeof(Header), body, header.body_size);
+}
+
+bool HistoryJournal::take_removal(const Header& header) {
   if (removal_counts_.empty()) return false;
-  const auto removal =
-      removal_counts_.find({item.id, item.entry.is_event != 0});
+  const auto removal = removal_counts_.find(
+      {{header.sender, header.serial}, header.rank % 2 == 0});
   if (removal == removal_counts_.end()) return false;
   if (--removal->second == 0) removal_counts_.erase(removal);
   return true;
 }
 
 void HistoryJournal::pack_through(Time time, HistoryPacker& packer) {
-  using Entry = HistoryPacker::Entry;
-  std::vector<Entry> entries;
-  entries.reserve(items_.size());
-  std::size_t kept_count = 0;
-  for (const Item& item : items_) {
-    if (item.entry.time > time) {
-      items_[kept_count++] = item;
-    } else if (!take_removal(item)) {
-      entries.push_back(item.entry);
+  TWINWARP_CHECK(size_ <= UINT32_MAX);
+  const auto get_header = [this](std::uint32_t offset) -> const Header& {
+    return *reinterpret_cast<const Header*>(&bytes_[offset]);
+  };
+  // The time, the rank and the offset.
+  std::vector<absl::int128> keys;
+  std::vector<std::uint32_t> kept_offsets;
+  keys.reserve(size_ / 96);
+  for (std::uint32_t offset = 0; offset < size_;) {
+    for (std::size_t line = 0; line < 3; ++line) {
+      __builtin_prefetch(&bytes_[offset + kJournalPrefetchBytes - 64 * line]);
     }
+    const Header& header = get_header(offset);
+    if (header.time > time) {
+      kept_offsets.push_back(offset);
+    } else if (!take_removal(header)) {
+      keys.push_back(absl::MakeInt128(
+          header.time, std::uint64_t{header.rank} << 32 | offset));
+    }
+    offset += get_entry_size(header);
   }
-  items_.resize(kept_count);
-  std::ranges::stable_sort(entries, [](const Entry& left, const Entry& right) {
-    return get_sort_key(left) < get_sort_key(right);
-  });
-  // Keeps the last state of each object and instant.
-  const auto first = std::unique(
-      entries.rbegin(), entries.rend(),
-      [](const Entry& later, const Entry& entry) {
-        return !entry.is_event && get_sort_key(entry) == get_sort_key(later);
-      });
-  packer.pack_entries({first.base(), entries.end()});
-  std::erase_if(chunks_, [&](const Chunk& chunk) {
-    if (chunk.max_time <= time) word_count_ -= chunk.word_count;
-    return chunk.max_time <= time;
-  });
+  boost::sort::pdqsort_branchless(keys.begin(), keys.end());
+
+  std::vector<HistoryPacker::Entry> entries;
+  entries.reserve(keys.size());
+  for (const absl::int128 key : keys) {
+    const Header& header = get_header(static_cast<std::uint32_t>(key));
+    const void* const body = &header + 1;
+    const bool is_event = header.rank % 2 == 0;
+    entries.push_back(
+        {header.time,
+         header.rank / 2,
+         header.state_size,
+         is_event ? static_cast<const Event*>(body) : nullptr,
+         {static_cast<const ChangedWord*>(body),
+          is_event ? 0 : header.body_size / sizeof(ChangedWord)}});
+  }
+  packer.pack_entries(entries);
+
+  size_ = 0;
+  for (const std::uint32_t offset : kept_offsets) {
+    const std::size_t size = get_entry_size(get_header(offset));
+    std::memmove(&bytes_[size_], &bytes_[offset], size);
+    size_ += size;
+  }
 }
 
 }  // namespace twinwarp

@@ -2,9 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <memory>
-#include <string_view>
-#include <tuple>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -14,12 +13,13 @@
 namespace twinwarp {
 
 // Buffers the history of one LP in execution order, until it is final and there
-// is enough of it to pack with a warm cache.
+// is enough of it to pack with a warm cache. A `position` is as in
+// HistoryPacker::Entry; otherwise the calls are those of an ExecutionObserver.
 class HistoryJournal {
  public:
-  // `entry.words` and `entry.size` are ignored.
-  void add_entry(HistoryPacker::Entry entry, const TransmissionId& id,
-                 std::string_view bytes);
+  void add_state(const Transmission& event, std::uint32_t position,
+                 std::size_t size, std::span<const ChangedWord> words);
+  void add_event(const Transmission& event, std::uint32_t position);
   // Removes the oldest such entry.
   void remove_entry(const TransmissionId& id, bool is_event) {
     ++removal_counts_[{id, is_event}];
@@ -28,27 +28,29 @@ class HistoryJournal {
   // Moves the entries through `time` to `packer`.
   void pack_through(Time time, HistoryPacker& packer);
 
-  std::size_t get_memory_bytes() const {
-    return word_count_ * sizeof(packed::Word) + items_.size() * sizeof(Item);
-  }
+  std::size_t get_size_bytes() const { return size_; }
+  std::size_t get_capacity_bytes() const { return bytes_.size(); }
 
  private:
-  struct Item {
-    HistoryPacker::Entry entry;
-    TransmissionId id;
-  };
-  struct Chunk {
-    std::unique_ptr<packed::Word[]> words;
-    std::size_t word_count = 0;
-    std::size_t used_count = 0;
-    Time max_time = kMinTime;
+  // Followed by the Event, or by the changed words, padded to its alignment.
+  struct Header {
+    Time time;
+    std::uint64_t serial;
+    std::uint32_t sender;
+    // 2 * position, plus 1 for a state. An event so precedes the state, whose
+    // timer is then a known operand.
+    std::uint32_t rank;
+    std::uint32_t state_size;
+    std::uint32_t body_size;
   };
 
-  bool take_removal(const Item& item);
+  static std::size_t get_entry_size(const Header& header);
+  void add_entry(const Header& header, const void* body);
+  bool take_removal(const Header& header);
 
-  std::vector<Item> items_;
-  std::vector<Chunk> chunks_;
-  std::size_t word_count_ = 0;
+  // Filled up to size_.
+  std::vector<char> bytes_;
+  std::size_t size_ = 0;
   absl::flat_hash_map<std::pair<TransmissionId, bool>, std::uint32_t>
       removal_counts_;
 };

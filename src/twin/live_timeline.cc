@@ -168,13 +168,16 @@ bool LiveTimeline::advance_horizon() {
     return false;
   }
   step_reading_count_ = 0;
-  for (const LpIndex lp : lps_) {
+  for (std::size_t position = 0; position < lps_.size(); ++position) {
+    std::size_t count = 0;
     for (const Reading& reading : get_readings_after(
-             replicas_.find_replica(lp)->tail.readings, horizon_)) {
+             replicas_.find_replica(lps_[position])->tail.readings, horizon_)) {
       if (reading.time > target) break;
       engine_.add_reading(reading);
-      ++step_reading_count_;
+      ++count;
     }
+    step_reading_count_ += count;
+    if (recorder_ && count > 0) recorder_->count_readings(position, count);
   }
   const std::uint64_t executed_count = engine_.get_statistics().executed_count;
   if (horizon_ >= covered_time_) {
