@@ -15,6 +15,9 @@
 namespace twinwarp {
 namespace {
 
+// No failover, and no silent source with the default max_hold, comes near it.
+constexpr Duration kMaxReadyBacklog = 2 * kMinute;
+
 // Two, so that one large request does not delay all others.
 constexpr std::size_t kWorkerThreadCount = 2;
 
@@ -116,11 +119,11 @@ class ApiServer::Implementation : public RequestDispatcher {
     add_process_route("/healthz", Role::kPublic, [] {
       return create_json_response({{"alive", true}});
     });
-    add_process_route("/readyz", Role::kPublic, [this] {
-      return is_ready() ? create_json_response({{"ready", true}})
-                        : create_error_response(absl::UnavailableError(
-                              "this node takes part in no activated epoch"));
-    });
+    add_process_route("/readyz", Role::kPublic,
+                      [this] { return describe_readiness(kMaxReadyBacklog); });
+    // The commit point may be waiting for the backlog of a gateway.
+    add_process_route("/readyz/ingest", Role::kPublic,
+                      [this] { return describe_readiness(kMaxTime); });
     add_process_route("/v1/routes", Role::kAny, [this] {
       nlohmann::json routes = nlohmann::json::array();
       describe_routes(router, routes);
@@ -235,6 +238,25 @@ class ApiServer::Implementation : public RequestDispatcher {
 
   bool is_ready() const {
     return attachment && attachment->context.service.get_statistics().is_ready;
+  }
+
+  // `max_backlog` bounds the commit lag beyond `lateness`.
+  HttpResponse describe_readiness(Duration max_backlog) const {
+    if (!is_ready()) {
+      return create_error_response(
+          absl::UnavailableError("this node takes part in no activated epoch"));
+    }
+    const TwinService& service = attachment->context.service;
+    const Duration lag =
+        service.get_cluster_time().value_or(clock.get_wall_time()) -
+        service.get_statistics().commit_point;
+    if (lag - service.get_genesis().settings().lateness() <= max_backlog) {
+      return create_json_response({{"ready", true}});
+    }
+    return create_error_response(absl::UnavailableError(fmt::format(
+        "the commit point is {} old; this node accepts readings, see "
+        "/readyz/ingest",
+        format_duration(lag / kSecond * kSecond))));
   }
 
   std::string collect_metrics() const {

@@ -64,6 +64,16 @@ json describe_flow(const pb::FlowLimit& limit) {
           {"node", limit.node()}};
 }
 
+json describe_catch_up(const pb::ClusterStatus& status) {
+  if (!status.has_catch_up()) return nullptr;
+  const pb::CatchUp& catch_up = status.catch_up();
+  return {{"progress", catch_up.progress()},
+          {"speed", catch_up.speed()},
+          {"remaining_seconds", catch_up.has_remaining_seconds()
+                                    ? json(catch_up.remaining_seconds())
+                                    : json()}};
+}
+
 json describe_cluster(const pb::ClusterStatus& status) {
   const pb::Configuration& configuration = status.configuration();
   json lps = json::array();
@@ -79,6 +89,7 @@ json describe_cluster(const pb::ClusterStatus& status) {
           {"commit_lag_seconds",
            get_lag_seconds(status.now(), status.commit_point())},
           {"holding_commit", status.holding_commit()},
+          {"catch_up", describe_catch_up(status)},
           {"flow_limit", describe_flow(status.flow_limit())},
           {"voters", status.voters()},
           {"awaited_nodes", status.awaited_nodes()},

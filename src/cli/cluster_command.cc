@@ -131,6 +131,9 @@ void add_up_command(CLI::App& group, const SharedOptions& options) {
                                  "For fault tests: its delay for each event");
   add_config_option<bool>(command, changes, "/unbounded_optimism",
                           "For fault tests: no limit on optimistic execution");
+  add_config_option<std::string>(
+      command, changes, "/initial_downtime",
+      "To measure a catch-up: how long ago a new cluster's history starts");
   for (const SettingField& field : kSettingFields) {
     add_config_option<std::string>(command, changes,
                                    std::string("/settings/") + field.name,

@@ -65,6 +65,17 @@ void print_sources(const json& sources) {
   print_omitted_count(sources);
 }
 
+void print_catch_up(const json& catch_up) {
+  if (catch_up.is_null()) return;
+  const json& seconds = catch_up.at("remaining_seconds");
+  fmt::print("catching up: {:.0f}% done at {:.1f} times real time, {}\n",
+             100 * catch_up.at("progress").get<double>(),
+             catch_up.at("speed").get<double>(),
+             seconds.is_null()
+                 ? "the lag is not shrinking"
+                 : fmt::format("about {:.0f}s left", seconds.get<double>()));
+}
+
 void print_status(const json& status) {
   fmt::print("{}, commit lag {:.3f}s, limited by: {}\n",
              status.at("healthy") == true ? "healthy" : "UNHEALTHY",
@@ -73,6 +84,7 @@ void print_status(const json& status) {
   fmt::print("commit point {}, epoch {}, {} objects in {} LPs\n",
              get_text(status, "commit_point"), status.at("epoch").dump(),
              status.at("object_count").dump(), status.at("lps").size());
+  print_catch_up(status.value("catch_up", json()));
   if (const json& nodes = status.at("absent_nodes"); !nodes.empty()) {
     fmt::print("absent nodes: {}\n",
                fmt::join(nodes.get<std::vector<std::uint32_t>>(), ", "));

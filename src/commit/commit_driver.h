@@ -42,6 +42,7 @@ class CommitDriver {
 
   // A quorum has accepted this time.
   Time get_commit_time() const { return commit_time_; }
+  Time get_final_time() const { return final_time_; }
   // The report of the last wave.
   const std::optional<pb::Report>& get_report() const { return report_; }
 

@@ -333,6 +333,10 @@ bool Coordinator::supervise_membership() {
 }
 
 void Coordinator::supervise_commit() {
+  state_.catch_up.record_progress(
+      driver_->get_final_time(),
+      clock_.get_time() - context_.get_settings().lateness(),
+      context_.get_running_time());
   holds_.supervise_sources(driver_->is_stalled());
   if (const auto& report = driver_->get_report();
       report && !context_.has_unbounded_optimism) {

@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_view.h"
 #include "cluster/node_context.h"
+#include "commit/catch_up_meter.h"
 #include "commit/cluster_clock.h"
 #include "commit/coordinator_machine.h"
 #include "commit/source_table.h"
@@ -34,6 +35,7 @@ struct CoordinatorState {
   Membership membership;
   SourceTable sources;
   BlockingCause blocking_cause;
+  CatchUpMeter catch_up;
   RecoveryAttempts recovery_attempts;
   // The last epoch in which every replica was seen to have all its history.
   std::uint64_t complete_epoch = 0;

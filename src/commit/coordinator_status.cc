@@ -25,6 +25,9 @@ pb::ClusterStatus Coordinator::get_status() const {
   for (const pb::LostNode& lost : proposer_.get_state().lost_nodes()) {
     status.add_lost_nodes(lost.index());
   }
+  if (const auto catch_up = state_.catch_up.get_catch_up()) {
+    *status.mutable_catch_up() = *catch_up;
+  }
   const bool are_sources_current = holds_.add_status(status);
   if (!driver_ || !driver_->get_report()) {
     // Whoever waits for 0 before stopping a node must keep waiting.

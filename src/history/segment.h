@@ -32,6 +32,13 @@ struct StateChange {
 inline Time get_entry_time(const StateChange& change) { return change.time; }
 inline Time get_entry_time(const Event& event) { return event.send_time; }
 
+// A checkpoint as a span delivered it, which saves compressing it again.
+struct CompressedSnapshot {
+  Time time = kMinTime;
+  VersionIndex version = 0;
+  std::string bytes;
+};
+
 // A self-contained interval of one LP's history: a checkpoint and what followed
 // it. The newest segment of an LP also holds entries after the commit point.
 struct Segment {
@@ -46,6 +53,8 @@ struct Segment {
   // A block of a HistoryPacker that follows `changes` and `events`. Only a
   // sealed span has one, and only the scans read it.
   std::string packed_history;
+  // Valid while the checkpoint has its time and version.
+  CompressedSnapshot compressed_checkpoint;
 };
 
 // Erases the changes made, and the events sent, at the times that match.

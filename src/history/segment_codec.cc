@@ -89,7 +89,13 @@ class SegmentReader {
       packed_frame_ = frames_.end()[-2];
       frames_.erase(frames_.end() - 2);
     }
-    return absl::OkStatus();
+    if (last_part_.compressed_checkpoint().empty()) return absl::OkStatus();
+    pb::Snapshot& checkpoint = *last_part_.mutable_checkpoint();
+    const std::uint64_t reading_digest = checkpoint.reading_digest();
+    absl::Status status =
+        parse_frame(last_part_.compressed_checkpoint(), checkpoint);
+    checkpoint.set_reading_digest(reading_digest);
+    return status;
   }
 
   absl::StatusOr<std::string> read_packed_history() const {
@@ -125,7 +131,8 @@ class SegmentReader {
  private:
   using Arena = google::protobuf::Arena;
 
-  static absl::Status parse_frame(std::string_view frame, pb::Segment& part) {
+  static absl::Status parse_frame(std::string_view frame,
+                                  google::protobuf::MessageLite& part) {
     TWINWARP_ASSIGN_OR_RETURN(const std::string bytes, decompress_bytes(frame));
     if (part.ParseFromString(bytes)) return absl::OkStatus();
     return absl::DataLossError("segment is not a valid Protobuf message");
@@ -221,7 +228,14 @@ std::string SegmentEncoder::finish_encoding(const Segment& segment) {
   part.set_preceding_part_count(part_count_);
   part.mutable_reading_part_end_times()->Add(reading_part_end_times_.begin(),
                                              reading_part_end_times_.end());
-  *part.mutable_checkpoint() = pack_snapshot(segment.checkpoint.snapshot);
+  const Snapshot& snapshot = segment.checkpoint.snapshot;
+  if (const auto& [time, version, bytes] = segment.compressed_checkpoint;
+      !bytes.empty() && time == snapshot.time && version == segment.version) {
+    part.set_compressed_checkpoint(bytes);
+    part.mutable_checkpoint()->set_reading_digest(snapshot.reading_digest);
+  } else {
+    *part.mutable_checkpoint() = pack_snapshot(snapshot);
+  }
   for (const Reading& reading : segment.checkpoint.last_readings) {
     append_reading(reading, *part.mutable_last_readings());
   }

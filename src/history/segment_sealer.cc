@@ -67,6 +67,10 @@ SegmentSealer::Result SegmentSealer::finish_sealing(Segment& tail,
                      std::move(last_readings_)};
   TWINWARP_CHECK(tail.checkpoint.snapshot.time == end_time);
   tail.checkpoint.snapshot.reading_digest = reading_digest_;
+  tail.compressed_checkpoint =
+      span != nullptr
+          ? CompressedSnapshot{end_time, tail.version, span->end_snapshot()}
+          : CompressedSnapshot();
   erase_batches(tail, [end_time](Time time) { return time <= end_time; });
   if (span != nullptr && !span->remainder().empty()) {
     insert_remainder(span->remainder(), tail);

@@ -275,6 +275,8 @@ absl::StatusOr<ClusterConfig> parse_cluster_config(
     config.tag_map_file = base_directory / *path;
   }
   config.seed = reader.read_integer("seed", config.seed, 0, UINT64_MAX);
+  config.initial_downtime =
+      reader.read_duration("initial_downtime", 0, 0, 366 * 24 * kHour);
   config.cluster_token = reader.read_string("cluster_token").value_or("");
   if (config.cluster_token.size() > 1024) {
     reader.reject_field("cluster_token", "must be at most 1024 bytes");

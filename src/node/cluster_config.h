@@ -74,6 +74,8 @@ struct ClusterConfig {
   // Read only by `cluster init`, which stores them in the genesis.
   std::filesystem::path plant_file;
   std::uint64_t seed = 1;
+  // History starts this long before the cluster is created.
+  Duration initial_downtime = 0;
   pb::Settings settings = get_default_settings();
 
   std::vector<NodeConfig> nodes;

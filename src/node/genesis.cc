@@ -30,7 +30,8 @@ absl::StatusOr<pb::Genesis> create_genesis(const ClusterConfig& config,
   genesis.set_model_version(plant::kModelVersion);
   genesis.set_seed(config.seed);
   genesis.set_start_time(SystemClock().get_wall_time() / kMillisecond *
-                         kMillisecond);
+                             kMillisecond -
+                         config.initial_downtime);
   genesis.set_has_spread_segments(true);
   genesis.set_node_count(config.nodes.size());
   *genesis.mutable_settings() = config.settings;

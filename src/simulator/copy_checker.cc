@@ -159,6 +159,13 @@ CopyChecker::InstantSet CopyChecker::find_sealed_instants(const Disk& disk,
        entry != disk.durable_contents.end() && entry->first.starts_with(prefix);
        ++entry) {
     if (disk.find_damage(entry->first) != nullptr) continue;
+    if (const auto target = decode_segment_link(*entry->second)) {
+      const std::string key = encode_key(kSegmentPrefix, {lp, *target});
+      if (!disk.durable_contents.contains(key) ||
+          disk.find_damage(key) != nullptr) {
+        continue;
+      }
+    }
     const SegmentId id{lp, decode_key(entry->first, 1)};
     instants.add(
         create_interval(layout.get_begin_time(id), layout.get_end_time(id)));

@@ -12,6 +12,7 @@ namespace {
 
 void add_counters(const NodeStatistics& addend, NodeStatistics& total) {
   total.committed_event_count += addend.committed_event_count;
+  total.bulk_step_count += addend.bulk_step_count;
   total.rolled_back_count += addend.rolled_back_count;
   total.remote_anti_message_count += addend.remote_anti_message_count;
 }

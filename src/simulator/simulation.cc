@@ -67,6 +67,7 @@ class Simulation {
           random_.draw_one_in(5)) {
         run_cold_start();
       }
+      if (random_.draw_one_in(8)) run_downtime();
       run_with_faults();
     } else if (parameters_.profile == Profile::kDrains) {
       run_with_drains();
@@ -250,6 +251,17 @@ class Simulation {
     wait_for_repair();
     wait_until("an acknowledged settings change is not in effect on every node",
                [this] { return settings_changer_.have_nodes_converged(); });
+  }
+
+  // The faults that follow strike during the bulk steps of the catch-up.
+  void run_downtime() {
+    begin_phase("downtime");
+    const FaultEnd restore_power =
+        begin_total_power_loss(injector_.get_context(), 0);
+    environment_.run_for(2 * parameters_.settings.segment_duration() +
+                         random_.draw_uniform(2 * kSecond, 9 * kSecond));
+    restore_power();
+    injector_.wait_for_late_machines();
   }
 
   // Machines stay away after a power loss until the status names them.
@@ -449,6 +461,7 @@ class Simulation {
     for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
       const NodeStatistics statistics =
           cluster_.get_machine(node).get_total_statistics();
+      report_.bulk_step_count += statistics.bulk_step_count;
       report_.rolled_back_count += statistics.rolled_back_count;
       report_.remote_anti_message_count += statistics.remote_anti_message_count;
     }

@@ -23,6 +23,8 @@ struct SimulationReport {
   std::uint64_t reading_count = 0;
   std::uint64_t rolled_back_count = 0;
   std::uint64_t remote_anti_message_count = 0;
+  // Summed over the nodes.
+  std::uint64_t bulk_step_count = 0;
   std::uint64_t scenario_count = 0;
   std::uint64_t restarted_run_count = 0;
   std::uint64_t differential_run_count = 0;

@@ -24,10 +24,8 @@ constexpr std::uint64_t kMaxUndurableBatchCount = 3;
 
 BulkRecorder::BulkRecorder(const NodeContext& context,
                            const std::vector<LpIndex>& lps,
-                           const ReplicaStore& replicas,
                            ProblemRecorder& problems, Snapshot start)
     : context_(context),
-      replicas_(replicas),
       problems_(problems),
       journals_(lps.size()),
       covered_time_(start.time) {
@@ -83,7 +81,7 @@ bool BulkRecorder::pack_next_lp(Time final_time) {
     if (++next_position_ >= lps_.size()) next_position_ = 0;
     Lp& lp = lps_[next_position_];
     HistoryJournal& journal = journals_[next_position_];
-    const std::size_t bytes = journal.get_size_bytes() - lp.kept_bytes;
+    const std::size_t bytes = journal.estimate_final_bytes(final_time);
     const bool is_due = final_time >= lp.step_end_time ||
                         lp.reading_count > kMaxSpanEntryCount ||
                         bytes > kMaxJournalBytes ||
@@ -99,7 +97,6 @@ bool BulkRecorder::pack_next_lp(Time final_time) {
       finish_span(lp, boundary);
     }
     journal.pack_through(end_time, lp.packer);
-    lp.kept_bytes = journal.get_size_bytes();
     lp.time = end_time;
     if (lp.time == lp.step_end_time) finish_step(lp);
     return true;

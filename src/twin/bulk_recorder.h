@@ -19,8 +19,7 @@ class BulkRecorder final : public ExecutionObserver {
  public:
   // `start` is the engine's snapshot at the beginning of the first step.
   BulkRecorder(const NodeContext& context, const std::vector<LpIndex>& lps,
-               const ReplicaStore& replicas, ProblemRecorder& problems,
-               Snapshot start);
+               ProblemRecorder& problems, Snapshot start);
 
   // Requires: a segment of each LP ends in the step.
   void add_step(Time end_time);
@@ -55,8 +54,6 @@ class BulkRecorder final : public ExecutionObserver {
     Time time = 0;
     // The first end of a step after `time`.
     Time step_end_time = kMaxTime;
-    // What the last packing left in the journal.
-    std::size_t kept_bytes = 0;
     // About those of the current span.
     std::size_t reading_count = 0;
     // The last of the step, which awaits its remainder.
@@ -82,7 +79,6 @@ class BulkRecorder final : public ExecutionObserver {
   void enqueue_span(Lp& lp);
 
   const NodeContext& context_;
-  const ReplicaStore& replicas_;
   ProblemRecorder& problems_;
   std::vector<Lp> lps_;
   // Apart from lps_, so that they stay in the cache.

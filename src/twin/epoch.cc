@@ -303,6 +303,9 @@ void Epoch::update_statistics() {
       initial.rolled_back_count + engine.rolled_back_count;
   statistics_.remote_anti_message_count =
       initial.remote_anti_message_count + engine.remote_anti_message_count;
+  statistics_.bulk_step_count =
+      initial.bulk_step_count + timeline_->get_bulk_step_count();
+  statistics_.is_in_bulk_step = timeline_->is_bulk();
   statistics_.engine_memory_bytes = engine.memory_bytes;
   state_.memory.set_usage(MemoryConsumer::kEngine,
                           engine.memory_bytes + timeline_->get_bulk_bytes());

@@ -4,9 +4,16 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/compression.h"
 #include "kernel/batch_exchange.h"
 
 namespace twinwarp {
+namespace {
+
+// Sending a byte costs several times as much as compressing it.
+constexpr std::size_t kMinCompressedBatchBytes = 4096;
+
+}  // namespace
 
 void EventLinks::send_batch(NodeIndex receiver, std::string messages) {
   OutgoingLink& link = outgoing_links_[receiver];
@@ -14,22 +21,29 @@ void EventLinks::send_batch(NodeIndex receiver, std::string messages) {
   pb::EventBatch batch;
   batch.set_epoch(epoch_);
   batch.set_sequence(link.sent_count++);
-  batch.set_messages(std::move(messages));
+  batch.set_is_compressed(messages.size() >= kMinCompressedBatchBytes);
+  batch.set_messages(batch.is_compressed()
+                         ? compress_bytes(messages, kFastCompressionLevel)
+                         : std::move(messages));
   monitor_.watch_link(receiver);
   context_.messenger.send_message(receiver, batch);
 }
 
-bool EventLinks::accept_batch(NodeIndex sender, const pb::EventBatch& batch) {
+std::optional<std::string> EventLinks::accept_batch(
+    NodeIndex sender, const pb::EventBatch& batch) {
   std::uint64_t& received_count = received_counts_[sender];
   if (batch.sequence() != received_count) {
     monitor_.watch_link(sender);
     monitor_.suspect_peer(sender);
-    return false;
+    return std::nullopt;
   }
   ++received_count;
+  std::string messages = batch.is_compressed()
+                             ? decompress_bytes(batch.messages()).value()
+                             : batch.messages();
   Time& time = received_times_.try_emplace(sender, kMaxTime).first->second;
-  time = std::min(time, get_earliest_send_time(batch.messages()));
-  return true;
+  time = std::min(time, get_earliest_send_time(messages));
+  return messages;
 }
 
 void EventLinks::acknowledge_batches(GrantIssuer& grants) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "commit/grant_issuer.h"
@@ -20,8 +21,10 @@ class EventLinks {
       : context_(context), epoch_(epoch), monitor_(monitor) {}
 
   void send_batch(NodeIndex receiver, std::string messages);
-  // Returns false after a gap, which only a new epoch repairs.
-  bool accept_batch(NodeIndex sender, const pb::EventBatch& batch);
+  // Returns its messages, or nothing after a gap, which only a new epoch
+  // repairs.
+  std::optional<std::string> accept_batch(NodeIndex sender,
+                                          const pb::EventBatch& batch);
 
   // Acknowledges the received batches, or revokes the grant that covers them.
   void acknowledge_batches(GrantIssuer& grants);

@@ -102,9 +102,11 @@ void HistoryJournal::pack_through(Time time, HistoryPacker& packer) {
   size_ = 0;
   for (const std::uint32_t offset : kept_offsets) {
     const std::size_t size = get_entry_size(get_header(offset));
+    kept_time_ = std::max(kept_time_, get_header(offset).time);
     std::memmove(&bytes_[size_], &bytes_[offset], size);
     size_ += size;
   }
+  kept_size_ = size_;
 }
 
 }  // namespace twinwarp

@@ -29,6 +29,10 @@ class HistoryJournal {
   void pack_through(Time time, HistoryPacker& packer);
 
   std::size_t get_size_bytes() const { return size_; }
+  // Omits what the last packing left, until all of that is final.
+  std::size_t estimate_final_bytes(Time final_time) const {
+    return final_time < kept_time_ ? size_ - kept_size_ : size_;
+  }
   std::size_t get_capacity_bytes() const { return bytes_.size(); }
 
  private:
@@ -51,6 +55,9 @@ class HistoryJournal {
   // Filled up to size_.
   std::vector<char> bytes_;
   std::size_t size_ = 0;
+  // The size and the latest time of what the last packing left.
+  std::size_t kept_size_ = 0;
+  Time kept_time_ = kMinTime;
   absl::flat_hash_map<std::pair<TransmissionId, bool>, std::uint32_t>
       removal_counts_;
 };

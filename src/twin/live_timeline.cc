@@ -128,9 +128,9 @@ void LiveTimeline::close_time(Time time, bool is_bulk) {
 void LiveTimeline::start_bulk_step() {
   if (final_time_ != bulk_begin_time_ || covered_time_ == closed_time_) return;
   if (!recorder_) {
-    recorder_.emplace(context_, lps_, replicas_, problems_,
-                      engine_.take_snapshot());
+    recorder_.emplace(context_, lps_, problems_, engine_.take_snapshot());
   }
+  ++bulk_step_count_;
   recorder_->add_step(closed_time_);
   engine_.observe_history(closed_time_, *recorder_);
   covered_time_ = closed_time_;
@@ -214,8 +214,8 @@ Time LiveTimeline::get_batch_end_time() const {
 
 void LiveTimeline::receive_batch(NodeIndex sender,
                                  const pb::EventBatch& batch) {
-  if (links_.accept_batch(sender, batch)) {
-    engine_.receive_batch(sender, batch.messages());
+  if (const auto messages = links_.accept_batch(sender, batch)) {
+    engine_.receive_batch(sender, *messages);
   }
 }
 

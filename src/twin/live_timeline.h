@@ -34,6 +34,7 @@ class LiveTimeline {
   // No further reading at or before `time` will be added.
   // `is_bulk` is that of the wave.
   void close_time(Time time, bool is_bulk);
+  std::uint64_t get_bulk_step_count() const { return bulk_step_count_; }
   bool is_bulk() const { return bulk_begin_time_.has_value(); }
 
   void receive_batch(NodeIndex sender, const pb::EventBatch& batch);
@@ -117,6 +118,7 @@ class LiveTimeline {
   // Of the bulk step that ends at closed_time_.
   std::optional<Time> bulk_begin_time_;
   std::optional<BulkRecorder> recorder_;
+  std::uint64_t bulk_step_count_ = 0;
   TimeWarpEngine engine_;
 };
 

@@ -37,6 +37,7 @@ struct NodeStatistics {
   std::uint64_t rolled_back_count = 0;
   std::uint64_t remote_anti_message_count = 0;
   std::uint64_t commit_round_count = 0;
+  std::uint64_t bulk_step_count = 0;
   std::uint64_t unsealed_reading_count = 0;
   std::uint64_t missing_segment_count = 0;
   std::uint64_t unverified_segment_count = 0;
@@ -49,6 +50,7 @@ struct NodeStatistics {
   Time commit_point = kMinTime;
   // Whether this node takes part in an activated epoch.
   bool is_ready = false;
+  bool is_in_bulk_step = false;
 };
 
 // The live twin as seen from any node. All calls and callbacks are on the

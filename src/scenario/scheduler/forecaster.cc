@@ -103,8 +103,10 @@ void Forecaster::refresh_forecast() {
       (current_->find_retained_run() == nullptr ||
        (now >= min_refresh_time_ && live_changes_.get_last_change_time() >
                                         current_->get_request().fork_time()));
-  const Time commit_point = context_.twin.get_statistics().commit_point;
-  if (horizon_ == 0 || next_ != nullptr ||
+  const NodeStatistics statistics = context_.twin.get_statistics();
+  const Time commit_point = statistics.commit_point;
+  // A catch-up would pass the forecast before it is finished.
+  if (horizon_ == 0 || statistics.is_in_bulk_step || next_ != nullptr ||
       (now < refresh_time_ && !is_obsolete) ||
       commit_point < context_.twin.get_genesis().start_time()) {
     return;

@@ -1,0 +1,48 @@
+#include "commit/bulk_steps.h"
+
+#include <gtest/gtest.h>
+
+namespace twinwarp {
+namespace {
+
+class BulkStepsTest : public ::testing::Test {
+ protected:
+  BulkSteps steps{30 * kSecond, std::size_t{512} << 20};
+};
+
+TEST_F(BulkStepsTest, ShortBacklogStartsNoStep) {
+  EXPECT_EQ(steps.start_step(0, 0, 61 * kSecond, 0), std::nullopt);
+  EXPECT_EQ(steps.start_step(0, 0, 62 * kSecond, 0), 62 * kSecond);
+}
+
+TEST_F(BulkStepsTest, OnlyTheEndOfAFinalAndWrittenStepIsCommitted) {
+  const Time first = steps.start_step(0, 0, kHour, 0).value_or(0);
+  EXPECT_EQ(steps.start_step(first - 1, first, kHour, 1), std::nullopt);
+  EXPECT_EQ(steps.take_written_step(first - 1, kMaxTime), std::nullopt);
+
+  const Time second = steps.start_step(first, first, kHour, 2).value_or(0);
+  ASSERT_GT(second, first);
+  EXPECT_EQ(steps.start_step(second, second, kHour, 3), std::nullopt);
+  EXPECT_EQ(steps.take_written_step(second, first), std::nullopt);
+  EXPECT_EQ(steps.take_written_step(second, second), first);
+  EXPECT_EQ(steps.take_written_step(second, kMaxTime), second);
+  EXPECT_FALSE(steps.is_active());
+}
+
+TEST_F(BulkStepsTest, StepsTakeLongerAsTheEpochLasts) {
+  constexpr Duration kSpeed = 500;
+  Time time = 0;
+  Duration duration = 0;
+  while (time < kSpeed * kMinute) {
+    const Time end =
+        steps.start_step(time, time, 100 * kHour, time / kSpeed).value_or(0);
+    ASSERT_EQ(steps.take_written_step(end, kMaxTime), end);
+    duration = (end - time) / kSpeed;
+    EXPECT_LE(duration, kSecond + time / kSpeed / 3);
+    time = end;
+  }
+  EXPECT_NEAR(duration, 8 * kSecond, kMillisecond);
+}
+
+}  // namespace
+}  // namespace twinwarp
