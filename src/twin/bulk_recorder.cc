@@ -124,8 +124,7 @@ void BulkRecorder::finish_span(Lp& lp, Time end_time) {
   lp.span.set_end_time(end_time);
   lp.span.set_history(lp.packer.finish_block(end_time));
   lp.span.set_end_snapshot(compress_bytes(
-      pack_snapshot(lp.packer.take_snapshot()).SerializeAsString(),
-      kFastCompressionLevel));
+      pack_snapshot(lp.packer.take_snapshot()).SerializeAsString()));
   if (end_time < find_last_boundary(lp, lp.step_end_time)) enqueue_span(lp);
 }
 
