@@ -13,7 +13,7 @@ namespace twinwarp {
 namespace {
 
 constexpr int kTruncationsPerSegment = 2;
-constexpr std::size_t kTruncationBytes = 4 << 20;
+constexpr std::size_t kTruncationBytes = 128 << 10;
 
 }  // namespace
 

@@ -37,8 +37,7 @@ absl::Status Database::append_record(
   }
   std::string record =
       encode_log_record(log_.get_end(), next_order_, operations);
-  if (const std::uint64_t offset = log_.get_end().offset;
-      offset > 0 && offset + record.size() > LogFiles::kFileSize) {
+  if (!log_.has_room(record.size())) {
     write_status_ = start_next_file();
     record = encode_log_record(log_.get_end(), next_order_, operations);
   }

@@ -14,7 +14,7 @@ namespace {
 // A node without replicas never erases its last entries with kLogPrefix. They
 // are appended again once the log exceeds their size by this factor and margin.
 constexpr std::uint64_t kMaxLogGrowthFactor = 4;
-constexpr std::uint64_t kLogMarginBytes = 4 * LogFiles::kFileSize;
+constexpr std::uint64_t kLogMarginBytes = 4 * LogFiles::kMaxFileSize;
 // Bounds how long a write waits for append_again.
 constexpr std::size_t kAppendAgainBytes = 256 << 10;
 constexpr std::size_t kVerifiedValueBytes = 16 << 20;

@@ -98,14 +98,14 @@ TEST_F(DatabaseTest, MatchesAnOrderedMapWhileFilesAreRetired) {
 
 TEST_F(DatabaseTest, FreesTheSpaceOfErasedValues) {
   WriteBatch batch;
-  batch.put("w", std::string(3 * LogFiles::kFileSize, 'x'));
+  batch.put("w", std::string(3 * LogFiles::kMaxFileSize, 'x'));
   for (int step = 0; step < 150; ++step) {
     if (step == 50) batch.erase("w");
     append_entry(3, std::exchange(batch, {}));
     ASSERT_TRUE(database->maintain_files().ok());
   }
 
-  EXPECT_LT(count_file_bytes(), 4 * LogFiles::kFileSize);
+  EXPECT_LT(count_file_bytes(), 4 * LogFiles::kMaxFileSize);
   reopen_database();
   EXPECT_TRUE(has_expected_entries());
 }
@@ -117,7 +117,7 @@ TEST_F(DatabaseTest, ALogEntryThatIsNeverErasedDoesNotKeepLaterFiles) {
     batch.put("v", std::string(kEntrySize, static_cast<char>(step)));
     write_batch(batch);
     ASSERT_TRUE(database->maintain_files().ok());
-    ASSERT_LT(count_file_bytes(), 8 * LogFiles::kFileSize);
+    ASSERT_LT(count_file_bytes(), 8 * LogFiles::kMaxFileSize);
   }
   reopen_database();
   EXPECT_TRUE(has_expected_entries());

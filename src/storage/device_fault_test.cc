@@ -139,7 +139,7 @@ TEST_F(DeviceFaultTest, SegmentsAreDurableBeforeTheLaterWritesOfTheLog) {
 TEST_F(DeviceFaultTest, EachLogFileIsDurablyLinkedAndWrittenSynchronously) {
   ASSERT_TRUE(reopen_storage().ok());
   for (int count = 0; count < 3; ++count) {
-    ASSERT_TRUE(put_value("key", std::string(LogFiles::kFileSize, 'x')));
+    ASSERT_TRUE(put_value("key", std::string(LogFiles::kMaxFileSize, 'x')));
   }
   EXPECT_TRUE(fs::exists(directory / "log/3.log"));
 }

@@ -59,7 +59,7 @@ class DiskDamageTest : public DiskStorageFixture {
   // The record fits only into a new file, and leaves a tenth of that.
   void fill_log_file() {
     WriteBatch batch;
-    batch.put("padding", std::string(LogFiles::kFileSize * 9 / 10, '\0'));
+    batch.put("padding", std::string(LogFiles::kMaxFileSize * 9 / 10, '\0'));
     batch.erase("padding");
     ASSERT_TRUE(write_and_wait(std::move(batch)));
   }

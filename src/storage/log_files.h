@@ -18,8 +18,8 @@ namespace twinwarp {
 // block. journal/append-only-log.md has the measurements.
 class LogFiles {
  public:
-  // A file is larger only if its one record is.
-  static constexpr std::uint64_t kFileSize = 4 << 20;
+  // A file is larger only if its one record is. A short log has smaller files.
+  static constexpr std::uint64_t kMaxFileSize = 4 << 20;
 
   explicit LogFiles(std::filesystem::path directory)
       : directory_(std::move(directory)) {}
@@ -27,10 +27,14 @@ class LogFiles {
   // Thread-safe.
   std::filesystem::path get_file_path(std::uint64_t number) const;
 
-  // One thread at a time may call these three. open_end must be the first, and
+  // One thread at a time may call these four. open_end must be the first, and
   // none may follow a failure.
   absl::Status open_end(RecordAddress end);
   RecordAddress get_end() const { return end_; }
+  // Whether a record of `size` bytes belongs into the current file.
+  bool has_room(std::uint64_t size) const {
+    return end_.offset == 0 || end_.offset + size <= capacity_;
+  }
   absl::Status append_durably(std::string_view bytes);
 
   // One other thread may call these two.
@@ -44,6 +48,7 @@ class LogFiles {
   FileDescriptor file_;
   std::filesystem::path path_;
   RecordAddress end_;
+  std::uint64_t capacity_ = kMaxFileSize;
   // The bytes from the last block boundary to end_.
   std::vector<char, boost::alignment::aligned_allocator<char, kBlockSize>>
       buffer_;
