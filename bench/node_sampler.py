@@ -12,13 +12,16 @@ from local_cluster import parse_time
 
 _MAX_SAMPLED_NODE_COUNT = 16
 _MEMORY = "process_resident_memory_bytes"
+_STORAGE = "twinwarp_storage_bytes"
 _CPU_TIME = "process_cpu_seconds_total"
 
 
 class NodeSampler:
     """Samples the first coordinator and up to _MAX_SAMPLED_NODE_COUNT nodes."""
 
-    def __init__(self, endpoints: Endpoints, workers: Workers) -> None:
+    def __init__(
+        self, endpoints: Endpoints, workers: Workers, metrics_interval: float = 5
+    ) -> None:
         self._metrics_client, self._status_client = Client(endpoints), Client(endpoints)
         self._coordinator = self._status_client.get_json("/v1/status")["coordinator"]
         nodes = {self._coordinator, *endpoints.select_nodes(_MAX_SAMPLED_NODE_COUNT)}
@@ -27,12 +30,12 @@ class NodeSampler:
         self._rounds: list[dict[int, dict[str, float]]] = []
         self._epochs: list[dict[str, Any]] = []
         self._clock_offsets: list[int] = []
-        workers.start_periodic(self._sample_metrics, 5)
+        workers.start_periodic(self._sample_metrics, metrics_interval)
         workers.start_periodic(self._sample_status, 1)
 
     def get_report(self) -> dict[str, Any]:
         cpu_shares = self._compute_rates(_CPU_TIME)
-        storage_rates = self._compute_rates("twinwarp_storage_bytes")
+        storage_rates = self._compute_rates(_STORAGE)
         memory = self._list_maxima(lambda metrics: metrics[_MEMORY] / 2**20)
         chunk_size = math.ceil(len(memory) / 10)
         return {
@@ -44,6 +47,9 @@ class NodeSampler:
             "median_cpu_share": round(statistics.median(cpu_shares.values()), 3),
             "max_peer_connections": max(
                 self._list_maxima(lambda metrics: metrics["twinwarp_peer_connections"])
+            ),
+            "largest_node_storage_mib": round(
+                max(self._list_maxima(lambda metrics: metrics[_STORAGE] / 2**20))
             ),
             "mean_storage_bytes_per_s": round(statistics.mean(storage_rates.values())),
             "cluster_clock_offset_ms": statistics.median(self._clock_offsets)

@@ -1,0 +1,74 @@
+"""Compares the disk use of local nodes with their retained data, under the feed.
+
+The retained data is the size of the stored segments, scaled to exactly one
+retention period. Prints one JSON line at the end of each period after the first.
+"""
+
+import argparse
+import json
+import struct
+import time
+from pathlib import Path
+
+from harness.deployment import add_deployment_options, open_deployment
+from harness.feed import run_feed
+
+# See "Segment files" in docs/formats.md.
+_TABLE_FORMAT = "<256Q"
+_RECORD_HEADER_BYTES = 32
+
+
+def count_disk_bytes(directory: Path, pattern: str) -> int:
+    while True:
+        try:
+            return sum(512 * path.stat().st_blocks for path in directory.glob(pattern))
+        except FileNotFoundError:
+            continue
+
+
+def compute_interval_bytes(directory: Path) -> float:
+    """Returns the mean size of the segments of one interval, over all copies."""
+    total_bytes = 0.0
+    for lp_directory in directory.glob("*/database/segments/[0-9]*"):
+        sizes: list[int] = []
+        for path in lp_directory.iterdir():
+            with path.open("rb") as file:
+                table = file.read(struct.calcsize(_TABLE_FORMAT))
+            sizes += filter(None, struct.unpack(_TABLE_FORMAT, table)[1::2])
+        total_bytes += sum(sizes) / len(sizes) - _RECORD_HEADER_BYTES
+    return total_bytes
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rate", type=int, default=120000)
+    parser.add_argument("--retention-seconds", type=int, default=90)
+    parser.add_argument("--segment-seconds", type=int, default=3)
+    parser.add_argument("--periods", type=int, default=3)
+    add_deployment_options(parser, remote=False)
+    options = parser.parse_args()
+    options.cluster_options += (
+        f" --retention={options.retention_seconds}s"
+        f" --segment-duration={options.segment_seconds}s"
+    )
+    interval_count = options.retention_seconds / options.segment_seconds
+    with open_deployment(options) as deployment:
+        directory = deployment.directory / "cluster/data"
+        with run_feed(deployment.endpoints, options.rate):
+            time.sleep(options.retention_seconds)
+            for period in range(2, options.periods + 1):
+                time.sleep(options.retention_seconds)
+                retained_bytes = compute_interval_bytes(directory) * interval_count
+                report = {"period": period, "retained_mb": retained_bytes // 10**6}
+                for name, pattern in (
+                    ("segments_ratio", "*/database/segments/**/*"),
+                    ("log_ratio", "*/database/log/**/*"),
+                    ("total_ratio", "**/*"),
+                ):
+                    disk_bytes = count_disk_bytes(directory, pattern)
+                    report[name] = round(disk_bytes / retained_bytes, 3)
+                print(json.dumps(report), flush=True)
+
+
+if __name__ == "__main__":
+    main()
