@@ -66,7 +66,7 @@ def test_backup_keeps_the_answers_of_the_downtime(
 
 
 def test_twin_that_is_behind_is_ready_only_for_ingest(start_cluster):
-    cluster = start_cluster("--initial-downtime=300d", *SLOW_OPTIONS)
+    cluster = start_cluster("--initial-downtime=7000h", *SLOW_OPTIONS)
 
     def read_estimate():
         catch_up = cluster.get_json("/v1/status")["catch_up"]

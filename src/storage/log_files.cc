@@ -90,6 +90,8 @@ absl::Status LogFiles::append_durably(std::string_view bytes) {
                 buffer_.end() - static_cast<std::ptrdiff_t>(size % kBlockSize));
   if (buffer_.capacity() > kMaxFileSize) buffer_.shrink_to_fit();
   end_.offset += bytes.size();
+  // Small files would hold only one such record each.
+  if (end_.offset > capacity_) capacity_ = kMaxFileSize;
   return absl::OkStatus();
 }
 
