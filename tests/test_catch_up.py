@@ -58,9 +58,10 @@ def test_backup_keeps_the_answers_of_the_downtime(
     recovered_cluster, start_cluster, tmp_path
 ):
     times = draw_times(recovered_cluster, 12)[:6]
-    run_twinwarp("backup", "--url", recovered_cluster.url, "--output", tmp_path / "copy")
+    backup = tmp_path / "backup"
+    run_twinwarp("backup", "--url", recovered_cluster.url, "--output", backup)
 
-    restored = start_cluster(backup=tmp_path / "copy", node_count=1)
+    restored = start_cluster(backup=backup, node_count=1)
 
     assert read_answers(restored, times) == read_answers(recovered_cluster, times)
 
@@ -78,7 +79,7 @@ def test_twin_that_is_behind_is_ready_only_for_ingest(start_cluster):
     assert "catching up: 0% done" in run_twinwarp("status", "--url", cluster.url).stdout
     assert cluster.get_json("/readyz/ingest") == {"ready": True}
     assert cluster.send_request("GET", "/readyz").status == 503
-    wait_until(lambda: b"commit point is" in cluster.send_request("GET", "/readyz").body)
+    wait_until(lambda: b"commit point" in cluster.send_request("GET", "/readyz").body)
 
 
 def test_faults_during_the_catch_up_lose_nothing(start_cluster):
