@@ -64,13 +64,18 @@ std::vector<Event> TileRecord::decompress_inputs() const {
   std::vector<Event> inputs;
   if (inputs_.empty()) return inputs;
   const std::vector<std::string_view> frames = split_frames(inputs_).value();
+  std::vector<std::string> batches;
+  std::size_t size = 0;
   for (const std::string_view frame : frames) {
-    Time time = 0;
-    for (Event& event : decode_array<Event>(decompress_bytes(frame).value())) {
+    size += batches.emplace_back(decompress_bytes(frame).value()).size();
+  }
+  inputs.reserve(size / sizeof(Event));
+  for (std::string_view batch : batches) {
+    for (Time time = 0; !batch.empty();) {
+      Event& event = inputs.emplace_back(consume_record<Event>(batch));
       time += event.time;
       event.time = time;
       event.send_time = time - event.send_time;
-      inputs.push_back(event);
     }
   }
   return inputs;

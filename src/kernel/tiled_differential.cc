@@ -78,6 +78,10 @@ void TiledEngine::Implementation::open_tile(TileIndex index,
   tile.next_input =
       std::ranges::lower_bound(tile.recorded_inputs, limit, KeyOrder()) -
       tile.recorded_inputs.begin();
+  for (const Event& input : tile.recorded_inputs) {
+    tile.max_input_delay =
+        std::max(tile.max_input_delay, input.time - input.send_time);
+  }
   event_budget_ -= std::ssize(tile.recorded_inputs);
 }
 

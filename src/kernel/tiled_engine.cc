@@ -18,6 +18,7 @@ constexpr std::uint32_t kMaxRestartCount = 3;
 constexpr std::int64_t kMaxLoopEventCount = 1024;
 // The cache misses of this many deliveries overlap.
 constexpr std::size_t kDeliveryBatchSize = 64;
+constexpr std::size_t kPrefetchedInputCount = 12;
 constexpr std::size_t kMinStateChunkSize = std::size_t{32} << 10;
 constexpr std::size_t kMaxStateChunkSize = std::size_t{2} << 20;
 
@@ -141,6 +142,9 @@ void TiledEngine::Implementation::deliver_outbox() {
   if (loop_.get_outbox().size() >= kDeliveryBatchSize) {
     for (const Event& event : loop_.get_outbox()) {
       __builtin_prefetch(std::to_address(get_group(event).events.end()));
+      if (!is_recorded_) continue;
+      __builtin_prefetch(std::to_address(
+          tiles_[object_tiles_[event.receiver]].new_inputs.end()));
     }
   }
   for (const Event& event : loop_.get_outbox()) {
@@ -212,6 +216,10 @@ void TiledEngine::Implementation::visit_queued_events(
     const std::function<void(const Event&)>& visit) const {
   for (const Group& group : groups_) {
     count_work_steps(group.events.size() / 4);
+    if (&group != &groups_.back()) {
+      for (const Event& event : (&group + 1)->events)
+        __builtin_prefetch(&event);
+    }
     for (const Event& event : group.events) visit(event);
     if (group.queue == nullptr) continue;
     for (const QueueEntry& entry : group.queue->list_entries()) {
@@ -255,6 +263,15 @@ void TiledEngine::Implementation::enter_group(Group& group) {
     prefetcher_.prefetch_addresses(object, objects_.data());
   }
   loop_.set_upcoming_objects(next->objects);
+  if (recording_ == nullptr) return;
+  const TileIndex index = object_tiles_[next->objects[0]];
+  if (!headers_[index].is_active) loop_.set_upcoming_objects({});
+  const Tile& tile = tiles_[index];
+  for (const Event& input :
+       std::span(tile.recorded_inputs).subspan(tile.next_input) |
+           std::views::take(kPrefetchedInputCount)) {
+    __builtin_prefetch(&input);
+  }
 }
 
 // A large group passes one instant at a time to the loop, and prefetches in
@@ -414,6 +431,7 @@ void TiledEngine::visit_pending_events(
   for (const Implementation::Tile& tile : engine.tiles_) {
     for (const Event& input :
          std::span(tile.recorded_inputs).subspan(tile.next_input)) {
+      if (input.time - time_ > tile.max_input_delay) break;
       if (input.send_time <= time_ && engine.is_delivered(input) &&
           is_active(engine.get_sender_tile(input))) {
         visit(input);

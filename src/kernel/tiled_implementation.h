@@ -43,6 +43,8 @@ class TiledEngine::Implementation {
     bool is_open = false;
     std::vector<Event> recorded_inputs;
     std::size_t next_input = 0;
+    // Of recorded_inputs.
+    Duration max_input_delay = 0;
     // A marker with another number is stale.
     std::uint64_t marker_number = 0;
     // For the segment that is being recorded.

@@ -26,13 +26,33 @@ struct ObjectCounters {
   YieldRecord yield;
 };
 
+bool is_equipment(const ObjectDefinition& object) {
+  return is_station(object.type) && !object.is_device();
+}
+
+void add_activity(const ObjectDefinition& object, const StateView& state,
+                  Time time, KpiCounters& counters) {
+  Core core = state.get_core();
+  const bool is_slowed =
+      core.has_condition(kSlowed) && core.activity == Activity::kWorking;
+  const Duration slowed_time = is_slowed ? time - core.updated_at : 0;
+  core.accumulate_until(time);
+  for (std::size_t activity = 0; activity < kActivityCount; ++activity) {
+    counters.activity_milliseconds[activity] +=
+        core.activity_times[activity] / kMillisecond;
+  }
+  counters.ideal_milliseconds +=
+      (is_equipment(object)
+           ? compute_ideal_time(object, state, time)
+           : core.activity_times[kWorking] - slowed_time / 2 -
+                 state.copy_record<StoppageRecord>().lost_time) /
+      kMillisecond;
+}
+
+// Returns the counters other than those of add_activity.
 ObjectCounters read_counters(const ObjectDefinition& object,
                              const StateView& state, Time time) {
   Core core = state.get_core();
-  Duration lost_time = state.copy_record<StoppageRecord>().lost_time;
-  if (core.has_condition(kSlowed) && core.activity == Activity::kWorking) {
-    lost_time += (time - core.updated_at) / 2;
-  }
   core.accumulate_until(time);
   const auto totals = state.copy_record<TotalsRecord>();
   ObjectCounters result = {.yield = state.copy_record<YieldRecord>()};
@@ -44,15 +64,6 @@ ObjectCounters read_counters(const ObjectDefinition& object,
   if (object.type != ObjectType::kSource) {
     counters.part_milliseconds = core.part_microseconds / 1000;
   }
-  for (std::size_t activity = 0; activity < kActivityCount; ++activity) {
-    counters.activity_milliseconds[activity] =
-        core.activity_times[activity] / kMillisecond;
-  }
-  counters.ideal_milliseconds =
-      (is_station(object.type) && !object.is_device()
-           ? compute_ideal_time(object, state, time)
-           : core.activity_times[kWorking] - lost_time) /
-      kMillisecond;
   for (std::size_t output = 0; output < object.outputs.size(); ++output) {
     const std::uint64_t count = state.get_outputs()[output].sent_count;
     result.sent_count += count;
@@ -61,36 +72,28 @@ ObjectCounters read_counters(const ObjectDefinition& object,
   return result;
 }
 
-KpiCounters select_counters(KpiCounters counters, bool has_flow,
-                            bool has_activity) {
-  if (!has_flow) {
-    counters.job_count = counters.scrap_count = counters.part_milliseconds = 0;
-  }
-  if (!has_activity) {
-    counters.activity_milliseconds = {};
-    counters.ideal_milliseconds = 0;
-  }
-  return counters;
-}
-
-void add_object(const PlantDefinition& plant, const ObjectDefinition& object,
-                ObjectCounters own, KpiTotals& totals) {
-  const AreaProfile& area = plant.area_profiles[object.area];
-  const bool is_equipment = is_station(object.type) && !object.is_device();
+void add_flow(const PlantDefinition& plant, const ObjectDefinition& object,
+              const ObjectCounters& own, KpiShare& share) {
+  const auto add_parts = [&](KpiCounters& counters) {
+    counters.job_count += own.counters.job_count;
+    counters.scrap_count += own.counters.scrap_count;
+    counters.part_milliseconds += own.counters.part_milliseconds;
+  };
+  const YieldRecord& yield = own.yield;
   // Components are no bodies.
-  const YieldRecord yield = object.is_feeder ? YieldRecord{} : own.yield;
-  own.counters.inspected_count = yield.plant_inspected_count;
-  own.counters.passed_count =
-      yield.plant_inspected_count - yield.plant_failed_count;
-  totals.plant +=
-      select_counters(own.counters, !object.is_feeder, is_equipment);
-  own.counters.job_count += own.area_exit_count;
-  own.counters.inspected_count = own.yield.area_inspected_count;
-  own.counters.passed_count =
-      own.yield.area_inspected_count - own.yield.area_failed_count;
-  totals.areas[object.area] +=
-      select_counters(own.counters, !object.is_feeder || !area.has_main_flow,
-                      is_equipment || !area.has_station);
+  if (!object.is_feeder) {
+    add_parts(share.plant);
+    share.plant.inspected_count += yield.plant_inspected_count;
+    share.plant.passed_count +=
+        yield.plant_inspected_count - yield.plant_failed_count;
+  }
+  if (!object.is_feeder || !plant.area_profiles[object.area].has_main_flow) {
+    add_parts(share.area);
+    share.area.job_count += own.area_exit_count;
+  }
+  share.area.inspected_count += yield.area_inspected_count;
+  share.area.passed_count +=
+      yield.area_inspected_count - yield.area_failed_count;
 }
 
 std::int64_t get_transit_milliseconds(const Event& event, Time time) {
@@ -161,40 +164,76 @@ void KpiTotals::merge(const KpiTotals& other) {
   stations.insert(stations.end(), other.stations.begin(), other.stations.end());
 }
 
-void add_object_kpis(const PlantDefinition& definition, ObjectIndex index,
-                     std::string_view state, KpiTotals& totals) {
+void KpiTotals::add_share(AreaIndex area, const KpiShare& share) {
+  plant += share.plant;
+  areas[area] += share.area;
+}
+
+[[gnu::flatten]] std::optional<ActiveTime> add_object_kpis(
+    const PlantDefinition& definition, ObjectIndex index,
+    std::string_view state, Time time, KpiShareGetter get_share) {
   count_work_steps();
   const StateView view(state);
   const CurrentObject current(definition, index, view);
   const ObjectDefinition& object = current.get_definition();
-  const ObjectCounters own = read_counters(object, view, totals.time);
-  add_object(definition, object, own, totals);
-  const auto& times = own.counters.activity_milliseconds;
-  if (is_station(object.type) && !object.is_device()) {
-    totals.stations.push_back(
-        {index, object.area, times[kWorking] + times[kDown] + times[kSetup]});
-  } else if (definition.objects[index].type == ObjectType::kSpare) {
-    totals.stations.push_back({index, object.area});
+  KpiShare& share = get_share(object.area);
+  add_flow(definition, object, read_counters(object, view, time), share);
+  if (is_equipment(object)) {
+    KpiCounters own;
+    add_activity(object, view, time, own);
+    share.plant += own;
+    share.area += own;
+    const auto& times = own.activity_milliseconds;
+    return ActiveTime{index, object.area,
+                      times[kWorking] + times[kDown] + times[kSetup]};
   }
+  if (!definition.area_profiles[object.area].has_station) {
+    add_activity(object, view, time, share.area);
+  }
+  if (definition.objects[index].type != ObjectType::kSpare) return std::nullopt;
+  return ActiveTime{index, object.area};
 }
 
 void add_event_kpis(const PlantDefinition& definition, const Event& event,
-                    KpiTotals& totals) {
-  if (const auto milliseconds = get_transit_milliseconds(event, totals.time)) {
-    add_object(definition, definition.objects[event.receiver],
-               {.counters = {.part_milliseconds = milliseconds}}, totals);
+                    Time time, KpiShareGetter get_share) {
+  if (const auto milliseconds = get_transit_milliseconds(event, time)) {
+    const ObjectDefinition& object = definition.objects[event.receiver];
+    add_flow(definition, object,
+             {.counters = {.part_milliseconds = milliseconds}},
+             get_share(object.area));
   }
+}
+
+void prefetch_object_kpis(const PlantDefinition& definition, ObjectIndex index,
+                          std::string_view state) {
+  const ObjectDefinition& object = definition.objects[index];
+  __builtin_prefetch(&object);
+  __builtin_prefetch(&object.parameters);
+  __builtin_prefetch(&object.area);
+  __builtin_prefetch(&object.is_feeder);
+  for (std::size_t line = 0; line < 4; ++line) {
+    __builtin_prefetch(
+        &state[std::min(line * kCacheLineSize, state.size() - 1)]);
+  }
+  __builtin_prefetch(&state.back());
 }
 
 KpiTotals count_kpis(const PlantDefinition& definition,
                      const Snapshot& snapshot) {
   KpiTotals totals = {.time = snapshot.time};
+  std::map<AreaIndex, KpiShare> shares;
+  const auto get_share = [&](AreaIndex area) -> KpiShare& {
+    return shares[area];
+  };
   for (const ObjectState& state : snapshot.objects) {
-    add_object_kpis(definition, state.object, state.bytes, totals);
+    const std::optional<ActiveTime> station = add_object_kpis(
+        definition, state.object, state.bytes, snapshot.time, get_share);
+    if (station) totals.stations.push_back(*station);
   }
   for (const Event& event : snapshot.pending_events) {
-    add_event_kpis(definition, event, totals);
+    add_event_kpis(definition, event, snapshot.time, get_share);
   }
+  for (const auto& [area, share] : shares) totals.add_share(area, share);
   return totals;
 }
 
@@ -204,9 +243,10 @@ KpiCounters count_object_kpis(const PlantDefinition& definition,
       snapshot.objects.begin(), snapshot.objects.end(),
       [&](const ObjectState& entry) { return entry.object < object; });
   const StateView view(state->bytes);
+  const CurrentObject current(definition, object, view);
   ObjectCounters own =
-      read_counters(CurrentObject(definition, object, view).get_definition(),
-                    view, snapshot.time);
+      read_counters(current.get_definition(), view, snapshot.time);
+  add_activity(current.get_definition(), view, snapshot.time, own.counters);
   own.counters.job_count += own.sent_count;
   for (const Event& event : snapshot.pending_events) {
     if (event.receiver != object) continue;

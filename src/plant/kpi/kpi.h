@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "kernel/snapshot.h"
 #include "plant/model/definition.h"
@@ -49,11 +50,18 @@ struct ActiveTime {
   std::int64_t milliseconds = 0;
 };
 
+// What some objects of one area add to the counters of the plant and the area.
+struct KpiShare {
+  KpiCounters plant;
+  KpiCounters area;
+};
+
 // The counters of some or all objects at one time.
 struct KpiTotals {
   // Adds the totals of other objects at the same time. A default-constructed
   // KpiTotals is the identity.
   void merge(const KpiTotals& other);
+  void add_share(AreaIndex area, const KpiShare& share);
   bool operator==(const KpiTotals&) const = default;
 
   Time time = kMinTime;
@@ -64,11 +72,18 @@ struct KpiTotals {
   std::vector<ActiveTime> stations;
 };
 
-// These add the state of one object, or one pending event, at totals.time.
-void add_object_kpis(const PlantDefinition& definition, ObjectIndex index,
-                     std::string_view state, KpiTotals& totals);
+// These add the state of one object, or one pending event, at `time` to
+// get_share(area). An object returns its entry of KpiTotals::stations, if any.
+using KpiShareGetter = absl::FunctionRef<KpiShare&(AreaIndex)>;
+std::optional<ActiveTime> add_object_kpis(const PlantDefinition& definition,
+                                          ObjectIndex index,
+                                          std::string_view state, Time time,
+                                          KpiShareGetter get_share);
 void add_event_kpis(const PlantDefinition& definition, const Event& event,
-                    KpiTotals& totals);
+                    Time time, KpiShareGetter get_share);
+// Loads into the cache what add_object_kpis reads.
+void prefetch_object_kpis(const PlantDefinition& definition, ObjectIndex index,
+                          std::string_view state);
 
 KpiTotals count_kpis(const PlantDefinition& definition,
                      const Snapshot& snapshot);

@@ -23,7 +23,7 @@ class Baseline {
 
   // Nodes exchange baselines only if this is equal. The second term is the
   // version of the encoding.
-  static constexpr std::uint32_t kVersion = 1000 * plant::kModelVersion + 1;
+  static constexpr std::uint32_t kVersion = 1000 * plant::kModelVersion + 2;
 
   // Appending the pieces of another baseline in order reproduces it. Fails with
   // kDataLoss if `piece` is malformed, after which this must be discarded.

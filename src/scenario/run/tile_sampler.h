@@ -15,7 +15,7 @@ namespace twinwarp {
 class TileSampler {
  public:
   // `baseline_sample` is the baseline's result of encode_sample for the same
-  // time. It may be empty if every tile is active.
+  // time. It may be empty if the run is not differential.
   TileSampler(const plant::PlantDefinition& definition,
               const TiledEngine& engine, std::string_view baseline_sample);
 
@@ -28,10 +28,26 @@ class TileSampler {
   std::string encode_sample() const;
 
  private:
+  static constexpr std::size_t kNoEntry = ~std::size_t{0};
+
+  struct Entry {
+    TileIndex tile = 0;
+    plant::AreaIndex area = 0;
+    // Of the same tile.
+    std::size_t previous_entry = kNoEntry;
+    plant::KpiShare share;
+  };
+
+  plant::KpiShare& upsert_share(TileIndex tile, plant::AreaIndex area);
+
   const plant::PlantDefinition& definition_;
   const TiledEngine& engine_;
   std::string_view baseline_sample_;
-  std::vector<plant::KpiTotals> tile_totals_;
+  std::vector<Entry> entries_;
+  // For each tile, an index in entries_.
+  std::vector<std::size_t> last_entries_;
+  // Sorted by object.
+  std::vector<plant::ActiveTime> stations_;
   ObjectIndex next_object_ = 0;
 };
 
