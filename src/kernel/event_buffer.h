@@ -28,7 +28,7 @@ class EventBuffer {
   }
 
  private:
-  [[gnu::noinline]] void grow_storage() {
+  [[gnu::cold, gnu::noinline]] void grow_storage() {
     const std::size_t event_count = storage_.size();
     storage_.resize(2 * event_count + 1);
     end_ = &storage_[event_count];

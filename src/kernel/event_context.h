@@ -134,7 +134,7 @@ class EventContext {
   friend class EventLoop;
 
   [[noreturn]] static void throw_out_of_range();
-  Payload& refuse_event(std::uint32_t failure_code);
+  [[gnu::cold]] Payload& refuse_event(std::uint32_t failure_code);
 
   Payload& fill_header(Event& event, Time time, std::uint32_t depth,
                        ObjectIndex receiver) {

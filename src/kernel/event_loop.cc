@@ -1,5 +1,6 @@
 #include "kernel/event_loop.h"
 
+#include <algorithm>
 #include <stdexcept>
 
 namespace twinwarp {
@@ -31,6 +32,19 @@ const Event* EventLoop::run_events(const Model& model,
   }
   event_budget = remaining_event_count_;
   return std::exchange(unresolved_event_, nullptr);
+}
+
+void EventLoop::prefetch_upcoming_objects() {
+  std::span objects = upcoming_objects_;
+  for (std::size_t count = std::min(prefetch_rate_, objects.size()); count > 0;
+       --count, objects = objects.subspan(1)) {
+    if (objects.size() > kAddressPrefetchDistance) {
+      prefetcher_.prefetch_addresses(objects[kAddressPrefetchDistance],
+                                     objects_);
+    }
+    prefetcher_.prefetch_whole_object(objects[0], objects_);
+  }
+  upcoming_objects_ = objects;
 }
 
 Payload& EventLoop::emplace_output(ObjectIndex receiver, Duration delay) {

@@ -124,12 +124,14 @@ class EventLoop final : public EventContext {
     has_urgent_output_ = false;
   }
 
-  // The loop prefetches one of `objects` for each delayed event.
-  void set_upcoming_objects(std::span<const ObjectIndex> objects) {
+  // The loop prefetches `rate` of `objects` for each delayed event.
+  void set_upcoming_objects(std::span<const ObjectIndex> objects,
+                            std::size_t rate = 1) {
     upcoming_objects_ = objects;
+    prefetch_rate_ = rate;
   }
   // For so many of them, the caller has called Prefetcher::prefetch_addresses.
-  static constexpr std::size_t kAddressPrefetchDistance = 4;
+  static constexpr std::size_t kAddressPrefetchDistance = 8;
 
  private:
   [[gnu::always_inline]] const Event* pop_event() {
@@ -140,7 +142,7 @@ class EventLoop final : public EventContext {
     const Event* event = nullptr;
     if (instants_.is_empty()) [[likely]] {
       instants_.reclaim_space();
-      prefetch_upcoming_object();
+      if (!upcoming_objects_.empty()) prefetch_upcoming_objects();
       event = queue_.pop_first();
     } else {
       event = pop_earliest();
@@ -156,16 +158,6 @@ class EventLoop final : public EventContext {
     return event;
   }
 
-  [[gnu::always_inline]] void prefetch_upcoming_object() {
-    if (upcoming_objects_.empty()) return;
-    if (upcoming_objects_.size() > kAddressPrefetchDistance) {
-      prefetcher_.prefetch_addresses(
-          upcoming_objects_[kAddressPrefetchDistance], objects_);
-    }
-    prefetcher_.prefetch_whole_object(upcoming_objects_[0], objects_);
-    upcoming_objects_ = upcoming_objects_.subspan(1);
-  }
-
   [[gnu::always_inline]] void finish_event(Object& object) {
     object.send_count = send_count_;
     if (!outputs_.is_empty()) [[unlikely]] {
@@ -173,7 +165,8 @@ class EventLoop final : public EventContext {
     }
   }
 
-  Payload& emplace_output(ObjectIndex receiver, Duration delay);
+  void prefetch_upcoming_objects();
+  [[gnu::cold]] Payload& emplace_output(ObjectIndex receiver, Duration delay);
   // Moves the events that were sent through EventContext to their queues.
   void route_outputs();
 
@@ -190,6 +183,7 @@ class EventLoop final : public EventContext {
   const Event* unresolved_event_ = nullptr;
   const Prefetcher& prefetcher_;
   std::span<const ObjectIndex> upcoming_objects_;
+  std::size_t prefetch_rate_ = 1;
   EventBuffer outbox_;
   InstantQueue instants_;
   WindowQueue queue_;

@@ -73,6 +73,11 @@ class Prefetcher {
     if (!hints_.empty()) __builtin_prefetch(&hints_[index]);
   }
 
+  // Returns AccessHint::neighbors, as the engine's indexes.
+  std::array<std::uint32_t, 2> get_neighbors(std::uint32_t index) const {
+    return hints_.empty() ? std::array{index, index} : hints_[index].neighbors;
+  }
+
  private:
   static constexpr std::size_t kMaxWholeStateSize = 32 * kCacheLineSize;
   // In events of the sorted run.

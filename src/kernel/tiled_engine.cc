@@ -10,8 +10,11 @@
 namespace twinwarp {
 namespace {
 
-// A larger group has a timing wheel, and prefetches for each event.
+// A larger group has a timing wheel, and runs in batches of delayed events.
 constexpr std::size_t kMaxSmallGroupSize = 256;
+constexpr std::size_t kBatchEventCount = 48;
+// A model with fewer objects stays in a core's cache.
+constexpr std::size_t kMinPrefetchedObjectCount = 1500;
 // The last restart puts all tiles into one group, which cannot fail.
 constexpr std::uint32_t kMaxRestartCount = 3;
 // Bounds the time between two calls of count_work_steps.
@@ -205,7 +208,6 @@ void TiledEngine::Implementation::assign_groups(bool is_single_group) {
   for (Group& group : groups_) {
     if (group.objects.size() <= kMaxSmallGroupSize) continue;
     group.queue = std::make_unique<EventQueue<Event>>();
-    group.earliest_time = kMinTime;
   }
   for (const Event& event : events) push_event(event);
   is_single_group_ = is_single_group;
@@ -250,12 +252,13 @@ void TiledEngine::Implementation::begin_window(Time end_time) {
 void TiledEngine::Implementation::enter_group(Group& group) {
   entered_group_ = &group;
   group.fill_window(window_end_time_, loop_);
+  if (objects_.size() < kMinPrefetchedObjectCount) return;
   const auto next_groups = std::span(groups_).subspan(group_index_ + 1);
   const auto next = std::ranges::find_if(next_groups, [&](const Group& other) {
     return other.earliest_time <= window_end_time_;
   });
   loop_.set_upcoming_objects({});
-  if (next == next_groups.end() || next->queue != nullptr) return;
+  if (next == next_groups.end()) return;
   if (next + 1 != next_groups.end()) __builtin_prefetch(next[1].objects.data());
   for (const Event& event : next->events) __builtin_prefetch(&event);
   for (const ObjectIndex object :
@@ -274,20 +277,50 @@ void TiledEngine::Implementation::enter_group(Group& group) {
   }
 }
 
-// A large group passes one instant at a time to the loop, and prefetches in
-// between. Returns false if it has none within the window.
-bool TiledEngine::Implementation::enter_next_instant(Group& group) {
-  deliver_outbox();
+// Moves the earliest events of the window from a large group's queue to its
+// list, and lets the loop prefetch for them.
+void TiledEngine::Implementation::stage_batch(Group& group) {
   EventQueue<Event>& queue = *group.queue;
-  const QueueEntry* first = queue.find_first();
-  if (first == nullptr || first->time > window_end_time_) return false;
-  entered_group_ = &group;
-  loop_.begin_window(first->time, first->time);
-  for (; first != nullptr && first->time == loop_.get_end_time();
+  batch_objects_.clear();
+  for (const QueueEntry* first = queue.find_first();
+       first != nullptr && first->time <= window_end_time_ &&
+       batch_objects_.size() < kBatchEventCount;
        first = queue.find_first()) {
-    prefetcher_.prefetch_events(queue, first, objects_.data());
-    loop_.push_event(queue.pop_first(first));
+    if (const auto run = queue.get_sorted_run();
+        run.size() > kBatchEventCount) {
+      __builtin_prefetch(&queue.get_item(run[kBatchEventCount]));
+      prefetcher_.prefetch_addresses(run[kBatchEventCount].object,
+                                     objects_.data());
+    }
+    batch_end_time_ = first->time;
+    batch_objects_.push_back(first->object);
+    group.push_event(queue.pop_first(first));
   }
+  if (objects_.size() < kMinPrefetchedObjectCount) return;
+  const std::size_t count = batch_objects_.size();
+  batch_objects_.resize(3 * count);
+  for (std::size_t index = 0; index < count; ++index) {
+    const auto neighbors = prefetcher_.get_neighbors(batch_objects_[index]);
+    batch_objects_[count + index] = neighbors[0];
+    batch_objects_[2 * count + index] = neighbors[1];
+  }
+  loop_.set_upcoming_objects(batch_objects_, 3);
+}
+
+// Returns false if the large group has no event left within the window.
+bool TiledEngine::Implementation::enter_next_batch(Group& group) {
+  deliver_outbox();
+  if (group.events.empty()) stage_batch(group);
+  if (group.events.empty()) return false;
+  EventQueue<Event>& queue = *group.queue;
+  for (const QueueEntry* first = queue.find_first();
+       first != nullptr && first->time <= batch_end_time_;
+       first = queue.find_first()) {
+    group.push_event(queue.pop_first(first));
+  }
+  entered_group_ = &group;
+  group.fill_window(batch_end_time_, loop_);
+  stage_batch(group);
   return true;
 }
 
@@ -342,7 +375,7 @@ void TiledEngine::Implementation::continue_window() {
   for (; group_index_ < groups_.size(); ++group_index_) {
     Group& group = groups_[group_index_];
     if (group.queue != nullptr) {
-      while (entered_group_ != nullptr || enter_next_instant(group)) {
+      while (entered_group_ != nullptr || enter_next_batch(group)) {
         if (!run_entered_group()) return;
       }
       continue;

@@ -68,7 +68,8 @@ class TiledEngine::Implementation {
     std::vector<Event> events;
   };
 
-  // A small group keeps its events in the list, and a large one in `queue`.
+  // A small group keeps its events in the list. A large one keeps them in
+  // `queue`, except for the next batch, which ends at batch_end_time_.
   struct Group : EventList {
     std::unique_ptr<EventQueue<Event>> queue;
     std::vector<ObjectIndex> objects;
@@ -98,7 +99,8 @@ class TiledEngine::Implementation {
   void begin_window(Time end_time);
   void continue_window();
   void enter_group(Group& group);
-  bool enter_next_instant(Group& group);
+  void stage_batch(Group& group);
+  bool enter_next_batch(Group& group);
   bool run_entered_group();
 
   // tiled_differential.cc: reading and writing recordings.
@@ -147,6 +149,9 @@ class TiledEngine::Implementation {
   // The group whose events up to loop_.get_end_time() are in loop_.
   const Group* entered_group_ = nullptr;
   EventLoop loop_;
+  Time batch_end_time_ = kMinTime;
+  // Those that the next batch will probably access.
+  std::vector<ObjectIndex> batch_objects_;
   // Besides events, this pays for other work of the same duration.
   std::int64_t event_budget_ = 0;
   std::uint64_t executed_count_ = 0;

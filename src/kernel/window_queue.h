@@ -100,7 +100,7 @@ class WindowQueue {
     return &node->event;
   }
 
-  void add_node();
+  [[gnu::cold]] void add_node();
   const Event& find_first_drained();
   const Event* pop_first_drained();
 

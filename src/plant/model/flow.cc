@@ -184,7 +184,7 @@ void queue_request(AnyStep auto& step, const Message& message) {
 
 // Delays the next part by 1 ns if it would leave now. The kernel limits the
 // events of one instant, which filling or draining a large buffer would exceed.
-[[gnu::noinline]] void interrupt_burst(Step& step) {
+[[gnu::cold, gnu::noinline]] void interrupt_burst(Step& step) {
   if (!finish_first_job(step) || is_station(step.get_object().type)) return;
   Slot& next = step.modify_slot(0);
   next.stage = Stage::kInProgress;
