@@ -28,8 +28,10 @@ constexpr Duration kBulkWaveInterval = 10 * kMillisecond;
 constexpr Duration kBlockedDuration = 5 * kIdleWaveInterval;
 constexpr Duration kStallDuration = kSecond;
 constexpr Duration kSlowBacklog = kSecond;
+// Grants that trail by less than this are still faster than a wave.
+constexpr Duration kWaveDuration = 15 * kMillisecond;
 // While grants advance the commit point, waves are this many rounds apart.
-constexpr int kGrantedRoundsPerWave = 4;
+constexpr int kGrantedRoundsPerWave = 5;
 
 std::vector<std::uint64_t> list_batch_counts(const pb::Report& report) {
   std::vector<std::uint64_t> counts(std::ranges::max(report.primaries()) + 1);
@@ -107,7 +109,7 @@ Duration CommitDriver::get_wave_interval(Time target) const {
   if (ends_stall || !broadcast_waiters_.empty() ||
       target - final_time_ > kSlowBacklog) {
     interval = 0;
-  } else if (grants_.get_expected_time() >= target) {
+  } else if (grants_.get_expected_time() >= target - kWaveDuration) {
     interval =
         std::min(kGrantedRoundsPerWave * settings.round_interval(), interval);
   } else if (target > final_time_) {
@@ -174,17 +176,22 @@ void CommitDriver::control_flow(const pb::FlowReport& report) {
   sources_.set_overloaded(flow_.get_directive().has_value());
 }
 
-void CommitDriver::handle_grant(NodeIndex primary, const pb::Grant& grant) {
-  grants_.record_grant(primary, grant);
+void CommitDriver::handle_grants(const pb::GrantBatch& batch) {
+  for (const pb::Grant& grant : batch.grants()) grants_.record_grant(grant);
+  for (const pb::AdmittedWatermark& watermark : batch.watermarks()) {
+    sources_.record_admitted_watermark(watermark.source(), watermark.time());
+    if (watermark.has_awaited_time()) {
+      announce_commit(watermark.node(), watermark.awaited_time());
+    }
+  }
   advance_round();
 }
 
-pb::RevocationReply CommitDriver::revoke_grant(NodeIndex primary,
-                                               const pb::Grant& grant) {
-  grants_.record_grant(primary, grant);
+pb::RevocationReply CommitDriver::revoke_grant(const pb::Grant& grant) {
+  grants_.record_grant(grant);
   // The primary will have to refuse a reading.
   if (commit_time_ <= grant.time() && grant.time() < final_time_) {
-    announce_commit(primary, final_time_);
+    announce_commit(grant.primary(), final_time_);
   }
   pb::RevocationReply reply;
   reply.set_final_time(final_time_);

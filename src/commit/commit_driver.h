@@ -37,17 +37,14 @@ class CommitDriver {
   // Starts a wave if one is due. Cheap; called after anything that may matter.
   void advance_round();
   void handle_report(const pb::Report& report);
-  void handle_grant(NodeIndex primary, const pb::Grant& grant);
-  pb::RevocationReply revoke_grant(NodeIndex primary, const pb::Grant& grant);
+  void handle_grants(const pb::GrantBatch& batch);
+  pb::RevocationReply revoke_grant(const pb::Grant& grant);
 
   // A quorum has accepted this time.
   Time get_commit_time() const { return commit_time_; }
   Time get_final_time() const { return final_time_; }
   // The report of the last wave.
   const std::optional<pb::Report>& get_report() const { return report_; }
-
-  // Sends `node` the commit point once that has reached `time`.
-  void announce_commit(NodeIndex node, Time time);
 
   // Calls `done` once every node has received a directive sent after this call.
   void notify_after_broadcast(std::function<void()> done);
@@ -79,6 +76,8 @@ class CommitDriver {
   void start_wave();
   void use_grants(Time target);
   void control_flow(const pb::FlowReport& report);
+  // Sends `node` the commit point once that has reached `time`.
+  void announce_commit(NodeIndex node, Time time);
   void notify_commit_waiters();
   void write_final_time(Time time,
                         const std::vector<std::uint64_t>& batch_counts);

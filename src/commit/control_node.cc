@@ -50,27 +50,22 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
         }
         coordinator_->declare_lost(request.node(), std::move(reply));
       });
-  context.messenger.register_receiver<pb::AdmittedWatermark>(
-      [this](Peer peer, pb::AdmittedWatermark& watermark) {
-        if (coordinator_)
-          coordinator_->handle_admitted_watermark(peer.index, watermark);
-      });
-  context.messenger.register_receiver<pb::Grant>(
-      [this](Peer peer, pb::Grant& grant) {
-        if (CommitDriver* driver = find_driver(grant.epoch())) {
-          driver->handle_grant(peer.index, grant);
+  context.messenger.register_receiver<pb::RootGrants>(
+      [this](Peer, pb::RootGrants& root) {
+        if (CommitDriver* driver = find_driver(root.batch().epoch())) {
+          driver->handle_grants(root.batch());
         }
       });
   context.messenger
       .register_service<pb::RevocationRequest, pb::RevocationReply>(
-          [this](Peer peer, pb::RevocationRequest& request,
+          [this](Peer, pb::RevocationRequest& request,
                  const Callback<pb::RevocationReply>& reply) {
-            CommitDriver* driver = find_driver(request.grant().epoch());
+            CommitDriver* driver = find_driver(request.epoch());
             if (driver == nullptr) {
               return reply(
                   absl::FailedPreconditionError("the epoch has ended"));
             }
-            reply(driver->revoke_grant(peer.index, request.grant()));
+            reply(driver->revoke_grant(request.grant()));
           });
   context.messenger.register_receiver<pb::RootReport>(
       [this](Peer, pb::RootReport& root) {

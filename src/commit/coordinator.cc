@@ -162,17 +162,6 @@ void Coordinator::handle_report(const pb::Report& report) {
   block_epoch(std::move(cause), false);
 }
 
-void Coordinator::handle_admitted_watermark(
-    NodeIndex sender, const pb::AdmittedWatermark& watermark) {
-  if (watermark.epoch() != configuration_.epoch()) return;
-  state_.sources.record_admitted_watermark(watermark.source(),
-                                           watermark.time());
-  if (driver_ && watermark.has_awaited_time()) {
-    driver_->announce_commit(sender, watermark.awaited_time());
-  }
-  handle_watermarks();
-}
-
 void Coordinator::handle_watermarks() {
   if (driver_ && !has_ended()) driver_->advance_round();
 }

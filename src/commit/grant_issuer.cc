@@ -6,26 +6,43 @@
 #include "base/check.h"
 
 namespace twinwarp {
+namespace {
+
+// Each primary that grants needs a connection to the coordinator.
+constexpr int kMaxGrantingMemberCount = 128;
+// With more, waves cost the coordinator less.
+constexpr int kMaxRevocationsPerSecond = 400;
+constexpr Duration kMaxRevocationBacklog = 3 * kSecond;
+constexpr Duration kGrantSuspension = 30 * kSecond;
+// How far a source's clock may be ahead; less than history is written ahead.
+constexpr Duration kMaxGrantLead = 150 * kMillisecond;
+
+}  // namespace
 
 GrantIssuer::GrantIssuer(
     const NodeContext& context, const pb::Configuration& configuration,
-    const ClusterClock& clock,
+    const ClusterClock& clock, GrantRelay& relay,
     std::function<void(const pb::RevocationReply&)> on_revoked)
     : context_(context),
-      coordinator_(configuration.coordinator()),
+      configuration_(configuration),
       clock_(clock),
+      relay_(relay),
       on_revoked_(std::move(on_revoked)) {
-  grant_.set_epoch(configuration.epoch());
+  grant_.set_primary(context.get_index());
   grant_.set_time(kMinTime);
   grant_.set_expected_time(kMinTime);
 }
 
 void GrantIssuer::record_watermark(const std::string& source, Time watermark) {
-  if (watermark < closed_time_) return;
+  if (watermark < closed_time_ || context_.get_running_time() < resume_time_ ||
+      configuration_.members_size() > kMaxGrantingMemberCount) {
+    return;
+  }
   Time& newest = watermarks_.try_emplace(source, watermark).first->second;
   newest = std::max(newest, watermark);
   // A writer without a hold that is in time never waits for a revocation.
-  Time time = clock_.get_time() - context_.get_settings().lateness();
+  const Duration lateness = context_.get_settings().lateness();
+  Time time = clock_.get_time() + (lateness > 0 ? -lateness : kMaxGrantLead);
   for (const auto& [name, entry] : watermarks_) time = std::min(time, entry);
   if (time == grant_.expected_time()) return;
   grant_.set_expected_time(time);
@@ -45,11 +62,14 @@ void GrantIssuer::revoke_grant(Time time) {
   if (revocation_ || time > granted_time_) return;
   grant_.set_time(time - 1);
   grant_.set_sequence(grant_.sequence() + 1);
+  count_revocation();
   pb::RevocationRequest request;
+  request.set_epoch(configuration_.epoch());
   *request.mutable_grant() = grant_;
   Revocation& revocation = revocation_.emplace(context_.get_running_time());
   context_.messenger.call_peer<pb::RevocationReply>(
-      coordinator_, Lane::kLive, request, context_.get_call_timeout(),
+      configuration_.coordinator(), Lane::kLive, request,
+      context_.get_call_timeout(),
       revocation.lifetime.guard_callback(
           [this](const absl::StatusOr<pb::RevocationReply>& reply) {
             // It then becomes overdue, and a wave voids the grant.
@@ -59,6 +79,16 @@ void GrantIssuer::revoke_grant(Time time) {
             revocation_.reset();
             on_revoked_(*reply);
           }));
+}
+
+void GrantIssuer::count_revocation() {
+  const Time now = context_.get_running_time();
+  backlog_end_time_ =
+      std::max(backlog_end_time_, now) +
+      kSecond * configuration_.members_size() / kMaxRevocationsPerSecond;
+  if (backlog_end_time_ - now > kMaxRevocationBacklog) {
+    resume_time_ = now + kGrantSuspension;
+  }
 }
 
 bool GrantIssuer::is_revocation_overdue() const {
@@ -82,7 +112,7 @@ void GrantIssuer::handle_wave(const pb::Directive::Wave& wave) {
 
 void GrantIssuer::send_grant() {
   grant_.set_sequence(grant_.sequence() + 1);
-  context_.messenger.send_message(coordinator_, grant_);
+  relay_.add_grant(grant_);
 }
 
 }  // namespace twinwarp

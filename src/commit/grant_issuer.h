@@ -10,6 +10,7 @@
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
 #include "commit/cluster_clock.h"
+#include "commit/grant_relay.h"
 
 namespace twinwarp {
 
@@ -21,6 +22,7 @@ class GrantIssuer {
   // `on_revoked` must close the reply's final_time before it admits a reading.
   GrantIssuer(const NodeContext& context,
               const pb::Configuration& configuration, const ClusterClock& clock,
+              GrantRelay& relay,
               std::function<void(const pb::RevocationReply&)> on_revoked);
 
   // The latest time of any grant that the coordinator may hold.
@@ -54,11 +56,13 @@ class GrantIssuer {
     Lifetime lifetime;
   };
 
+  void count_revocation();
   void send_grant();
 
   const NodeContext& context_;
-  const NodeIndex coordinator_;
+  const pb::Configuration& configuration_;
   const ClusterClock& clock_;
+  GrantRelay& relay_;
   const std::function<void(const pb::RevocationReply&)> on_revoked_;
   // The last one that was sent. Its time is at most granted_time_.
   pb::Grant grant_;
@@ -66,6 +70,11 @@ class GrantIssuer {
   Time closed_time_ = kMinTime;
   std::map<std::string, Time> watermarks_;
   std::optional<Revocation> revocation_;
+  // The running time by which this node's share of revocations covers those
+  // that it has made.
+  Time backlog_end_time_ = kInfinitePast;
+  // The running time before which it issues no further grant.
+  Time resume_time_ = kInfinitePast;
 };
 
 }  // namespace twinwarp

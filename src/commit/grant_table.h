@@ -18,10 +18,10 @@ class GrantTable {
   explicit GrantTable(std::size_t primary_count)
       : primary_count_(primary_count) {}
 
-  void record_grant(NodeIndex primary, const pb::Grant& grant) {
+  void record_grant(const pb::Grant& grant) {
     if (grant.wave() < first_wave_) return;
-    // Around a link failure, a revocation may overtake the grant it revokes.
-    pb::Grant& newest = grants_[primary];
+    // A revocation may overtake the grant it revokes.
+    pb::Grant& newest = grants_[grant.primary()];
     if (grant.sequence() > newest.sequence()) newest = grant;
   }
 

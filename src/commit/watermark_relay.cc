@@ -6,9 +6,9 @@
 namespace twinwarp {
 namespace {
 
-// While commit rounds run, watermarks share a packet with the next report. They
-// wait for one at most this long after the last.
-constexpr Duration kSendInterval = 15 * kMillisecond;
+// Watermarks share a packet with the next report or batch of grants. They wait
+// for one at most this long after the last.
+constexpr Duration kSendInterval = 60 * kMillisecond;
 
 }  // namespace
 

@@ -17,7 +17,7 @@ PrimaryAdmission::PrimaryAdmission(
     const NodeContext& context, const ClusterView& view,
     const ClusterClock& clock, const ReplicaStore& replicas,
     SegmentLoader& loader, LogWriter& writer, GateSources& gate_sources,
-    MemoryAccount& memory, WatermarkShortcut& shortcut, GrantIssuer& grants,
+    MemoryAccount& memory, GrantRelay& grant_relay, GrantIssuer& grants,
     std::function<void(const Reading&)> on_admitted)
     : context_(context),
       view_(view),
@@ -26,7 +26,7 @@ PrimaryAdmission::PrimaryAdmission(
       loader_(loader),
       writer_(writer),
       gate_sources_(gate_sources),
-      shortcut_(shortcut),
+      grant_relay_(grant_relay),
       grants_(grants),
       on_admitted_(std::move(on_admitted)),
       resend_planner_(*context.model.model),
@@ -105,7 +105,6 @@ void PrimaryAdmission::decide_request(Request pending) {
   Request& request = requests_[id] = std::move(pending);
   const std::size_t reading_count = request.readings.size();
   request.admissions.assign(reading_count, Admission::kExpired);
-  if (request.watermark && !shortcut_.take_permit()) request.watermark.reset();
   if (request.watermark && !view_.flow) {
     grants_.record_watermark(request.source, *request.watermark);
   }
@@ -167,8 +166,8 @@ void PrimaryAdmission::decide_readings(
   // not be durable.
   if (request.watermark && request.is_whole_batch &&
       request.deferred_positions.empty()) {
-    shortcut_.send_watermark(request.source, *request.watermark,
-                             request.latest_refused_time);
+    grant_relay_.add_watermark(request.source, *request.watermark,
+                               request.latest_refused_time);
   }
 
   request.awaited_count += lookups.size();

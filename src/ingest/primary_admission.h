@@ -12,7 +12,7 @@
 #include "cluster/control.pb.h"
 #include "commit/cluster_clock.h"
 #include "commit/grant_issuer.h"
-#include "commit/watermark_shortcut.h"
+#include "commit/grant_relay.h"
 #include "flow/admission_pacer.h"
 #include "flow/admission_queue.h"
 #include "ingest/batch.h"
@@ -33,7 +33,7 @@ class PrimaryAdmission {
                    const ClusterClock& clock, const ReplicaStore& replicas,
                    SegmentLoader& loader, LogWriter& writer,
                    GateSources& gate_sources, MemoryAccount& memory,
-                   WatermarkShortcut& shortcut, GrantIssuer& grants,
+                   GrantRelay& grant_relay, GrantIssuer& grants,
                    std::function<void(const Reading&)> on_admitted);
 
   void admit_readings(const pb::AdmitRequest& message,
@@ -121,7 +121,7 @@ class PrimaryAdmission {
   SegmentLoader& loader_;
   LogWriter& writer_;
   GateSources& gate_sources_;
-  WatermarkShortcut& shortcut_;
+  GrantRelay& grant_relay_;
   GrantIssuer& grants_;
   const std::function<void(const Reading&)> on_admitted_;
   ResendPlanner resend_planner_;

@@ -213,9 +213,9 @@ void ReadingRouter::finish_submission(
   if (!batch.source.empty() && (report.watermark || report.clock_time)) {
     relay_.publish_report(batch.source, report);
   }
-  if (has_watermark(batch) && !submission->is_watermark_forwarded &&
-      shortcut_.take_permit()) {
-    shortcut_.send_watermark(batch.source, report.watermark.value_or(kMinTime));
+  if (has_watermark(batch) && !submission->is_watermark_forwarded) {
+    grant_relay_.add_watermark(batch.source,
+                               report.watermark.value_or(kMinTime));
   }
   submission->result.commit_point = view_.commit_point.time();
   call_once(submission->done, std::move(submission->result));

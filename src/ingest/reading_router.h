@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "base/retry_policy.h"
+#include "commit/grant_relay.h"
 #include "commit/hold_registrar.h"
 #include "commit/watermark_relay.h"
-#include "commit/watermark_shortcut.h"
 #include "ingest/batch.h"
 #include "ingest/ingest.pb.h"
 
@@ -23,12 +23,12 @@ class ReadingRouter {
  public:
   ReadingRouter(const NodeContext& context, ClusterView& view,
                 HoldRegistrar& registrar, WatermarkRelay& relay,
-                WatermarkShortcut& shortcut)
+                GrantRelay& grant_relay)
       : context_(context),
         view_(view),
         registrar_(registrar),
         relay_(relay),
-        shortcut_(shortcut) {}
+        grant_relay_(grant_relay) {}
 
   void submit_readings(IngestBatch batch, Callback<IngestResult> done);
 
@@ -83,7 +83,7 @@ class ReadingRouter {
   ClusterView& view_;
   HoldRegistrar& registrar_;
   WatermarkRelay& relay_;
-  WatermarkShortcut& shortcut_;
+  GrantRelay& grant_relay_;
   // The submissions of sources, with the running time of their next report.
   std::deque<std::pair<Time, std::weak_ptr<Submission>>> wait_reports_;
   std::uint64_t last_part_id_ = 0;

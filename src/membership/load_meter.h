@@ -30,6 +30,8 @@ class LoadMeter {
   // Shares of the last window. No capacity is assumed before the first.
   double cpu_share_ = 1;
   double utilization_ = 1;
+  // The share of time by which ticks were late, averaged over some seconds.
+  double stall_share_ = 0;
 };
 
 }  // namespace twinwarp

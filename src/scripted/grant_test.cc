@@ -108,8 +108,10 @@ TEST_F(GrantTest, AResendIsStoredAfterTheGrant) {
   EXPECT_EQ(result.resends[0].time, granted_time_ + 1);
 }
 
-pb::Grant create_grant(std::uint64_t sequence, std::uint64_t wave, Time time) {
+pb::Grant create_grant(NodeIndex primary, std::uint64_t sequence,
+                       std::uint64_t wave, Time time) {
   pb::Grant grant;
+  grant.set_primary(primary);
   grant.set_sequence(sequence);
   grant.set_wave(wave);
   grant.set_time(time);
@@ -118,19 +120,19 @@ pb::Grant create_grant(std::uint64_t sequence, std::uint64_t wave, Time time) {
 
 TEST(GrantTableTest, NeedsTheNewestGrantOfEveryPrimary) {
   GrantTable table(2);
-  table.record_grant(0, create_grant(1, 1, 30));
+  table.record_grant(create_grant(0, 1, 1, 30));
   EXPECT_EQ(table.get_granted_time(), kMinTime);
-  table.record_grant(3, create_grant(2, 1, 10));
-  table.record_grant(3, create_grant(1, 1, 20));
+  table.record_grant(create_grant(3, 2, 1, 10));
+  table.record_grant(create_grant(3, 1, 1, 20));
   EXPECT_EQ(table.get_granted_time(), 10);
 }
 
 TEST(GrantTableTest, IgnoresAGrantThatWasVoidedInFlight) {
   GrantTable table(1);
   table.void_grants(5);
-  table.record_grant(0, create_grant(1, 4, 30));
+  table.record_grant(create_grant(0, 1, 4, 30));
   EXPECT_EQ(table.get_granted_time(), kMinTime);
-  table.record_grant(0, create_grant(2, 5, 20));
+  table.record_grant(create_grant(0, 2, 5, 20));
   EXPECT_EQ(table.get_granted_time(), 20);
 }
 

@@ -13,13 +13,14 @@ Epoch::Active::Active(Epoch& epoch)
     : writer(epoch.context_, epoch.get_configuration(), epoch.state_.replicas,
              epoch.monitor_),
       grants(epoch.context_, epoch.get_configuration(), epoch.state_.clock,
+             epoch.state_.grant_relay,
              [this](const pb::RevocationReply& reply) {
                admission.handle_revocation(reply);
              }),
       admission(epoch.context_, epoch.state_.view, epoch.state_.clock,
                 epoch.state_.replicas, epoch.state_.loader, writer,
                 epoch.state_.gate_sources, epoch.state_.memory,
-                epoch.state_.shortcut, grants,
+                epoch.state_.grant_relay, grants,
                 [&epoch](const Reading& reading) {
                   ++epoch.statistics_.admitted_reading_count;
                   epoch.has_new_readings_ = true;

@@ -22,7 +22,7 @@ LiveTwin::LiveTwin(const NodeContext& context)
              [this](const pb::Watermarks& watermarks) {
                if (control_node_) control_node_->record_watermarks(watermarks);
              }),
-      router_(context, state_.view, registrar_, relay_, state_.shortcut),
+      router_(context, state_.view, registrar_, relay_, state_.grant_relay),
       participant_(context, state_, [this] {
         const NodeIndex coordinator = state_.view.configuration.coordinator();
         coordinator_.set_coordinator(coordinator);
@@ -54,6 +54,7 @@ void LiveTwin::flush_buffers() {
   if (control_node_) control_node_->advance_failover();
   commit_reader_.advance_reads();
   state_.replicas.flush_log();
+  state_.grant_relay.flush_batch();
   relay_.flush_watermarks();
 }
 

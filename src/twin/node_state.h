@@ -2,7 +2,7 @@
 
 #include "cluster/cluster_view.h"
 #include "commit/cluster_clock.h"
-#include "commit/watermark_shortcut.h"
+#include "commit/grant_relay.h"
 #include "flow/memory_account.h"
 #include "history/scrubber.h"
 #include "history/segment_store.h"
@@ -27,7 +27,7 @@ struct NodeState {
         loader(context, view, segments),
         queries(context, view, memory, segments, replicas, loader),
         gate_sources(context, view),
-        shortcut(context, view) {}
+        grant_relay(context, view) {}
 
   ClusterView view;
   ClusterClock clock;
@@ -38,7 +38,7 @@ struct NodeState {
   SegmentLoader loader;
   QueryService queries;
   GateSources gate_sources;
-  WatermarkShortcut shortcut;
+  GrantRelay grant_relay;
   CatchUpWindow window;
   // See TwinService::set_missing_record_count.
   std::uint64_t missing_record_count = 0;
