@@ -133,6 +133,8 @@ void PrimaryAdmission::decide_readings(
     const Segment& tail = replicas_.find_replica(lp)->tail;
     if (reading.time > context_.genesis.start_time() &&
         reading.time <= tail.checkpoint.snapshot.time) {
+      // Grants commit, and so seal, a time before a wave closes it.
+      close_time(tail.checkpoint.snapshot.time);
       lookups[context_.get_layout().find_segment(lp, reading.time)].push_back(
           {position, reading});
     } else {
@@ -357,11 +359,10 @@ void PrimaryAdmission::search_segment(RequestId id, SegmentId segment,
           const absl::StatusOr<std::shared_ptr<const Segment>>& loaded) {
         const auto found = requests_.find(id);
         if (loaded.ok() && found != requests_.end()) {
-          // A sealed time is closed, so this stays empty.
-          ReadingSet admitted;
           for (const auto& [position, reading] : lookups) {
-            found->second.admissions[position] = decide_reading(
-                reading, (*loaded)->readings, admitted, found->second);
+            TWINWARP_CHECK(reading.time <= closed_time_);
+            found->second.admissions[position] =
+                decide_reading(reading, (*loaded)->readings, {}, found->second);
           }
         }
         finish_step(id, loaded.status());

@@ -26,9 +26,9 @@ class GrantRelayTest : public ::testing::Test {
   std::vector<pb::GrantBatch> batches_;
 };
 
-TEST_F(GrantRelayTest, SendsAnIsolatedWatermarkAtOnce) {
+TEST_F(GrantRelayTest, SendsAnIsolatedWatermarkWithTheNextFlush) {
   relay_.add_watermark("gateway", 1);
-  cluster_.run_for(2 * kMillisecond);
+  cluster_.run_for(TwinNode::kTickInterval + kMillisecond);
   EXPECT_EQ(batches_.size(), 1);
 }
 
@@ -37,7 +37,7 @@ TEST_F(GrantRelayTest, SendsFrequentWatermarksInFewPackets) {
     relay_.add_watermark("gateway", index);
     cluster_.run_for(kMillisecond);
   }
-  cluster_.run_for(10 * kMillisecond);
+  cluster_.run_for(20 * kMillisecond);
   int watermark_count = 0;
   for (const auto& batch : batches_) watermark_count += batch.watermarks_size();
   EXPECT_EQ(watermark_count, 1000);

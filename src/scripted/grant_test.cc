@@ -15,6 +15,7 @@ class GrantTest : public ClusterFixture {
   GrantTest() {
     ClusterOptions options{.node_count = 13};
     options.settings.set_lateness(0);
+    options.settings.set_segment_duration(kStep);
     ScriptedCluster& cluster = start_cluster(options);
     held_time_ = cluster.get_time() + kStep;
     granted_time_ = held_time_ + kStep;
@@ -62,6 +63,17 @@ TEST_F(GrantTest, RefusesATimeThatWasCommittedWithoutItsKnowledge) {
   get_cluster().get_network().cut_links(kLeaf, {12});
   advance_slow_source(granted_time_);
   get_cluster().run_for(kStep);
+  EXPECT_EQ(wait_for_admission(
+                submit_batch(kLeaf, {.readings = {{held_time_ + 1, kLeaf}}})),
+            Admission::kTooLate);
+}
+
+TEST_F(GrantTest, RefusesASealedTimeThatNoWaveHasClosed) {
+  get_cluster().get_network().cut_links(kLeaf, {12});
+  advance_slow_source(granted_time_);
+  get_cluster().run_for(kStep);
+  ASSERT_EQ(read_commit_point(kLeaf).value(), granted_time_);
+  get_cluster().run_for(2 * kStep);
   EXPECT_EQ(wait_for_admission(
                 submit_batch(kLeaf, {.readings = {{held_time_ + 1, kLeaf}}})),
             Admission::kTooLate);

@@ -147,4 +147,10 @@ MUTATIONS = [
         "writer.get_undurable_time()",
         "(MUTANT ? kMaxTime : ORIGINAL)",
     ),
+    Mutation(
+        "seal_without_closing",
+        "ingest/primary_admission.cc",
+        "close_time(tail.checkpoint.snapshot.time);",
+        "if (!MUTANT) ORIGINAL",
+    ),
 ]
