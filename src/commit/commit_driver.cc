@@ -147,7 +147,7 @@ void CommitDriver::handle_report(const pb::Report& report) {
       gvt ? std::nullopt
           : std::optional(in_flight_since_.value_or(wave.start_time));
   const Time final_time = gvt ? *gvt - 1 : final_time_;
-  TWINWARP_CHECK(final_time <= wave.close_time);
+  TWINWARP_CHECK(!gvt || final_time <= wave.close_time);
   ++failed_wave_count_;
   std::optional<Time> written_time;
   if (final_time > final_time_) {
