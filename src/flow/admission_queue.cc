@@ -77,7 +77,7 @@ void AdmissionQueue::close_time(
   directive_ = directive;
   limiting_source_ = std::move(limiting_source);
   std::erase_if(reserved_times_, [&](const auto& entry) {
-    return entry.first <= closed_time_ || entry.second < now;
+    return entry.first <= closed_time_ || entry.second.deadline < now;
   });
 }
 
@@ -140,9 +140,13 @@ void AdmissionQueue::admit_request(const Request& request, Time now) {
   ++admission_count_;
   undurable_count_ += request.reading_count;
   if (request.holder.empty() && request.oldest_time != kMaxTime) {
-    const bool is_retry = reserved_times_.erase(request.oldest_time) > 0;
+    // A continuation that was not delayed reserves no further one. A writer
+    // whose times advance slowly would otherwise limit the commit point for
+    // good.
+    const auto reserved = reserved_times_.extract(request.oldest_time);
+    const bool is_retry = reserved && reserved.mapped().is_for_retry;
     if (is_retry || now - request.arrival_time > kOverloadDelay) {
-      reserved_times_[request.newest_time + 1] = now + kContinuationDuration;
+      reserved_times_[request.newest_time + 1] = {now + kContinuationDuration};
     }
   }
   request.decide(pb::FlowLimit::NONE);
@@ -150,7 +154,7 @@ void AdmissionQueue::admit_request(const Request& request, Time now) {
 
 void AdmissionQueue::refuse_request(const Request& request, Time now) {
   if (request.holder.empty() && request.oldest_time != kMaxTime) {
-    reserved_times_[request.oldest_time] = now + retry_duration_;
+    reserved_times_[request.oldest_time] = {now + retry_duration_, true};
   }
   const pb::FlowLimit::Reason reason = find_restriction(request);
   request.decide(reason == pb::FlowLimit::NONE ? pb::FlowLimit::INGEST_RATE

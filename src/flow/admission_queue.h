@@ -70,6 +70,12 @@ class AdmissionQueue {
   // By oldest_time, except that those without an open reading come first.
   using Requests = std::multimap<Time, Request>;
 
+  struct Reservation {
+    // The running time until which the reserved time stays open.
+    Time deadline = 0;
+    bool is_for_retry = false;
+  };
+
   // Returns why `request` must wait even if the node is idle, or NONE.
   pb::FlowLimit::Reason find_restriction(const Request& request) const;
   Request take_request(Requests::iterator entry);
@@ -87,8 +93,8 @@ class AdmissionQueue {
   std::optional<pb::FlowDirective> directive_;
   std::string limiting_source_;
   // The times from which delayed writers without a hold have yet to send
-  // readings, each with the running time until which it stays open.
-  std::map<Time, Time> reserved_times_;
+  // readings.
+  std::map<Time, Reservation> reserved_times_;
 };
 
 }  // namespace twinwarp
