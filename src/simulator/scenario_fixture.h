@@ -10,18 +10,25 @@
 
 namespace twinwarp::simulator {
 
-// A running cluster of five simulated nodes that accepts what-ifs.
+struct ScenarioClusterOptions {
+  std::uint32_t node_count = 5;
+  Duration max_bulk_latency = 5 * kMillisecond;
+  // Of the what-ifs on each node.
+  std::size_t memory_budget_bytes = std::size_t{256} << 20;
+};
+
+// A running cluster of simulated nodes that accepts what-ifs.
 class ScenarioFixture : public testing::Test {
  protected:
-  explicit ScenarioFixture(Duration max_bulk_latency = 5 * kMillisecond,
-                           std::size_t memory_budget_bytes = std::size_t{256}
-                                                             << 20)
-      : parameters_{.uses_plant = true,
+  explicit ScenarioFixture(const ScenarioClusterOptions& options = {})
+      : parameters_{.node_count = options.node_count,
+                    .uses_plant = true,
                     .runs_scenarios = true,
-                    .scenario_memory_budget_bytes = memory_budget_bytes,
+                    .scenario_memory_budget_bytes = options.memory_budget_bytes,
+
                     .settings = get_default_settings(),
                     .memory_budget_bytes = std::size_t{512} << 20,
-                    .network = {.max_bulk_latency = max_bulk_latency},
+                    .network = {.max_bulk_latency = options.max_bulk_latency},
                     .tick_interval = TwinNode::kTickInterval,
                     .max_sync_duration = kMillisecond} {
     cluster_.create_cluster();

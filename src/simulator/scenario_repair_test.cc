@@ -14,7 +14,8 @@ std::ptrdiff_t count_scenario_keys(Machine& machine) {
 
 class ScenarioRepairTest : public ScenarioFixture {
  protected:
-  ScenarioRepairTest() : ScenarioFixture(100 * kMillisecond) {}
+  ScenarioRepairTest()
+      : ScenarioFixture({.max_bulk_latency = 100 * kMillisecond}) {}
 };
 
 // Otherwise an operator who replaces disks in turn could lose a what-if.

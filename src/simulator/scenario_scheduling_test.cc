@@ -163,9 +163,36 @@ TEST_F(ScenarioSchedulingTest, RunsBypassALostForkSource) {
   EXPECT_EQ(record.execution().failed_attempt_count(), 0);
 }
 
+class ManyWorkersTest : public ScenarioSchedulingTest {
+ protected:
+  ManyWorkersTest() : ScenarioSchedulingTest({.node_count = 15}) {}
+};
+
+TEST_F(ManyWorkersTest, SimultaneousReplicatedScenariosEndInTurn) {
+  std::vector<std::shared_ptr<std::string>> ids;
+  for (int planner = 0; planner < 5; ++planner) {
+    pb::ScenarioRequest request = create_request();
+    request.set_planner(std::to_string(planner));
+    request.set_horizon(5 * kMinute);
+    request.set_engine(pb::ScenarioRequest::SEQUENTIAL);
+    request.set_replication_count(15);
+    ids.push_back(send_scenario(request));
+  }
+  environment_.run_for(kSecond);
+
+  std::vector<Duration> durations;
+  durations.reserve(ids.size());
+  for (const auto& id : ids)
+    durations.push_back(wait_until_done(*id).execution().wall_duration());
+  std::ranges::sort(durations);
+  // With equal shares, all but the first would end together.
+  EXPECT_LT(durations[1], durations.back() * 0.7);
+}
+
 class SmallCacheTest : public ScenarioSchedulingTest {
  protected:
-  SmallCacheTest() : ScenarioSchedulingTest(5 * kMillisecond, 64 << 10) {}
+  SmallCacheTest()
+      : ScenarioSchedulingTest({.memory_budget_bytes = 64 << 10}) {}
 };
 
 TEST_F(SmallCacheTest, RequestsShareEachBaselineBeforeItIsEvicted) {

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "cluster/settings.h"
 #include "scenario/membership.h"
+#include "scenario/scheduler/live_inputs.h"
 
 namespace twinwarp {
 namespace {
@@ -62,6 +63,7 @@ pb::BaselineUse BaselineEntry::specify_use(NodeIndex node) const {
 }
 
 std::vector<NodeIndex> BaselineDirectory::tick() {
+  commit_point_ = context_.twin.get_statistics().commit_point;
   remove_unused_entries();
   remove_lost_copies();
   std::vector<NodeIndex> suspected_nodes;
@@ -171,6 +173,11 @@ BaselineReference BaselineDirectory::find_entry(
     }
   }
   return best;
+}
+
+bool BaselineDirectory::is_current(const BaselineReference& entry) const {
+  return entry.use_count() > 1 ||
+         entry->id.fork_time() + kMaxSharedForkAge > commit_point_;
 }
 
 bool BaselineDirectory::is_expected(const BaselineEntry& entry) const {
@@ -296,7 +303,7 @@ std::optional<NodeIndex> BaselineDirectory::choose_node(
   };
   std::map<NodeIndex, CacheLoad> loads;
   for (const auto& [key, entry] : entries_) {
-    if (entry.use_count() == 1) continue;
+    if (!is_current(entry)) continue;
     for (const auto& [node, copy] : entry->copies) {
       loads[node].penalty +=
           kUsedBaselinePenalty / static_cast<double>(entry->copies.size());
@@ -413,7 +420,7 @@ void BaselineDirectory::move_stragglers(NodePool& pool) {
 
 void BaselineDirectory::reserve_used_nodes(NodePool& pool) const {
   for (const auto& [key, entry] : entries_) {
-    if (entry.use_count() > 1 && entry->copies.size() == 1)
+    if (is_current(entry) && entry->copies.size() == 1)
       pool.add_run({entry->copies.begin()->first}, /*is_long=*/false);
   }
 }

@@ -116,6 +116,8 @@ class BaselineDirectory {
   BaselineReference find_entry(const pb::ScenarioRequest& request,
                                Time fork_time, std::uint32_t replication) const;
   const BaselineReference& find_or_add_entry(const Key& key);
+  // Whether a request uses it, or a new one could share it.
+  bool is_current(const BaselineReference& entry) const;
   bool is_expected(const BaselineEntry& entry) const;
   // Returns a fast one of `nodes` that has few baselines in use, and the memory
   // for another with `horizon`.
@@ -138,6 +140,7 @@ class BaselineDirectory {
   Duration recorded_horizon_ = 0;
   // Of the latest transfer.
   Duration transfer_duration_ = 0;
+  Time commit_point_ = kMinTime;
   std::uint64_t checked_epoch_ = 0;
   // Those that get runs. No run may wait for a copy on another node.
   std::set<NodeIndex> eligible_nodes_;

@@ -4,13 +4,15 @@
 
 #include "scenario/arithmetic.h"
 #include "scenario/scheduler/baseline_plan.h"
+#include "scenario/scheduler/live_inputs.h"
 
 namespace twinwarp {
 namespace {
 
 constexpr Duration kDemandDuration = 3 * kMinute;
-// Leaves 20 s for the recordings until the previous baselines are too old.
-constexpr Duration kEnsembleRefreshPeriod = 40 * kSecond;
+// Bounds the time for the recordings until the previous baselines are too old.
+constexpr Duration kMinRefreshLead = 5 * kSecond;
+constexpr Duration kMaxRefreshLead = 20 * kSecond;
 // After a request that cannot use the ensemble, which recordings would slow.
 constexpr Duration kRefreshDeferral = 10 * kSecond;
 // Applies after a live change.
@@ -41,17 +43,31 @@ void Ensemble::record_demand(const pb::ScenarioRequest& request,
     next_refresh_time_ = std::max(next_refresh_time_, now + kRefreshDeferral);
     return;
   }
-  if (now >= demand_end_time_) {
-    next_refresh_time_ = now + (is_recorded ? kEnsembleRefreshPeriod : 0);
-  } else if (2 * request.replication_count() < demand_.replication_count()) {
-    // A much smaller request does not justify the present size.
+  // A much smaller request does not justify the present size.
+  if (now < demand_end_time_ &&
+      2 * request.replication_count() < demand_.replication_count()) {
     return;
   }
+  if (now >= demand_end_time_) next_refresh_time_ = now;
   demand_end_time_ = now + kDemandDuration;
   demand_.set_seed(request.seed());
   demand_.set_horizon(request.horizon());
   demand_.set_sample_interval(request.sample_interval());
   demand_.set_replication_count(request.replication_count());
+  if (!is_recorded) return;
+  const Duration age =
+      context_.twin.get_statistics().commit_point - request.fork_time();
+  next_refresh_time_ =
+      std::max(next_refresh_time_, now + get_refresh_period() - age);
+}
+
+Duration Ensemble::get_refresh_period() const {
+  // The slowest recording takes up to twice the median.
+  const Duration lead =
+      2 * directory_.get_recording_duration(demand_.horizon());
+  return kMaxSharedForkAge -
+         (lead == 0 ? kMaxRefreshLead
+                    : std::clamp(lead, kMinRefreshLead, kMaxRefreshLead));
 }
 
 void Ensemble::tick(Time min_fork_time) {
@@ -60,7 +76,6 @@ void Ensemble::tick(Time min_fork_time) {
     return;
   }
   entries_.clear();
-  previous_entries_.clear();
   next_refresh_time_ = last_refresh_time_ + kMinEnsembleRefreshPeriod;
 }
 
@@ -75,16 +90,16 @@ bool Ensemble::can_start_run() const {
 
 void Ensemble::replace_entries(std::size_t thread_count) {
   last_refresh_time_ = context_.get_monotonic_time();
-  next_refresh_time_ = last_refresh_time_ + kEnsembleRefreshPeriod;
+  next_refresh_time_ = last_refresh_time_ + get_refresh_period();
   horizon_ = demand_.horizon();
   Duration run_duration = directory_.get_recording_duration(horizon_);
   if (run_duration == 0)
     run_duration = estimate_run_duration(context_, horizon_) + 1;
   // A longer recording would be replaced before it is complete.
   const std::size_t affordable_count =
-      run_duration > kEnsembleRefreshPeriod
+      run_duration > get_refresh_period()
           ? 0
-          : thread_count * kEnsembleRefreshPeriod / run_duration /
+          : thread_count * get_refresh_period() / run_duration /
                 (thread_count < kMinLargeClusterThreadCount
                      ? kSmallClusterThreadDivisor
                      : kMeanThreadDivisor);
@@ -92,11 +107,7 @@ void Ensemble::replace_entries(std::size_t thread_count) {
   request.set_fork_time(context_.twin.get_statistics().commit_point);
   request.set_replication_count(
       std::min<std::size_t>(request.replication_count(), affordable_count));
-  previous_entries_ = std::exchange(
-      entries_, directory_.acquire_entries(request, /*creates_entries=*/true));
-  std::erase_if(previous_entries_, [](const BaselineReference& entry) {
-    return entry->completed_recording_count == 0;
-  });
+  entries_ = directory_.acquire_entries(request, /*creates_entries=*/true);
 }
 
 void Ensemble::start_runs(NodePool& pool) {

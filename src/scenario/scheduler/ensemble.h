@@ -25,6 +25,7 @@ class Ensemble {
   void start_runs(NodePool& pool);
 
  private:
+  Duration get_refresh_period() const;
   bool is_refresh_due() const;
   void replace_entries(std::size_t thread_count);
 
@@ -37,8 +38,6 @@ class Ensemble {
   Time next_refresh_time_ = 0;
   Duration horizon_ = 0;
   std::vector<BaselineReference> entries_;
-  // Requests use these until entries_ are recorded.
-  std::vector<BaselineReference> previous_entries_;
 };
 
 }  // namespace twinwarp

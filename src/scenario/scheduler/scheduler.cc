@@ -3,45 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
-
-#include "cluster/settings.h"
-#include "scenario/arithmetic.h"
-#include "scenario/membership.h"
-#include "scenario/request.h"
 
 namespace twinwarp {
 namespace {
 
 constexpr Duration kAdoptionInterval = 500 * kMillisecond;
-// Between attempts to start runs while no run arrives, starts or ends.
-constexpr Duration kStartInterval = 100 * kMillisecond;
-// Bounds the time that a tick takes from the live twin.
-constexpr std::size_t kMaxStartsPerTick = 8;
 constexpr Duration kSynchronizationRetryDelay = 50 * kMillisecond;
-constexpr Duration kSuspicionDuration = 2 * kSecond;
-// Each of these holds its statistics in memory.
-constexpr std::size_t kMaxStartedReplicatedCount = 16;
-// A scenario with one replication may take one in this many threads from those
-// with several.
-constexpr std::size_t kPreemptedThreadDivisor = 3;
 // For the progress of all scenarios, whose writes share the disks of the
 // control nodes with the commit rounds.
 constexpr Duration kProgressBytesPerSecond = 50'000;
-
-// Returns the number of workers for the next run of `job`, which may use
-// `thread_count` threads in all. The first replication also gets the threads
-// that do not divide evenly, so that a first result appears early.
-std::size_t compute_fair_worker_count(const ScenarioJob& job,
-                                      std::size_t thread_count) {
-  const std::size_t run_count = job.count_incomplete_runs();
-  const std::size_t spare_count =
-      job.is_first_replication_next() && thread_count > run_count
-          ? thread_count % run_count
-          : 0;
-  return thread_count / run_count +
-         spare_count / count_runs_per_replication(job.get_request());
-}
 
 }  // namespace
 
@@ -54,7 +24,7 @@ Scheduler::Scheduler(ScenarioContext& context, ReplicatedStore& store,
       fork_time_selector_(context, baselines_, live_changes_),
       ensemble_(context, baselines_),
       forecaster_(context, baselines_, live_changes_, forecast_horizon),
-      calibrator_(context) {}
+      dispatcher_(context, baselines_, ensemble_, forecaster_) {}
 
 void Scheduler::tick() {
   detect_interruption();
@@ -64,35 +34,17 @@ void Scheduler::tick() {
   } else {
     synchronize_store();
   }
-  suspect_nodes(forecaster_.tick());
-  suspect_nodes(baselines_.tick());
+  dispatcher_.suspect_nodes(forecaster_.tick());
+  dispatcher_.suspect_nodes(baselines_.tick());
   fork_time_selector_.tick();
   ensemble_.tick(live_changes_.get_last_change_time());
   for (auto next = entries_.begin(); next != entries_.end();) {
     auto& [id, entry] = *next++;
-    suspect_nodes(entry.job->tick());
+    dispatcher_.suspect_nodes(entry.job->tick());
     save_progress(entry);
     if (entry.job->is_finished()) write_final_record(id, entry);
   }
-  calibrator_.tick(/*has_scenarios=*/!entries_.empty());
-  if (entries_.empty() && !calibrator_.can_start_run() &&
-      !forecaster_.can_start_run() && !ensemble_.can_start_run())
-    return;
-  const Time now = context_.get_monotonic_time();
-  if (now >= next_start_time_ || measure_total_load() != last_total_load_) {
-    next_start_time_ = now + kStartInterval;
-    last_total_load_ = measure_total_load();
-    start_runs();
-  }
-}
-
-Scheduler::TotalLoad Scheduler::measure_total_load() const {
-  TotalLoad load;
-  for (const auto& [id, entry] : entries_) {
-    load.run_count += entry.job->count_incomplete_runs();
-    load.worker_count += entry.job->count_busy_workers();
-  }
-  return load;
+  dispatcher_.tick();
 }
 
 absl::Status Scheduler::prepare_request() {
@@ -133,8 +85,8 @@ void Scheduler::handle_request(const pb::ForecastQuery& query,
 
 void Scheduler::handle_request(const pb::ScenarioRequest& request,
                                Callback<pb::ScenarioRequest> reply) {
-  fork_time_selector_.select_fork_time(request, choose_mode(request),
-                                       std::move(reply));
+  fork_time_selector_.select_fork_time(
+      request, dispatcher_.choose_mode(request), std::move(reply));
 }
 
 void Scheduler::submit_scenario(const pb::ScenarioRequest& request,
@@ -162,16 +114,17 @@ absl::Status Scheduler::check_capacity(
         "the queue is full: {} scenarios are unfinished; retry later",
         entries_.size()));
   }
-  if (measure_planner_loads()[request.planner()].scenario_count >=
-      kMaxQueueLengthPerPlanner) {
+  const std::size_t planner_queue_length =
+      std::ranges::count_if(entries_, [&](const auto& entry) {
+        return entry.second.job->get_request().planner() == request.planner();
+      });
+  if (planner_queue_length >= kMaxQueueLengthPerPlanner) {
     return absl::ResourceExhaustedError(fmt::format(
         "the queue of planner=\"{}\" is full: {} of its scenarios are "
         "unfinished; cancel one or retry later",
         request.planner(), kMaxQueueLengthPerPlanner));
   }
-  return create_pool(/*excludes_suspects=*/false)
-      .get_worker_range(request)
-      .status();
+  return dispatcher_.check_memory(request);
 }
 
 void Scheduler::read_scenario(const pb::ScenarioRead& read,
@@ -240,7 +193,10 @@ void Scheduler::detect_interruption() {
 
 void Scheduler::drop_superseded_entries() {
   std::erase_if(entries_, [this](const auto& entry) {
-    return !entry.second.job->is_finished() && store_.is_finished(entry.first);
+    const bool is_superseded =
+        !entry.second.job->is_finished() && store_.is_finished(entry.first);
+    if (is_superseded) dispatcher_.remove_job(entry.first);
+    return is_superseded;
   });
 }
 
@@ -281,7 +237,7 @@ void Scheduler::adopt_stored_scenarios() {
 Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRecord& record) {
   const pb::ScenarioRequest& request = record.request();
   if (entries_.contains(request.id())) return entries_.at(request.id());
-  const BaselineMode mode = choose_mode(request);
+  const BaselineMode mode = dispatcher_.choose_mode(request);
   ensemble_.record_demand(request, mode == BaselineMode::kRecorded);
   Entry& entry = entries_[request.id()];
   entry.job =
@@ -289,7 +245,7 @@ Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRecord& record) {
   entry.job->restore_progress(record);
   entry.job->recover_results(inventory_.get_result_locations());
   entry.save_time = context_.get_monotonic_time();
-  entry.turn = ++turn_count_;
+  dispatcher_.add_job(*entry.job);
   return entry;
 }
 
@@ -316,266 +272,11 @@ void Scheduler::write_final_record(const std::string& id, Entry& entry) {
     for (const Callback<pb::ScenarioRecord>& done : entry.cancellations) {
       done(entry.job->copy_record(pb::ScenarioRead::RESULT));
     }
+    dispatcher_.remove_job(id);
     entries_.erase(id);
   };
   store_.write_record(entry.job->copy_record(pb::ScenarioRead::AREA_SERIES),
                       lifetime_.guard_callback(handle_write_result));
-}
-
-void Scheduler::suspect_nodes(const std::vector<NodeIndex>& nodes) {
-  for (const NodeIndex node : nodes) {
-    suspicion_end_times_[node] =
-        context_.get_monotonic_time() + kSuspicionDuration;
-  }
-}
-
-NodePool Scheduler::create_pool(bool excludes_suspects) const {
-  const pb::Configuration& configuration = context_.twin.get_configuration();
-  const std::vector<NodeIndex> nodes = list_worker_nodes(configuration);
-  const NodeIndex node_count = nodes.empty() ? 1 : nodes.back() + 1;
-  const Time now = context_.get_monotonic_time();
-  std::map<NodeIndex, double> slowdowns;
-  for (const NodeIndex node : nodes) {
-    slowdowns[node] = context_.run_costs.get_slowdown(node, now);
-  }
-  for (const auto& [node, end_time] : suspicion_end_times_) {
-    if (excludes_suspects && now < end_time) slowdowns.erase(node);
-  }
-  return {{.object_count = context_.definition->objects.size(),
-           .lp_count = context_.definition->lp_count,
-           .thread_count = context_.executor.get_thread_count(),
-           .memory_budget_bytes = context_.memory_budget_bytes -
-                                  context_.get_checkpoint_budget_bytes(),
-           .speculation_budget_bytes = context_.get_speculation_budget_bytes()},
-          context_.run_costs,
-          slowdowns,
-          node_count,
-          list_spared_nodes(
-              configuration,
-              get_voter_count(context_.twin.get_genesis().node_count()))};
-}
-
-NodePool Scheduler::create_loaded_pool(bool includes_background) const {
-  NodePool pool = create_pool(/*excludes_suspects=*/true);
-  forecaster_.add_runs_to_pool(pool);
-  if (includes_background) baselines_.add_runs_to_pool(pool);
-  for (const auto& [id, entry] : entries_)
-    entry.job->add_runs_to_pool(pool, includes_background);
-  return pool;
-}
-
-BaselineMode Scheduler::choose_mode(const pb::ScenarioRequest& request) const {
-  const NodePool pool = create_pool(/*excludes_suspects=*/false);
-  const auto range = pool.get_worker_range(request);
-  if (!range.ok()) return BaselineMode::kUnused;
-  const std::size_t share_count =
-      request.replication_count() > 1
-          ? entries_.size() + 1
-          : std::min(entries_.size() + 1, kPreemptedThreadDivisor);
-  return choose_baseline_mode(context_, baselines_, request, *range,
-                              pool.count_threads() / share_count);
-}
-
-Scheduler::PlannerLoads Scheduler::measure_planner_loads() const {
-  PlannerLoads planners;
-  for (const auto& [id, entry] : entries_) {
-    if (entry.job->count_incomplete_runs() == 0) continue;
-    PlannerLoad& load = planners[entry.job->get_request().planner()];
-    ++load.scenario_count;
-    load.worker_count += entry.job->count_busy_workers();
-    load.last_start = std::max(load.last_start, entry.last_start);
-  }
-  return planners;
-}
-
-std::vector<Scheduler::Entry*> Scheduler::list_admitted_entries() {
-  std::size_t started_replicated_count = 0;
-  for (const auto& [id, entry] : entries_) {
-    if (entry.job->is_replicated() && entry.job->is_started())
-      ++started_replicated_count;
-  }
-  std::vector<Entry*> admitted_entries;
-  for (auto& [id, entry] : entries_) {
-    if (entry.job->can_start_run() &&
-        (entry.job->is_started() || !entry.job->is_replicated() ||
-         started_replicated_count < kMaxStartedReplicatedCount)) {
-      admitted_entries.push_back(&entry);
-    }
-  }
-  return admitted_entries;
-}
-
-// Chooses the planner with the fewest workers, then that planner's scenario
-// with the fewest; ties go to the one that started a run least recently.
-// Replicated scenarios that have a worker pool their shares and use them in
-// turn, because equal shares would make all of them end last.
-Scheduler::Entry* Scheduler::choose_next_entry(
-    const PlannerLoads& planners,
-    const std::set<const Entry*>& excluded_entries) {
-  std::vector<Entry*> entries = list_admitted_entries();
-  std::erase_if(entries, [&](const Entry* entry) {
-    return excluded_entries.contains(entry);
-  });
-  if (entries.empty()) return nullptr;
-  const std::size_t mean_worker_count =
-      divide_rounding_up(measure_total_load().worker_count, planners.size());
-  return std::ranges::min(entries, {}, [&](const Entry* entry) {
-    using Priority = std::array<std::uint64_t, 4>;
-    const std::size_t worker_count = entry->job->count_busy_workers();
-    if (entry->job->is_replicated() && worker_count > 0)
-      return Priority{mean_worker_count, start_count_ + 1, entry->turn};
-    const PlannerLoad& planner =
-        planners.at(entry->job->get_request().planner());
-    return Priority{planner.worker_count, planner.last_start, worker_count,
-                    entry->last_start};
-  });
-}
-
-// A turn ends with the scenario's last run, or after one run for each thread.
-// All scenarios of its planner then follow those of the other planners.
-void Scheduler::record_start(Entry& entry, std::size_t thread_count) {
-  entry.last_start = ++start_count_;
-  if (!entry.job->is_replicated() || (++entry.turn_run_count < thread_count &&
-                                      entry.job->has_pending_runs())) {
-    return;
-  }
-  entry.turn_run_count = 0;
-  entry.turn = ++turn_count_;
-  std::map<std::uint64_t, Entry*> planner_entries;
-  for (auto& [id, other] : entries_) {
-    if (other.job->get_request().planner() ==
-        entry.job->get_request().planner())
-      planner_entries[other.turn] = &other;
-  }
-  for (const auto& [turn, other] : planner_entries) other->turn = ++turn_count_;
-}
-
-// Returns how many threads `job` may use regardless of background runs.
-std::size_t Scheduler::count_preemptible_threads(
-    const ScenarioJob& job, const PlannerLoads& planners,
-    std::size_t thread_count) const {
-  if (job.is_replicated()) return 0;
-  const PlannerLoad& planner = planners.at(job.get_request().planner());
-  const std::size_t fair_count = std::max<std::size_t>(
-      thread_count / planners.size() / planner.scenario_count, 1);
-  bool has_replicated_job = false;
-  std::size_t foreground_count = 0;
-  for (const auto& [id, entry] : entries_) {
-    if (entry.job->is_replicated()) {
-      has_replicated_job = true;
-    } else {
-      foreground_count += entry.job->count_busy_workers();
-    }
-  }
-  if (!has_replicated_job) return fair_count;
-  if (2 * foreground_count >= thread_count) return 0;
-  return std::max(fair_count, thread_count / kPreemptedThreadDivisor /
-                                  planner.scenario_count);
-}
-
-ScenarioJob::StartOutcome Scheduler::start_next_run(
-    ScenarioJob& job, const PlannerLoads& planners, NodePool& pool,
-    bool has_spare_nodes) {
-  using Outcome = ScenarioJob::StartOutcome;
-  const PlannerLoad& planner = planners.at(job.get_request().planner());
-  const std::size_t preemptible_count =
-      count_preemptible_threads(job, planners, pool.count_threads());
-  Outcome outcome = job.start_planned_run(pool, has_spare_nodes);
-  if (outcome == Outcome::kStarted) return outcome;
-  std::optional<NodePool> foreground_pool;
-  if (preemptible_count > 0) {
-    foreground_pool.emplace(create_loaded_pool(/*includes_background=*/false));
-    outcome = job.start_planned_run(*foreground_pool, has_spare_nodes);
-  }
-  if (outcome != Outcome::kNeedsNodes) return outcome;
-  // It fitted at submission, so it waits for the missing nodes.
-  const auto range = pool.get_worker_range(job.get_request());
-  if (!range.ok()) return outcome;
-  // Unnamed scenarios may belong to different users.
-  const bool is_waiting = job.get_request().planner().empty()
-                              ? job.count_busy_workers() == 0
-                              : planner.worker_count == 0;
-  const std::size_t thread_count =
-      std::max(preemptible_count,
-               pool.count_threads() / planners.size() / planner.scenario_count);
-  const std::vector<NodeIndex> nodes =
-      (foreground_pool ? *foreground_pool : pool)
-          .allocate_nodes(*range, compute_fair_worker_count(job, thread_count),
-                          is_waiting ? Sharing::kWithLongRun : Sharing::kNever);
-  if (nodes.empty()) return outcome;
-  if (foreground_pool) pool.add_run(nodes, /*is_long=*/false);
-  job.start_run(nodes);
-  return Outcome::kStarted;
-}
-
-bool Scheduler::start_scenario_runs(NodePool& pool, bool has_spare_nodes) {
-  using Outcome = ScenarioJob::StartOutcome;
-  PlannerLoads planners = measure_planner_loads();
-  std::set<const Entry*> waiting_entries;
-  bool needs_nodes = false;
-  std::size_t started_count = 0;
-  while (Entry* const entry = choose_next_entry(planners, waiting_entries)) {
-    // Idle nodes accumulate for the first run that needs them, which does not
-    // delay a run that preempts.
-    const Outcome outcome =
-        needs_nodes && entry->job->is_replicated()
-            ? Outcome::kWaiting
-            : start_next_run(*entry->job, planners, pool, has_spare_nodes);
-    if (outcome == Outcome::kNeedsNodes) {
-      if (!entry->job->is_replicated()) return false;
-      needs_nodes = true;
-    }
-    if (outcome != Outcome::kStarted) {
-      waiting_entries.insert(entry);
-      continue;
-    }
-    record_start(*entry, pool.count_threads());
-    planners = measure_planner_loads();
-    if (++started_count == kMaxStartsPerTick) {
-      next_start_time_ = 0;
-      return false;
-    }
-  }
-  return !needs_nodes;
-}
-
-// The forecast suspends the replications on its nodes, and slows a distributed
-// run that shares one.
-void Scheduler::start_forecast(NodePool& pool) {
-  if (!forecaster_.can_start_run()) return;
-  NodePool spare_pool = pool;
-  baselines_.reserve_used_nodes(spare_pool);
-  NodePool foreground_pool = create_loaded_pool(/*includes_background=*/false);
-  for (NodePool candidates : {spare_pool, pool, foreground_pool})
-    forecaster_.start_run(candidates, Sharing::kNever);
-  forecaster_.start_run(foreground_pool, Sharing::kAlways);
-  forecaster_.add_runs_to_pool(pool);
-}
-
-void Scheduler::start_runs() {
-  NodePool pool = create_loaded_pool(/*includes_background=*/true);
-  start_forecast(pool);
-  if (entries_.empty()) calibrator_.start_run(pool);
-  update_baseline_demand();
-  if (!start_scenario_runs(pool, /*has_spare_nodes=*/false)) return;
-  const std::vector<NodeIndex> spare_nodes = pool.list_idle_nodes();
-  if (spare_nodes.empty() ||
-      !start_scenario_runs(pool, /*has_spare_nodes=*/true)) {
-    return;
-  }
-  update_baseline_demand();
-  baselines_.start_transfers(spare_nodes);
-  baselines_.move_stragglers(pool);
-  // The idle nodes will soon have work for the waiting runs.
-  if (baselines_.has_awaited_transfers()) return;
-  for (auto& [id, entry] : entries_) entry.job->start_backup_runs(pool);
-  ensemble_.start_runs(pool);
-}
-
-void Scheduler::update_baseline_demand() {
-  baselines_.reset_demand();
-  for (Entry* const entry : list_admitted_entries())
-    entry->job->add_baseline_demand();
 }
 
 }  // namespace twinwarp
