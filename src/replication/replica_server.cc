@@ -108,9 +108,9 @@ void ReplicaServer::serve_fence(pb::FenceRequest& request,
   result.set_incarnation(context_.self.incarnation());
   result.set_announced_time(replicas_.get_commit_time());
   if (const Replica* replica = find_valid_replica(target)) {
-    // An installation needs a migrated tail that is not being sealed. Other
-    // sealing waits until commit continues.
-    if (replica->sealer ||
+    // An installation needs a migrated tail that is not being sealed, and has
+    // the state at the commit time. Other sealing waits until commit continues.
+    if (replica->sealer || !replica->spans.empty() ||
         replica->tail.version != get_newest_version(context_.genesis)) {
       replicas_.seal_segments(target.lp(), target.previous());
     }
