@@ -29,6 +29,10 @@ constexpr std::uint32_t kMaxFailedTransferCount = 2;
 // Applies until a baseline is measured.
 constexpr double kAssumedBytesPerObjectHour = 280;
 
+Duration get_horizon(const RunMonitor& run) {
+  return run.get_specification().request().horizon();
+}
+
 }  // namespace
 
 Duration BaselineEntry::get_cached_horizon() const {
@@ -70,10 +74,11 @@ std::vector<NodeIndex> BaselineDirectory::tick() {
   for (const auto& [key, entry] : entries_) {
     poll_transfers(*entry);
     if (entry->recording == nullptr) continue;
+    poll_backup_run(entry->recording, entry->backup_recording);
     RunMonitor& run = *entry->recording;
     if (run.get_status().has_result()) {
       update_copies(run);
-      const Duration horizon = run.get_specification().request().horizon();
+      const Duration horizon = get_horizon(run);
       if (std::exchange(recorded_horizon_, horizon) != horizon)
         stragglers_ = {};
       stragglers_.record_duration(run.get_age());
@@ -122,6 +127,7 @@ void BaselineDirectory::remove_unused_entries() {
       entry->last_use_time = now;
     } else {
       entry->recording.reset();
+      entry->backup_recording.reset();
       entry->transfers.clear();
       ++unused_count;
     }
@@ -288,10 +294,15 @@ std::optional<NodeIndex> BaselineDirectory::start_recording(
   std::optional<NodeIndex> node = entry.find_copy(idle_nodes);
   if (!node) node = choose_node(horizon, idle_nodes);
   if (!node) return std::nullopt;
-  pb::BaselineUse use = entry.specify_use(*node);
-  use.set_is_recorded(true);
-  entry.recording = start_run(use, horizon, *node);
+  entry.recording = start_recording_run(entry, horizon, *node);
   return node;
+}
+
+std::unique_ptr<RunMonitor> BaselineDirectory::start_recording_run(
+    const BaselineEntry& entry, Duration horizon, NodeIndex node) {
+  pb::BaselineUse use = entry.specify_use(node);
+  use.set_is_recorded(true);
+  return start_run(use, horizon, node);
 }
 
 std::optional<NodeIndex> BaselineDirectory::choose_node(
@@ -400,20 +411,27 @@ void BaselineDirectory::set_copies(
   }
 }
 
-void BaselineDirectory::move_stragglers(NodePool& pool) {
+void BaselineDirectory::start_backup_recordings(NodePool& pool) {
+  // By horizon. The projections reveal a slow node before any recording ends.
+  std::map<Duration, StragglerDetector> detectors = {
+      {recorded_horizon_, stragglers_}};
+  std::multimap<Duration, BaselineEntry*, std::greater<>> slowest_first;
   for (const auto& [key, entry] : entries_) {
-    const RunMonitor* const run = entry->recording.get();
-    if (run == nullptr || entry->has_moved_recording ||
-        run->get_specification().request().horizon() != recorded_horizon_ ||
-        !stragglers_.is_straggler(run->estimate_remaining_duration())) {
-      continue;
-    }
-    const auto node = choose_node(recorded_horizon_, pool.list_idle_nodes());
+    // An extension is not comparable.
+    if (entry->recording == nullptr || !entry->copies.empty()) continue;
+    const auto remaining = entry->recording->estimate_remaining_duration();
+    if (!remaining) continue;
+    detectors[get_horizon(*entry->recording)].record_duration(
+        entry->recording->get_age() + *remaining);
+    if (!entry->has_had_backup) slowest_first.emplace(*remaining, entry.get());
+  }
+  for (const auto& [remaining, entry] : slowest_first) {
+    const Duration horizon = get_horizon(*entry->recording);
+    if (!detectors[horizon].is_straggler(remaining)) continue;
+    const auto node = choose_node(horizon, pool.list_idle_nodes());
     if (!node) return;
-    entry->has_moved_recording = true;
-    pb::BaselineUse use = entry->specify_use(*node);
-    use.set_is_recorded(true);
-    entry->recording = start_run(use, recorded_horizon_, *node);
+    entry->backup_recording = start_recording_run(*entry, horizon, *node);
+    entry->has_had_backup = true;
     pool.add_run({*node}, /*is_long=*/false);
   }
 }
@@ -425,10 +443,14 @@ void BaselineDirectory::reserve_used_nodes(NodePool& pool) const {
   }
 }
 
-void BaselineDirectory::add_runs_to_pool(NodePool& pool) const {
+void BaselineDirectory::add_runs_to_pool(NodePool& pool,
+                                         bool requires_demand) const {
   for (const auto& [key, entry] : entries_) {
-    if (entry->recording != nullptr)
-      pool.add_run(entry->recording->get_nodes(), /*is_long=*/false);
+    if (requires_demand && entry->demand == 0) continue;
+    for (const RunMonitor* run :
+         {entry->recording.get(), entry->backup_recording.get()}) {
+      if (run != nullptr) pool.add_run(run->get_nodes(), /*is_long=*/false);
+    }
   }
 }
 

@@ -39,9 +39,11 @@ struct BaselineEntry {
   // By recorded horizon.
   std::map<Duration, SharedResult> results;
   std::unique_ptr<RunMonitor> recording;
+  // Requires `recording`.
+  std::unique_ptr<RunMonitor> backup_recording;
+  bool has_had_backup = false;
   std::uint32_t completed_recording_count = 0;
   std::uint32_t failed_recording_count = 0;
-  bool has_moved_recording = false;
   // The copies in progress, by target node.
   std::map<NodeIndex, std::unique_ptr<RunMonitor>> transfers;
   std::uint32_t failed_transfer_count = 0;
@@ -102,10 +104,11 @@ class BaselineDirectory {
       NodeIndex node,
       const google::protobuf::RepeatedPtrField<pb::CachedBaseline>& baselines);
 
-  // Restarts slow recordings on idle nodes of `pool`, each at most once.
-  void move_stragglers(NodePool& pool);
+  // Repeats the slowest recordings on idle nodes of `pool`.
+  void start_backup_recordings(NodePool& pool);
 
-  void add_runs_to_pool(NodePool& pool) const;
+  // Adds the recordings, or only those for which runs wait.
+  void add_runs_to_pool(NodePool& pool, bool requires_demand = false) const;
   // Adds a run on each node that has the only copy of a baseline in use.
   void reserve_used_nodes(NodePool& pool) const;
 
@@ -125,6 +128,9 @@ class BaselineDirectory {
       Duration horizon, const std::vector<NodeIndex>& nodes) const;
   std::unique_ptr<RunMonitor> start_run(const pb::BaselineUse& use,
                                         Duration horizon, NodeIndex node);
+  std::unique_ptr<RunMonitor> start_recording_run(const BaselineEntry& entry,
+                                                  Duration horizon,
+                                                  NodeIndex node);
   BaselineEntry* choose_entry_to_copy() const;
   void poll_transfers(BaselineEntry& entry);
   void remove_unused_entries();

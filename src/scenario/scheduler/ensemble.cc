@@ -9,7 +9,9 @@
 namespace twinwarp {
 namespace {
 
+// Each request extends the renewals by this, up to the maximum.
 constexpr Duration kDemandDuration = 3 * kMinute;
+constexpr Duration kMaxDemandDuration = 30 * kMinute;
 // Bounds the time for the recordings until the previous baselines are too old.
 constexpr Duration kMinRefreshLead = 5 * kSecond;
 constexpr Duration kMaxRefreshLead = 20 * kSecond;
@@ -49,7 +51,13 @@ void Ensemble::record_demand(const pb::ScenarioRequest& request,
     return;
   }
   if (now >= demand_end_time_) next_refresh_time_ = now;
-  demand_end_time_ = now + kDemandDuration;
+  // Much smaller requests have not justified the new size.
+  const Time start_time =
+      2 * demand_.replication_count() < request.replication_count()
+          ? now
+          : std::max(demand_end_time_, now);
+  demand_end_time_ =
+      std::min(start_time + kDemandDuration, now + kMaxDemandDuration);
   demand_.set_seed(request.seed());
   demand_.set_horizon(request.horizon());
   demand_.set_sample_interval(request.sample_interval());
@@ -105,8 +113,9 @@ void Ensemble::replace_entries(std::size_t thread_count) {
                      : kMeanThreadDivisor);
   pb::ScenarioRequest request = demand_;
   request.set_fork_time(context_.twin.get_statistics().commit_point);
-  request.set_replication_count(
-      std::min<std::size_t>(request.replication_count(), affordable_count));
+  // A request waits as long for a few missing baselines as for all.
+  if (3 * affordable_count < 2 * std::size_t{request.replication_count()})
+    request.set_replication_count(affordable_count);
   entries_ = directory_.acquire_entries(request, /*creates_entries=*/true);
 }
 

@@ -111,6 +111,16 @@ NodePool RunDispatcher::create_loaded_pool(bool includes_background) const {
   return pool;
 }
 
+NodePool RunDispatcher::create_preemption_pool(std::size_t thread_count) const {
+  const NodePool foreground_pool =
+      create_loaded_pool(/*includes_background=*/false);
+  // A suspended recording delays every scenario that waits for it.
+  NodePool pool = foreground_pool;
+  baselines_.add_runs_to_pool(pool, /*requires_demand=*/true);
+  return 2 * pool.list_idle_nodes().size() > thread_count ? pool
+                                                          : foreground_pool;
+}
+
 BaselineMode RunDispatcher::choose_mode(
     const pb::ScenarioRequest& request) const {
   const NodePool pool = create_pool(/*excludes_suspects=*/false);
@@ -232,7 +242,7 @@ ScenarioJob::StartOutcome RunDispatcher::start_next_run(
   if (outcome == Outcome::kStarted) return outcome;
   std::optional<NodePool> foreground_pool;
   if (preemptible_count > 0) {
-    foreground_pool.emplace(create_loaded_pool(/*includes_background=*/false));
+    foreground_pool.emplace(create_preemption_pool(preemptible_count));
     outcome = job.start_planned_run(*foreground_pool, has_spare_nodes);
   }
   if (outcome != Outcome::kNeedsNodes) return outcome;
@@ -293,7 +303,8 @@ void RunDispatcher::start_forecast(NodePool& pool) {
   if (!forecaster_.can_start_run()) return;
   NodePool spare_pool = pool;
   baselines_.reserve_used_nodes(spare_pool);
-  NodePool foreground_pool = create_loaded_pool(/*includes_background=*/false);
+  NodePool foreground_pool =
+      create_preemption_pool(pool.count_threads() / kPreemptedThreadDivisor);
   for (NodePool candidates : {spare_pool, pool, foreground_pool})
     forecaster_.start_run(candidates, Sharing::kNever);
   forecaster_.start_run(foreground_pool, Sharing::kAlways);
@@ -313,7 +324,7 @@ void RunDispatcher::start_runs() {
   }
   update_baseline_demand();
   baselines_.start_transfers(spare_nodes);
-  baselines_.move_stragglers(pool);
+  baselines_.start_backup_recordings(pool);
   // The idle nodes will soon have work for the waiting runs.
   if (baselines_.has_awaited_transfers()) return;
   for (auto& [id, entry] : entries_) entry.job->start_backup_runs(pool);

@@ -67,6 +67,9 @@ class RunDispatcher {
   TotalLoad measure_total_load() const;
   PlannerLoads measure_planner_loads() const;
   NodePool create_loaded_pool(bool includes_background) const;
+  // Omits the background runs that a run on about `thread_count` threads may
+  // suspend.
+  NodePool create_preemption_pool(std::size_t thread_count) const;
   // Returns those that may start runs.
   std::vector<Entry*> list_admitted_entries();
   void record_start(Entry& entry, std::size_t thread_count);

@@ -131,4 +131,16 @@ void RunMonitor::fail_attempt(std::string message, NodeIndex suspected_node) {
   status_.mutable_failure()->set_suspected_node(suspected_node);
 }
 
+void poll_backup_run(std::unique_ptr<RunMonitor>& run,
+                     std::unique_ptr<RunMonitor>& backup) {
+  if (backup == nullptr) return;
+  if (backup->get_status().has_failure() || run->get_status().has_result()) {
+    backup.reset();
+  } else if (backup->has_outcome() || run->has_outcome()) {
+    run = std::move(backup);
+  } else {
+    backup->tick();
+  }
+}
+
 }  // namespace twinwarp

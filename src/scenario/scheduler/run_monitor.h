@@ -68,4 +68,9 @@ class RunMonitor {
   Lifetime lifetime_;
 };
 
+// Advances `backup`, a second attempt at `run`, unless it is null. It replaces
+// `run` if it ends first or `run` fails, and is dropped if it fails.
+void poll_backup_run(std::unique_ptr<RunMonitor>& run,
+                     std::unique_ptr<RunMonitor>& backup);
+
 }  // namespace twinwarp

@@ -105,7 +105,8 @@ std::vector<NodeIndex> ScenarioJob::tick() {
     retained_run_->tick();
     if (retained_run_->get_status().has_failure()) retained_run_.reset();
   }
-  poll_backup_runs();
+  for (auto& [index, backup] : backup_runs_)
+    poll_backup_run(runs_.at(index), backup);
   std::vector<NodeIndex> suspected_nodes;
   for (auto next = runs_.begin(); next != runs_.end();) {
     const auto entry = next++;
@@ -262,20 +263,6 @@ void ScenarioJob::start_full_backup_run(std::uint32_t run_index,
       {worker_count, worker_count}, worker_count, Sharing::kNever);
   if (!nodes.empty())
     launch_run(run_index, nodes, specify_run(get_request(), run_index));
-}
-
-void ScenarioJob::poll_backup_runs() {
-  for (auto& [index, backup] : backup_runs_) {
-    if (backup == nullptr) continue;
-    if (backup->get_status().has_failure()) {
-      backup.reset();
-    } else if (backup->get_status().has_result() ||
-               runs_.at(index)->get_status().has_failure()) {
-      runs_.at(index) = std::move(backup);
-    } else {
-      backup->tick();
-    }
-  }
 }
 
 void ScenarioJob::finish_job(pb::ScenarioRecord::State state,

@@ -90,7 +90,6 @@ class ScenarioJob {
   void start_full_backup_run(std::uint32_t run_index,
                              Duration remaining_duration,
                              std::size_t worker_count, NodePool& pool);
-  void poll_backup_runs();
   std::string get_result_key(std::uint32_t run_index) const;
   void fetch_cached_results();
   void take_shared_results();

@@ -10,7 +10,7 @@
 namespace twinwarp {
 
 // Tells from the durations of similar runs whether a run would end sooner if it
-// restarted on another node.
+// were repeated on another node.
 class StragglerDetector {
  public:
   void record_duration(Duration duration) {
@@ -25,7 +25,7 @@ class StragglerDetector {
   Duration get_median_duration() const { return median_duration_; }
 
   bool is_straggler(std::optional<Duration> remaining_duration) const {
-    return !durations_.empty() && remaining_duration > median_duration_ * 5 / 4;
+    return !durations_.empty() && remaining_duration > median_duration_;
   }
 
  private:
