@@ -427,7 +427,10 @@ void BaselineDirectory::start_backup_recordings(NodePool& pool) {
   }
   for (const auto& [remaining, entry] : slowest_first) {
     const Duration horizon = get_horizon(*entry->recording);
-    if (!detectors[horizon].is_straggler(remaining)) continue;
+    // A small gain is not worth the CPU time unless a run waits.
+    if (!detectors[horizon].is_straggler(entry->demand > 0 ? remaining
+                                                           : remaining / 2))
+      continue;
     const auto node = choose_node(horizon, pool.list_idle_nodes());
     if (!node) return;
     entry->backup_recording = start_recording_run(*entry, horizon, *node);
