@@ -12,11 +12,7 @@ constexpr Duration kLoadWindow = 250 * kMillisecond;
 constexpr Duration kMaxTimelyTickGap = 15 * kMillisecond;
 // An engine that is never idle for this long does not keep up with its input.
 constexpr Duration kSlowBusyDuration = kSecond;
-// A machine that its host keeps suspending sets the commit lag of all. Only a
-// large cluster can spare it. See journal/slow-nodes.md.
-constexpr double kSlowStallShare = 0.06;
-constexpr double kMaxStalledCpuShare = 0.25;
-constexpr int kStallWindowCount = 16;
+// Only a large cluster can spare a node for its stalls.
 constexpr std::uint32_t kMinStallNodeCount = 32;
 
 double divide_durations(Duration part, Duration whole) {
@@ -38,24 +34,18 @@ void LoadMeter::tick() {
   const double delay_share =
       divide_durations(std::exchange(tick_delay_, 0), window);
   utilization_ = cpu_share_ + delay_share;
-  // A busy node delays its own ticks, and one long pause is no pattern.
-  const double sample = cpu_share_ > kMaxStalledCpuShare
-                            ? 0
-                            : std::min(delay_share, 3 * kSlowStallShare);
-  stall_share_ += (sample - stall_share_) / kStallWindowCount;
+  if (context_.genesis.node_count() >= kMinStallNodeCount) {
+    stalls_.record_window(delay_share, cpu_share_);
+  }
 }
 
 pb::LoadReport LoadMeter::create_report(const PeerMonitor& monitor) const {
   const double engine_slowness = divide_durations(
       context_.get_running_time() - idle_time_, kSlowBusyDuration);
-  const double stall_slowness =
-      context_.genesis.node_count() < kMinStallNodeCount
-          ? 0
-          : stall_share_ / kSlowStallShare;
   return create_load_report(
       {.node = context_.get_index(),
-       .slowness =
-           std::max({monitor.get_slowness(), engine_slowness, stall_slowness}),
+       .slowness = std::max({monitor.get_slowness(), engine_slowness,
+                             stalls_.is_slow() ? 1.0 : 0.0}),
        .is_ambiguous = monitor.has_single_peer(),
        .cpu_share = cpu_share_,
        .utilization = utilization_});

@@ -3,6 +3,7 @@
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
 #include "membership/peer_monitor.h"
+#include "membership/stall_meter.h"
 
 namespace twinwarp {
 
@@ -10,7 +11,8 @@ namespace twinwarp {
 // protocol thread is in use.
 class LoadMeter {
  public:
-  explicit LoadMeter(const NodeContext& context) : context_(context) {}
+  LoadMeter(const NodeContext& context, StallMeter& stalls)
+      : context_(context), stalls_(stalls) {}
 
   void tick();
   // The engine has no event left that it may run.
@@ -20,6 +22,7 @@ class LoadMeter {
 
  private:
   const NodeContext& context_;
+  StallMeter& stalls_;
   Time idle_time_ = context_.get_running_time();
   // These are monotonic times.
   Time tick_time_ = context_.clock.get_monotonic_time();
@@ -30,8 +33,6 @@ class LoadMeter {
   // Shares of the last window. No capacity is assumed before the first.
   double cpu_share_ = 1;
   double utilization_ = 1;
-  // The share of time by which ticks were late, averaged over some seconds.
-  double stall_share_ = 0;
 };
 
 }  // namespace twinwarp

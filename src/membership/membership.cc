@@ -224,7 +224,11 @@ void Membership::relieve_node(NodeIndex node) {
   const Time now = context_.get_running_time();
   nodes_[node].degraded_time = now;
   Quarantine& relief = nodes_[node].relief;
-  if (relief.end_time > now || count_relieved() >= kMaxFaultCount) return;
+  if (relief.end_time > now) {
+    relief.end_time = std::max(relief.end_time, now + kInitialRelief);
+    return;
+  }
+  if (count_relieved() >= kMaxFaultCount) return;
   relief.start_period(now, kInitialRelief, kReliefLimit);
   spdlog::warn("node {} is slow or its disk is full: relieved for {}", node,
                format_duration(relief.duration));

@@ -29,7 +29,7 @@ Epoch::Active::Active(Epoch& epoch)
       maintainer(epoch.context_, epoch.state_.view, epoch.state_.replicas,
                  epoch.state_.segments, epoch.state_.loader,
                  epoch.state_.scrubber),
-      load(epoch.context_) {}
+      load(epoch.context_, epoch.state_.stalls) {}
 
 Epoch::Epoch(const NodeContext& context, NodeState& state,
              pb::Directive recover, const pb::Directive& compressed,

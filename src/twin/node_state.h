@@ -7,6 +7,7 @@
 #include "history/scrubber.h"
 #include "history/segment_store.h"
 #include "ingest/gate_sources.h"
+#include "membership/stall_meter.h"
 #include "query/query_service.h"
 #include "replication/replica_store.h"
 #include "replication/segment_loader.h"
@@ -40,6 +41,7 @@ struct NodeState {
   GateSources gate_sources;
   GrantRelay grant_relay;
   CatchUpWindow window;
+  StallMeter stalls;
   // See TwinService::set_missing_record_count.
   std::uint64_t missing_record_count = 0;
 };

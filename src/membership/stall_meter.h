@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+
+namespace twinwarp {
+
+// Detects a machine that its host keeps suspending, which sets the commit lag
+// of the whole cluster. See journal/slow-nodes.md.
+class StallMeter {
+ public:
+  // Takes the shares of a window of about 250 ms by which the protocol thread's
+  // ticks were late, and in which it ran.
+  void record_window(double delay_share, double cpu_share) {
+    // A busy node delays its own ticks, and one long pause is no pattern.
+    const double sample =
+        cpu_share > kMaxCpuShare
+            ? 0
+            : std::min(delay_share / kSlowDelayShare, kMaxSample);
+    slowness_ += (sample - slowness_) / kWindowCount;
+    is_slow_ = slowness_ >= (is_slow_ ? kRecoveredSlowness : 1);
+  }
+
+  // Stays true until the delays are much shorter, since a node without LPs has
+  // fewer of them.
+  bool is_slow() const { return is_slow_; }
+
+ private:
+  static constexpr double kSlowDelayShare = 0.04;
+  static constexpr double kRecoveredSlowness = 0.1;
+  static constexpr double kMaxSample = 3;
+  static constexpr double kMaxCpuShare = 0.25;
+  static constexpr int kWindowCount = 16;
+
+  double slowness_ = 0;
+  bool is_slow_ = false;
+};
+
+}  // namespace twinwarp

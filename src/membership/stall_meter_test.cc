@@ -1,0 +1,32 @@
+#include "membership/stall_meter.h"
+
+#include <gtest/gtest.h>
+
+namespace twinwarp {
+namespace {
+
+void record_windows(StallMeter& meter, int count, double delay_share,
+                    double cpu_share = 0.05) {
+  for (; count > 0; --count) meter.record_window(delay_share, cpu_share);
+}
+
+TEST(StallMeterTest, IgnoresOnePauseAndABusyNode) {
+  StallMeter meter;
+  record_windows(meter, 4, 1);
+  EXPECT_FALSE(meter.is_slow());
+  record_windows(meter, 100, 0.2, 0.6);
+  EXPECT_FALSE(meter.is_slow());
+}
+
+TEST(StallMeterTest, ReportsRepeatedSuspensionsUntilTheyEnd) {
+  StallMeter meter;
+  record_windows(meter, 8, 0.15);
+  EXPECT_TRUE(meter.is_slow());
+  record_windows(meter, 200, 0.01);
+  EXPECT_TRUE(meter.is_slow());
+  record_windows(meter, 40, 0);
+  EXPECT_FALSE(meter.is_slow());
+}
+
+}  // namespace
+}  // namespace twinwarp
