@@ -199,11 +199,10 @@ void SegmentStore::release_segments(LpIndex begin, LpIndex end) {
 }
 
 void SegmentStore::expire_segments(SegmentId id) {
-  const auto found = indexes_.find(id.lp);
-  if (found == indexes_.end() || boost::icl::first(found->second) >= id.index) {
-    return;
-  }
-  found->second.subtract(make_range(0, id.index));
+  SegmentIndex& expired_end = expired_ends_[id.lp];
+  if (id.index <= expired_end) return;
+  expired_end = id.index;
+  indexes_[id.lp].subtract(make_range(0, id.index));
   WriteBatch batch;
   batch.erase_range(get_segment_key({id.lp, 0}), get_segment_key(id));
   write_indexes(id.lp, batch);

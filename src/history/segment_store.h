@@ -63,7 +63,7 @@ class SegmentStore {
 
   // Erases all segments of the LPs in [begin, end), listed or not.
   void release_segments(LpIndex begin, LpIndex end);
-  // Erases the segments of id.lp before id.index.
+  // Erases the segments of id.lp before id.index, listed or not.
   void expire_segments(SegmentId id);
 
   // A file is named by its LP and first index. Files are ordered by descending
@@ -98,6 +98,8 @@ class SegmentStore {
   Storage& storage_;
   // No set is empty.
   std::map<LpIndex, SegmentIndexSet> indexes_;
+  // The argument of the last expire_segments for each LP.
+  std::map<LpIndex, SegmentIndex> expired_ends_;
   // Segments that Storage::read may not observe yet.
   std::map<SegmentId, std::shared_ptr<const std::string>> unsynced_;
   // Most recently used first.

@@ -155,11 +155,14 @@ std::optional<SegmentId> HistoryMaintainer::take_next_missing() {
 void HistoryMaintainer::expire_segments() {
   const Time floor = view_.get_retention_floor(context_.get_settings());
   if (floor == kMinTime) return;
+  // Without a retention, the floor stays, and nothing would delete the margin.
+  const SegmentIndex margin =
+      context_.get_settings().retention() == 0 ? 0 : kExpiryMargin;
   for (const LpIndex lp : segments_.list_lps()) {
     const SegmentIndex first_retained =
         context_.get_layout().find_segment(lp, floor).index;
-    if (first_retained > kExpiryMargin) {
-      segments_.expire_segments({lp, first_retained - kExpiryMargin});
+    if (first_retained > margin) {
+      segments_.expire_segments({lp, first_retained - margin});
     }
   }
 }
