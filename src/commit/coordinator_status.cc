@@ -60,6 +60,14 @@ pb::ClusterStatus Coordinator::get_status() const {
     is_healthy &= !is_participant(configuration_, voter) ||
                   std::binary_search(voters.begin(), voters.end(), voter);
   }
+  if (const Duration lead = status.commit_point() - status.now();
+      lead > kCurrentSourceLag) {
+    is_healthy = false;
+    status.add_warnings(fmt::format(
+        "the commit point is {} ahead of wall-clock, so current readings are "
+        "refused; the clocks of most control nodes are or were wrong",
+        format_duration(lead / kSecond * kSecond)));
+  }
   status.set_healthy(is_healthy);
   return status;
 }

@@ -180,6 +180,22 @@ TEST_F(RecoveryTest, ALateSwitchDoesNotMoveTheCommitPointBackward) {
   EXPECT_GE(first.value(), reported);
 }
 
+// Beyond the fault model.
+TEST_F(RecoveryTest, StatusReportsAFutureThatThreeWrongClocksHaveCommitted) {
+  ScriptedCluster& cluster = start_cluster();
+  for (const Duration clock_error : {kMinute, Duration{0}}) {
+    cluster.stop_nodes(cluster.list_nodes());
+    for (const NodeIndex node : {0, 1, 2})
+      cluster.get_machine(node).clock_error = clock_error;
+    cluster.start_nodes(cluster.list_nodes());
+    cluster.run_for(5 * kSecond);
+  }
+  const pb::ClusterStatus status = read_status(3);
+  EXPECT_FALSE(status.healthy());
+  EXPECT_THAT(status.warnings(),
+              ::testing::Contains(::testing::HasSubstr("ahead of wall-clock")));
+}
+
 // Simulator seeds 256, 905 and 8035.
 TEST_F(RecoveryTest, ReadsTheOnlyCurrentCopyAcrossACutLink) {
   ScriptedCluster& cluster = start_cluster({.node_count = 8});
