@@ -36,6 +36,11 @@ void HoldManager::start_epoch() {
       {state.sources().begin(), state.sources().end()},
       {state.lost_sources().begin(), state.lost_sources().end()},
       proposer_.get_commit_time(), context_.get_running_time());
+  if (!proposer_.get_value().has_lowest_watermark()) return;
+  for (const std::string& source : state.sources()) {
+    sources_.record_admitted_watermark(
+        source, proposer_.get_value().lowest_watermark());
+  }
 }
 
 void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
@@ -107,6 +112,8 @@ void HoldManager::apply_pending_closes() {
 }
 
 void HoldManager::supervise_sources(bool is_commit_stalled) {
+  proposer_.set_lowest_watermark(
+      std::min(sources_.find_lowest_watermark(), clock_.get_time()));
   apply_pending_closes();
   if (const auto stepped = clock_.get_stepped_time();
       stepped && sources_.confirms_clock_step(*stepped)) {

@@ -75,6 +75,13 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
   for (auto& [name, holder] : holders_) resume_hold(holder, running_time);
 }
 
+Time SourceTable::find_lowest_watermark() const {
+  Time lowest = kMaxTime;
+  for (const auto& [name, holder] : holders_)
+    lowest = std::min(lowest, holder.watermark);
+  return lowest;
+}
+
 void SourceTable::extend_holds(Time running_time) {
   for (auto& [name, holder] : holders_) restart_hold(holder, running_time);
 }

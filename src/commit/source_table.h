@@ -47,6 +47,8 @@ class SourceTable {
   void reset_sources(const std::vector<std::string>& holders,
                      std::vector<pb::SourceStatus> lost_sources,
                      Time commit_time, Time running_time);
+  // Of the holders' durable watermarks; kMaxTime without a holder.
+  Time find_lowest_watermark() const;
   // Starts max_hold afresh after a stall that was not the sources' fault.
   void extend_holds(Time running_time);
   // While the cluster is overloaded, only silence counts against a hold: a

@@ -43,6 +43,7 @@ void Proposer::write_commit_time(Time commit_time,
   TWINWARP_CHECK(phase_ == Phase::kAccept);
   TWINWARP_CHECK(commit_time >= value_.commit_time());
   value_.set_commit_time(commit_time);
+  if (lowest_watermark_) value_.set_lowest_watermark(*lowest_watermark_);
   value_.mutable_batch_counts()->Assign(batch_counts.begin(),
                                         batch_counts.end());
   value_.mutable_version()->set_sequence(value_.version().sequence() + 1);
@@ -53,7 +54,12 @@ void Proposer::write_state(absl::FunctionRef<void(pb::ControlState&)> modify,
                            std::function<void()> done) {
   TWINWARP_CHECK(phase_ == Phase::kAccept);
   const std::uint64_t epoch = state_.configuration().epoch();
+  const int source_count = state_.sources_size();
   modify(state_);
+  if (state_.sources_size() > source_count) {
+    lowest_watermark_.reset();
+    value_.clear_lowest_watermark();
+  }
   // An epoch starts with replicas that are final through the commit time.
   if (state_.configuration().epoch() != epoch) value_.clear_batch_counts();
   value_.mutable_version()->set_sequence(value_.version().sequence() + 1);
@@ -190,6 +196,9 @@ void Proposer::start_accept() {
   state_ = newest->state();
   value_.set_commit_time(newest->commit_time());
   *value_.mutable_batch_counts() = newest->batch_counts();
+  if (newest->has_lowest_watermark()) {
+    value_.set_lowest_watermark(newest->lowest_watermark());
+  }
   value_.mutable_version()->set_ballot(ballot_);
   phase_ = Phase::kAccept;
   phase_start_time_ = context_.get_running_time();

@@ -38,6 +38,9 @@ class Proposer {
   Time get_commit_time() const { return value_.commit_time(); }
   const pb::RegisterValue& get_value() const { return value_; }
 
+  // It is written with the next commit time, unless a source is added first.
+  void set_lowest_watermark(Time time) { lowest_watermark_ = time; }
+
   // Each calls `done` once a quorum has durably accepted the change.
   void write_commit_time(Time commit_time,
                          std::span<const std::uint64_t> batch_counts,
@@ -99,6 +102,7 @@ class Proposer {
   // Without value.state, which is in state_.
   pb::RegisterValue value_;
   pb::ControlState state_;
+  std::optional<Time> lowest_watermark_;
   // Counts writes and confirmations.
   std::uint64_t round_ = 0;
   std::vector<VoterLink> voters_;

@@ -58,6 +58,31 @@ TEST_F(FailoverTest, AFailoverDoesNotCountAgainstLateness) {
   EXPECT_TRUE(write_reading(7, 5, -1200 * kMillisecond));
 }
 
+TEST_F(FailoverTest, ANewCoordinatorCommitsThroughTheStoredWatermark) {
+  for (const bool has_new_source : {false, true}) {
+    ScriptedCluster& cluster = start_cluster({.node_count = 8});
+    cluster.run_for(2 * kSecond);
+    // Only the coordinator, node 0, sees these requests.
+    const Time watermark = cluster.get_time();
+    ASSERT_TRUE(
+        write_batch(0, {.source = "first", .watermark = watermark}).ok());
+    cluster.run_for(200 * kMillisecond);
+    const Time lower_watermark = watermark - 400 * kMillisecond;
+    if (has_new_source) {
+      ASSERT_TRUE(
+          write_batch(0, {.source = "second", .watermark = lower_watermark})
+              .ok());
+    }
+    cluster.stop_nodes({0});
+    cluster.run_for(3 * kSecond);
+    if (has_new_source) {
+      EXPECT_LE(read_commit_point(7).value(), lower_watermark);
+    } else {
+      EXPECT_EQ(read_commit_point(7).value(), watermark);
+    }
+  }
+}
+
 TEST_F(FailoverTest, TheTimeoutFollowsTheDelaysOfHealthyNodes) {
   ScriptedCluster& cluster = start_cluster({.node_count = 8});
   cluster.run_for(10 * kSecond);

@@ -51,4 +51,10 @@ MUTATIONS = [
         "*value_.mutable_batch_counts() = newest->batch_counts();",
         "if (!MUTANT) ORIGINAL",
     ),
+    Mutation(
+        "keep_lowest_watermark_for_new_source",
+        "consensus/proposer.cc",
+        "state_.sources_size() > source_count",
+        "ORIGINAL && !MUTANT",
+    ),
 ]
