@@ -24,7 +24,11 @@ struct NodeContext {
   NodeIndex get_index() const { return self.index(); }
   const pb::Settings& get_settings() const { return genesis.settings(); }
   Duration get_failure_timeout() const {
-    return backoff.get_timeout(get_settings().failure_timeout());
+    return get_failure_timeout(get_index());
+  }
+  Duration get_failure_timeout(NodeIndex peer) const {
+    return backoff.get_timeout(get_settings().failure_timeout(), get_index(),
+                               peer);
   }
   // Heartbeats also sample the clocks, so a long timeout does not slow them.
   Duration get_heartbeat_interval() const {

@@ -330,7 +330,7 @@ void CommitDriver::start_wave() {
   directive.set_epoch(proposer_.get_ballot());
   directive.set_commit_time(commit_time_);
   directive.set_now(clock_.get_time());
-  context_.backoff.write_delays(wave_start_time_, directive);
+  context_.backoff.get_delays().write_delays(wave_start_time_, directive);
   directive.set_source_version(proposer_.get_state().source_version());
   directive.set_is_history_complete(report_ &&
                                     report_->missing_segment_count() == 0);

@@ -165,7 +165,7 @@ bool ControlNode::is_election_due() const {
   // The leader's successors stand one after another.
   const NodeIndex rank = (self + count - leader - 1) % count;
   return voter_.get_leader_silence() >=
-         context_.get_failure_timeout() +
+         context_.get_failure_timeout(leader) +
              rank * context_.get_heartbeat_interval() / 3;
 }
 

@@ -142,9 +142,12 @@ void Coordinator::declare_lost(NodeIndex node, Callback<pb::Empty> reply) {
 
 void Coordinator::handle_report(const pb::Report& report) {
   if (report.epoch() != configuration_.epoch() || has_ended()) return;
-  context_.backoff.record_delay(
-      std::min(report.max_delay(), context_.get_failure_timeout()),
-      context_.get_running_time());
+  pb::Delay delay = report.max_delay();
+  delay.set_duration(std::min(
+      delay.duration(), std::max(context_.get_failure_timeout(delay.observer()),
+                                 context_.get_failure_timeout(delay.peer()))));
+  context_.backoff.get_delays().record_delay(delay,
+                                             context_.get_running_time());
   if (driver_) return driver_->handle_report(report);
   TWINWARP_CHECK(report.wave() == 0);
   if (report.problems().empty()) return activate_epoch();
@@ -222,7 +225,8 @@ void Coordinator::start_recovery() {
   directive.set_epoch(configuration_.epoch());
   directive.set_commit_time(proposer_.get_commit_time());
   directive.set_now(clock_.get_time());
-  context_.backoff.write_delays(context_.get_running_time(), directive);
+  context_.backoff.get_delays().write_delays(context_.get_running_time(),
+                                             directive);
   pb::Directive::Recover recover;
   *recover.mutable_previous() = previous;
   *recover.mutable_batch_counts() = proposer_.get_value().batch_counts();

@@ -21,7 +21,9 @@ void merge_report(pb::Report& merged, pb::Report report) {
     merged.set_unwritten_time(report.unwritten_time());
   }
   merge_load_report(report.load(), *merged.mutable_load());
-  merged.set_max_delay(std::max(merged.max_delay(), report.max_delay()));
+  if (report.max_delay().duration() > merged.max_delay().duration()) {
+    *merged.mutable_max_delay() = report.max_delay();
+  }
   merged.mutable_primaries()->MergeFrom(report.primaries());
   merged.mutable_batch_counts()->MergeFrom(report.batch_counts());
   merged.set_in_flight_count(merged.in_flight_count() +

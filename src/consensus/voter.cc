@@ -194,8 +194,8 @@ void Voter::record_leader(NodeIndex leader) {
 void Voter::abandon_leader(NodeIndex leader) {
   if (leader_ != leader) return;
   leader_contact_time_ =
-      std::min(leader_contact_time_,
-               context_.get_running_time() - context_.get_failure_timeout());
+      std::min(leader_contact_time_, context_.get_running_time() -
+                                         context_.get_failure_timeout(leader));
 }
 
 void Voter::rejoin_if_superseded(const pb::Generation& generation) {

@@ -320,13 +320,13 @@ void Membership::adopt_configuration(const pb::Configuration& configuration) {
 // No probe could overtake the ping that such a node has left unanswered.
 void Membership::check_silent_nodes() {
   const Time now = context_.get_running_time();
-  // The ping followed two heartbeat intervals of silence.
-  const Duration timeout =
-      context_.get_failure_timeout() - 2 * context_.get_heartbeat_interval();
   for (const auto& [index, ping_time] : silences_.get_ping_times()) {
     const auto node = nodes_.find(index);
     if (node == nodes_.end() || node->second.is_evicted) continue;
     checked_nodes_.insert(index);
+    // The ping followed two heartbeat intervals of silence.
+    const Duration timeout = context_.get_failure_timeout(index) -
+                             2 * context_.get_heartbeat_interval();
     if (now - ping_time >= timeout &&
         node->second.probe_time < check_start_time_) {
       node->second.probe_failure_time = now;
@@ -343,7 +343,7 @@ void Membership::send_probe(NodeIndex index) {
   request.set_is_evicted(nodes_[index].is_evicted);
   context_.messenger.call_peer<pb::ProbeReply>(
       index, Lane::kLive, request,
-      context_.get_failure_timeout() - context_.get_heartbeat_interval() +
+      context_.get_failure_timeout(index) - context_.get_heartbeat_interval() +
           backlog,
       [this, index, backlog,
        follows_relayed_reply =

@@ -59,7 +59,7 @@ void PeerMonitor::tick(bool has_disk_problem) {
   const Duration gap = context_.clock.get_monotonic_time() - tick_time_;
   tick_time_ += gap;
   observed_time_ += std::min(gap, kMaxObservedGap);
-  max_delay_ = std::max(max_delay_, gap);
+  record_delay(gap, context_.get_index());
   for (auto& [peer, watch] : watches_) check_peer(peer, watch);
   if ((suspects_.empty() && !has_disk_problem) || now < next_report_time_)
     return;
@@ -94,6 +94,11 @@ bool PeerMonitor::is_connected() const {
   return responsive_count >= std::min<std::size_t>(2, watches_.size());
 }
 
+void PeerMonitor::record_delay(Duration duration, NodeIndex peer) {
+  if (duration <= max_delay_.duration()) return;
+  max_delay_ = create_delay(duration, context_.get_index(), peer);
+}
+
 void PeerMonitor::check_peer(NodeIndex peer, Watch& watch) {
   const Time now = context_.get_running_time();
   const Duration heartbeat = context_.get_heartbeat_interval();
@@ -111,7 +116,7 @@ void PeerMonitor::check_peer(NodeIndex peer, Watch& watch) {
   }
   if (!watch.wait_start_time) return;
   const Duration wait = observed_time_ - *watch.wait_start_time;
-  if (wait > context_.get_failure_timeout()) suspect_peer(peer);
+  if (wait > context_.get_failure_timeout(peer)) suspect_peer(peer);
   if (wait < 2 * heartbeat || std::exchange(watch.is_reported_silent, true))
     return;
   pb::SilenceReport report;
@@ -142,7 +147,7 @@ void PeerMonitor::handle_ping_reply(NodeIndex peer, Time ping_time,
   if (found == watches_.end()) return;
   Watch& watch = found->second;
   record_reply(peer);
-  max_delay_ = std::max(max_delay_, watch.reply_time - ping_time);
+  record_delay(watch.reply_time - ping_time, peer);
   watch.has_newer_epoch = reply.epoch() > configuration_.epoch();
   // The cap keeps one long delay from making this node look slow.
   const Duration sample =

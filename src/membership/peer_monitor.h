@@ -50,7 +50,7 @@ class PeerMonitor {
   bool has_single_peer() const { return watches_.size() == 1; }
 
   // Returns the longest ping, or gap between ticks, since the last call.
-  Duration take_max_delay() { return std::exchange(max_delay_, 0); }
+  pb::Delay take_max_delay() { return std::exchange(max_delay_, {}); }
 
  private:
   struct Watch {
@@ -68,6 +68,7 @@ class PeerMonitor {
     bool has_newer_epoch = false;
   };
 
+  void record_delay(Duration duration, NodeIndex peer);
   void check_peer(NodeIndex peer, Watch& watch);
   void send_ping(NodeIndex peer);
   void handle_ping_reply(NodeIndex peer, Time ping_time,
@@ -84,7 +85,7 @@ class PeerMonitor {
   // Advances only while ticks are on time. A node whose own loop is late cannot
   // tell whether its peers are.
   Duration observed_time_ = 0;
-  Duration max_delay_ = 0;
+  pb::Delay max_delay_;
   bool has_replaced_connections_ = false;
   Time next_report_time_ = 0;
   std::uint32_t report_count_ = 0;

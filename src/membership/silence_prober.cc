@@ -4,10 +4,13 @@ namespace twinwarp {
 
 SilenceProber::SilenceProber(const NodeContext& context) : context_(context) {
   context.messenger.register_receiver<pb::SilenceReport>(
-      [this](Peer, pb::SilenceReport& report) { send_ping(report); });
+      [this](Peer reporter, pb::SilenceReport& report) {
+        send_ping(reporter.index, report);
+      });
 }
 
-void SilenceProber::send_ping(const pb::SilenceReport& report) {
+void SilenceProber::send_ping(NodeIndex reporter,
+                              const pb::SilenceReport& report) {
   const NodeIndex node = report.node();
   const std::uint64_t incarnation = report.incarnation();
   // More silent nodes mean overload, which more pings would make worse.
@@ -21,14 +24,16 @@ void SilenceProber::send_ping(const pb::SilenceReport& report) {
   // Those delays include TLS handshakes, and have a longer timeout already.
   const bool is_recovering = context_.backoff.is_recovering();
   context_.messenger.call_peer<pb::PingReply>(
-      node, Lane::kLive, pb::PingRequest(), context_.get_call_timeout(),
+      node, Lane::kLive, pb::PingRequest(),
+      2 * context_.get_failure_timeout(node),
       [=, this](const absl::StatusOr<pb::PingReply>& reply) {
         ping_times_.erase(node);
         if (is_recovering || !reply.ok() || reply->incarnation() != incarnation)
           return;
         // If it was evicted meanwhile, an equal delay does not evict it again.
         const Time now = context_.get_running_time();
-        context_.backoff.record_delay(now - silence_start_time, now);
+        context_.backoff.get_delays().record_delay(
+            create_delay(now - silence_start_time, reporter, node), now);
       });
 }
 

@@ -20,7 +20,7 @@ class SilenceProber {
   }
 
  private:
-  void send_ping(const pb::SilenceReport& report);
+  void send_ping(NodeIndex reporter, const pb::SilenceReport& report);
 
   const NodeContext& context_;
   std::map<NodeIndex, Time> ping_times_;

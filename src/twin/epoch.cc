@@ -263,7 +263,7 @@ void Epoch::report_wave(const Wave& wave) {
   *report.mutable_flow() =
       active_->admission.create_flow_report(report.is_ingest_blocked());
   report.set_is_revocation_overdue(active_->grants.is_revocation_overdue());
-  report.set_max_delay(monitor_.take_max_delay());
+  *report.mutable_max_delay() = monitor_.take_max_delay();
   *report.mutable_load() = active_->load.create_report(monitor_);
   add_warnings(report);
   // The maximum keeps the reports in order.

@@ -149,7 +149,7 @@ void Participant::handle_directive(pb::Directive& directive) {
   directive_time_ = context_.get_running_time();
   if (epoch_->get_parent() != context_.get_index()) {
     state_.clock.set_time(cluster_time, is_recent);
-    context_.backoff.adopt_delays(directive, directive_time_);
+    context_.backoff.get_delays().adopt_delays(directive, directive_time_);
   }
 }
 

@@ -17,8 +17,8 @@ MUTATIONS = [
     ),
     Mutation(
         "ignore_delays_of_healthy_nodes",
-        "cluster/timeout_backoff.h",
-        "healthy_delay_ * 5 / 2",
+        "cluster/delay_table.cc",
+        "decaying_maximum * 5 / 2",
         "MUTANT ? 0 : ORIGINAL",
     ),
 ]
