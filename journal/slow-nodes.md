@@ -40,3 +40,15 @@ five cores.
 Single local runs. With ten busy loops on the core of each of five nodes for 20 s, the earlier detectors relieved three nodes,
 and this rule none. A node with 10% of a CPU and 50 ms of delay is still relieved: the lag reached 1.1 s
 (`bench/failures.py slow-node --objects 3000 --rate 3000`).
+
+## Machines that stall
+
+On one set of 80 machines, two had 146 and 171 ticks in 80 s that came over 15 ms late, for 5 to 6% of the time and up to 133 ms. A typical
+one had five. One of the two showed 22% steal time while it was mostly idle. Their round trips were mostly normal, so the rule above ignored them, and they set the lag p99 of the cluster.
+
+`StallMeter` now reports a node as slow if its ticks are late for 4% of the time, averaged over 4 s, while its protocol thread uses
+under a quarter of a core. A relief copies history, so this applies only from 32 nodes on. It pays only with [grants](commit-grants.md): a relieved node still delays every wave.
+
+The first version kept the relief of 15 s. The stalls come in bouts, so the node returned between two, and once its recovery
+ended two epochs and stalled commit for a second. Keeping a node reported as slow for minutes was no option: three slow nodes stop all
+reliefs. A large cluster now relieves for 10 minutes, and a node that has been well for 15 s gives way to one that is slow now.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "membership/placement.h"
 #include "membership/slow_node_detector.h"
 
 namespace twinwarp {
@@ -12,8 +13,6 @@ constexpr Duration kLoadWindow = 250 * kMillisecond;
 constexpr Duration kMaxTimelyTickGap = 15 * kMillisecond;
 // An engine that is never idle for this long does not keep up with its input.
 constexpr Duration kSlowBusyDuration = kSecond;
-// Only a large cluster can spare a node for its stalls.
-constexpr std::uint32_t kMinStallNodeCount = 32;
 
 double divide_durations(Duration part, Duration whole) {
   return static_cast<double>(part) / static_cast<double>(whole);
@@ -34,7 +33,7 @@ void LoadMeter::tick() {
   const double delay_share =
       divide_durations(std::exchange(tick_delay_, 0), window);
   utilization_ = cpu_share_ + delay_share;
-  if (context_.genesis.node_count() >= kMinStallNodeCount) {
+  if (context_.genesis.node_count() >= kLargeClusterNodeCount) {
     stalls_.record_window(delay_share, cpu_share_);
   }
 }

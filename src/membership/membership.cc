@@ -228,8 +228,17 @@ void Membership::relieve_node(NodeIndex node) {
     relief.end_time = std::max(relief.end_time, now + kInitialRelief);
     return;
   }
+  for (auto& [index, other] : nodes_) {
+    if (now - other.degraded_time > kInitialRelief &&
+        count_relieved() >= kMaxFaultCount) {
+      other.relief.end_time = std::min(other.relief.end_time, now);
+    }
+  }
   if (count_relieved() >= kMaxFaultCount) return;
-  relief.start_period(now, kInitialRelief, kReliefLimit);
+  // A large cluster loses more by a premature return than it gains by the node.
+  const int factor =
+      context_.genesis.node_count() >= kLargeClusterNodeCount ? 40 : 1;
+  relief.start_period(now, factor * kInitialRelief, factor * kReliefLimit);
   spdlog::warn("node {} is slow or its disk is full: relieved for {}", node,
                format_duration(relief.duration));
 }

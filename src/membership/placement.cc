@@ -17,11 +17,10 @@ constexpr std::size_t kTreeFanOut = 10;
 // more. See journal/large-plant-lag.md.
 void erase_dedicated_nodes(std::uint32_t member_count, LpIndex lp_count,
                            std::vector<NodeIndex>& sorted_nodes) {
-  constexpr std::uint32_t kMinMemberCount = 32;
   constexpr LpIndex kMinLpsPerMember = 16;
   const std::uint32_t voter_count = get_voter_count(member_count);
   const auto end = std::ranges::lower_bound(sorted_nodes, voter_count);
-  if (member_count >= kMinMemberCount &&
+  if (member_count >= kLargeClusterNodeCount &&
       lp_count >= kMinLpsPerMember * member_count &&
       sorted_nodes.end() - end >= voter_count) {
     sorted_nodes.erase(sorted_nodes.begin(), end);

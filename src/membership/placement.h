@@ -10,6 +10,9 @@
 
 namespace twinwarp {
 
+// A cluster of this size can do without the LPs or what-ifs of a few nodes.
+inline constexpr std::uint32_t kLargeClusterNodeCount = 32;
+
 // Returns null if `configuration` has no such member.
 const pb::Member* find_member(const pb::Configuration& configuration,
                               NodeIndex node);

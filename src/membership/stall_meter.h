@@ -20,13 +20,11 @@ class StallMeter {
     is_slow_ = slowness_ >= (is_slow_ ? kRecoveredSlowness : 1);
   }
 
-  // Stays true until the delays are much shorter, since a node without LPs has
-  // fewer of them.
   bool is_slow() const { return is_slow_; }
 
  private:
   static constexpr double kSlowDelayShare = 0.04;
-  static constexpr double kRecoveredSlowness = 0.1;
+  static constexpr double kRecoveredSlowness = 0.5;
   static constexpr double kMaxSample = 3;
   static constexpr double kMaxCpuShare = 0.25;
   static constexpr int kWindowCount = 16;

@@ -22,7 +22,7 @@ TEST(StallMeterTest, ReportsRepeatedSuspensionsUntilTheyEnd) {
   StallMeter meter;
   record_windows(meter, 8, 0.15);
   EXPECT_TRUE(meter.is_slow());
-  record_windows(meter, 200, 0.01);
+  record_windows(meter, 200, 0.03);
   EXPECT_TRUE(meter.is_slow());
   record_windows(meter, 40, 0);
   EXPECT_FALSE(meter.is_slow());
