@@ -27,6 +27,8 @@ Participant::Participant(const NodeContext& context, NodeState& state,
 
 void Participant::tick() {
   context_.backoff.set_recovering(!is_active());
+  context_.backoff.set_objects_per_node(context_.model.object_lps.size() /
+                                        context_.genesis.node_count());
   if (epoch_) epoch_->tick();
   connector_.tick();
   const Time now = context_.get_running_time();
