@@ -21,3 +21,9 @@ in the epoch's configuration, and each node stores them in its genesis, so no re
 With `failure_timeout` 10 s no cluster started. Heartbeats went out at a fifth of it, they carry the clock
 samples, and a sample lives for 2 s: there were never two. Heartbeats are now at most 100 ms apart.
 That also lets nodes with the old, shorter timeout follow a coordinator that already has the new one.
+
+## Backup and restore
+
+A restore took the settings from the configuration file, so a file with the original, shorter `retention` deleted
+restored history. A repeated backup also kept the settings of its first run. Each backup now stores the current
+settings, and a restore uses them unless it is given `--file-settings`.

@@ -79,6 +79,42 @@ So such a machine still sees one false eviction, which costs a stall like a paus
 The large plant on 80 machines, at 1,000,000 readings/s, had no eviction in 10 minutes. One running node was evicted during the
 `verify` that followed, for a reason that we did not find.
 
+## Where the time goes
+
+`bench/faulty_node.py` and `bench/failover.py` replaced the scripts above. Each machine follows a seeded schedule by its own
+clock, so 60 trials take five minutes. With temporary log lines in every node, a pause on 80 machines divided as follows.
+
+| Phase | ms | Cause of the higher values |
+|---|---|---|
+| Silence until the report | 260-300 | Up to 760 when one bad host had raised every node's timeout |
+| Election | 11-26 | 48-86 on a busy coordinator |
+| Health check | 8-20 | |
+| Recovery | 50-90 | A node without copies to make needs 10-15. New links of the tree add 20. |
+| Activation | 4-7 | |
+| First commit | 30-120 | TLS handshakes of 20-25 ms. A new coordinator also waited 25-300 ms for the sources' watermarks. |
+
+**Wrong guess: the serial writes of the register.** Each costs 3-5 ms, so we merged none. Nor does recovery start
+during the silence: a fence ends the old epoch, so every false suspicion at 120 ms would cost a recovery.
+
+| Change | Own gain |
+|---|---|
+| Up to 128 nodes keep a connection to every other, and a joining node connects before it asks | No handshake remains within a change of epoch |
+| A fence neither seals segments nor visits other LPs | 42% of a large plant's CPU time in recovery |
+| Every node adopts the coordinator's timeout | A paused coordinator no longer keeps 500 ms, which it had learned from its own pause |
+| Each commit stores the lowest watermark | A new coordinator commits up to it before any source has reported |
+| Up to two nodes whose own ticks are late get their own timeouts | Not measured alone |
+
+The first version of the last change took a node's ping of itself for a gap between its ticks, and so blamed the wrong node.
+
+RESULTS
+
+## A large plant on few machines
+
+With 750,000 objects on five nodes, building an engine is one task of 500-1,130 ms, and the first commit batch takes 500-800 ms.
+A node answers no ping meanwhile, and one run had five false evictions. From a recovery until the third commit after it,
+the timeout is now at least 10 µs for each object of an average node: 1.5 s there, and 94 ms, which has no effect, on 80 nodes.
+Splitting those tasks would also find a second failure sooner. It was not built.
+
 ## Left alone
 
 - A node that is cut off from its peers but not from its clients holds their requests for 2.8 s. Our writers hedge after 100 ms,

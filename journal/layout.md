@@ -14,7 +14,15 @@ retry loops with five formulas for the delay, four codecs for raw records, and 4
 **What stayed separate.** We planned one class that also owns the tree and the sending. The users differ in
 exactly that: a report goes up when all children have answered, a watermark with the next packet, a hold
 when the last one is answered, and a what-if uses another tree on another lane. A class with four modes would
-have been longer than the four callers. So only the merging and counting are shared. Whole-plant queries and the
-call to all nodes still fan out from one node.
+have been longer than the four callers. So only the merging and counting are shared, by whole-plant queries too.
+The one flat fan-out is the probe of which nodes are reachable, which cannot depend on a tree.
 
 The search for the coordinator keeps its own loop, because it must let only one of all waiting calls through.
+
+## State machines
+
+The coordinator's and the participant's phases were implied by which pointers and flags were set, so only a scripted
+cluster could test an order of events. `CoordinatorMachine` and `ParticipantMachine` now hold the phases, assert their
+transitions and decide what happens next. They perform no I/O and have unit tests. `Coordinator` and `Epoch` carry
+their decisions out. The coordinator's log line for a new epoch gives the duration of each phase, which is how we
+[traced a failover](failover.md#where-the-time-goes).

@@ -69,3 +69,10 @@ nothing shows that the model is kinder than the code.
 **Not modeled.** Generation counters are one bit for each voter, so the models could not find the stale
 generation in [simulator-findings.md](simulator-findings.md). That was a liveness bug in any case. Sealed
 segments are not modeled either.
+
+## Tentative history, prefetch and gaps in the log
+
+`recovery.pml` had fallen behind three changes of the code: history that is written before its commit, readings that are
+copied before a drain, and the append-only log. Each has its own search:
+`CASE_TENTATIVE_HISTORY`, `CASE_PREFETCH` and `CASE_LOG_GAPS`. They found no fault in the code. Each has a `BROKEN_` variant
+that removes its rule, and the search fails for each.

@@ -29,3 +29,11 @@ The highest lag in single runs on a shared, busy machine; 1.06 s without a drain
 
 Both later rows include the sorted arrays for a tail's readings, so the second overstates the gain of the prefetch.
 The last also includes one-pass commit, and the commit point that advances at once after a recovery instead of waiting 200 ms.
+
+## The stall with a large tail
+
+With prefetch, a drain with 2.8 million uncommitted readings still stalled commit for half a second: recovery hashed every
+run of readings again. A chunk of readings now caches its digest until it changes, so the prefetch pays for the hashes.
+A fence also no longer seals segments.
+
+LARGE_TAIL

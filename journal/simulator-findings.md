@@ -184,3 +184,12 @@ needs 20 s from its quorum to an epoch, and the rule has no scripted test.
 
 At a5b838d, all 100,800 from 15,000,000 passed. The three runs before had 3, 2 and 1 failures, each with another cause, so rarer
 faults probably remain.
+
+## Resends and changes of settings
+
+Simulated connectors now resend late states, and the simulated operator runs `cluster set`.
+
+| Failure | Cause and fix |
+|---|---|
+| A resend replaces a newer value | A resent reading of bad quality superseded a newer event of its sensor. |
+| Seed 3280: a damaged segment is reported forever | Setting `retention` to 0 stops the retention floor, and segments below it were deleted only when it moved. |
