@@ -106,7 +106,12 @@ during the silence: a fence ends the old epoch, so every false suspicion at 120 
 
 The first version of the last change took a node's ping of itself for a gap between its ticks, and so blamed the wrong node.
 
-RESULTS
+| Stall: median, worst, in ms | Trials of each | Killed | Paused | Cut off |
+|---|---|---|---|---|
+| Before these changes | 5 | 229, 372 | 595, 789 | 516, 729 |
+| The first three, on other machines, one of which had gaps of up to 211 ms | 10 | 274, 515 | 685, 1,173 | 669, 991 |
+
+The second row led to the last two changes.
 
 ## A large plant on few machines
 
