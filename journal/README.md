@@ -96,6 +96,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [The status of a robot](robot-status.md)
 - [An independent ground truth](ground-truth.md)
 - [Handing a part from one object to the next](plant-hand-offs.md)
+- [Production orders](orders.md)
 - [The speed of the plant's event handler](plant-handler-speed.md)
 - [Loading the large plant](plant-loading.md)
 - [The generated reference plant](reference-plant.md)

@@ -143,6 +143,19 @@ class Client:
         finally:
             response.close()
 
+    def submit_orders(self, orders: Sequence[Mapping[str, Any]]) -> int:
+        """Returns the time at which the orders, which are durable, take effect."""
+        outcome = self._request_json("POST", "/v1/orders", {"orders": list(orders)})
+        if outcome["refused"]:
+            raise TwinwarpError(
+                f"{len(outcome['refused'])} orders were refused; submit all of them "
+                f"again: {outcome['refused'][0]['message']}"
+            )
+        return parse_time(outcome["time"])
+
+    def list_orders(self, *, at: Optional[Instant] = None) -> list[dict[str, Any]]:
+        return self._request_json("GET", _build_target("orders", at=at))["orders"]
+
     def submit_scenario(
         self,
         horizon: str,

@@ -34,6 +34,7 @@ struct Attachment {
                 *workers, *query_worker, admission} {
     add_ingest_routes(context);
     add_change_routes(context);
+    add_order_routes(context);
     add_influx_routes(context, tag_map);
     add_status_routes(context);
     add_object_routes(context);

@@ -31,6 +31,8 @@ struct LiveChange {
   std::optional<Time> time;
   // Their times are relative to `time`.
   std::vector<Reading> readings;
+  // Whether a repetition at a later time has no further effect.
+  bool is_idempotent = false;
 };
 
 // The changes that this node has submitted and that may be uncommitted.
@@ -93,8 +95,10 @@ void submit_changes(ApiContext& context, const RecentChanges& recent,
                  changes.readings.end());
   context.admission.submit_request(
       std::move(changes),
-      [time, responder](const absl::StatusOr<IngestOutcome>& outcome) {
+      [time, responder, is_idempotent = change.is_idempotent](
+          const absl::StatusOr<IngestOutcome>& outcome) {
         if (!outcome.ok()) {
+          if (is_idempotent) return responder.send_error(outcome.status());
           return responder.send_error(absl::UnavailableError(fmt::format(
               "{}; repeat the request with time={}",
               std::string(outcome.status().message()), format_time(time))));
@@ -188,6 +192,13 @@ absl::Status post_changes(ApiContext& context, const RecentChanges& recent,
 }
 
 }  // namespace
+
+void submit_orders(ApiContext& context, std::vector<Reading> orders,
+                   const Responder& responder) {
+  submit_changes(context, std::make_shared<std::vector<Reading>>(),
+                 {.readings = std::move(orders), .is_idempotent = true},
+                 responder);
+}
 
 void add_change_routes(ApiContext& context) {
   register_snapshot_function(

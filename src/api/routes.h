@@ -17,12 +17,18 @@ void add_ingest_routes(ApiContext& context);
 void add_kpi_routes(ApiContext& context);
 void add_map_routes(ApiContext& context);
 void add_object_routes(ApiContext& context);
+void add_order_routes(ApiContext& context);
 void add_part_routes(ApiContext& context);
 void add_refusal_routes(ApiContext& context);
 void add_snapshot_routes(ApiContext& context);
 void add_static_routes(Router& router);
 void add_status_routes(ApiContext& context);
 void add_summary_routes(ApiContext& context);
+
+// Logs `orders`, whose time is 0, like changes without a time. Defined in
+// change_routes.cc.
+void submit_orders(ApiContext& context, std::vector<Reading> orders,
+                   const Responder& responder);
 
 // Returns `handler` with `context` as its first argument.
 template <typename Handler>

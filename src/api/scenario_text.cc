@@ -34,6 +34,10 @@ std::string format_change_value(const json& value) {
 
 std::string format_change(const json& change) {
   std::vector<std::string> phrases;
+  if (change.contains("orders")) {
+    phrases.push_back(
+        fmt::format("changed orders: {}", change["orders"].size()));
+  }
   for (const auto& [name, prefix] : kChangePrefixes) {
     const json value = change.value(name, json());
     if (value.is_null()) continue;

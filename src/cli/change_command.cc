@@ -1,19 +1,16 @@
 #include <fmt/format.h>
 
-#include <chrono>
 #include <memory>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "cli/client_options.h"
 #include "cli/json_file.h"
+#include "cli/live_input.h"
 
 namespace twinwarp {
 namespace {
 
 using Json = nlohmann::json;
-
-constexpr auto kPollInterval = std::chrono::milliseconds(100);
 
 struct ChangeOptions {
   ClientOptions client;
@@ -21,17 +18,6 @@ struct ChangeOptions {
   std::string time;
   bool prints_json = false;
 };
-
-Time get_time_field(const Json& response, const char* field) {
-  return get_or_throw(parse_time(response.value(field, "")));
-}
-
-void wait_for_commit(HttpClient& client, Time time) {
-  while (get_time_field(get_or_throw(client.request_json("GET", "/v1/commit")),
-                        "commit_point") < time) {
-    std::this_thread::sleep_for(kPollInterval);
-  }
-}
 
 // Whether a change is valid for the structure of the plant is decided at its
 // time.
@@ -58,18 +44,7 @@ void run_change(const ChangeOptions& options) {
   Json request = {{"changes", read_json_file(options.changes_path)}};
   if (!options.time.empty()) request["time"] = options.time;
   HttpClient client(options.client);
-  const ClientResponse response =
-      get_or_throw(client.send_request("POST", "/v1/changes", request.dump()));
-  if (response.status == 422) {
-    const Json outcome = Json::parse(response.body);
-    throw CommandError(fmt::format("{} values were refused and {} accepted: {}",
-                                   outcome["refused"].size(),
-                                   outcome.value("accepted", 0),
-                                   outcome["refused"][0].value("message", "")));
-  }
-  throw_if_error(convert_to_status(response));
-  const Time time = get_time_field(Json::parse(response.body), "time");
-  wait_for_commit(client, time);
+  const Time time = commit_live_input(client, "/v1/changes", request);
   for (const Json& change : request["changes"])
     check_applied(client, change, time);
   fmt::print("{}\n", options.prints_json

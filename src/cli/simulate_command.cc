@@ -11,6 +11,7 @@
 #include "cli/command.h"
 #include "cli/connector_options.h"
 #include "cli/json_file.h"
+#include "cli/live_input.h"
 #include "formats/readings_file.h"
 #include "plant/file/plant_file.h"
 #include "plant/kpi/deadlock.h"
@@ -35,6 +36,7 @@ struct SimulateArguments {
   std::string readings_path;
   ReadingsFileOptions readings_format;
   std::string changes_path;
+  std::string orders_path;
   std::string samples_path;
   Duration sample_interval = kHour;
   bool prints_json = false;
@@ -87,9 +89,15 @@ std::vector<Reading> load_valid_readings(
 std::vector<Reading> load_changes(const plant::PlantDefinition& definition,
                                   const SimulateArguments& arguments,
                                   Time start_time) {
-  if (arguments.changes_path.empty()) return {};
-  const Json changes = read_json_file(arguments.changes_path);
-  return get_option(arguments.changes_path,
+  Json changes = arguments.changes_path.empty()
+                     ? Json::array()
+                     : read_json_file(arguments.changes_path);
+  std::string paths = arguments.changes_path;
+  if (!arguments.orders_path.empty() && changes.is_array()) {
+    changes.push_back({{"orders", read_orders_file(arguments.orders_path)}});
+    paths += (paths.empty() ? "" : " and ") + arguments.orders_path;
+  }
+  return get_option(paths,
                     plant::convert_changes(definition, changes, start_time));
 }
 
@@ -286,6 +294,10 @@ void add_simulate_command(CLI::App& app) {
   command
       .add_option("--changes", arguments->changes_path,
                   "JSON file with an array of what-if changes")
+      ->excludes(readings);
+  command
+      .add_option("--orders", arguments->orders_path,
+                  "CSV or JSON file of orders to build")
       ->excludes(readings);
   CLI::Option* const samples = command.add_option(
       "--samples", arguments->samples_path,

@@ -7,6 +7,7 @@
 
 #include "cli/client_options.h"
 #include "cli/json_file.h"
+#include "cli/live_input.h"
 #include "cli/what_if_report.h"
 
 namespace twinwarp {
@@ -231,6 +232,12 @@ void add_request_options(CLI::App& group, WhatIfOptions& options) {
         return json{{"watch", id}};
       },
       "Report when this body leaves");
+  add_change_option(
+      group, options, "--orders",
+      [](const std::string& path) {
+        return json{{"orders", read_orders_file(path)}};
+      },
+      "CSV or JSON file of orders to add, move or cancel");
   add_change_option(group, options, "--change", parse_value,
                     "A change as a JSON object");
   add_field_option<std::string>(group, options, "horizon",

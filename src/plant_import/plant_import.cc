@@ -122,6 +122,7 @@ class PlantBuilder {
     if (kind == TableKind::kShifts) return add_shift(row);
     if (kind == TableKind::kLinks) return add_link(row);
     if (has_invalid_cell(row)) return;
+    if (kind == TableKind::kCycleTimes) return add_cycle_time(row);
     kind == TableKind::kHolidays ? add_holiday(row) : add_changeover(row);
   }
 
@@ -237,9 +238,9 @@ class PlantBuilder {
 
   void add_link(const Row& row) {
     Entry* const object = find_object(row, "from");
-    const bool has_successor = find_object(row, "to") != nullptr;
+    Entry* const receiver = find_object(row, "to");
     if (object == nullptr) return;
-    if (!has_successor) {
+    if (receiver == nullptr) {
       object->origins.insert(object->origins.begin() + 1, {"next", {}});
       return;
     }
@@ -250,12 +251,33 @@ class PlantBuilder {
     }
     next.push_back(successor);
     add_origin(*object, "next", row, "to");
+    if (row.values.contains("variants")) {
+      const std::string component = get_text(row, "from");
+      receiver->fields["component_variants"][component] =
+          row.values["variants"];
+      add_origin(*receiver, "component_variants." + component, row, "variants");
+      add_origin(*receiver, "component_variants", row, "variants");
+    }
     if (!row.values.contains("share")) return;
     object->fields.emplace("routing", Json("percentage"));
     object->fields["shares"][successor] =
         has_invalid_cell(row) ? Json(1) : row.values["share"];
     add_origin(*object, "shares." + successor, row, "share");
     add_origin(*object, "shares", row, "share");
+  }
+
+  void add_cycle_time(const Row& row) {
+    Entry* const object = find_object(row, "object");
+    if (object == nullptr) return;
+    const std::string variant = get_text(row, "variant");
+    if (!object->fields["variant_cycle_times"]
+             .emplace(variant, Json(row.values["cycle_time"]))
+             .second) {
+      return table_->add_error(row.number, "variant",
+                               "the cycle time is listed twice");
+    }
+    add_origin(*object, "variant_cycle_times." + variant, row, "variant");
+    add_origin(*object, "variant_cycle_times", row, "object");
   }
 
   void add_changeover(const Row& row) {

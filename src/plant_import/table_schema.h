@@ -18,6 +18,7 @@ enum class TableKind : std::uint8_t {
   kObjects,
   kLinks,
   kChangeovers,
+  kCycleTimes,
   kSensors,
 };
 

@@ -242,6 +242,7 @@ class ObjectReader {
   void read_station() {
     reader_.require_field("cycle_time");
     read_process_time("cycle_time");
+    read_variant_cycle_times();
     read_changeover();
     object_.pool =
         read_object_name(reader_, "load_carrier", plant_).value_or(kNoObject);
@@ -250,9 +251,56 @@ class ObjectReader {
     if (object_.type == ObjectType::kAssembly) {
       reader_.require_field("components");
       draft_.components = read_object_names("components");
+      read_component_variants();
     } else if (object_.type == ObjectType::kInspection) {
       read_inspection();
     }
+  }
+
+  // Reads {VARIANT: DURATION}; a variant that is left out has cycle_time.
+  void read_variant_cycle_times() {
+    const auto element = reader_.read_element("variant_cycle_times");
+    if (!element) return;
+    const Duration mean = parameters_.process_time.mean;
+    if (mean == 0) {
+      return reader_.add_error("variant_cycle_times",
+                               "requires a positive cycle_time");
+    }
+    FieldReader times = reader_.read_nested("variant_cycle_times", *element);
+    for (const std::string& variant : plant_.variants) {
+      const Duration time = times.read_duration(variant).value_or(mean);
+      if (time == 0) times.add_error(variant, "must be positive");
+      object_.variant_time_factors.push_back(static_cast<double>(time) /
+                                             static_cast<double>(mean));
+    }
+    times.reject_unread_fields();
+    object_.has_variant_times = true;
+  }
+
+  // Reads {COMPONENT: [VARIANT]}; every variant takes one that is left out.
+  void read_component_variants() {
+    const auto element = reader_.read_element("component_variants");
+    if (!element) return;
+    FieldReader lists = reader_.read_nested("component_variants", *element);
+    for (const ObjectIndex component : draft_.components) {
+      const std::string_view name = plant_.object_names.get_name(component);
+      const std::vector<std::string_view> variants = lists.read_strings(name);
+      if (!lists.has_field(name)) continue;
+      for (const std::string_view variant : variants) {
+        if (find_name<std::size_t>(plant_.variants, variant)) continue;
+        lists.add_error(name,
+                        fmt::format("no variant is named \"{}\"", variant));
+      }
+      for (std::size_t variant = 0; variant < plant_.variants.size();
+           ++variant) {
+        if (find_name<std::size_t>(variants, plant_.variants[variant]))
+          continue;
+        object_.unused_components.emplace_back(component, variant);
+      }
+    }
+    lists.reject_unread_fields();
+    std::ranges::sort(object_.unused_components);
+    object_.has_component_variants = true;
   }
 
   void read_inspection() {
@@ -319,6 +367,10 @@ class ObjectReader {
             .read_integer("capacity", type == ObjectType::kBuffer ? 0 : 1,
                           kMaxQueueCapacity)
             .value_or(kMaxQueueCapacity);
+    if (type == ObjectType::kConveyor || type == ObjectType::kOven) {
+      object_.pitch = reader_.read_duration("pitch").value_or(0);
+      object_.has_pitch = object_.pitch > 0;
+    }
     if (type == ObjectType::kBuffer) {
       parameters_.batch_size =
           reader_.read_integer("batch_size", 1, 1000).value_or(1);

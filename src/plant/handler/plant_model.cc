@@ -8,6 +8,7 @@
 #include "plant/model/flow.h"
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
+#include "plant/model/orders.h"
 #include "plant/model/overrides.h"
 #include "plant/model/removal.h"
 #include "plant/model/sensors.h"
@@ -82,6 +83,8 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kPacing:
     case MessageKind::kRecall:
       return handle_tracking_message(step, event, message);
+    case MessageKind::kOrder:
+      return handle_order_message(step, event.sender, message);
     case MessageKind::kResumption:
       return resume_tracking(step, event.payload.decode<ResumptionMessage>());
     case MessageKind::kOutputStatus:

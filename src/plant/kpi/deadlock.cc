@@ -80,6 +80,7 @@ void add_object_waits(ObjectIndex index, const ObjectDefinition& object,
   } else {
     for (std::uint32_t input = 0; input < object.inputs.size(); ++input) {
       if (object.inputs[input].credit_mode == CreditMode::kComponent &&
+          object.uses_component(input, state.get_slot(0).part.variant) &&
           state.find_record<ComponentRecord>(input) == nullptr) {
         return waits.push_back(
             {index, object.inputs[input].peer, Reason::kPart});

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/status.h"
+#include "plant/model/field_error.h"
 #include "plant/model/names.h"
 #include "plant/model/parameters.h"
 #include "plant/model/records.h"
@@ -17,22 +18,9 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t kMaxReadingCount = 2000000;
-constexpr std::array<std::string_view, 9> kChangeFields = {
+constexpr std::array<std::string_view, 10> kChangeFields = {
     "object",   "area", "type",  "sensor", "after",
-    "stop_for", "set",  "watch", "remove"};
-
-absl::Status create_field_error(std::string_view field, const Json& value,
-                                std::string_view reason) {
-  return absl::InvalidArgumentError(fmt::format(
-      "{}={:.80}: {}", field,
-      value.dump(-1, ' ', true, Json::error_handler_t::replace), reason));
-}
-
-// Returns "" unless `json` is a string or a boolean.
-std::string get_text(const Json& json) {
-  if (json.is_boolean()) return json.dump();
-  return json.is_string() ? json.get<std::string>() : "";
-}
+    "stop_for", "set",  "watch", "remove", "orders"};
 
 struct Targets {
   std::vector<ObjectIndex> objects;
@@ -146,13 +134,17 @@ absl::StatusOr<std::vector<Value>> convert_values(const PlantDefinition& plant,
   return values;
 }
 
+bool is_settable(const ObjectDefinition& object, Parameter parameter) {
+  return parameter != Parameter::kOrder && has_parameter(object, parameter);
+}
+
 std::string describe_parameters(const PlantDefinition& plant,
                                 const std::vector<ObjectIndex>& objects) {
   std::set<std::string_view> names;
   for (const ObjectIndex object : objects) {
     for (std::size_t index = 0; index < kParameterNames.size(); ++index) {
       const auto parameter = static_cast<Parameter>(index);
-      if (has_parameter(plant.objects[object], parameter)) {
+      if (is_settable(plant.objects[object], parameter)) {
         names.insert(kParameterNames[index]);
       }
     }
@@ -178,7 +170,7 @@ absl::Status append_readings(const PlantDefinition& plant,
   const std::size_t initial_size = readings.size();
   for (const ObjectIndex index : objects) {
     const ObjectDefinition& object = plant.objects[index];
-    if (!has_parameter(object, parameter) ||
+    if (!is_settable(object, parameter) ||
         (selection && !selection->type && objects.size() > 1 &&
          !is_area_parameter(object.type, parameter))) {
       continue;
@@ -223,6 +215,26 @@ absl::StatusOr<Json> rewrite_sensor_change(const PlantDefinition& plant,
   return change;
 }
 
+absl::Status append_orders(const PlantDefinition& plant, const Json& change,
+                           Time time, std::vector<Reading>& readings) {
+  if (change.size() != 1 + change.count("after")) {
+    return absl::InvalidArgumentError("orders: allows only after beside it");
+  }
+  TWINWARP_ASSIGN_OR_RETURN(const std::vector<Reading> orders,
+                            convert_orders(plant, change["orders"], time));
+  // Their readings could have equal identities.
+  if (std::ranges::any_of(readings, [&](const Reading& reading) {
+        return reading.time == time &&
+               get_parameter(reading.sensor) == Parameter::kOrder;
+      })) {
+    return absl::InvalidArgumentError(
+        "orders: an earlier change has orders for the same time; list them "
+        "together");
+  }
+  readings.insert(readings.end(), orders.begin(), orders.end());
+  return absl::OkStatus();
+}
+
 absl::Status convert_change(const PlantDefinition& plant, const Json& change,
                             Time time, std::vector<Reading>& readings) {
   for (const auto& item : change.items()) {
@@ -233,17 +245,13 @@ absl::Status convert_change(const PlantDefinition& plant, const Json& change,
           "is no longer a change; edit the plant file, and give it to "
           "`twinwarp plant apply` or `twinwarp what-if --plant`");
     }
-    return create_field_error(item.key(), item.value(),
-                              fmt::format("is unknown; expected one of {}",
-                                          fmt::join(kChangeFields, ", ")));
+    return create_unknown_field_error(item.key(), item.value(), kChangeFields);
   }
   if (change.contains("sensor")) {
     TWINWARP_ASSIGN_OR_RETURN(const Json rewritten,
                               rewrite_sensor_change(plant, change));
     return convert_change(plant, rewritten, time, readings);
   }
-  TWINWARP_ASSIGN_OR_RETURN(const Targets targets,
-                            select_objects(plant, change));
   if (change.contains("after")) {
     const auto delay = parse_duration(get_text(change["after"]));
     if (!delay.ok()) {
@@ -252,6 +260,11 @@ absl::Status convert_change(const PlantDefinition& plant, const Json& change,
     }
     time += *delay;
   }
+  if (change.contains("orders")) {
+    return append_orders(plant, change, time, readings);
+  }
+  TWINWARP_ASSIGN_OR_RETURN(const Targets targets,
+                            select_objects(plant, change));
   const auto set_parameter = [&](const std::string& prefix,
                                  const std::string& name, const Json& json) {
     const absl::Status status =
@@ -309,6 +322,7 @@ std::vector<Reading> create_fork_readings(const PlantDefinition& definition,
     const StateView view(state.bytes);
     if (object.parameters.mtbf.mean > 0 || object.has_body_id_sensor ||
         view.get_core().has_tracking_flag(kIsTracked) ||
+        view.get_core().has_tracking_flag(kHasOrders) ||
         view.get_core().has_condition(kHasActiveSensor | kHasOverrides |
                                       kIsRevised)) {
       readings.push_back(

@@ -13,6 +13,7 @@ namespace twinwarp::plant {
 // fork_time + 1 ns + "after", sorted by ReadingOrder. A change selects objects
 // with "object", or with "area" and/or "type", and has "stop_for" and/or "set".
 // {"watch": BODY_ID} records when that body leaves; see list_departures.
+// {"orders": [...]} changes the planned orders; see convert_orders.
 // "remove" takes an object or a sensor out of service.
 // An error names the index of the change, the field and the value.
 absl::StatusOr<std::vector<Reading>> convert_changes(

@@ -30,6 +30,7 @@ void apply_removal(const StateView& state, ObjectDefinition& object) {
   object.parameters = {.process_time = {.mean = kBypassTime}};
   if (is_station(object.type)) object.type = ObjectType::kStation;
   object.has_changeover = object.reserves_exit = false;
+  object.has_pitch = object.has_variant_times = false;
   object.max_dwell_time = 0;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -218,6 +220,18 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   }
   // The credits that the sender on inputs[input] has at the start.
   std::uint32_t count_initial_credits(std::size_t input) const;
+  // Whether a body of `variant` takes a part from the component input `input`.
+  bool uses_component(std::size_t input, std::uint8_t variant) const {
+    return !has_component_variants ||
+           !std::ranges::binary_search(unused_components,
+                                       std::pair(inputs[input].peer, variant));
+  }
+  Duration scale_by_variant(Duration cycle_time, std::uint8_t variant) const {
+    if (!has_variant_times) return cycle_time;
+    return std::llround(std::clamp(
+        static_cast<double>(cycle_time) * variant_time_factors[variant], 1.0,
+        double{kMaxDuration}));
+  }
 
   Links outputs;
   // In descending priority if `has_merge_priority`.
@@ -243,6 +257,9 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   bool has_fault_sensor = false;
   bool has_completion_sensor = false;
   bool has_body_id_sensor = false;
+  bool has_pitch = false;
+  bool has_variant_times = false;
+  bool has_component_variants = false;
   Parameters parameters;
 
   std::string name;
@@ -285,6 +302,13 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   std::vector<double> variant_weights;
   std::vector<double> color_weights;
   Changeover changeover;
+  // For each variant, its cycle time relative to that of `parameters`.
+  std::vector<double> variant_time_factors;
+  // Sorted pairs of a predecessor in `components` and a variant that takes no
+  // component from it.
+  std::vector<std::pair<ObjectIndex, std::uint8_t>> unused_components;
+  // The minimum time between two parts that leave.
+  Duration pitch = 0;
   // An oven marks a part for rework after this long. 0 means no limit.
   Duration max_dwell_time = 0;
   // The length of an AGV route in meters.

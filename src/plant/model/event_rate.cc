@@ -45,6 +45,10 @@ std::vector<double> bound_part_rates(
   for (ObjectIndex index = 0; index < rates.size(); ++index) {
     if (!plant.objects[index].can_hold_parts()) continue;
     rates[index] = get_own_part_rate(*parameters[index]);
+    if (plant.objects[index].has_variant_times) {
+      rates[index] /=
+          std::ranges::min(plant.objects[index].variant_time_factors);
+    }
     pending.push_back(index);
   }
   const auto sum_rates = [&rates](const Links& links) {

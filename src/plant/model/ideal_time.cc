@@ -41,7 +41,8 @@ Duration compute_ideal_time(const ObjectDefinition& object,
   const Core& core = state.get_core();
   if (core.part_count == 0) return total;
   const Slot& slot = state.get_slot(0);
-  const Duration cycle_time = get_ideal_cycle_time(object, state);
+  const Duration cycle_time = object.scale_by_variant(
+      get_ideal_cycle_time(object, state), slot.part.variant);
   if (slot.is_awaiting_reading()) return total + cycle_time;
   if (slot.stage != Stage::kInProgress) return total;
   const Duration clock =
@@ -55,6 +56,14 @@ void checkpoint_ideal_time(Step& step) {
   const IdealTimeRecord totals =
       sum_finished_jobs(step.get_object(), step.get_view());
   step.upsert_record<IdealTimeRecord>() = totals;
+}
+
+void add_variant_ideal_time(Step& step) {
+  const ObjectDefinition& object = step.get_object();
+  const Duration cycle_time = get_ideal_cycle_time(object, step.get_view());
+  const Duration variant_time =
+      object.scale_by_variant(cycle_time, step.get_slot(0).part.variant);
+  step.upsert_record<IdealTimeRecord>().ideal_time += variant_time - cycle_time;
 }
 
 }  // namespace twinwarp::plant

@@ -15,4 +15,7 @@ Duration compute_ideal_time(const ObjectDefinition& object,
 // Must precede a change of the ideal cycle time.
 void checkpoint_ideal_time(Step& step);
 
+// Called when the job at position 0 ends, if the station has_variant_times.
+void add_variant_ideal_time(Step& step);
+
 }  // namespace twinwarp::plant

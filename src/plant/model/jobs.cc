@@ -4,7 +4,9 @@
 
 #include "absl/container/inlined_vector.h"
 #include "plant/model/availability.h"
+#include "plant/model/ideal_time.h"
 #include "plant/model/loans.h"
+#include "plant/model/orders.h"
 #include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
@@ -79,9 +81,15 @@ std::int64_t get_component_debt(Step& step, std::uint32_t input) {
              : 0;
 }
 
+// Whether the part at position 0 takes a component from `input`.
+bool needs_component(const Step& step, std::uint32_t input) {
+  return is_component_input(step, input) &&
+         step.get_object().uses_component(input, step.get_slot(0).part.variant);
+}
+
 bool has_all_components(Step& step) {
   for (std::uint32_t input = 0; input < step.get_input_count(); ++input) {
-    if (is_component_input(step, input) &&
+    if (needs_component(step, input) &&
         step.get_view().find_record<ComponentRecord>(input) == nullptr &&
         get_component_debt(step, input) >= 0) {
       return false;
@@ -93,7 +101,7 @@ bool has_all_components(Step& step) {
 // Uses one part from each component input for the job at position 0.
 void use_components(Step& step) {
   for (std::uint32_t input = 0; input < step.get_input_count(); ++input) {
-    if (!is_component_input(step, input)) continue;
+    if (!needs_component(step, input)) continue;
     const std::int64_t debt = get_component_debt(step, input);
     if (debt < 0 ||
         (!join_component(step, input) && debt < kMaxComponentDebt)) {
@@ -112,6 +120,20 @@ Duration begin_setup(Step& step) {
       setup.attribute == kNoIndex ? 0 : changeover.times[setup.attribute][next];
   setup = {.end_clock = step.get_core().work_clock + time, .attribute = next};
   return time;
+}
+
+void apply_pitch(const StateView& state, Slot& slot) {
+  slot.ready_clock = std::max(slot.ready_clock,
+                              state.copy_record<PitchRecord>().release_clock);
+}
+
+// Called when a part has left.
+void delay_next_part(Step& step) {
+  const Duration release_clock =
+      step.get_core().work_clock + step.get_object().pitch;
+  step.upsert_record<PitchRecord>().release_clock = release_clock;
+  if (step.get_core().part_count > 0)
+    apply_pitch(step.get_view(), step.modify_slot(0));
 }
 
 bool start_station_job(AnyStep auto& step) {
@@ -175,6 +197,9 @@ void count_inspection(Step& step, Slot& slot) {
 // failures to later parts.
 void end_job(AnyStep auto& step, Verdict verdict) {
   step.modify_slot(0).stage = Stage::kFinished;
+  if (step.kHasSpecialRules && step.get_object().has_variant_times) {
+    add_variant_ideal_time(step);
+  }
   if (verdict != Verdict::kPass && step.has_type(ObjectType::kInspection)) {
     const Verdict reported = take_reported_verdict(step);
     set_verdict(step,
@@ -243,6 +268,7 @@ bool prepare_source_part(AnyStep auto& step) {
   part.unit_count = 0;
   ++step.get_core().admitted_count;
   begin_stay(step, step.append_slot() = {.part = part});
+  if (has_orders(step.get_view())) update_source_part(step);
   return true;
 }
 
@@ -267,10 +293,16 @@ void start_job(AnyStep auto& step, Slot& slot, Duration setup_time) {
   // count from the start, so that 60 jobs of a minute fit into the first hour.
   const Duration clock = step.get_core().work_clock;
   slot.stage = Stage::kInProgress;
-  slot.ready_clock =
-      (clock == 1 ? 0 : clock) + setup_time +
+  Duration time =
       step.draw_duration(step.get_process_time(), Purpose::kProcessTime,
                          step.get_core().admitted_count);
+  if (step.kHasSpecialRules) {
+    time = step.get_object().scale_by_variant(time, slot.part.variant);
+  }
+  slot.ready_clock = (clock == 1 ? 0 : clock) + setup_time + time;
+  if (step.kHasSpecialRules && step.get_object().has_pitch) {
+    apply_pitch(step.get_view(), slot);
+  }
 }
 
 bool finish_first_job(AnyStep auto& step) {
@@ -347,6 +379,7 @@ Slot end_stay(AnyStep auto& step, std::uint32_t position) {
   Slot slot = step.remove_slot(position);
   if (!step.kHasSpecialRules) return slot;
   if (slot.part.unit_count == 0) {
+    if (has_orders(step.get_view())) slot.part = start_order(step, slot.part);
     slot.part.unit_count = 1;
     slot.arrival_time = step.get_time();
     ++step.template upsert_record<TotalsRecord>().entered_units;
@@ -354,6 +387,7 @@ Slot end_stay(AnyStep auto& step, std::uint32_t position) {
       count_passage(step, slot.part.id);
     }
   }
+  if (object.has_pitch) delay_next_part(step);
   if (slot.verdict != Verdict::kNone) count_inspection(step, slot);
   if (slot.vehicle != kNoIndex) return_vehicle(step, slot);
   if (object.unloads_carrier) return_carrier(step, slot.part);

@@ -81,6 +81,8 @@ enum class MessageKind : std::uint8_t {
   // of the recalled body, or with `number` units as one more job.
   kRecall,
 
+  // See plant/model/orders.cc.
+  kOrder = 63,
   // To the object itself; see ResumptionMessage.
   kResumption = 64,
   // From a station to its robots. `number` is its Activity.

@@ -6,7 +6,8 @@ namespace {
 bool has_special_rules(const ObjectDefinition& object, bool is_live) {
   return object.is_device() || object.pool != kNoObject ||
          object.reserves_exit || object.unloads_carrier ||
-         object.has_changeover || object.max_dwell_time != 0 ||
+         object.has_changeover || object.has_pitch ||
+         object.has_variant_times || object.max_dwell_time != 0 ||
          (is_live ? object.has_devices : object.has_remote_devices) ||
          object.parameters.capacity == 0 || object.parameters.batch_size > 1;
 }

@@ -4,6 +4,7 @@
 
 #include "plant/model/availability.h"
 #include "plant/model/ideal_time.h"
+#include "plant/model/orders.h"
 #include "plant/model/removal.h"
 #include "plant/model/tracking_hooks.h"
 
@@ -15,6 +16,7 @@ void begin_forecast(Step& step) {
   end_tracking(step);
   schedule_failure(step);
   schedule_sensors_clear(step);
+  if (has_orders(step.get_view())) begin_order_forecast(step);
 }
 
 void apply_change(Step& step, const Parameters& parameters) {
@@ -51,6 +53,10 @@ void apply_change(Step& step, const PartId& id) {
   }
 }
 
+void apply_change(Step& step, const OrderChange& change) {
+  apply_order_change(step, change);
+}
+
 }  // namespace
 
 void apply_parameter_reading(Step& step, const Reading& reading) {
@@ -64,10 +70,13 @@ void apply_parameter_reading(Step& step, const Reading& reading) {
   if (!has_parameter(step.get_object(), parameter)) {
     return record_discrepancy(step, Discrepancy::kRejectedChange);
   }
-  const auto change =
+  auto change =
       interpret_change(step.get_plant(), step.get_object(),
                        step.get_parameters(), parameter, reading.value);
   if (!change.ok()) return;
+  if (auto* const order = std::get_if<OrderChange>(&*change)) {
+    order->sequence = reading.sequence;
+  }
   std::visit([&](const auto& contents) { apply_change(step, contents); },
              *change);
 }

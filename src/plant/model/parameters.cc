@@ -25,7 +25,7 @@ struct Range {
   bool is_integer = false;
 };
 
-std::string_view get_text(const Value& value) {
+std::string_view get_value_text(const Value& value) {
   return value.get_type() == Value::Type::kString ? value.get_string() : "";
 }
 
@@ -59,7 +59,7 @@ absl::Status create_range_error(const Range& range) {
 // The result of a relative change is clamped to `range`.
 absl::StatusOr<double> resolve_value(const Value& value, double current,
                                      const Range& range) {
-  const std::string_view text = get_text(value);
+  const std::string_view text = get_value_text(value);
   const bool is_relative = text.find_first_of("+-*") == 0;
   std::optional<double> operand;
   if (value.get_type() == Value::Type::kNumber && !range.is_duration) {
@@ -96,7 +96,7 @@ absl::Status update_field(Field& field, const Value& value,
 // A duration changes the mean and keeps the shape.
 absl::Status update_distribution(Distribution& distribution,
                                  const Value& value) {
-  const std::string_view text = get_text(value);
+  const std::string_view text = get_value_text(value);
   if (text.empty() || !absl::ascii_isalpha(text[0])) {
     return update_field(distribution.mean, value,
                         {kMinMean, kMaxDuration, true});
@@ -108,20 +108,21 @@ absl::Status update_distribution(Distribution& distribution,
 }
 
 absl::Status update_mtbf(Distribution& mtbf, const Value& value) {
-  if (get_text(value) == "none") {
+  if (get_value_text(value) == "none") {
     mtbf = {};
     return absl::OkStatus();
   }
   const bool has_failures = mtbf.mean > 0;
   if (!has_failures) mtbf.kind = Distribution::Kind::kExponential;
   TWINWARP_RETURN_IF_ERROR(update_distribution(mtbf, value));
-  if (!has_failures && get_text(value).find_first_of("+-*") == 0) mtbf = {};
+  if (!has_failures && get_value_text(value).find_first_of("+-*") == 0)
+    mtbf = {};
   return absl::OkStatus();
 }
 
 absl::Status update_calendar(const PlantDefinition& plant,
                              std::uint16_t& calendar, const Value& value) {
-  if (const auto index = plant.find_calendar(get_text(value))) {
+  if (const auto index = plant.find_calendar(get_value_text(value))) {
     calendar = *index;
     return absl::OkStatus();
   }
@@ -222,6 +223,7 @@ bool has_parameter(const ObjectDefinition& object, Parameter parameter) {
     case Parameter::kCycleTime:
       return is_spare || (is_station(type) && !object.is_device());
     case Parameter::kInterval:
+    case Parameter::kOrder:
     case Parameter::kVariantMix:
     case Parameter::kColorMix:
       return type == ObjectType::kSource;
@@ -257,7 +259,7 @@ absl::StatusOr<ParameterChange> interpret_change(const PlantDefinition& plant,
                                                  Parameters current,
                                                  Parameter parameter,
                                                  const Value& value) {
-  const std::string_view text = get_text(value);
+  const std::string_view text = get_value_text(value);
   switch (parameter) {
     case Parameter::kStopFor: {
       const absl::StatusOr<Duration> duration = parse_duration(text);
@@ -274,6 +276,8 @@ absl::StatusOr<ParameterChange> interpret_change(const PlantDefinition& plant,
       if (const auto id = PartId::parse_text(text)) return *id;
       return absl::InvalidArgumentError(
           fmt::format("must be a body ID of {}", PartId::kSyntax));
+    case Parameter::kOrder:
+      return parse_order_value(plant, text);
     case Parameter::kRemove:
       return parse_removal(text);
     case Parameter::kRemoveSensor:

@@ -8,6 +8,7 @@
 
 #include "absl/status/statusor.h"
 #include "kernel/reading.h"
+#include "plant/model/order_values.h"
 #include "plant/model/part_id.h"
 #include "plant/model/sensors.h"
 
@@ -39,14 +40,16 @@ enum class Parameter : std::uint32_t {
   kRemoveSensor,
   kSelection,
   kSelectedValue,
+  kOrder,
 };
-inline constexpr std::array<std::string_view, 24> kParameterNames = {
+inline constexpr std::array<std::string_view, 25> kParameterNames = {
     "fork",        "stop_for",      "cycle_time", "interval",
     "travel_time", "dwell_time",    "mtbf",       "mttr",
     "capacity",    "count",         "batch_size", "rework_rate",
     "scrap_rate",  "calendar",      "overtime",   "variant_mix",
     "color_mix",   "watch",         "insert",     "remove",
-    "add_sensor",  "remove_sensor", "selection",  "selected_value"};
+    "add_sensor",  "remove_sensor", "selection",  "selected_value",
+    "order"};
 
 inline constexpr SensorIndex kSensorsPerObject = 32;
 
@@ -111,7 +114,7 @@ struct SensorRemovalChange {
 // The new parameters, or a change to something else. A PartId is to be watched.
 using ParameterChange =
     std::variant<Parameters, StopChange, WeightChange, PartId, RemovalChange,
-                 SensorRemovalChange>;
+                 SensorRemovalChange, OrderChange>;
 
 // Interprets `value`, which may be relative to `current`. Whether it fails does
 // not depend on `current`. Requires: has_parameter(object, parameter).

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <limits>
 #include <string_view>
+#include <tuple>
 
 #include "plant/model/state.h"
 
@@ -239,6 +240,49 @@ inline std::uint64_t count_sent_parts(const StateView& state) {
   }
   return count;
 }
+
+// In place of a variant or a color: it is drawn from the mix.
+inline constexpr std::uint8_t kNoAttribute = 0xff;
+
+enum class OrderStatus : std::uint8_t { kNone, kPlanned, kStarted, kSkipped };
+inline constexpr std::array<std::string_view, 4> kOrderStatusNames = {
+    "none", "planned", "started", "skipped"};
+
+struct Order {
+  auto get_rank() const { return std::tuple(sequence, id.high, id.low); }
+  bool operator==(const Order&) const = default;
+
+  PartId id;
+  // When it was started or skipped.
+  Time end_time = 0;
+  std::uint32_t sequence = 0;
+  std::uint8_t variant = kNoAttribute;
+  std::uint8_t color = kNoAttribute;
+  OrderStatus status = OrderStatus::kNone;
+  // The number of later orders that have started.
+  std::uint8_t overtaken_count = 0;
+};
+
+// On a source. A search for another record skips a whole block at once.
+struct OrderBlockRecord {
+  static constexpr std::uint16_t kKind = 90;
+
+  std::array<Order, 128> orders{};
+};
+
+// On a home object. The key is a source that has an order with an ID from here.
+struct OrderSourceRecord {
+  static constexpr std::uint16_t kKind = 91;
+
+  std::uint64_t reserved = 0;
+};
+
+struct PitchRecord {
+  static constexpr std::uint16_t kKind = 92;
+
+  // The value of Core::work_clock before which no part leaves.
+  Duration release_clock = 0;
+};
 
 // Returns the parameters of `object`, which comes from CurrentObject, with the
 // changes recorded in `state`.

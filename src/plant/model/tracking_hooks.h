@@ -35,6 +35,8 @@ inline constexpr std::uint64_t kUnreadSerialOffset = 1000000000;
 bool has_directory(const AnyStep auto& step) {
   return step.is_live() && step.get_plant().has_body_id_sensors;
 }
+// The result is the same in all revisions of `plant`.
+ObjectIndex get_home_object(const PlantDefinition& plant, const PartId& id);
 // Whether only a reading can give `id` to a part.
 bool is_real_id(const PlantDefinition& plant, const PartId& id);
 // The home of an initial part is the object that starts with it.

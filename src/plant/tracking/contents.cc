@@ -4,6 +4,7 @@
 
 #include "plant/model/flow.h"
 #include "plant/model/jobs.h"
+#include "plant/model/orders.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/discrepancies.h"
 
@@ -134,6 +135,7 @@ bool is_counter_ahead_of_ids(const Step& step) {
 void enter_part(Step& step, PartId id) {
   Part part = create_part(step, id);
   const bool is_source = step.get_object().type == ObjectType::kSource;
+  if (has_orders(step.get_view())) part = start_order(step, part);
   auto& totals = step.upsert_record<TotalsRecord>();
   ++totals.entered_units;
   if (!is_source) {

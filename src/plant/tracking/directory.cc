@@ -3,6 +3,7 @@
 #include "plant/model/flow.h"
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
+#include "plant/model/orders.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -51,6 +52,9 @@ void update_location(Step& step, const Event& event, const Message& message) {
   const auto* const entry =
       step.get_view().find_record_by_id<DirectoryRecord>(id);
   if (message.number != kNoObject) {
+    if (entry == nullptr || entry->location == kNoObject) {
+      report_new_id(step, id, message.number);
+    }
     (entry != nullptr ? step.modify_record(entry)
                       : step.append_record(DirectoryRecord{id}))
         .location = message.number;

@@ -14,9 +14,6 @@
 
 namespace twinwarp::plant {
 
-// The result is the same in all revisions of `plant`.
-ObjectIndex get_home_object(const PlantDefinition& plant, const PartId& id);
-
 // Whether the home object of `id` keeps a DepartureRecord. A source without a
 // reader numbers its parts consecutively, which tells when they existed.
 bool has_departure_record(const PlantDefinition& plant, const PartId& id);

@@ -1,0 +1,114 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "api/routes.h"
+#include "base/record_codec.h"
+#include "formats/order_csv.h"
+#include "http/request_parsing.h"
+#include "plant/model/orders.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kMaxOrderBodyBytes = 4 << 20;
+
+struct SourceOrder {
+  std::uint64_t source = 0;
+  plant::Order order;
+};
+
+std::string collect_orders(const PlantVersion& version,
+                           const Snapshot& snapshot,
+                           std::string_view /*argument*/) {
+  std::string records;
+  // The states of model version 1 have another layout.
+  if (!version.has_gates()) return records;
+  for (const ObjectState& state : snapshot.objects) {
+    const plant::StateView view(state.bytes);
+    if (version.get_definition().objects[state.object].type !=
+            plant::ObjectType::kSource ||
+        !plant::has_orders(view)) {
+      continue;
+    }
+    plant::visit_orders(view, [&](const plant::Order& order) {
+      append_record(records, SourceOrder{state.object, order});
+    });
+  }
+  return records;
+}
+
+json describe_order(const plant::PlantDefinition& plant,
+                    const SourceOrder& entry) {
+  const plant::Order& order = entry.order;
+  json result = {{"id", order.id.format_text()},
+                 {"sequence", order.sequence},
+                 {"source", plant.objects[entry.source].name},
+                 {"status", plant::kOrderStatusNames.at(
+                                static_cast<std::size_t>(order.status))}};
+  if (order.variant != plant::kNoAttribute) {
+    result["variant"] = plant.variants.at(order.variant);
+  }
+  if (order.color != plant::kNoAttribute) {
+    result["color"] = plant.colors.at(order.color);
+  }
+  if (order.status == plant::OrderStatus::kStarted) {
+    result["start_time"] = format_time(order.end_time);
+  }
+  return result;
+}
+
+json reduce_orders(const PlantAnswer& answer) {
+  auto entries = decode_records<SourceOrder>(answer.results);
+  std::ranges::sort(entries, {}, [](const SourceOrder& entry) {
+    return std::pair(entry.source, entry.order.get_rank());
+  });
+  json orders = json::array();
+  for (const SourceOrder& entry : entries) {
+    orders.push_back(describe_order(answer.plant->get_definition(), entry));
+  }
+  return {{"orders", std::move(orders)}};
+}
+
+// curl labels any body as a form by default, so the body decides its format.
+absl::StatusOr<std::vector<Reading>> convert_order_request(
+    const plant::PlantDefinition& plant, std::string_view text) {
+  json body;
+  if (const std::size_t start = text.find_first_not_of(" \t\r\n");
+      start != std::string_view::npos && text[start] == '{') {
+    TWINWARP_ASSIGN_OR_RETURN(body, parse_json_object(text));
+    TWINWARP_RETURN_IF_ERROR(check_known_fields(body, {"orders"}));
+  } else {
+    TWINWARP_ASSIGN_OR_RETURN(body["orders"], parse_order_csv(text));
+  }
+  return plant::convert_orders(plant, body["orders"], 0);
+}
+
+absl::Status post_orders(ApiContext& context, HttpRequest& request,
+                         const Responder& responder) {
+  context.workers.run_task(
+      [plant = &context.plant, body = std::move(request.body)] {
+        return convert_order_request(*plant, body);
+      },
+      responder.on_result<std::vector<Reading>>(
+          [&context, responder](std::vector<Reading> readings) {
+            submit_orders(context, std::move(readings), responder);
+          }));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_order_routes(ApiContext& context) {
+  add_reduction_route(context, "orders", collect_orders, reduce_orders);
+  context.router.add_route({.method = "POST",
+                            .pattern = "/v1/orders",
+                            .role = Role::kIngest,
+                            .max_body_bytes = kMaxOrderBodyBytes,
+                            .handler = bind_context(context, post_orders)});
+}
+
+}  // namespace twinwarp

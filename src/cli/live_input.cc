@@ -1,0 +1,50 @@
+#include "cli/live_input.h"
+
+#include <fmt/format.h>
+
+#include <chrono>
+#include <thread>
+
+#include "absl/strings/match.h"
+#include "cli/json_file.h"
+#include "formats/order_csv.h"
+
+namespace twinwarp {
+
+Time get_time_field(const nlohmann::json& response, const char* field) {
+  return get_or_throw(parse_time(response.value(field, "")));
+}
+
+Time commit_live_input(HttpClient& client, const std::string& path,
+                       const nlohmann::json& request) {
+  constexpr auto kCommitPollInterval = std::chrono::milliseconds(100);
+  const ClientResponse response =
+      get_or_throw(client.send_request("POST", path, request.dump()));
+  if (response.status == 422) {
+    const auto outcome = nlohmann::json::parse(response.body);
+    throw CommandError(fmt::format("{} values were refused and {} accepted: {}",
+                                   outcome["refused"].size(),
+                                   outcome.value("accepted", 0),
+                                   outcome["refused"][0].value("message", "")));
+  }
+  throw_if_error(convert_to_status(response));
+  const Time time =
+      get_time_field(nlohmann::json::parse(response.body), "time");
+  while (get_time_field(get_or_throw(client.request_json("GET", "/v1/commit")),
+                        "commit_point") < time) {
+    std::this_thread::sleep_for(kCommitPollInterval);
+  }
+  return time;
+}
+
+nlohmann::json read_orders_file(const std::string& path) {
+  if (absl::EndsWithIgnoreCase(path, ".json")) {
+    nlohmann::json file = read_json_file(path);
+    return file.is_object() ? file["orders"] : file;
+  }
+  const auto orders = parse_order_csv(get_or_throw(read_file(path)));
+  if (orders.ok()) return *orders;
+  throw CommandError(path + ": " + std::string(orders.status().message()));
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "base/time.h"
+#include "client/http_client.h"
+
+namespace twinwarp {
+
+Time get_time_field(const nlohmann::json& response, const char* field);
+
+// Posts changes or orders, and returns their time once it is committed.
+Time commit_live_input(HttpClient& client, const std::string& path,
+                       const nlohmann::json& request);
+
+// Reads a CSV table, a JSON array, or a JSON object with the array "orders".
+nlohmann::json read_orders_file(const std::string& path);
+
+}  // namespace twinwarp

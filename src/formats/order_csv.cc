@@ -1,0 +1,115 @@
+#include "formats/order_csv.h"
+
+#include <fmt/format.h>
+#include <re2/re2.h>
+
+#include <map>
+
+#include "absl/strings/numbers.h"
+#include "base/status.h"
+#include "formats/csv_table.h"
+
+namespace twinwarp {
+namespace {
+
+// Returns the column of each field that has one.
+std::map<std::string, std::size_t> find_order_columns(const CsvHeader& header) {
+  std::map<std::string, std::size_t> columns;
+  const auto add_column = [&](const char* field,
+                              std::initializer_list<std::string_view> names) {
+    if (const auto column = header.find_column(names)) columns[field] = *column;
+  };
+  add_column("id", {"id", "body_id", "body", "vin", "order_id", "order",
+                    "order_number", "order_no"});
+  add_column("sequence",
+             {"sequence", "sequence_number", "sequence_no", "seq", "seq_no"});
+  add_column("variant", {"variant", "model"});
+  add_column("color", {"color", "colour"});
+  add_column("source", {"source"});
+  add_column("cancel", {"cancel", "cancelled", "canceled"});
+  return columns;
+}
+
+// An unknown column may be a missing attribute under another name.
+absl::Status check_other_columns(
+    const CsvHeader& header,
+    const std::map<std::string, std::size_t>& columns) {
+  if (columns.contains("variant") && columns.contains("color")) {
+    return absl::OkStatus();
+  }
+  std::vector<std::string> names = header.names;
+  for (const auto& entry : columns) names[entry.second].clear();
+  for (std::size_t column = 0; column < names.size(); ++column) {
+    if (names[column].empty() || header.is_comment_column(column)) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("{}: is unknown, and the table has no column {}; rename "
+                    "it, or start its name with # to ignore it",
+                    header.describe_cell(header.row.number, column),
+                    columns.contains("variant") ? "color" : "variant"));
+  }
+  return absl::OkStatus();
+}
+
+// A sequence number is an integer, so "1.234" has a thousands separator.
+std::optional<std::uint64_t> parse_sequence_cell(std::string cell) {
+  static const RE2 kZeroFraction(R"([.,]00?$)");
+  static const RE2 kDigitGroup(R"([.,' \x{a0}\x{202f}](\d{3})\b)");
+  RE2::Replace(&cell, kZeroFraction, "");
+  RE2::GlobalReplace(&cell, kDigitGroup, R"(\1)");
+  std::uint64_t sequence = 0;
+  if (!absl::SimpleAtoi(cell, &sequence)) return std::nullopt;
+  return sequence;
+}
+
+absl::StatusOr<nlohmann::json> convert_order_cell(const std::string& field,
+                                                  const std::string& cell) {
+  if (field == "sequence") {
+    if (const auto sequence = parse_sequence_cell(cell)) {
+      return nlohmann::json(*sequence);
+    }
+    return absl::InvalidArgumentError("a non-negative integer");
+  }
+  if (field != "cancel") return nlohmann::json(cell);
+  bool is_cancelled = false;
+  if (absl::SimpleAtob(cell, &is_cancelled))
+    return nlohmann::json(is_cancelled);
+  return absl::InvalidArgumentError("yes, no, true, false, 1 or 0");
+}
+
+}  // namespace
+
+absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text) {
+  const auto is_header = [](const CsvHeader& row) {
+    const auto columns = find_order_columns(row);
+    return columns.contains("id") &&
+           (columns.contains("sequence") || columns.contains("cancel"));
+  };
+  const auto found =
+      find_csv_header(text, is_header, "the columns id and sequence");
+  if (!found.ok()) return absl::InvalidArgumentError(found.status().message());
+  const CsvHeader& header = *found;
+  const auto columns = find_order_columns(header);
+  TWINWARP_RETURN_IF_ERROR(check_other_columns(header, columns));
+  nlohmann::json orders = nlohmann::json::array();
+  absl::Status status;
+  TWINWARP_RETURN_IF_ERROR(read_csv_rows(text, header, [&](const CsvRow& row) {
+    nlohmann::json order;
+    for (const auto& [field, column] : columns) {
+      const std::string cell(row.get_cell(column));
+      if (cell.empty()) continue;
+      const auto value = convert_order_cell(field, cell);
+      if (!value.ok()) {
+        return status.Update(absl::InvalidArgumentError(
+            fmt::format("{}: \"{:.40}\" is not {}",
+                        header.describe_cell(row.number, column), cell,
+                        std::string(value.status().message()))));
+      }
+      order[field] = *value;
+    }
+    if (!order.is_null()) orders.push_back(std::move(order));
+  }));
+  TWINWARP_RETURN_IF_ERROR(status);
+  return orders;
+}
+
+}  // namespace twinwarp

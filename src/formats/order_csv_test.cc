@@ -1,0 +1,39 @@
+#include "formats/order_csv.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace twinwarp {
+namespace {
+
+TEST(OrderCsvTest, SpreadsheetVariantsGiveTheSameOrders) {
+  const auto expected = nlohmann::json::parse(R"([
+      {"id":"007","sequence":1200,"variant":"suv","color":"red"},
+      {"id":"B","sequence":7,"variant":"van"}])");
+  for (const char* text :
+       {"id,sequence,variant,color\n007,1200,suv,red\nB,7,van,\n",
+        "\xef\xbb\xbfPlan for Monday\r\n\r\nSeq;VIN;Model;Colour;Dealer\r\n"
+        "1.200;007;suv;red;X\r\n;;;;\r\n7,0; B ;van;;Y\r\n",
+        "Order\tBody ID\tSequence Number\tVariant\tColor\n"
+        "1\t007\t\"1,200\"\tsuv\tred\n2\tB\t7.00\tvan"}) {
+    const auto orders = parse_order_csv(text);
+    ASSERT_TRUE(orders.ok()) << orders.status();
+    EXPECT_EQ(*orders, expected) << text;
+  }
+}
+
+TEST(OrderCsvTest, ErrorsNameTheCause) {
+  for (const auto& [text, expected] :
+       {std::pair<std::string, std::string>("id,variant\nA,suv",
+                                            "id and sequence"),
+        {"id,sequence\nA,1\nB,2.5", "row 3, column B"},
+        {"id,sequence,variant,paint\nA,1,suv,red", "no column color"},
+        {"id,sequence,color\nA,1,gr\xfcn", "UTF-8"},
+        {"id,cancel\nA,maybe", "\"maybe\" is not yes"}}) {
+    EXPECT_THAT(parse_order_csv(text).status().ToString(),
+                testing::HasSubstr(expected));
+  }
+}
+
+}  // namespace
+}  // namespace twinwarp

@@ -1,0 +1,238 @@
+#include "plant/model/orders.h"
+
+#include <tuple>
+
+#include "plant/model/jobs.h"
+#include "plant/model/tracking_hooks.h"
+
+namespace twinwarp::plant {
+namespace {
+
+// An order is skipped once this many later ones have started.
+constexpr std::uint8_t kMaxOvertakenCount = 5;
+
+// Message::link of MessageKind::kOrder.
+enum OrderMessageStep : std::uint16_t {
+  // From the source to the home object of the ID.
+  kOrderQuery,
+  // From there to the holder of the body.
+  kOrderAttributes,
+  // To the source: the body is or was in the plant.
+  kOrderFound,
+  // Likewise, but the body still lacks the attributes.
+  kOrderSighted,
+};
+
+// With readers, only a reading can give a part a real ID. A component has its
+// own ID.
+bool assigns_order_ids(const Step& step) {
+  return !has_directory(step) && !step.get_object().is_feeder;
+}
+
+const Order* find_order(const StateView& state, const PartId& id) {
+  const Order* found = nullptr;
+  visit_orders(state, [&](const Order& order) {
+    if (order.id == id) found = &order;
+  });
+  return found;
+}
+
+const Order* find_first_planned_order(const StateView& state) {
+  const Order* first = nullptr;
+  visit_orders(state, [&](const Order& order) {
+    if (order.status == OrderStatus::kPlanned &&
+        (first == nullptr || order.get_rank() < first->get_rank())) {
+      first = &order;
+    }
+  });
+  return first;
+}
+
+// Returns an entry for a new order, or null at kMaxPlannedOrderCount.
+const Order* allocate_order(Step& step) {
+  const Order* unused = nullptr;
+  const Order* oldest = nullptr;
+  std::size_t planned_count = 0;
+  std::size_t ended_count = 0;
+  step.get_view().visit_records<OrderBlockRecord>(
+      [&](std::uint32_t, const OrderBlockRecord& block) {
+        for (const Order& order : block.orders) {
+          if (order.status == OrderStatus::kPlanned) {
+            ++planned_count;
+          } else if (order.status == OrderStatus::kNone) {
+            unused = &order;
+          } else if (++ended_count == 1 || order.end_time < oldest->end_time) {
+            oldest = &order;
+          }
+        }
+      });
+  if (planned_count >= kMaxPlannedOrderCount) return nullptr;
+  if (ended_count > kMaxEndedOrderCount) return oldest;
+  return unused != nullptr
+             ? unused
+             : step.append_record(OrderBlockRecord{}).orders.data();
+}
+
+void copy_attributes(const auto& from, auto& to) {
+  if (from.variant != kNoAttribute) to.variant = from.variant;
+  if (from.color != kNoAttribute) to.color = from.color;
+}
+
+void mark_order_started(Step& step, const Order& started) {
+  if (started.status == OrderStatus::kStarted) return;
+  visit_orders(step.get_view(), [&](const Order& entry) {
+    const bool is_overtaken = entry.status == OrderStatus::kPlanned &&
+                              entry.sequence < started.sequence;
+    if (!is_overtaken && &entry != &started) return;
+    Order& order = step.modify_record(&entry);
+    if (is_overtaken && ++order.overtaken_count < kMaxOvertakenCount) return;
+    order.status = is_overtaken ? OrderStatus::kSkipped : OrderStatus::kStarted;
+    order.end_time = step.get_time();
+  });
+}
+
+void send_order_query(Step& step, const Order& order, Duration delay) {
+  if (!has_directory(step) || step.get_object().is_feeder) return;
+  step.send_message(
+      get_home_object(step.get_plant(), order.id), delay,
+      {.kind = MessageKind::kOrder,
+       .link = kOrderQuery,
+       .part = {
+           .id = order.id, .variant = order.variant, .color = order.color}});
+}
+
+void upsert_order(Step& step, const OrderChange& change) {
+  const Order* const former = find_order(step.get_view(), change.id);
+  const Order* const entry = former != nullptr ? former : allocate_order(step);
+  if (entry == nullptr) {
+    return record_discrepancy(step, Discrepancy::kRejectedChange, change.id);
+  }
+  Order& order = step.modify_record(entry);
+  if (former == nullptr) order = {.id = change.id};
+  const Order previous = order;
+  if (order.status != OrderStatus::kStarted &&
+      (former == nullptr || order.sequence != change.sequence)) {
+    order = {.id = change.id,
+             .sequence = change.sequence,
+             .variant = order.variant,
+             .color = order.color,
+             .status = OrderStatus::kPlanned};
+  }
+  copy_attributes(change, order);
+  if (order != previous) send_order_query(step, order, 0);
+}
+
+void answer_order_query(Step& step, ObjectIndex source, Message message) {
+  step.upsert_record<OrderSourceRecord>(source);
+  const StateView state = step.get_view();
+  const PartId id = message.part.id;
+  const auto* const entry = state.find_record_by_id<DirectoryRecord>(id);
+  const auto* const departure = state.find_record_by_id<DepartureRecord>(id);
+  if (entry != nullptr && entry->location != kNoObject) {
+    message.link = kOrderAttributes;
+    step.send_message(entry->location, 0, message);
+  } else if (departure == nullptr ||
+             (departure->reason != DepartureReason::kShipped &&
+              departure->reason != DepartureReason::kScrapped)) {
+    return;
+  }
+  message.link = kOrderFound;
+  step.send_message(source, 0, message);
+}
+
+void correct_attributes(Step& step, const Part& ordered) {
+  const StateView state = step.get_view();
+  for (std::uint32_t position = 0; position < state.get_core().part_count;
+       ++position) {
+    if (state.get_slot(position).part.id != ordered.id) continue;
+    copy_attributes(ordered, step.modify_slot(position).part);
+  }
+  state.visit_records<InTransitRecord>(
+      [&](std::uint32_t, const InTransitRecord& record) {
+        if (record.identity.id != ordered.id) return;
+        copy_attributes(ordered, step.modify_record(&record).identity);
+      });
+}
+
+}  // namespace
+
+void apply_order_change(Step& step, const OrderChange& change) {
+  step.set_tracking_flag(kHasOrders, true);
+  if (!change.is_cancelled) {
+    upsert_order(step, change);
+  } else if (const Order* const order = find_order(step.get_view(), change.id);
+             order != nullptr && order->status != OrderStatus::kStarted) {
+    step.modify_record(order) = {};
+  }
+  update_source_part(step);
+}
+
+void update_source_part(Step& step) {
+  if (!has_orders(step.get_view()) || step.get_core().part_count == 0) return;
+  const Part& current = step.get_slot(0).part;
+  // A reader may have given the part its ID already.
+  if (current.unit_count > 0 ||
+      (has_directory(step) && is_real_id(step.get_plant(), current.id))) {
+    return;
+  }
+  // Repeats the draws of prepare_source_part.
+  --step.get_core().admitted_count;
+  Part part = create_part(
+      step, has_directory(step) ? current.id : create_next_id(step));
+  ++step.get_core().admitted_count;
+  part.unit_count = 0;
+  if (const Order* const order = find_first_planned_order(step.get_view())) {
+    copy_attributes(*order, part);
+    if (assigns_order_ids(step)) part.id = order->id;
+  }
+  step.modify_slot(0).part = part;
+}
+
+void begin_order_forecast(Step& step) {
+  if (step.get_core().part_count == 0 && !prepare_source_part(step)) return;
+  if (step.get_slot(0).part.unit_count > 0) return;
+  update_source_part(step);
+  Slot& slot = step.modify_slot(0);
+  slot.stage = Stage::kInProgress;
+  slot.ready_clock = std::max(slot.ready_clock, step.get_core().work_clock + 1);
+}
+
+Part start_order(Step& step, Part part) {
+  const Order* const order = part.id.is_generated()
+                                 ? find_first_planned_order(step.get_view())
+                                 : find_order(step.get_view(), part.id);
+  if (order == nullptr) return part;
+  copy_attributes(*order, part);
+  mark_order_started(step, *order);
+  return part;
+}
+
+void report_new_id(Step& step, const PartId& id, ObjectIndex holder) {
+  if (id.is_generated()) return;
+  step.get_view().visit_records<OrderSourceRecord>(
+      [&](ObjectIndex source, const OrderSourceRecord&) {
+        if (source == holder) return;
+        step.send_message(source, 0,
+                          {.kind = MessageKind::kOrder,
+                           .link = kOrderSighted,
+                           .part = {.id = id}});
+      });
+}
+
+void handle_order_message(Step& step, ObjectIndex sender, Message message) {
+  if (message.link == kOrderQuery) {
+    return answer_order_query(step, sender, message);
+  }
+  if (message.link == kOrderAttributes) {
+    return correct_attributes(step, message.part);
+  }
+  const Order* const order = find_order(step.get_view(), message.part.id);
+  if (order == nullptr) return;
+  mark_order_started(step, *order);
+  // The body may still be moving in this instant.
+  if (message.link == kOrderSighted)
+    send_order_query(step, *order, kMicrosecond);
+  update_source_part(step);
+}
+
+}  // namespace twinwarp::plant

@@ -1,0 +1,213 @@
+#include "plant/model/orders.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "kernel/random_schedule.h"
+#include "plant/model/invariants.h"
+#include "plant/model/random_plant.h"
+#include "plant/model/simulation.h"
+
+namespace twinwarp::plant {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// The mix has neither "suv" nor "red", so only an order gives them.
+constexpr std::string_view kOrderMix =
+    R"("variants":{"sedan":1,"suv":0},"colors":{"white":1,"red":0},)";
+
+std::string format_order_line(std::string_view sensors = "") {
+  return format_plant_file(
+      R"({"name":"in","type":"source","next":["weld"]},
+         {"name":"weld","type":"station","cycle_time":"10s","next":["store"]},
+         {"name":"store","type":"conveyor","capacity":99,"travel_time":"1h",
+          "next":["out"]},
+         {"name":"out","type":"sink"})",
+      sensors, kOrderMix);
+}
+
+// Returns a change with red SUVs named V`first` to V`last`.
+std::string format_orders(int first, int last) {
+  nlohmann::json orders;
+  for (int sequence = first; sequence <= last; ++sequence) {
+    orders.push_back({{"id", fmt::format("V{}", sequence)},
+                      {"sequence", sequence},
+                      {"variant", "suv"},
+                      {"color", "red"}});
+  }
+  return nlohmann::json{{"orders", orders}}.dump();
+}
+
+// Returns "ID VARIANT COLOR" for each part in `object`.
+std::vector<std::string> describe_parts(const TestPlant& plant,
+                                        std::string_view object = "store") {
+  std::vector<std::string> texts;
+  for (const auto state = plant.get_state(object);
+       const auto& part : state["parts"]) {
+    texts.push_back(fmt::format("{} {} {}", part.value("id", ""),
+                                part.value("variant", ""),
+                                part.value("color", "")));
+  }
+  return texts;
+}
+
+std::size_t count_orders(const TestPlant& plant, OrderStatus status) {
+  std::size_t count = 0;
+  visit_orders(StateView(plant.get_bytes("in")),
+               [&](const Order& order) { count += order.status == status; });
+  return count;
+}
+
+TEST(OrdersTest, SourceBuildsTheSequenceAndThenTheMix) {
+  TestPlant plant(format_order_line());
+  plant.run_until(kSecond).add_changes(R"({"orders":[
+      {"id":"B","sequence":20,"color":"RED"},
+      {"id":"A","sequence":10,"variant":"suv"}]})");
+
+  EXPECT_THAT(describe_parts(plant.run_until(41 * kSecond)),
+              ElementsAre("P0-0 sedan white", "A suv white", "B sedan red",
+                          "P0-3 sedan white"));
+}
+
+TEST(OrdersTest, UpdatesMoveAndCancelOnlyOrdersThatHaveNotStarted) {
+  TestPlant plant(format_order_line());
+  plant.run_until(kSecond).add_changes(format_orders(1, 4));
+  plant.run_until(11 * kSecond).add_changes(R"({"orders":[
+      {"id":"V1","sequence":9}, {"id":"V2","cancel":true},
+      {"id":"V4","sequence":0,"color":"white"}]})");
+
+  EXPECT_THAT(describe_parts(plant.run_until(51 * kSecond)),
+              ElementsAre("P0-0 sedan white", "V1 suv red", "V4 suv white",
+                          "V3 suv red", "P0-4 sedan white"));
+}
+
+TEST(OrdersTest, ForecastContinuesAfterTheLastBodyThatTheSourceRead) {
+  TestPlant live(
+      format_order_line(R"({"name":"id","object":"in","kind":"body_id"})"));
+  live.add_changes(format_orders(1, 9));
+  for (int sequence = 2; sequence <= 7; ++sequence) {
+    live.add_reading(20 * kSecond * sequence, "id",
+                     fmt::format("V{}", sequence));
+  }
+  live.run_until(145 * kSecond).add_changes(format_orders(1, 9));
+  live.run_until(155 * kSecond);
+  EXPECT_EQ(count_orders(live, OrderStatus::kSkipped), 1);
+
+  const auto parts =
+      describe_parts(TestPlant(live, 2).run_until(186 * kSecond));
+
+  ASSERT_EQ(parts.size(), 9);
+  for (int index = 0; index < 8; ++index) {
+    EXPECT_EQ(parts[index], fmt::format("V{} suv red", index + 2));
+  }
+  EXPECT_THAT(parts[8], HasSubstr(" sedan white"));
+}
+
+TEST(OrdersTest, LateOrderCorrectsItsBodyAndIsNotBuiltAgain) {
+  TestPlant live(
+      format_order_line(R"({"name":"id","object":"in","kind":"body_id"})"));
+  live.add_reading(kSecond, "id", "V1");
+  live.run_until(kMinute).add_changes(format_orders(1, 2));
+  live.run_until(61 * kSecond);
+
+  EXPECT_THAT(describe_parts(TestPlant(live, 2).run_until(72 * kSecond)),
+              ElementsAre("V1 suv red", "V2 suv red"));
+}
+
+TEST(OrdersTest, BodyThatOnlyALaterReaderSeesGetsItsAttributes) {
+  TestPlant live(
+      format_order_line(R"({"name":"id","object":"store","kind":"body_id"})"));
+  live.run_until(kSecond).add_changes(R"({"orders":[
+      {"id":"A","sequence":1}, {"id":"B","sequence":2},
+      {"id":"C","sequence":3,"variant":"suv","color":"red"}]})");
+  live.add_reading(9 * kSecond, "id", "C");
+
+  EXPECT_THAT(describe_parts(live.run_until(kMinute)),
+              ElementsAre("C suv red"));
+  EXPECT_EQ(count_orders(live, OrderStatus::kPlanned), 1);
+}
+
+TEST(OrdersTest, StateOfASourceIsBounded) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","interval":"1s","next":["out"]},
+         {"name":"out","type":"sink"})",
+      "", kOrderMix));
+  for (int batch = 0; batch < 70; ++batch) {
+    plant.add_changes(format_orders(100 * batch, 100 * batch + 99));
+    plant.run_until(101 * kSecond * (batch + 1));
+  }
+
+  EXPECT_EQ(count_orders(plant, OrderStatus::kPlanned), 0);
+  EXPECT_EQ(count_orders(plant, OrderStatus::kStarted),
+            kMaxEndedOrderCount + 100);
+}
+
+TEST(OrdersTest, ErrorsNameTheOrderAndTheField) {
+  const TestPlant plant(format_order_line());
+  for (const auto& [text, expected] :
+       std::vector<std::pair<std::string, std::string>>{
+           {"", "orders: must be an array of 1 to 10000"},
+           {R"({"id":"A"})", "orders[0].sequence=null"},
+           {R"({"id":"A","sequence":-1})", "sequence=-1: must be an integer"},
+           {R"({"id":"A","sequence":4294967295})", "must be an integer"},
+           {R"({"id":"A 0 0","sequence":1})", "orders[0].id="},
+           {R"({"id":"P0-3","sequence":1})", "orders[0].id="},
+           {R"({"id":"A","sequence":1,"color":"pink"})", "one of white, red"},
+           {R"({"id":"A","sequence":1,"colour":"red"})", "is unknown"},
+           {R"({"id":"A","sequence":1,"source":"weld"})", "no source has"},
+           {R"({"id":"A","sequence":1},{"id":"A","sequence":2})",
+            "orders[1].id"},
+           {R"({"id":"A","sequence":1},{"id":"B","sequence":1})",
+            "orders[1].sequence"}}) {
+    const auto readings = convert_orders(
+        plant.get_definition(), nlohmann::json::parse("[" + text + "]"), 0);
+    EXPECT_THAT(readings.status().ToString(), HasSubstr(expected));
+  }
+}
+
+// The IDs are those that RandomPlant's readers report.
+TEST(OrdersTest, RandomOrdersKeepIdsUniqueAndSurviveRollbacks) {
+  constexpr Time kOrderEndTime = kTestStartTime + 2 * kMinute;
+  for (std::uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomPlant random_plant(seed);
+    const PlantModel model(random_plant.draw_definition(), seed, Mode::kLive);
+    const PlantDefinition& plant = model.get_definition();
+    std::vector<Reading> readings =
+        random_plant.draw_readings(plant, 100, 2 * kMinute);
+    std::mt19937_64 random(seed);
+    for (int count = 0; count < 20; ++count) {
+      const std::string id = fmt::format("VIN{}", random() % 16);
+      readings.push_back(
+          {kOrderEndTime - static_cast<Time>(random() % (2 * kMinute)),
+           get_parameter_sensor(0, Parameter::kOrder),
+           static_cast<std::uint32_t>(random() % 30),
+           Value::from_string(id + (count % 5 == 0 ? "" : " - 0"))});
+    }
+    std::ranges::sort(readings, ReadingOrder());
+    const ScheduleWorkload workload = {
+        .model = model,
+        .initial = create_initial_snapshot(model, kTestStartTime),
+        .readings = readings,
+        .end_time = kOrderEndTime,
+        .max_window = 15 * kSecond};
+    if (seed <= 20) {
+      RandomSchedule(workload, seed, {.verifies_rollback = true})
+          .run_and_verify();
+    }
+    const Snapshot live =
+        simulate_plant(model, workload.initial, readings, kOrderEndTime)
+            .snapshot;
+    check_parts(plant, live);
+    check_parts(plant, simulate_plant(PlantModel(model.share_definition(), seed,
+                                                 Mode::kForecast),
+                                      live, create_fork_readings(plant, live),
+                                      kOrderEndTime + 30 * kSecond)
+                           .snapshot);
+  }
+}
+
+}  // namespace
+}  // namespace twinwarp::plant
