@@ -34,13 +34,14 @@ class StepMonitor:
         self.inactive_nodes: set[int] = set()
         self.lost_sources: set[str] = set()
         self.flow_reasons: Counter[str] = Counter()
-        self.peak_memory_bytes = 0.0
+        self.peak_metrics = {_MEMORY: 0.0}
 
     def take_sample(self) -> tuple[int, int]:
         """Returns the cluster's time and its commit point."""
         for node in range(min(len(self._client.urls), 8)):
-            memory_bytes = self._client.get_metrics(node).get(_MEMORY, 0)
-            self.peak_memory_bytes = max(self.peak_memory_bytes, memory_bytes)
+            metrics = self._client.get_metrics(node)
+            if metrics.get(_MEMORY, 0) > self.peak_metrics[_MEMORY]:
+                self.peak_metrics = metrics
         status = self._client.get_json("/v1/status")
         self.epochs.add(status["epoch"])
         self.inactive_nodes.update(
@@ -111,7 +112,12 @@ def run_step(endpoints: Endpoints, rate: int, options: argparse.Namespace) -> An
         "inactive_nodes": sorted(monitor.inactive_nodes),
         "lost_source_count": len(monitor.lost_sources),
         "flow_reasons": monitor.flow_reasons,
-        "peak_memory_mib": round(monitor.peak_memory_bytes / 2**20),
+        "peak_memory_mib": round(monitor.peak_metrics[_MEMORY] / 2**20),
+        "consumers_at_peak_mib": {
+            name.split('"')[1]: round(value / 2**20)
+            for name, value in monitor.peak_metrics.items()
+            if name.startswith("twinwarp_memory_used_bytes{")
+        },
         "refused": count_refusals(client) - initial_refused_count,
     }
     print(json.dumps(step), file=sys.stderr)

@@ -148,7 +148,7 @@ class ReplicaStore {
   std::vector<std::optional<Replica>> replicas_;
   std::size_t reading_count_ = 0;
   TailMemory tail_memory_{context_, [this](LpIndex lp) {
-                            return replicas_[lp] ? &replicas_[lp]->tail.readings
+                            return replicas_[lp] ? &replicas_[lp]->tail
                                                  : nullptr;
                           }};
   // Every replica of this version or an earlier one has an id.

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cluster/node_context.h"
-#include "history/reading_set.h"
+#include "history/segment.h"
 
 namespace twinwarp {
 
@@ -14,25 +14,31 @@ namespace twinwarp {
 // larger one spilled to disk. See journal/tail-memory.md.
 class TailMemory {
  public:
-  // `find_readings` returns null for an LP without a replica.
+  // `find_tail` returns null for an LP without a replica.
   TailMemory(const NodeContext& context,
-             std::function<ReadingSet*(LpIndex)> find_readings)
+             std::function<Segment*(LpIndex)> find_tail)
       : context_(context),
-        find_readings_(std::move(find_readings)),
-        packed_sizes_(context.model.lp_count) {}
+        find_tail_(std::move(find_tail)),
+        sizes_(context.model.lp_count) {}
 
   // Takes about 0.5 ms at most. The tails have `reading_count` readings.
   void pack_excess(std::size_t reading_count, Time commit_time);
   std::size_t get_used_bytes(std::size_t reading_count) const;
 
  private:
+  struct TailSize {
+    std::size_t packed_reading_count = 0;
+    // Of the packed readings, the changes and the events.
+    std::size_t byte_count = 0;
+  };
+
   void limit_caches();
 
   const NodeContext& context_;
-  const std::function<ReadingSet*(LpIndex)> find_readings_;
+  const std::function<Segment*(LpIndex)> find_tail_;
   // Of each LP at its last visit, and their sum.
-  std::vector<ReadingSet::PackedSize> packed_sizes_;
-  ReadingSet::PackedSize total_size_;
+  std::vector<TailSize> sizes_;
+  TailSize total_size_;
   std::size_t dropped_fill_count_ = 0;
   LpIndex next_lp_ = 0;
 };

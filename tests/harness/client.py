@@ -130,13 +130,15 @@ class Client:
         wait_until(lambda: self.get_commit_point() >= time_ns, timeout)
 
     def get_metrics(self, node: int) -> dict[str, float]:
-        """Returns each metric's sum over its labels; nothing if `node` is down."""
+        """Returns each series and each metric's sum; nothing if `node` is down."""
         self.node = node
         reply = self.send_request("GET", "/metrics", timeout=1)
         text = reply.body.decode() if reply.status == 200 else ""
         metrics: dict[str, float] = defaultdict(float)
-        for name, value in re.findall(r"(?m)^(\w+).* (\d\S*)$", text):
+        for name, labels, value in re.findall(r"(?m)^(\w+)(.*) (\d\S*)$", text):
             metrics[name] += float(value)
+            if labels:
+                metrics[name + labels] = float(value)
         return metrics
 
     def _get_connection(self, node: int, timeout: float) -> http.client.HTTPConnection:
