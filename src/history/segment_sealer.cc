@@ -31,8 +31,9 @@ void insert_remainder(std::string_view block, Segment& tail) {
 
 }  // namespace
 
-SegmentSealer::SegmentSealer(Segment& tail, Time end_time)
-    : encoder_(end_time),
+SegmentSealer::SegmentSealer(Segment& tail, Time end_time,
+                             int compression_level)
+    : encoder_(end_time, compression_level),
       reading_digest_(tail.checkpoint.snapshot.reading_digest),
       last_readings_(tail.checkpoint.last_readings) {
   // As a prefix, the entries keep their indexes when later ones are erased.

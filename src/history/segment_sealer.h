@@ -18,7 +18,8 @@ class Span;
 // entries after `end_time` may be inserted and erased.
 class SegmentSealer {
  public:
-  SegmentSealer(Segment& tail, Time end_time);
+  SegmentSealer(Segment& tail, Time end_time,
+                int compression_level = kDefaultCompressionLevel);
 
   // Returns false, and does nothing, if only finish_sealing remains.
   bool seal_part(const Segment& tail);

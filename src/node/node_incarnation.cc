@@ -109,6 +109,9 @@ void NodeIncarnation::schedule_tick() {
   tick_timer_.expires_after(std::chrono::nanoseconds(TwinNode::kTickInterval));
   tick_timer_.async_wait(lifetime_.guard_callback([this](auto) {
     schedule_tick();
+    // Ingest that takes two thirds of the machine needs the rest for its peaks.
+    constexpr double kDutyUnderHeavyIngest = 0.15;
+    executor_.limit_duty(storage_->is_pacing() ? kDutyUnderHeavyIngest : 1);
     executor_.record_tick(TwinNode::kTickInterval);
     if (TwinService* service = twin_->get_service()) {
       MemoryAccount& memory = service->get_memory_account();

@@ -65,7 +65,10 @@ bool ReplicaStore::advance_sealing(LpIndex lp, const pb::CommitPoint& commit) {
   migrate_checkpoint(replica);
   if (has_complete_segment(lp, commit)) {
     if (!replica.sealer) {
-      replica.sealer.emplace(replica.tail, get_sealing_time(replica));
+      replica.sealer.emplace(replica.tail, get_sealing_time(replica),
+                             context_.storage.is_pacing()
+                                 ? kFastCompressionLevel
+                                 : kDefaultCompressionLevel);
     }
     if (!replica.sealer->seal_part(replica.tail)) store_first_segment(replica);
     return true;

@@ -66,7 +66,7 @@ void ThreadExecutor::record_tick(Duration interval) {
       cpu_time - std::exchange(last_tick_cpu_time_, cpu_time);
   if (pending_count_ == 0) return;
   duty_controller_.record_interval(length, length - interval - busy_duration);
-  duty_ = duty_controller_.get_duty();
+  duty_ = std::min(duty_controller_.get_duty(), max_duty_);
 }
 
 void ThreadExecutor::run_thread() {

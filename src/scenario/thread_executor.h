@@ -44,6 +44,8 @@ class ThreadExecutor : public Executor {
   // Call from a timer of the protocol thread that restarts with `interval`.
   // The threads pause between tasks as far as these calls come late.
   void record_tick(Duration interval);
+  // Applies from the next tick.
+  void limit_duty(double max_duty) { max_duty_ = max_duty; }
   double get_duty() const { return duty_; }
   const Times& get_times() const { return times_; }
 
@@ -59,6 +61,7 @@ class ThreadExecutor : public Executor {
   std::atomic<bool> is_stopping_ = false;
   const SystemClock clock_;
   DutyController duty_controller_;
+  double max_duty_ = 1;
   std::atomic<double> duty_ = duty_controller_.get_duty();
   Times times_;
   // Submitted, and not passed to run_completions yet.

@@ -198,6 +198,7 @@ void DiskStorage::run_log_writer() {
     std::this_thread::sleep_for(std::chrono::nanoseconds(
         pacer.record_sync(start_time, byte_count, get_cpu_time) -
         clock.get_monotonic_time()));
+    is_pacing_ = pacer.is_pacing();
   }
 }
 

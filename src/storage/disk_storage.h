@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <deque>
@@ -52,6 +53,7 @@ class DiskStorage : public Storage {
             absl::FunctionRef<bool(std::string_view, std::string_view)> visit)
       override;
   DiskSpace get_space() override;
+  bool is_pacing() const override { return is_pacing_; }
   std::unique_ptr<SpilledBytes> spill_bytes(std::string_view bytes) override {
     return spill_files_.spill_bytes(bytes);
   }
@@ -117,6 +119,8 @@ class DiskStorage : public Storage {
 
   // Only the background thread uses this.
   bool has_reported_damage_ = false;
+
+  std::atomic<bool> is_pacing_ = false;
 
   std::mutex mutex_;
   WriteQueue segment_queue_;

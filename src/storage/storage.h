@@ -116,6 +116,9 @@ class Storage {
   // Cheap; may be a second old.
   virtual DiskSpace get_space() = 0;
 
+  // Whether ingest keeps the machine so busy that syncs are spaced.
+  virtual bool is_pacing() const { return false; }
+
   // Copies `bytes` to temporary disk space, which no restart finds. Returns
   // null if there is none.
   virtual std::unique_ptr<SpilledBytes> spill_bytes(

@@ -26,20 +26,22 @@ class SyncPacer {
     // What-ifs also use the CPU, but write nothing.
     constexpr Duration kMaxTimePerByte = kMicrosecond;
     // The kernel's work for the network and the disk takes as much again.
-    constexpr int kMinCpuPercent = 20;
+    const int min_cpu_percent = is_pacing_ ? 12 : 20;
     window_bytes_ += static_cast<std::int64_t>(byte_count);
     if (const Duration elapsed = now - window_time_;
         elapsed >= kWindowDuration) {
       const Duration cpu_time = get_cpu_time();
       is_pacing_ =
           window_bytes_ * kMaxTimePerByte >= elapsed &&
-          (cpu_time - window_cpu_time_) * 100 >= elapsed * kMinCpuPercent;
+          (cpu_time - window_cpu_time_) * 100 >= elapsed * min_cpu_percent;
       window_time_ = now;
       window_cpu_time_ = cpu_time;
       window_bytes_ = 0;
     }
     return is_pacing_ ? now + kPacedInterval : now;
   }
+
+  bool is_pacing() const { return is_pacing_; }
 
  private:
   Time window_time_;
