@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstddef>
 #include <vector>
 
@@ -19,38 +21,50 @@ class StragglerCursor {
       return link.is_after(event) && link.record->change_size == 0;
     };
     RecordLink* link = &object.latest;
-    if (&object != object_) {
+    std::vector<RecordLink>* const cached = find_skipped_records(object);
+    if (cached == nullptr) {
       std::size_t skipped_count = 0;
       for (; can_skip(*link); link = &link->record->previous) ++skipped_count;
       if (skipped_count >= kMinCachedCount) {
-        object_ = &object;
-        skipped_.clear();
+        const std::size_t index = replacement_count_++ % kCachedObjectCount;
+        objects_[index] = &object;
+        skipped_[index].clear();
       }
       return *link;
     }
-    if (!skipped_.empty() && (skipped_[0].record != link->record ||
-                              skipped_[0].time != link->time)) {
-      skipped_.clear();
+    std::vector<RecordLink>& skipped = *cached;
+    if (!skipped.empty() &&
+        (skipped[0].record != link->record || skipped[0].time != link->time)) {
+      skipped.clear();
     }
-    while (!skipped_.empty() && !skipped_.back().is_after(event))
-      skipped_.pop_back();
-    if (!skipped_.empty()) link = &skipped_.back().record->previous;
+    while (!skipped.empty() && !skipped.back().is_after(event))
+      skipped.pop_back();
+    if (!skipped.empty()) link = &skipped.back().record->previous;
     for (; can_skip(*link); link = &link->record->previous)
-      skipped_.push_back(*link);
+      skipped.push_back(*link);
     return *link;
   }
 
   // Must be called when records of `object` are unlinked.
   void invalidate_object(const ObjectTimeline& object) {
-    if (&object == object_) skipped_.clear();
+    if (auto* const skipped = find_skipped_records(object)) skipped->clear();
   }
 
  private:
   static constexpr std::size_t kMinCachedCount = 16;
+  // The stragglers of several hot objects are interleaved.
+  static constexpr std::size_t kCachedObjectCount = 8;
 
-  const ObjectTimeline* object_ = nullptr;
-  // Its consecutive records, latest first.
-  std::vector<RecordLink> skipped_;
+  std::vector<RecordLink>* find_skipped_records(const ObjectTimeline& object) {
+    const auto* const found = std::ranges::find(objects_, &object);
+    return found == objects_.end() ? nullptr
+                                   : &skipped_[found - objects_.begin()];
+  }
+
+  std::array<const ObjectTimeline*, kCachedObjectCount> objects_{};
+  // The consecutive records of each, latest first.
+  std::array<std::vector<RecordLink>, kCachedObjectCount> skipped_;
+  std::size_t replacement_count_ = 0;
 };
 
 }  // namespace twinwarp
