@@ -16,6 +16,7 @@ namespace {
 namespace asio = boost::asio;
 
 constexpr std::size_t kLengthBytes = 4;
+constexpr std::size_t kTlsRecordBytes = 16 << 10;
 constexpr std::size_t kMaxFrameBytes = std::size_t{1} << 30;
 // Buffers start small, because a node may have thousands of connections. They
 // grow with the traffic, and past kRetainedBufferBytes only while needed.
@@ -165,6 +166,12 @@ void Connection::write_frames() {
     writing_.swap(pending_);
   }
   is_write_scheduled_ = !writing_.empty();
+  // TLS sends each record by itself, which would make it a packet.
+  if (const int is_corked = tls_stream_ && writing_.size() > kTlsRecordBytes;
+      std::exchange(is_corked_, is_corked != 0) != (is_corked != 0)) {
+    setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CORK, &is_corked,
+               sizeof(is_corked));
+  }
   if (!is_write_scheduled_) return;
   const auto buffer = asio::buffer(writing_) + written_size_;
   auto handler = bind_handler([this](std::size_t size) {

@@ -91,6 +91,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Also true until the connection is established.
   bool is_write_scheduled_ = true;
+  bool is_corked_ = false;
   std::string pending_;
   std::string writing_;
   std::size_t written_size_ = 0;
