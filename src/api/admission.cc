@@ -22,7 +22,7 @@ namespace {
 
 // A larger request is submitted in slices, between which the protocol thread
 // does its other work.
-constexpr std::size_t kSliceReadingCount = 2048;
+constexpr std::size_t kSliceReadingCount = 4096;
 constexpr Duration kSliceInterval = 2 * kMillisecond;
 // More refusals than this are described on a worker thread.
 constexpr std::size_t kMaxInlineRefusalCount = 128;

@@ -116,16 +116,15 @@ Time ReadingWriter::find_watermark_limit() const {
 }
 
 std::vector<OutgoingReading> ReadingWriter::take_oldest_readings() {
-  if (buffer_.size() > std::min(round_size_, kMaxRequestSize)) {
-    const auto unsorted =
-        buffer_.begin() + static_cast<std::ptrdiff_t>(sorted_count_);
-    std::stable_sort(unsorted, buffer_.end(), is_earlier);
-    if (unsorted != buffer_.end()) {
-      // Most new readings are later than the whole backlog.
-      std::inplace_merge(
-          std::upper_bound(buffer_.begin(), unsorted, *unsorted, is_earlier),
-          unsorted, buffer_.end(), is_earlier);
-    }
+  // The cluster also takes less time for readings that are in order.
+  const auto unsorted =
+      buffer_.begin() + static_cast<std::ptrdiff_t>(sorted_count_);
+  std::stable_sort(unsorted, buffer_.end(), is_earlier);
+  if (unsorted != buffer_.end()) {
+    // Most new readings are later than the whole backlog.
+    std::inplace_merge(
+        std::upper_bound(buffer_.begin(), unsorted, *unsorted, is_earlier),
+        unsorted, buffer_.end(), is_earlier);
   }
   const auto end = buffer_.begin() + static_cast<std::ptrdiff_t>(
                                          std::min(buffer_.size(), round_size_));

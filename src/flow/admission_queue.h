@@ -15,7 +15,7 @@ namespace twinwarp {
 
 // The readings that a primary may have admitted and not yet made durable. This
 // bounds what liveness and commit messages wait behind on it and its replicas.
-inline constexpr std::size_t kMaxUndurableReadingCount = 8192;
+inline constexpr std::size_t kMaxUndurableReadingCount = 16384;
 inline constexpr Duration kMaxQueueDuration = 2 * kSecond;
 
 // Orders the requests that a primary cannot admit at once, oldest readings

@@ -32,16 +32,16 @@ void append_reading(const Reading& reading, pb::Readings& columns) {
 }
 
 std::vector<Reading> unpack_readings(const pb::Readings& columns) {
-  std::vector<Reading> readings;
-  readings.reserve(columns.headers_size());
-  Reading reading;
+  std::vector<Reading> readings(columns.headers_size());
+  Time time = 0;
   int sequence_index = 0;
   int number_index = 0;
   int string_index = 0;
   int resend_index = 0;
   for (int index = 0; index < columns.headers_size(); ++index) {
     const std::uint64_t header = columns.headers(index);
-    reading.time += columns.time_deltas(index);
+    Reading& reading = readings[index];
+    reading.time = time += columns.time_deltas(index);
     reading.sensor = static_cast<SensorIndex>(header >> kSensorShift);
     reading.sequence =
         (header & kSequenceFlag) != 0 ? columns.sequences(sequence_index++) : 0;
@@ -64,7 +64,6 @@ std::vector<Reading> unpack_readings(const pb::Readings& columns) {
       reading.value = reading.value.with_original_time(
           columns.original_times(resend_index++));
     }
-    readings.push_back(reading);
   }
   return readings;
 }
