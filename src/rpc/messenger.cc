@@ -15,7 +15,7 @@ namespace {
 // otherwise retransmit with exponential backoff long after a partition ends.
 constexpr Duration kSilentLinkTimeout = 3 * kSecond;
 // An envelope is sent at once after a frame of this size.
-constexpr std::size_t kLargeFrameSize = 16 << 10;
+constexpr std::size_t kLargeFrameSize = 64 << 10;
 
 }  // namespace
 
@@ -86,6 +86,18 @@ void Messenger::reset_link(NodeIndex peer) {
 void Messenger::flush_messages() {
   for (auto& [link, envelope] : outbox_) send_envelope(link, envelope);
   outbox_.clear();
+}
+
+void Messenger::flush_unbatched_messages(NodeIndex self) {
+  for (auto entry = outbox_.begin(); entry != outbox_.end();) {
+    auto& [link, envelope] = *entry;
+    if (link.first != self && link.second == Lane::kLive) {
+      ++entry;
+      continue;
+    }
+    send_envelope(link, envelope);
+    entry = outbox_.erase(entry);
+  }
 }
 
 void Messenger::add_frame(Link link, std::uint32_t type, std::uint64_t call_id,
