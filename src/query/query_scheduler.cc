@@ -16,7 +16,7 @@ constexpr Duration kMaxShortQueueDuration = 20 * kSecond;
 constexpr Duration kMaxChargedStepDuration = 5 * kMillisecond;
 // Keeps one long task of a worker from timing out the other queries.
 constexpr Duration kMaxQueryPause = kSecond;
-constexpr std::size_t kMinFloodJobCount = 8;
+constexpr std::size_t kMinFloodJobCount = 16;
 // Outlasts the gaps that the roots' backoff leaves in a flood.
 constexpr Duration kFloodReleaseDelay = 2 * kSecond;
 constexpr Duration kFloodBurstDuration = 5 * kMillisecond;

@@ -84,7 +84,8 @@ void QueryService::tick(Duration tick_interval) {
     share->record_tick_delay(delay);
   }
   // Readings that wait leave no idle time.
-  if (context_.view.flow) context_.plant_scheduler.record_flood();
+  if (context_.view.flow || waiting_ids_.size() > kMaxRunningQueryCount)
+    context_.plant_scheduler.record_flood();
   memory_.set_usage(MemoryConsumer::kQueries,
                     result_bytes_.get_used_amount() + context_.buffered_bytes);
   if (context_.view.is_connected) {

@@ -66,6 +66,7 @@ void SubtreeCursor::start_evaluation(QueryAssignments assignments) {
       (scheduler.is_full() ||
        (header_.is_sheddable() && scheduler.has_backlog()))) {
     pb::QueryPage::Failure& refusal = *page.add_failures();
+    scheduler.record_flood();
     refusal.set_node(self);
     refusal.set_is_overload(true);
     refusal.set_message(fmt::format("node {} has a backlog of {} queries", self,

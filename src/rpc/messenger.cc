@@ -88,18 +88,6 @@ void Messenger::flush_messages() {
   outbox_.clear();
 }
 
-void Messenger::flush_unbatched_messages(NodeIndex self) {
-  for (auto entry = outbox_.begin(); entry != outbox_.end();) {
-    auto& [link, envelope] = *entry;
-    if (link.first != self && link.second == Lane::kLive) {
-      ++entry;
-      continue;
-    }
-    send_envelope(link, envelope);
-    entry = outbox_.erase(entry);
-  }
-}
-
 void Messenger::add_frame(Link link, std::uint32_t type, std::uint64_t call_id,
                           std::string body, absl::StatusCode code) {
   const bool is_large = body.size() >= kLargeFrameSize;

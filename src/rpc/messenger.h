@@ -106,8 +106,6 @@ class Messenger : public NetworkHandler {
   // Closes the connections with `peer`, and handles that as a link failure.
   void reset_link(NodeIndex peer);
   void flush_messages();
-  // Keeps the messages on Lane::kLive to other nodes than `self`.
-  void flush_unbatched_messages(NodeIndex self);
 
   // Returns Frame::type for a Protobuf type name.
   static std::uint32_t hash_type_name(const std::string& name);

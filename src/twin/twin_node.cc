@@ -108,12 +108,6 @@ class TwinNode::Implementation {
 
  private:
   void flush_buffers() {
-    constexpr Duration kFlushInterval = 9500 * kMicrosecond;
-    const Time now = clock_.get_monotonic_time();
-    if (storage_.is_pacing() && now - flush_time_ < kFlushInterval) {
-      return messenger_.flush_unbatched_messages(options_.index);
-    }
-    flush_time_ = now;
     if (twin_) twin_->flush_buffers();
     messenger_.flush_messages();
   }
@@ -169,7 +163,6 @@ class TwinNode::Implementation {
   pb::Genesis genesis_;
   VersionRecorder versions_;
   std::uint64_t disk_id_ = 0;
-  Time flush_time_ = 0;
   PartitionedModel model_;
   std::optional<NodeContext> context_;
   std::optional<LiveTwin> twin_;
