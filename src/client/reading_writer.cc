@@ -154,8 +154,7 @@ void ReadingWriter::partition_by_primary(
 
   requests_.clear();
   requests_.push_back({.endpoint = main_endpoint});
-  if (counts[main_endpoint] == readings.size() &&
-      readings.size() <= kMaxRequestSize) {
+  if (counts[main_endpoint] == readings.size()) {
     requests_.front().readings = std::move(readings);
     return;
   }
@@ -166,8 +165,7 @@ void ReadingWriter::partition_by_primary(
         counts[primaries[index]] >= kMinDirectRequestSize ? primaries[index]
                                                           : main_endpoint;
     const auto [open_request, is_new] = open_requests.try_emplace(endpoint);
-    if (is_new ||
-        requests_[open_request->second].readings.size() == kMaxRequestSize) {
+    if (is_new) {
       open_request->second = requests_.size();
       requests_.push_back({.endpoint = endpoint});
     }

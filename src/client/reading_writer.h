@@ -52,8 +52,8 @@ class ReadingWriter {
  public:
   using ResultHandler = std::function<void(const WriteResult&)>;
 
-  static constexpr std::size_t kMaxRequestSize = 4000;
-  static constexpr std::size_t kMaxRoundSize = 4 * kMaxRequestSize;
+  static constexpr std::size_t kFirstRoundSize = 4000;
+  static constexpr std::size_t kMaxRoundSize = 16000;
   static constexpr std::size_t kMinRoundSize = 500;
   // A primary with fewer readings in a round gets them through another node,
   // which is cheaper than a request of their own plus one for the watermark.
@@ -115,7 +115,7 @@ class ReadingWriter {
   // The watermark of the last finished round.
   std::optional<Time> decided_watermark_;
   // Starts small, since all writers may begin with a backlog at once.
-  std::size_t round_size_ = kMaxRequestSize;
+  std::size_t round_size_ = kFirstRoundSize;
   Duration round_latency_ = 0;
   bool is_flush_due_ = false;
   std::vector<Request> requests_;

@@ -82,6 +82,7 @@ void HistoryMaintainer::retire_replica(LpIndex lp, const pb::CommitPoint& end) {
 
 void HistoryMaintainer::seal_next_lp(int unsynced_count) {
   is_sealing_ = false;
+  sealing_step_count_ = 0;
   for (std::size_t count = 0; count < lps_.size() && !is_sealing_; ++count) {
     seal_position_ = (seal_position_ + 1) % lps_.size();
     is_sealing_ =
@@ -90,13 +91,29 @@ void HistoryMaintainer::seal_next_lp(int unsynced_count) {
   if (is_sealing_) post_sealing_step(view_.commit_point, unsynced_count);
 }
 
+// A hot LP's segment takes hundreds of steps, which would saturate a busy node.
+void HistoryMaintainer::continue_sealing(const pb::CommitPoint& commit,
+                                         int unsynced_count) {
+  constexpr int kUnpacedStepCount = 24;
+  constexpr int kStepsPerTick = 2;
+  if (++sealing_step_count_ < kUnpacedStepCount ||
+      sealing_step_count_ % kStepsPerTick != 0 ||
+      !context_.storage.is_pacing() || view_.flow) {
+    return post_sealing_step(commit, unsynced_count);
+  }
+  context_.tasks.schedule_timer(
+      0, lifetime_.guard_callback([this, commit, unsynced_count] {
+        post_sealing_step(commit, unsynced_count);
+      }));
+}
+
 void HistoryMaintainer::post_sealing_step(const pb::CommitPoint& commit,
                                           int unsynced_count) {
   context_.tasks.post_task(
       WorkClass::kReadings,
       lifetime_.guard_callback([this, commit, unsynced_count] {
         if (replicas_.advance_sealing(lps_[seal_position_], commit)) {
-          return post_sealing_step(commit, unsynced_count);
+          return continue_sealing(commit, unsynced_count);
         }
         if (unsynced_count + 1 < kMaxUnsyncedLpCount) {
           return seal_next_lp(unsynced_count + 1);

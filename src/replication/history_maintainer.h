@@ -38,6 +38,7 @@ class HistoryMaintainer {
  private:
   void retire_replica(LpIndex lp, const pb::CommitPoint& end);
   void seal_next_lp(int unsynced_count);
+  void continue_sealing(const pb::CommitPoint& commit, int unsynced_count);
   void post_sealing_step(const pb::CommitPoint& commit, int unsynced_count);
   SegmentIndexSet find_missing(LpIndex lp, SegmentIndex begin) const;
   void count_missing();
@@ -58,6 +59,8 @@ class HistoryMaintainer {
   const std::vector<LpIndex> lps_;
   Time next_scan_time_ = 0;
   bool is_sealing_ = false;
+  // Of the LP at seal_position_.
+  int sealing_step_count_ = 0;
   // In lps_, of the LP that was chosen last for sealing.
   std::size_t seal_position_ = 0;
   std::uint64_t missing_count_ = 0;

@@ -106,6 +106,25 @@ absl::Status write_range(const FileDescriptor& file, const fs::path& path,
   return absl::OkStatus();
 }
 
+absl::Status write_in_pieces(const FileDescriptor& file,
+                             const std::filesystem::path& path,
+                             std::uint64_t offset, std::string_view bytes) {
+  constexpr std::size_t kPieceBytes = 256 << 10;
+  for (; bytes.size() > kPieceBytes; offset += kPieceBytes) {
+    TWINWARP_RETURN_IF_ERROR(
+        write_range(file, path, offset, bytes.substr(0, kPieceBytes)));
+    // A later sync would not report this error again.
+    if (sync_file_range(file.get(), static_cast<off_t>(offset), kPieceBytes,
+                        SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) !=
+            0 &&
+        errno != ENOSYS) {
+      return get_file_error("write", path);
+    }
+    bytes.remove_prefix(kPieceBytes);
+  }
+  return write_range(file, path, offset, bytes);
+}
+
 absl::Status sync_path(const fs::path& path) {
   TWINWARP_ASSIGN_OR_RETURN(const FileDescriptor file,
                             open_file(path, O_RDONLY));

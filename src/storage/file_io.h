@@ -50,6 +50,12 @@ absl::Status write_range(const FileDescriptor& file,
                          const std::filesystem::path& path,
                          std::uint64_t offset, std::string_view bytes);
 
+// Like write_range, but passes all but the last piece to the device one at a
+// time, so that a sync of the log never waits behind megabytes.
+absl::Status write_in_pieces(const FileDescriptor& file,
+                             const std::filesystem::path& path,
+                             std::uint64_t offset, std::string_view bytes);
+
 // Makes the data of a file, or the entries of a directory, durable.
 absl::Status sync_path(const std::filesystem::path& path);
 

@@ -132,8 +132,8 @@ absl::Status SegmentFile::append_segments(const SegmentViews& segments) {
                             open_file(path_, O_WRONLY | O_CREAT));
   const auto write_records = [&](std::uint64_t offset) {
     TWINWARP_RETURN_IF_ERROR(write_range(file, path_, offset, records));
-    return write_range(file, path_, offset + records.size(),
-                       segments.rbegin()->second);
+    return write_in_pieces(file, path_, offset + records.size(),
+                           segments.rbegin()->second);
   };
   std::uint64_t offset = std::max(kBlockSize, reader_.get_size());
   if (!write_records(offset).ok()) {
