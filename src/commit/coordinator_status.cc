@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "commit/coordinator.h"
+#include "commit/settings_change.h"
 #include "membership/placement.h"
 
 namespace twinwarp {
