@@ -10,11 +10,8 @@
 namespace twinwarp {
 namespace {
 
-// A larger group has a timing wheel, and runs in batches of delayed events.
+// A larger group runs in batches.
 constexpr std::size_t kMaxSmallGroupSize = 256;
-constexpr std::size_t kBatchEventCount = 48;
-// A model with fewer objects stays in a core's cache.
-constexpr std::size_t kMinPrefetchedObjectCount = 1500;
 // The last restart puts all tiles into one group, which cannot fail.
 constexpr std::uint32_t kMaxRestartCount = 3;
 // Bounds the time between two calls of count_work_steps.
@@ -125,24 +122,29 @@ void TiledEngine::Implementation::push_event(const Event& event) {
 
 inline void TiledEngine::Implementation::push_event(const Event& event,
                                                     Group& group) {
-  if (event.time <= loop_.get_end_time() && &group == entered_group_) {
-    loop_.push_event(event);
-  } else if (group.queue != nullptr) {
-    group.queue->push_item(event, get_receiver(event));
-  } else {
-    group.push_event(event);
+  if (&group != entered_group_ || event.time > window_end_time_) {
+    return group.push_event(event);
   }
+  if (event.time <= loop_.get_end_time()) return loop_.push_event(event);
+  std::vector<Event>& batch =
+      batches_[(event.time - time_ - 1) >> batch_shift_];
+  if (batch.empty() && !free_batches_.empty()) {
+    batch = std::move(free_batches_.back());
+    free_batches_.pop_back();
+  }
+  __builtin_prefetch(&batch.emplace_back(event) + 1);
 }
 
 void TiledEngine::Implementation::deliver_outbox() {
   const auto get_group = [&](const Event& event) -> Group& {
+    if (groups_.size() == 1) return groups_[0];
     // The sender's Object is in the cache.
     const TileIndex tile = event.sender == event.receiver
                                ? objects_[event.sender].tile
                                : object_tiles_[event.receiver];
     return groups_[headers_[tile].group];
   };
-  if (loop_.get_outbox().size() >= kDeliveryBatchSize) {
+  if (entered_group_ == nullptr) {
     for (const Event& event : loop_.get_outbox()) {
       __builtin_prefetch(std::to_address(get_group(event).events.end()));
       if (!is_recorded_) continue;
@@ -205,10 +207,6 @@ void TiledEngine::Implementation::assign_groups(bool is_single_group) {
     std::ranges::copy(tiles_[tile].objects,
                       std::back_inserter(groups_[*group].objects));
   }
-  for (Group& group : groups_) {
-    if (group.objects.size() <= kMaxSmallGroupSize) continue;
-    group.queue = std::make_unique<EventQueue<Event>>();
-  }
   for (const Event& event : events) push_event(event);
   is_single_group_ = is_single_group;
   has_new_merges_ = false;
@@ -223,11 +221,6 @@ void TiledEngine::Implementation::visit_queued_events(
         __builtin_prefetch(&event);
     }
     for (const Event& event : group.events) visit(event);
-    if (group.queue == nullptr) continue;
-    for (const QueueEntry& entry : group.queue->list_entries()) {
-      count_work_steps();
-      visit(group.queue->get_item(entry));
-    }
   }
 }
 
@@ -251,6 +244,8 @@ void TiledEngine::Implementation::begin_window(Time end_time) {
 
 void TiledEngine::Implementation::enter_group(Group& group) {
   entered_group_ = &group;
+  if (group.objects.size() > kMaxSmallGroupSize)
+    return enter_large_group(group);
   group.fill_window(window_end_time_, loop_);
   if (objects_.size() < kMinPrefetchedObjectCount) return;
   const auto next_groups = std::span(groups_).subspan(group_index_ + 1);
@@ -277,64 +272,10 @@ void TiledEngine::Implementation::enter_group(Group& group) {
   }
 }
 
-// Moves the earliest events of the window from a large group's queue to its
-// list, and lets the loop prefetch for them.
-void TiledEngine::Implementation::stage_batch(Group& group) {
-  EventQueue<Event>& queue = *group.queue;
-  batch_objects_.clear();
-  for (const QueueEntry* first = queue.find_first();
-       first != nullptr && first->time <= window_end_time_ &&
-       batch_objects_.size() < kBatchEventCount;
-       first = queue.find_first()) {
-    if (const auto run = queue.get_sorted_run();
-        run.size() > kBatchEventCount) {
-      __builtin_prefetch(&queue.get_item(run[kBatchEventCount]));
-      prefetcher_.prefetch_addresses(run[kBatchEventCount].object,
-                                     objects_.data());
-    }
-    batch_end_time_ = first->time;
-    batch_objects_.push_back(first->object);
-    group.push_event(queue.pop_first(first));
-  }
-  if (objects_.size() < kMinPrefetchedObjectCount) return;
-  const std::size_t count = batch_objects_.size();
-  batch_objects_.resize(3 * count);
-  for (std::size_t index = 0; index < count; ++index) {
-    const auto neighbors = prefetcher_.get_neighbors(batch_objects_[index]);
-    batch_objects_[count + index] = neighbors[0];
-    batch_objects_[2 * count + index] = neighbors[1];
-  }
-  loop_.set_upcoming_objects(batch_objects_, 3);
-}
-
-// Returns false if the large group has no event left within the window.
-bool TiledEngine::Implementation::enter_next_batch(Group& group) {
-  deliver_outbox();
-  if (group.events.empty()) stage_batch(group);
-  if (group.events.empty()) return false;
-  EventQueue<Event>& queue = *group.queue;
-  for (const QueueEntry* first = queue.find_first();
-       first != nullptr && first->time <= batch_end_time_;
-       first = queue.find_first()) {
-    group.push_event(queue.pop_first(first));
-  }
-  entered_group_ = &group;
-  group.fill_window(batch_end_time_, loop_);
-  stage_batch(group);
-  return true;
-}
-
 void TiledEngine::Implementation::EventList::fill_window(Time end_time,
                                                          EventLoop& loop) {
-  loop.begin_window(std::exchange(earliest_time, kMaxTime), end_time);
-  std::erase_if(events, [&](const Event& event) {
-    if (event.time > end_time) {
-      earliest_time = std::min(earliest_time, event.time);
-      return false;
-    }
-    loop.push_event(event);
-    return true;
-  });
+  loop.begin_window(earliest_time, end_time);
+  extract_events(end_time, [&](const Event& event) { loop.push_event(event); });
 }
 
 // Like EventLoop::run_events.
@@ -366,25 +307,20 @@ bool TiledEngine::Implementation::run_entered_group() {
     if (event != nullptr) event = resolve_event(*event);
     if (loop_.has_urgent_output()) deliver_outbox();
   }
-  if (!loop_.is_empty() || has_causality_error_) return false;
-  entered_group_ = nullptr;
-  return true;
+  return loop_.is_empty() && !has_causality_error_;
 }
 
 void TiledEngine::Implementation::continue_window() {
   for (; group_index_ < groups_.size(); ++group_index_) {
     Group& group = groups_[group_index_];
-    if (group.queue != nullptr) {
-      while (entered_group_ != nullptr || enter_next_batch(group)) {
-        if (!run_entered_group()) return;
-      }
-      continue;
-    }
     if (entered_group_ == nullptr) {
       if (group.earliest_time > window_end_time_) continue;
       enter_group(group);
     }
-    if (!run_entered_group()) return;
+    do {
+      if (!run_entered_group()) return;
+    } while (enter_next_batch(group));
+    entered_group_ = nullptr;
     if (loop_.get_outbox().size() >= kDeliveryBatchSize) deliver_outbox();
   }
   deliver_outbox();

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "kernel/event_loop.h"
-#include "kernel/event_queue.h"
 #include "kernel/prefetcher.h"
 #include "kernel/state_buffer.h"
 #include "kernel/tiled_engine.h"
@@ -27,6 +26,8 @@ class TiledEngine::Implementation {
   // A marker stands for the next recorded input of a tile. Its payload is a
   // Tile::marker_number.
   static constexpr ObjectIndex kMarkerFlag = EventLoop::kMarkerFlag;
+  // A model with fewer objects stays in a core's cache.
+  static constexpr std::size_t kMinPrefetchedObjectCount = 1500;
   // See count_work_steps.
   static constexpr std::uint64_t kEventsPerWorkStep = 4;
 
@@ -60,6 +61,18 @@ class TiledEngine::Implementation {
       earliest_time = std::min(earliest_time, event.time);
       events.push_back(event);
     }
+    // Removes the events at or before `end_time`, and passes them to `take`.
+    void extract_events(Time end_time, auto take) {
+      earliest_time = kMaxTime;
+      std::erase_if(events, [&](const Event& event) {
+        if (event.time > end_time) {
+          earliest_time = std::min(earliest_time, event.time);
+          return false;
+        }
+        take(event);
+        return true;
+      });
+    }
     // Moves the events of the window from earliest_time to `end_time` into
     // `loop`, which is empty.
     void fill_window(Time end_time, EventLoop& loop);
@@ -68,11 +81,10 @@ class TiledEngine::Implementation {
     std::vector<Event> events;
   };
 
-  // A small group keeps its events in the list. A large one keeps them in
-  // `queue`, except for the next batch, which ends at batch_end_time_.
   struct Group : EventList {
-    std::unique_ptr<EventQueue<Event>> queue;
     std::vector<ObjectIndex> objects;
+    // Of a large group: the events that the batches of its last window had.
+    std::size_t batched_event_count = 0;
   };
 
   static ObjectIndex get_receiver(const Event& event) {
@@ -99,9 +111,12 @@ class TiledEngine::Implementation {
   void begin_window(Time end_time);
   void continue_window();
   void enter_group(Group& group);
-  void stage_batch(Group& group);
-  bool enter_next_batch(Group& group);
   bool run_entered_group();
+
+  // tiled_batches.cc: large groups.
+  void enter_large_group(Group& group);
+  void prefetch_batches(std::size_t event_count);
+  bool enter_next_batch(Group& group);
 
   // tiled_differential.cc: reading and writing recordings.
   const Recording::Segment& get_segment() const {
@@ -146,10 +161,17 @@ class TiledEngine::Implementation {
   Time time_;
   Time window_end_time_;
   std::size_t group_index_ = 0;
-  // The group whose events up to loop_.get_end_time() are in loop_.
+  // The group whose events within the window are in loop_ and batches_.
   const Group* entered_group_ = nullptr;
   EventLoop loop_;
-  Time batch_end_time_ = kMinTime;
+  // A large group runs through a window in batches of 2^batch_shift_ ns, whose
+  // events are unsorted. Those from next_batch_ to batch_count_ are left.
+  std::vector<std::vector<Event>> batches_;
+  // Empty, with capacity.
+  std::vector<std::vector<Event>> free_batches_;
+  int batch_shift_ = 0;
+  std::size_t next_batch_ = 0;
+  std::size_t batch_count_ = 0;
   // Those that the next batch will probably access.
   std::vector<ObjectIndex> batch_objects_;
   // Besides events, this pays for other work of the same duration.

@@ -61,10 +61,14 @@ Fork compress_fork(const Snapshot& snapshot) {
   return fork;
 }
 
+Snapshot decompress_fork_part(const Fork& fork, std::size_t index) {
+  return decompress_snapshot((*fork)[index].at(0));
+}
+
 Snapshot decompress_fork(const Fork& fork) {
   std::vector<Snapshot> parts;
-  for (const std::vector<std::string>& segments : *fork) {
-    parts.push_back(decompress_snapshot(segments.at(0)));
+  for (std::size_t index = 0; index < fork->size(); ++index) {
+    parts.push_back(decompress_fork_part(fork, index));
   }
   return merge_snapshots(std::move(parts));
 }

@@ -21,5 +21,7 @@ void load_fork(TwinService& twin, Time time, std::vector<LpIndex> lps,
 
 Fork compress_fork(const Snapshot& snapshot);
 Snapshot decompress_fork(const Fork& fork);
+// Requires: index < fork->size().
+Snapshot decompress_fork_part(const Fork& fork, std::size_t index);
 
 }  // namespace twinwarp

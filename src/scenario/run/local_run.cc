@@ -27,6 +27,16 @@ LocalRun::LocalRun(RunProgram program, SharedBaseline baseline,
   sample_times_.insert(sample_times_.begin(), program_.inputs->start_time);
 }
 
+void LocalRun::decompress_start_parts() {
+  for (std::size_t object_count = 0;
+       object_count < kSliceSampledObjectCount &&
+       start_parts_.size() < program_.start_state->size();) {
+    start_parts_.push_back(
+        decompress_fork_part(program_.start_state, start_parts_.size()));
+    object_count += start_parts_.back().objects.size();
+  }
+}
+
 void LocalRun::create_engine() {
   const RunInputs& inputs = *program_.inputs;
   TWINWARP_CHECK(!is_recorded_ || inputs.list_changes().empty());
@@ -40,7 +50,7 @@ void LocalRun::create_engine() {
     }
   } else {
     run.tiling = plant::create_plant_tiling(inputs.model.get_definition());
-    Snapshot start = decompress_fork(program_.start_state);
+    Snapshot start = merge_snapshots(std::move(start_parts_));
     run.readings = inputs.list_readings(start);
     run.load_start = [start = std::move(start),
                       fork = program_.start_state]() mutable {
@@ -66,7 +76,12 @@ Time LocalRun::get_next_segment_end(Time start_time) const {
 
 bool LocalRun::run_slice() {
   if (engine_ == nullptr) {
-    create_engine();
+    if (baseline_ == nullptr &&
+        start_parts_.size() < program_.start_state->size()) {
+      decompress_start_parts();
+    } else {
+      create_engine();
+    }
     return false;
   }
   const Time time = std::min(sample_times_[sample_count_], segment_end_time_);
@@ -83,7 +98,7 @@ bool LocalRun::run_slice() {
 void LocalRun::cancel_recording() {
   is_recorded_ = false;
   writer_.reset();
-  engine_->cancel_recording();
+  if (engine_ != nullptr) engine_->cancel_recording();
   segment_end_time_ = kMaxTime;
 }
 

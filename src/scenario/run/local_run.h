@@ -27,11 +27,12 @@ class LocalRun {
     return writer_ ? writer_->get_added_bytes() : 0;
   }
 
-  // These require one call of run_slice.
   void cancel_recording();
-  Time get_time() const { return engine_->get_time(); }
+  Time get_time() const {
+    return engine_ ? engine_->get_time() : sample_times_.front();
+  }
   std::uint64_t get_executed_count() const {
-    return engine_->get_executed_count();
+    return engine_ ? engine_->get_executed_count() : 0;
   }
 
   // These require a complete run. The baseline is null if none was recorded.
@@ -41,6 +42,7 @@ class LocalRun {
   }
 
  private:
+  void decompress_start_parts();
   void create_engine();
   Time get_next_segment_end(Time start_time) const;
   // Returns whether the sample at the engine's time is complete.
@@ -50,6 +52,8 @@ class LocalRun {
   RunProgram program_;
   SharedBaseline baseline_;
   bool is_recorded_;
+  // Of program_.start_state, until the engine exists.
+  std::vector<Snapshot> start_parts_;
   std::unique_ptr<TiledEngine> engine_;
   // The start time, then the sample times of the request.
   std::vector<Time> sample_times_;

@@ -185,6 +185,19 @@ TEST(LocalRunTest, GeneratedPlantsMatchSequentialEngineWithFewerEvents) {
   }
 }
 
+// The engine does not prefetch for smaller plants.
+TEST(LocalRunTest, PrefetchedPlantsMatchSequentialEngine) {
+  for (const auto coupling :
+       {plant::LineCoupling::kTransfer, plant::LineCoupling::kConveyor}) {
+    const std::string text =
+        plant::generate_plant(
+            {.object_count = 2000, .lp_count = 8, .line_coupling = coupling})
+            .value();
+    WhatIfCase what_ifs(plant::parse_plant(text).value(), 1, {}, 5 * kMinute);
+    for (int count = 0; count < 2; ++count) what_ifs.verify_random_what_if();
+  }
+}
+
 TEST(LocalRunTest, ExamplePlantMatchesSequentialEngine) {
   WhatIfCase what_ifs(
       plant::parse_plant(plant::read_example("car-plant")).value(), 1, {},
