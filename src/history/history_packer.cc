@@ -22,7 +22,6 @@ using packed::Word;
 constexpr Word kMaxOffset = Word{1} << 43;
 // The lowest level with entropy coding. The streams have few repetitions.
 constexpr int kStreamCompressionLevel = 1;
-constexpr std::size_t kPrefetchDistance = 6;
 
 Word encode_zigzag(Word value) {
   return google::protobuf::internal::WireFormatLite::ZigZagEncode64(
@@ -343,24 +342,30 @@ class HistoryPacker::EntryEncoder {
 };
 
 HistoryPacker::HistoryPacker(Snapshot start)
-    : objects_(start.objects.begin(), start.objects.end()),
-      pending_events_(std::move(start.pending_events)),
-      block_{.begin_time = start.time} {}
+    : pending_events_(std::move(start.pending_events)),
+      block_{.begin_time = start.time} {
+  load_objects(start.objects);
+}
+
+void HistoryPacker::load_objects(std::span<const ObjectState> states) {
+  objects_.clear();
+  arena_ = std::make_unique<std::pmr::monotonic_buffer_resource>();
+  for (const ObjectState& state : states) {
+    objects_.emplace_back(state, arena_.get());
+  }
+}
 
 void HistoryPacker::pack_entries(std::span<const Entry> entries) {
   EntryEncoder encoder(*this, entries.size());
-  for (; !entries.empty(); ++block_.entry_count) {
-    if (entries.size() > 2 * kPrefetchDistance) {
-      const packed::Object& object =
-          objects_[entries[2 * kPrefetchDistance].position];
-      __builtin_prefetch(&object.operands);
-      __builtin_prefetch(&object.due_time);
-      const std::vector<Word>& words =
-          objects_[entries[kPrefetchDistance].position].words;
-      for (std::size_t offset = 0; offset < 32; offset += 8) {
-        __builtin_prefetch(words.data() + std::min(offset, words.size()));
+  // In address order, the misses overlap.
+  if (entries.size() > objects_.size()) {
+    for (const packed::Object& object : objects_) {
+      for (std::size_t offset = 0; offset < object.words.size(); offset += 8) {
+        __builtin_prefetch(&object.words[offset]);
       }
     }
+  }
+  for (; !entries.empty(); ++block_.entry_count) {
     encoder.encode_entry(entries);
   }
   encoder.append_templates();
@@ -381,10 +386,7 @@ std::string HistoryPacker::finish_block(Time end_time) {
   std::erase_if(pending_events_, [end_time](const Event& event) {
     return event.time <= end_time;
   });
-  for (packed::Object& object : objects_) {
-    object.operands = {};
-    object.due_time = kMinTime;
-  }
+  load_objects(take_snapshot().objects);
   return message.SerializeAsString();
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <utility>
@@ -64,6 +65,10 @@ class HistoryPacker {
     absl::flat_hash_map<TemplateHash, std::uint32_t> template_ids;
   };
 
+  void load_objects(std::span<const ObjectState> states);
+
+  // Keeps the states of a block on few pages.
+  std::unique_ptr<std::pmr::monotonic_buffer_resource> arena_;
   std::vector<packed::Object> objects_;
   // Also has some that are no longer pending.
   std::vector<Event> pending_events_;

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <cstring>
 #include <limits>
+#include <memory_resource>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -107,8 +108,10 @@ struct RecentWords {
 };
 
 struct Object {
-  explicit Object(const ObjectState& state)
-      : words(count_words(state.bytes.size())),
+  explicit Object(
+      const ObjectState& state,
+      std::pmr::memory_resource* memory = std::pmr::get_default_resource())
+      : words(count_words(state.bytes.size()), memory),
         size(state.bytes.size()),
         index(state.object) {
     state.bytes.copy(reinterpret_cast<char*>(words.data()), size);
@@ -128,7 +131,7 @@ struct Object {
   // The most recently used first.
   std::array<Word, kOperandCount> operands{};
   // The state, padded with zeros.
-  std::vector<Word> words;
+  std::pmr::vector<Word> words;
   std::uint32_t size;
   ObjectIndex index;
   Time due_time = kMinTime;
