@@ -106,10 +106,26 @@ void SegmentStore::await_durable(std::function<void()> done) {
 }
 
 std::optional<std::string> SegmentStore::read_encoded_segment(SegmentId id) {
+  return reconcile_read(id, unsynced_.contains(id)
+                                ? std::nullopt
+                                : storage_.read(get_segment_key(id)));
+}
+
+void SegmentStore::read_encoded_segments(SegmentId first, SegmentIndex end,
+                                         Storage::SegmentVisit visit) {
+  storage_.read_segments(
+      first.lp, first.index, end,
+      [&](SegmentIndex index, std::optional<std::string> encoded) {
+        return visit(index,
+                     reconcile_read({first.lp, index}, std::move(encoded)));
+      });
+}
+
+std::optional<std::string> SegmentStore::reconcile_read(
+    SegmentId id, std::optional<std::string> encoded) {
   if (const auto found = unsynced_.find(id); found != unsynced_.end()) {
     return *found->second;
   }
-  std::optional<std::string> encoded = storage_.read(get_segment_key(id));
   if (!encoded) {
     mark_damaged(id.lp, {id.index});
   } else if (!contains_segment(id)) {

@@ -47,6 +47,9 @@ class SegmentStore {
   // These return nothing for a missing segment, and treat a damaged one as
   // missing until a read succeeds or it is stored again.
   std::optional<std::string> read_encoded_segment(SegmentId id);
+  // Reads [first.index, end) until `visit` is false.
+  void read_encoded_segments(SegmentId first, SegmentIndex end,
+                             Storage::SegmentVisit visit);
   // These three follow a link. This one sets `id` to its target.
   std::optional<std::string> read_link_target(SegmentId& id);
   std::shared_ptr<const Segment> read_segment(SegmentId id);
@@ -86,6 +89,9 @@ class SegmentStore {
     std::size_t encoded_size = 0;
   };
 
+  // Corrects the list by what Storage has returned, and that by unsynced_.
+  std::optional<std::string> reconcile_read(SegmentId id,
+                                            std::optional<std::string> encoded);
   std::shared_ptr<const Segment> find_cached(SegmentId id);
   // Returns null for a damaged segment.
   std::shared_ptr<const Segment> decode_stored(SegmentId id,

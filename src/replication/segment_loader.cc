@@ -106,19 +106,20 @@ void SegmentLoader::copy_segments(SegmentId first, SegmentIndex end,
 pb::SegmentReply SegmentLoader::read_segments(
     const pb::SegmentRequest& request) {
   pb::SegmentReply reply;
-  SegmentId id{request.lp(), request.begin_index()};
-  for (std::size_t size = 0;
-       id.index < request.end_index() && size < request.max_bytes();
-       ++id.index) {
-    std::optional<std::string> encoded = segments_.read_encoded_segment(id);
-    if (!encoded) continue;
-    size += encoded->size();
-    pb::SegmentReply::Copy& copy = *reply.add_copies();
-    copy.set_index(id.index);
-    copy.set_checksum(hash_bytes(*encoded, id.index));
-    copy.set_segment(*std::move(encoded));
-  }
-  reply.set_next_index(id.index);
+  reply.set_next_index(request.begin_index());
+  std::size_t size = 0;
+  segments_.read_encoded_segments(
+      {request.lp(), request.begin_index()}, request.end_index(),
+      [&](SegmentIndex index, std::optional<std::string> encoded) {
+        reply.set_next_index(index + 1);
+        if (!encoded) return true;
+        size += encoded->size();
+        pb::SegmentReply::Copy& copy = *reply.add_copies();
+        copy.set_index(index);
+        copy.set_checksum(hash_bytes(*encoded, index));
+        copy.set_segment(*std::move(encoded));
+        return size < request.max_bytes();
+      });
   return reply;
 }
 

@@ -330,6 +330,18 @@ std::optional<std::string> DiskStorage::read(std::string_view key) {
   return *std::move(value);
 }
 
+void DiskStorage::read_segments(std::uint64_t lp, std::uint64_t begin,
+                                std::uint64_t end, SegmentVisit visit) {
+  if (is_read_only()) throw_if_failed(get_conversion_error());
+  while (begin < end) {
+    const auto file = segments_.open_segment_file(lp, begin);
+    throw_if_failed(file.status());
+    do {
+      if (!visit(begin, file->read_segment(begin))) return;
+    } while (++begin < end && begin % kSegmentsPerFile != 0);
+  }
+}
+
 void DiskStorage::scan(
     std::string_view begin, std::string_view end,
     absl::FunctionRef<bool(std::string_view, std::string_view)> visit) {

@@ -49,6 +49,8 @@ class DiskStorage : public Storage {
 
   void write(WriteBatch batch, std::function<void()> on_durable) override;
   std::optional<std::string> read(std::string_view key) override;
+  void read_segments(std::uint64_t lp, std::uint64_t begin, std::uint64_t end,
+                     SegmentVisit visit) override;
   void scan(std::string_view begin, std::string_view end,
             absl::FunctionRef<bool(std::string_view, std::string_view)> visit)
       override;

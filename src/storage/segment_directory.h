@@ -29,6 +29,9 @@ class SegmentDirectory {
   absl::Status sync_segments();
 
   // Thread-safe.
+  absl::StatusOr<SegmentFile> open_segment_file(
+      std::uint64_t lp, std::uint64_t index,
+      BlockReader::Source source = BlockReader::Source::kPageCache) const;
   absl::StatusOr<std::optional<std::string>> read_segment(
       std::string_view key) const;
   // Also replaces the file's table if that is damaged.
@@ -40,9 +43,6 @@ class SegmentDirectory {
  private:
   std::filesystem::path get_file_path(std::uint64_t lp,
                                       std::uint64_t index) const;
-  absl::StatusOr<SegmentFile> open_segment_file(
-      std::uint64_t lp, std::uint64_t index,
-      BlockReader::Source source = BlockReader::Source::kPageCache) const;
   absl::Status erase_lp_segments(std::uint64_t lp,
                                  const std::filesystem::path& directory,
                                  std::uint64_t begin, std::uint64_t end);

@@ -12,6 +12,14 @@ bool WriteBatch::changes_segments() const {
   });
 }
 
+void Storage::read_segments(std::uint64_t lp, std::uint64_t begin,
+                            std::uint64_t end, SegmentVisit visit) {
+  while (begin < end &&
+         visit(begin, read(encode_key(kSegmentPrefix, {lp, begin})))) {
+    ++begin;
+  }
+}
+
 void Storage::verify_segments(VerifyRequest request,
                               std::function<void(VerifyResult)> done) {
   VerifyResult result;

@@ -107,6 +107,12 @@ class Storage {
 
   virtual std::optional<std::string> read(std::string_view key) = 0;
 
+  // Reads the segments [begin, end) of `lp` in order, until `visit` is false.
+  using SegmentVisit = absl::FunctionRef<bool(
+      std::uint64_t index, std::optional<std::string> segment)>;
+  virtual void read_segments(std::uint64_t lp, std::uint64_t begin,
+                             std::uint64_t end, SegmentVisit visit);
+
   // Visits the entries in [begin, end) in key order until `visit` is false.
   virtual void scan(
       std::string_view begin, std::string_view end,
