@@ -218,6 +218,7 @@ void Coordinator::start_recovery() {
   }
   place_lps(previous, get_drained_nodes(), context_.model.lp_count,
             context_.get_replica_count(), configuration_);
+  state_.balancer.apply_plan(configuration_);
   set_epoch_ends(previous, proposer_.get_value(), state_.complete_epoch,
                  configuration_);
 
@@ -295,12 +296,13 @@ void Coordinator::supervise_epoch() {
   if (driver_) supervise_commit();
   membership_.send_probes(machine_.get_phase() == Phase::kBlocked);
   const pb::Member& self = *find_member(configuration_, context_.get_index());
-  machine_.supervise_epoch({.is_cut_off = membership_.is_coordinator_cut_off(),
-                            .is_relieved = self.state() == pb::Member::RELIEVED,
-                            .needs_new_epoch = membership_.get_highest_epoch() >
-                                                   configuration_.epoch() ||
-                                               supervise_membership()},
-                           context_.get_running_time());
+  machine_.supervise_epoch(
+      {.is_cut_off = membership_.is_coordinator_cut_off(),
+       .is_relieved = self.state() == pb::Member::RELIEVED,
+       .needs_new_epoch =
+           membership_.get_highest_epoch() > configuration_.epoch() ||
+           supervise_membership() || supervise_catch_up()},
+      context_.get_running_time());
 }
 
 bool Coordinator::supervise_membership() {
@@ -325,11 +327,26 @@ bool Coordinator::supervise_membership() {
   return move_->is_prepared();
 }
 
-void Coordinator::supervise_commit() {
+bool Coordinator::supervise_catch_up() {
+  if (!driver_) return false;
   state_.catch_up.record_progress(
       driver_->get_final_time(),
       clock_.get_time() - context_.get_settings().lateness(),
       context_.get_running_time());
+  const std::optional<pb::CatchUp> catch_up = state_.catch_up.get_catch_up();
+  if (!catch_up) return state_.balancer.cancel_plan();
+  // Just after a commit, the end of the epoch loses the least work.
+  const Time time = driver_->get_commit_time();
+  const auto& report = driver_->get_report();
+  return std::exchange(state_.balanced_time, time) != time && report &&
+         !report->bulk_busy_times().empty() &&
+         state_.balancer.plan_primaries(
+             configuration_, *report,
+             static_cast<Duration>(
+                 std::min(catch_up->remaining_seconds(), 1e6) * kSecond));
+}
+
+void Coordinator::supervise_commit() {
   holds_.supervise_sources(driver_->is_stalled());
   if (const auto& report = driver_->get_report();
       report && !context_.has_unbounded_optimism) {

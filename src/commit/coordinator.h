@@ -83,6 +83,7 @@ class Coordinator {
   void supervise_epoch();
   // Returns whether the epoch should end for a change of membership.
   bool supervise_membership();
+  bool supervise_catch_up();
   void supervise_commit();
   void request_set_aside() const;
   std::set<NodeIndex> get_drained_nodes() const;

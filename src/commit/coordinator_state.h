@@ -11,6 +11,7 @@
 #include "commit/coordinator_machine.h"
 #include "commit/source_table.h"
 #include "membership/membership.h"
+#include "membership/primary_balancer.h"
 
 namespace twinwarp {
 
@@ -36,6 +37,9 @@ struct CoordinatorState {
   SourceTable sources;
   BlockingCause blocking_cause;
   CatchUpMeter catch_up;
+  PrimaryBalancer balancer;
+  // The commit time of its last plan_primaries.
+  Time balanced_time = kMinTime;
   RecoveryAttempts recovery_attempts;
   // The last epoch in which every replica was seen to have all its history.
   std::uint64_t complete_epoch = 0;

@@ -20,6 +20,8 @@ void merge_report(pb::Report& merged, pb::Report report) {
        report.unwritten_time() < merged.unwritten_time())) {
     merged.set_unwritten_time(report.unwritten_time());
   }
+  merged.mutable_bulk_busy_times()->insert(report.bulk_busy_times().begin(),
+                                           report.bulk_busy_times().end());
   merge_load_report(report.load(), *merged.mutable_load());
   if (report.max_delay().duration() > merged.max_delay().duration()) {
     *merged.mutable_max_delay() = report.max_delay();

@@ -249,6 +249,10 @@ void Epoch::report_wave(const Wave& wave) {
   report.set_wave(wave.number);
   report.set_minimum_time(gvt.minimum_time);
   report.set_in_flight_count(gvt.in_flight_count);
+  if (timeline_->is_bulk()) {
+    (*report.mutable_bulk_busy_times())[context_.get_index()] =
+        timeline_->get_bulk_busy_time();
+  }
   if (const auto time = timeline_->get_unwritten_time()) {
     report.set_unwritten_time(*time);
   }

@@ -220,9 +220,22 @@ void LiveTimeline::receive_batch(NodeIndex sender,
 }
 
 bool LiveTimeline::run_slice() {
-  const Time end_time = context_.clock.get_monotonic_time() + kSliceDuration;
-  bool has_work = true;
+  const Time start_time = context_.clock.get_monotonic_time();
   start_bulk_step();
+  const bool has_work = pack_history(start_time + kSliceDuration) ||
+                        execute_events(start_time + kSliceDuration);
+  // In a bulk step, the packets of each slice would cost as much as its events.
+  if (!recorder_ || !has_work) send_batches();
+  if (recorder_) {
+    const Time now = context_.clock.get_monotonic_time();
+    bulk_busy_time_ += now - busy_slice_time_.value_or(start_time);
+    busy_slice_time_ = now;
+  }
+  if (!recorder_ || !has_work) busy_slice_time_.reset();
+  return has_work;
+}
+
+bool LiveTimeline::pack_history(Time end_time) {
   for (std::size_t count = 1; recorder_ && recorder_->pack_next_lp(final_time_);
        ++count) {
     if (count == kMaxSliceEventCount ||
@@ -230,6 +243,11 @@ bool LiveTimeline::run_slice() {
       return true;
     }
   }
+  return false;
+}
+
+bool LiveTimeline::execute_events(Time end_time) {
+  bool has_work = true;
   const std::size_t run_count = recorder_ ? kBulkRunEventCount : 1;
   // The clock is read for each event: a few slow handlers in one slice would
   // make the node look slow, and its relief would only move them to the next.
@@ -239,8 +257,6 @@ bool LiveTimeline::run_slice() {
     has_work = engine_.run_events(get_execution_limit(), run_count) > 0 ||
                advance_horizon();
   }
-  // In a bulk step, the packets of each slice would cost as much as its events.
-  if (!recorder_ || !has_work) send_batches();
   return has_work;
 }
 

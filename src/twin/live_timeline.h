@@ -35,6 +35,8 @@ class LiveTimeline {
   // `is_bulk` is that of the wave.
   void close_time(Time time, bool is_bulk);
   std::uint64_t get_bulk_step_count() const { return bulk_step_count_; }
+  // The monotonic time during which bulk steps had work for this node.
+  Duration get_bulk_busy_time() const { return bulk_busy_time_; }
   bool is_bulk() const { return bulk_begin_time_.has_value(); }
 
   void receive_batch(NodeIndex sender, const pb::EventBatch& batch);
@@ -79,6 +81,9 @@ class LiveTimeline {
   }
 
  private:
+  // Both return whether work remains at the monotonic `end_time`.
+  bool pack_history(Time end_time);
+  bool execute_events(Time end_time);
   // Does nothing until the history before the step is final.
   void start_bulk_step();
   // The time through which the history of a bulk step can be recorded.
@@ -119,6 +124,9 @@ class LiveTimeline {
   std::optional<Time> bulk_begin_time_;
   std::optional<BulkRecorder> recorder_;
   std::uint64_t bulk_step_count_ = 0;
+  Duration bulk_busy_time_ = 0;
+  // The end of the last slice of a bulk step, if work remained after it.
+  std::optional<Time> busy_slice_time_;
   TimeWarpEngine engine_;
 };
 
