@@ -195,7 +195,7 @@ bool SegmentEncoder::encode_part(const Segment& segment) {
                      segment.readings.count_before(
                          find_reading_after(segment.readings, end_time_)));
   }
-  encoded_ += compress_bytes(part.SerializeAsString(), compression_level_);
+  encoded_ += compress_bytes(part.SerializeAsString());
   return true;
 }
 
@@ -222,8 +222,6 @@ std::string SegmentEncoder::finish_encoding(const Segment& segment) {
     encoded_ += compress_bytes(segment.packed_history, kNoCompressionLevel);
     ++part_count_;
     part.set_has_packed_history(true);
-    // The checkpoint is a small share of a span, and a catch-up lacks CPU time.
-    compression_level_ = kFastCompressionLevel;
   }
   part.set_preceding_part_count(part_count_);
   part.mutable_reading_part_end_times()->Add(reading_part_end_times_.begin(),
@@ -246,13 +244,16 @@ std::string SegmentEncoder::finish_encoding(const Segment& segment) {
                segment.changes.size(), part);
   pack_entries(segment.events, end_time_, event_index_, segment.events.size(),
                part);
+  // The rest is a small share of a span, and a catch-up lacks CPU time.
   return std::move(encoded_) +
-         compress_bytes(part.SerializeAsString(), compression_level_);
+         compress_bytes(part.SerializeAsString(),
+                        part.compressed_checkpoint().empty()
+                            ? kDefaultCompressionLevel
+                            : kFastCompressionLevel);
 }
 
-std::string encode_segment(const Segment& segment, Time end_time,
-                           int compression_level) {
-  SegmentEncoder encoder(end_time, compression_level);
+std::string encode_segment(const Segment& segment, Time end_time) {
+  SegmentEncoder encoder(end_time);
   while (encoder.encode_part(segment)) {
   }
   return encoder.finish_encoding(segment);

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "base/compression.h"
 #include "history/segment_scan.h"
 
 // An encoded segment is a sequence of checksummed zstd frames, each with a
@@ -28,9 +27,7 @@ class Segment;
 // and events through `end_time` must also keep their indexes.
 class SegmentEncoder {
  public:
-  explicit SegmentEncoder(Time end_time,
-                          int compression_level = kDefaultCompressionLevel)
-      : end_time_(end_time), compression_level_(compression_level) {}
+  explicit SegmentEncoder(Time end_time) : end_time_(end_time) {}
 
   Time get_end_time() const { return end_time_; }
   ReadingRange get_remaining_readings(const Segment& segment) const;
@@ -44,7 +41,6 @@ class SegmentEncoder {
   bool pack_reading_part(const Segment& segment, pb::Segment& part);
 
   Time end_time_;
-  int compression_level_;
   std::string encoded_;
   std::size_t part_count_ = 0;
   std::vector<Time> reading_part_end_times_;
@@ -54,8 +50,7 @@ class SegmentEncoder {
 };
 
 // Runs all steps of a SegmentEncoder.
-std::string encode_segment(const Segment& segment, Time end_time,
-                           int compression_level = kDefaultCompressionLevel);
+std::string encode_segment(const Segment& segment, Time end_time);
 
 absl::StatusOr<Segment> decode_segment(std::string_view encoded);
 

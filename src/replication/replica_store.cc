@@ -139,7 +139,7 @@ void ReplicaStore::log_tail(LpIndex lp) {
   *reset.mutable_position() = replica.position;
   reset.set_has_log_gap(replica.has_log_gap);
   reset.mutable_spans()->Add(replica.spans.begin(), replica.spans.end());
-  reset.set_tail(encode_segment(replica.tail, kMaxTime, kFastCompressionLevel));
+  reset.set_tail(encode_segment(replica.tail, kMaxTime));
 }
 
 void ReplicaStore::await_durable(std::function<void()> done) {
