@@ -1,11 +1,12 @@
 """Compares the disk use of local nodes with their retained data, under the feed.
 
 The retained data is the size of the stored segments, scaled to exactly one
-retention period. Prints one JSON line at the end of each period after the first.
+retention period. Prints the median and the maximum of the last period.
 """
 
 import argparse
 import json
+import statistics
 import struct
 import time
 from pathlib import Path
@@ -16,6 +17,7 @@ from harness.feed import run_feed
 # See "Segment files" in docs/formats.md.
 _TABLE_FORMAT = "<256Q"
 _RECORD_HEADER_BYTES = 32
+_SAMPLE_COUNT = 11
 
 
 def count_disk_bytes(directory: Path, pattern: str) -> int:
@@ -39,6 +41,19 @@ def compute_interval_bytes(directory: Path) -> float:
     return total_bytes
 
 
+def measure_disk_use(directory: Path, interval_count: float) -> dict[str, float]:
+    retained_bytes = compute_interval_bytes(directory) * interval_count
+    patterns = {
+        "segments_ratio": "*/database/segments/**/*",
+        "log_ratio": "*/database/log/**/*",
+        "total_ratio": "**/*",
+    }
+    return {"retained_mb": retained_bytes / 10**6} | {
+        name: count_disk_bytes(directory, pattern) / retained_bytes
+        for name, pattern in patterns.items()
+    }
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rate", type=int, default=120000)
@@ -55,19 +70,16 @@ def main() -> None:
     with open_deployment(options) as deployment:
         directory = deployment.directory / "cluster/data"
         with run_feed(deployment.endpoints, options.rate):
-            time.sleep(options.retention_seconds)
-            for period in range(2, options.periods + 1):
-                time.sleep(options.retention_seconds)
-                retained_bytes = compute_interval_bytes(directory) * interval_count
-                report = {"period": period, "retained_mb": retained_bytes // 10**6}
-                for name, pattern in (
-                    ("segments_ratio", "*/database/segments/**/*"),
-                    ("log_ratio", "*/database/log/**/*"),
-                    ("total_ratio", "**/*"),
-                ):
-                    disk_bytes = count_disk_bytes(directory, pattern)
-                    report[name] = round(disk_bytes / retained_bytes, 3)
-                print(json.dumps(report), flush=True)
+            time.sleep((options.periods - 1) * options.retention_seconds)
+            samples = []
+            for _ in range(_SAMPLE_COUNT):
+                time.sleep(options.retention_seconds / _SAMPLE_COUNT)
+                samples.append(measure_disk_use(directory, interval_count))
+    report = {}
+    for name in samples[0]:
+        values = [round(sample[name], 3) for sample in samples]
+        report[name] = {"median": statistics.median(values), "max": max(values)}
+    print(json.dumps(report))
 
 
 if __name__ == "__main__":

@@ -25,7 +25,7 @@ def wait_for_status(client: Client, is_expected: Callable[[Status], bool]) -> No
         time.sleep(0.25)
 
 
-def report_phase(sampler: CommitSampler, name: str, start: int) -> None:
+def report_phase(sampler: CommitSampler, name: str, start: int, **fields: Any) -> None:
     end = get_time()
     time.sleep(0.2)
     report = {
@@ -33,6 +33,7 @@ def report_phase(sampler: CommitSampler, name: str, start: int) -> None:
         "seconds": round((end - start) / SECOND, 1),
         "stall_ms": sampler.list_stalls(start, end)[0][0] // MILLISECOND,
         "lag_ms": compute_percentiles(sampler.list_lags(start, end), MILLISECOND),
+        **fields,
     }
     print(json.dumps(report), flush=True)
 
@@ -59,8 +60,28 @@ def measure_repair(client: Client, sampler: CommitSampler) -> None:
         client, lambda status: status["missing_segment_count"] > len(status["lps"])
     )
     start = get_time()
-    wait_for_status(client, lambda status: status["healthy"])
-    report_phase(sampler, "repair", start)
+    nodes = range(len(client.get_json("/v1/status")["nodes"]))
+    missing_counts = [
+        client.get_metrics(node)["twinwarp_missing_segments"] for node in nodes
+    ]
+    node = missing_counts.index(max(missing_counts))
+    # The lag of the failover and the rejoin is not that of the repair.
+    time.sleep(3)
+    copy_start = get_time()
+    wait_for_status(client, lambda status: status["missing_segment_count"] == 0)
+    seconds = (get_time() - start) / SECOND
+    report_phase(sampler, "repair", copy_start, node=node)
+    start = get_time()
+    time.sleep(15)
+    # The metric is a few seconds old, and includes what the feed has added.
+    megabytes = client.get_metrics(node)["twinwarp_storage_bytes"] / 10**6
+    report_phase(
+        sampler,
+        "after",
+        start,
+        stored_mb=round(megabytes),
+        stored_mb_per_repair_second=round(megabytes / seconds, 1),
+    )
 
 
 def main() -> None:
