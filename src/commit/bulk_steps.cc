@@ -42,7 +42,7 @@ std::optional<Time> BulkSteps::start_step(Time final_time, Time close_time,
   first_start_time_ = std::min(first_start_time_, running_time);
   // The end of the epoch so loses at most about a third of its work.
   const Duration step_duration = std::min(
-      max_step_duration_, kSecond + (running_time - first_start_time_) / 3);
+      max_step_duration_, 2 * kSecond + (running_time - first_start_time_) / 2);
   const double growth = std::min(
       kMaxStepGrowth, static_cast<double>(step_duration) /
                           static_cast<double>(running_time - start_time_ + 1));

@@ -38,7 +38,7 @@ TEST_F(BulkStepsTest, StepsTakeLongerAsTheEpochLasts) {
         steps.start_step(time, time, 100 * kHour, time / kSpeed).value_or(0);
     ASSERT_EQ(steps.take_written_step(end, kMaxTime), end);
     duration = (end - time) / kSpeed;
-    EXPECT_LE(duration, kSecond + time / kSpeed / 3);
+    EXPECT_LE(duration, 2 * kSecond + time / kSpeed / 2);
     time = end;
   }
   EXPECT_NEAR(duration, 8 * kSecond, kMillisecond);

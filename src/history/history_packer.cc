@@ -374,30 +374,27 @@ void HistoryPacker::pack_entries(std::span<const Entry> entries) {
   });
 }
 
-std::string HistoryPacker::finish_block(Time end_time) {
-  TWINWARP_CHECK(block_.time <= end_time);
+std::string HistoryPacker::encode_block() const {
   pb::PackedHistory message;
   message.set_begin_time(block_.begin_time);
   message.set_entry_count(block_.entry_count);
   for (const std::string& stream : block_.streams) {
     message.add_streams(compress_bytes(stream, kStreamCompressionLevel));
   }
-  block_ = {.begin_time = end_time};
-  std::erase_if(pending_events_, [end_time](const Event& event) {
-    return event.time <= end_time;
-  });
-  load_objects(take_snapshot().objects);
   return message.SerializeAsString();
 }
 
-Snapshot HistoryPacker::take_snapshot() const {
-  TWINWARP_CHECK(block_.entry_count == 0);
-  Snapshot snapshot{.time = block_.begin_time,
-                    .pending_events = pending_events_};
+Snapshot HistoryPacker::start_block(Time time) {
+  TWINWARP_CHECK(block_.time <= time);
+  block_ = {.begin_time = time};
+  std::erase_if(pending_events_,
+                [time](const Event& event) { return event.time <= time; });
+  Snapshot snapshot{.time = time, .pending_events = pending_events_};
   snapshot.objects.reserve(objects_.size());
   for (const packed::Object& object : objects_) {
     snapshot.objects.push_back(object.copy_state());
   }
+  load_objects(snapshot.objects);
   return snapshot;
 }
 

@@ -41,12 +41,13 @@ class HistoryPacker {
   std::size_t get_entry_count() const { return block_.entry_count; }
   Time get_begin_time() const { return block_.begin_time; }
 
-  // Returns a serialized pb::PackedHistory, and starts the next block at
-  // `end_time`. Requires: all entries through `end_time` are packed.
-  std::string finish_block(Time end_time);
-  // Returns the state at the start of the block, without a reading digest.
-  // Requires: the block is empty.
-  Snapshot take_snapshot() const;
+  // Returns the current block as a serialized pb::PackedHistory.
+  std::string encode_block() const;
+  // Starts the next block. Returns the state at `time`, without a reading
+  // digest. Requires: all entries through `time` are packed.
+  Snapshot start_block(Time time);
+  // With their states after the packed entries.
+  std::span<const packed::Object> get_objects() const { return objects_; }
 
  private:
   class EntryEncoder;

@@ -2,7 +2,10 @@
 
 #include <google/protobuf/wire_format_lite.h>
 
+#include <algorithm>
 #include <bit>
+#include <iterator>
+#include <utility>
 
 #include "base/compression.h"
 #include "base/status.h"
@@ -227,6 +230,18 @@ void HistoryUnpacker::apply_template(std::span<packed::Word> words,
         }
     }
   }
+}
+
+// The checksums of the log and the network protect the block.
+void unpack_remainder(Segment& tail) {
+  if (tail.packed_history.empty()) return;
+  HistoryUnpacker unpacker;
+  absl::Status status = unpacker.open_block(
+      std::exchange(tail.packed_history, {}), tail.checkpoint.snapshot.objects);
+  std::vector<StateChange> later_changes = std::exchange(tail.changes, {});
+  status.Update(unpacker.unpack_entries(kMaxTime, SIZE_MAX, &tail).status());
+  TWINWARP_CHECK(status.ok());
+  std::ranges::move(later_changes, std::back_inserter(tail.changes));
 }
 
 }  // namespace twinwarp

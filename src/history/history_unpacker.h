@@ -76,4 +76,8 @@ class HistoryUnpacker {
   bool is_damaged_ = false;
 };
 
+// Converts the packed_history of `tail`, which starts at its checkpoint, to
+// changes and events.
+void unpack_remainder(Segment& tail);
+
 }  // namespace twinwarp

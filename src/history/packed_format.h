@@ -117,9 +117,10 @@ struct Object {
     state.bytes.copy(reinterpret_cast<char*>(words.data()), size);
   }
 
-  ObjectState copy_state() const {
-    return {index, {reinterpret_cast<const char*>(words.data()), size}};
+  std::string_view get_state() const {
+    return {reinterpret_cast<const char*>(words.data()), size};
   }
+  ObjectState copy_state() const { return {index, std::string(get_state())}; }
 
   // Inserts `operand` at the front, in place of operands[replaced_index].
   void promote_operand(std::size_t replaced_index, Word operand) {

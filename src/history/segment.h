@@ -50,8 +50,9 @@ struct Segment {
   std::vector<Event> events;
   // Determines the layout of the states and events.
   VersionIndex version = 0;
-  // A block of a HistoryPacker that follows `changes` and `events`. Only a
-  // sealed span has one, and only the scans read it.
+  // A block of a HistoryPacker that follows `changes` and `events`. Only the
+  // scans read it. A tail has one only between bulk steps, and then has no
+  // other changes and events.
   std::string packed_history;
   // Valid while the checkpoint has its time and version.
   CompressedSnapshot compressed_checkpoint;

@@ -185,8 +185,8 @@ ReadingRange SegmentEncoder::get_remaining_readings(
 bool SegmentEncoder::encode_part(const Segment& segment) {
   pb::Segment part;
   if (!pack_reading_part(segment, part) &&
-      !pack_full_part(segment.changes, end_time_, change_index_, part) &&
-      !pack_full_part(segment.events, end_time_, event_index_, part)) {
+      !pack_full_part(segment.changes, entry_end_time_, change_index_, part) &&
+      !pack_full_part(segment.events, entry_end_time_, event_index_, part)) {
     return false;
   }
   // A reallocation would copy all earlier parts in one step.
@@ -195,7 +195,7 @@ bool SegmentEncoder::encode_part(const Segment& segment) {
                      segment.readings.count_before(
                          find_reading_after(segment.readings, end_time_)));
   }
-  encoded_ += compress_bytes(part.SerializeAsString());
+  encoded_ += compress_bytes(part.SerializeAsString(), compression_level_);
   return true;
 }
 
@@ -240,15 +240,15 @@ std::string SegmentEncoder::finish_encoding(const Segment& segment) {
   for (const Reading& reading : get_remaining_readings(segment)) {
     append_reading(reading, *part.mutable_readings());
   }
-  pack_entries(segment.changes, end_time_, change_index_,
+  pack_entries(segment.changes, entry_end_time_, change_index_,
                segment.changes.size(), part);
-  pack_entries(segment.events, end_time_, event_index_, segment.events.size(),
-               part);
+  pack_entries(segment.events, entry_end_time_, event_index_,
+               segment.events.size(), part);
   // The rest is a small share of a span, and a catch-up lacks CPU time.
   return std::move(encoded_) +
          compress_bytes(part.SerializeAsString(),
                         part.compressed_checkpoint().empty()
-                            ? kDefaultCompressionLevel
+                            ? compression_level_
                             : kFastCompressionLevel);
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/compression.h"
 #include "history/segment_scan.h"
 
 // An encoded segment is a sequence of checksummed zstd frames, each with a
@@ -27,10 +28,13 @@ class Segment;
 // and events through `end_time` must also keep their indexes.
 class SegmentEncoder {
  public:
-  explicit SegmentEncoder(Time end_time) : end_time_(end_time) {}
+  explicit SegmentEncoder(Time end_time,
+                          int compression_level = kDefaultCompressionLevel)
+      : end_time_(end_time), compression_level_(compression_level) {}
 
   Time get_end_time() const { return end_time_; }
   ReadingRange get_remaining_readings(const Segment& segment) const;
+  void omit_changes_and_events() { entry_end_time_ = kMinTime; }
 
   // Returns false, and does nothing, if less than a full part remains.
   bool encode_part(const Segment& segment);
@@ -41,6 +45,9 @@ class SegmentEncoder {
   bool pack_reading_part(const Segment& segment, pb::Segment& part);
 
   Time end_time_;
+  // For the changes and events.
+  Time entry_end_time_ = end_time_;
+  int compression_level_;
   std::string encoded_;
   std::size_t part_count_ = 0;
   std::vector<Time> reading_part_end_times_;

@@ -102,9 +102,10 @@ bool SegmentScan::scan_part(const Segment& segment, SegmentVisitor& visitor) {
   }
   if (remaining_count > 0 && !segment.packed_history.empty() &&
       selection.has_changes_or_events()) {
-    packed_scan_.emplace();
+    // The first step copies the block, which a tail may lose before the next.
+    return packed_scan_.emplace().scan_part(segment, visitor).value();
   }
-  return remaining_count == 0 || packed_scan_;
+  return remaining_count == 0;
 }
 
 void SegmentCopier::visit_changes(std::span<const StateChange> changes) {

@@ -18,24 +18,18 @@ Snapshot decode_end_snapshot(const pb::Span& span) {
   return unpack_snapshot(packed);
 }
 
-// Inserts `block`, which starts at the checkpoint, before the other entries.
-void insert_remainder(std::string_view block, Segment& tail) {
-  HistoryUnpacker unpacker;
-  const absl::Status status =
-      unpacker.open_block(block, tail.checkpoint.snapshot.objects);
-  std::vector<StateChange> later_changes = std::exchange(tail.changes, {});
-  TWINWARP_CHECK(status.ok() &&
-                 unpacker.unpack_entries(kMaxTime, SIZE_MAX, &tail).ok());
-  std::ranges::move(later_changes, std::back_inserter(tail.changes));
-}
-
 }  // namespace
 
 SegmentSealer::SegmentSealer(Segment& tail, Time end_time,
-                             int compression_level)
+                             int compression_level, const pb::Span* span)
     : encoder_(end_time, compression_level),
       reading_digest_(tail.checkpoint.snapshot.reading_digest),
       last_readings_(tail.checkpoint.last_readings) {
+  if (span != nullptr && span->repeats_remainder()) {
+    encoder_.omit_changes_and_events();
+    return;
+  }
+  unpack_remainder(tail);
   // As a prefix, the entries keep their indexes when later ones are erased.
   std::stable_partition(
       tail.changes.begin(), tail.changes.end(),
@@ -73,9 +67,8 @@ SegmentSealer::Result SegmentSealer::finish_sealing(Segment& tail,
           ? CompressedSnapshot{end_time, tail.version, span->end_snapshot()}
           : CompressedSnapshot();
   erase_batches(tail, [end_time](Time time) { return time <= end_time; });
-  if (span != nullptr && !span->remainder().empty()) {
-    insert_remainder(span->remainder(), tail);
-  }
+  if (span != nullptr) tail.packed_history = span->remainder();
+  if (!tail.changes.empty() || !tail.events.empty()) unpack_remainder(tail);
   return {std::move(encoded), tail.readings.erase_prefix(remaining.last)};
 }
 

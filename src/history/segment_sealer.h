@@ -18,8 +18,11 @@ class Span;
 // entries after `end_time` may be inserted and erased.
 class SegmentSealer {
  public:
+  // If not null, `span` has the rest of the changes and events through
+  // `end_time`.
   SegmentSealer(Segment& tail, Time end_time,
-                int compression_level = kDefaultCompressionLevel);
+                int compression_level = kDefaultCompressionLevel,
+                const pb::Span* span = nullptr);
 
   // Returns false, and does nothing, if only finish_sealing remains.
   bool seal_part(const Segment& tail);
@@ -29,8 +32,8 @@ class SegmentSealer {
     // See ReadingSet::erase_prefix.
     std::vector<ReadingChunk> erased_chunks;
   };
-  // Moves the checkpoint of `tail` to `end_time`. Must be the last call. If not
-  // null, `span` has the rest of the changes and events through `end_time`.
+  // Moves the checkpoint of `tail` to `end_time`. Must be the last call, with
+  // the same `span`.
   Result finish_sealing(Segment& tail, const pb::Span* span = nullptr);
 
  private:

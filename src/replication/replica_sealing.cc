@@ -38,11 +38,18 @@ std::size_t ReplicaStore::get_span_bytes() const {
   return bytes;
 }
 
+const pb::Span* ReplicaStore::find_first_span(const Replica& replica) const {
+  return !replica.spans.empty() &&
+                 replica.spans.front().begin_time() <
+                     context_.get_layout().get_end_time(replica.id)
+             ? &replica.spans.front()
+             : nullptr;
+}
+
 Time ReplicaStore::get_sealing_time(const Replica& replica) const {
-  const Time end_time = context_.get_layout().get_end_time(replica.id);
-  return !replica.spans.empty() && replica.spans.front().begin_time() < end_time
-             ? replica.spans.front().end_time()
-             : end_time;
+  const pb::Span* const span = find_first_span(replica);
+  return span != nullptr ? span->end_time()
+                         : context_.get_layout().get_end_time(replica.id);
 }
 
 bool ReplicaStore::has_complete_segment(LpIndex lp,
@@ -68,7 +75,8 @@ bool ReplicaStore::advance_sealing(LpIndex lp, const pb::CommitPoint& commit) {
       replica.sealer.emplace(replica.tail, get_sealing_time(replica),
                              context_.storage.is_pacing()
                                  ? kFastCompressionLevel
-                                 : kDefaultCompressionLevel);
+                                 : kDefaultCompressionLevel,
+                             find_first_span(replica));
     }
     if (!replica.sealer->seal_part(replica.tail)) store_first_segment(replica);
     return true;
@@ -109,17 +117,13 @@ void ReplicaStore::store_first_segment(Replica& replica) {
   TWINWARP_CHECK(replica.sealer.has_value());
   Segment& tail = replica.tail;
   const std::size_t initial_count = tail.readings.size();
-  const Time end_time = get_sealing_time(replica);
-  std::vector<pb::Span>& spans = replica.spans;
-  const bool is_span = !spans.empty() && spans.front().begin_time() < end_time;
-  auto [encoded, erased_chunks] =
-      replica.sealer->finish_sealing(tail, is_span ? &spans.front() : nullptr);
+  const pb::Span* const span = find_first_span(replica);
+  auto [encoded, erased_chunks] = replica.sealer->finish_sealing(tail, span);
   const SegmentId first = replica.id;
-  if (is_span) {
-    replica.id = context_.get_layout().find_segment(first.lp, end_time);
-    replica.sealed_reading_count +=
-        spans.front().ByteSizeLong() / kSpanBytesPerReading;
-    spans.erase(spans.begin());
+  if (span != nullptr) {
+    replica.id = context_.get_layout().find_segment(first.lp, span->end_time());
+    replica.sealed_reading_count += span->ByteSizeLong() / kSpanBytesPerReading;
+    replica.spans.erase(replica.spans.begin());
   }
   segments_.store_span(first, replica.id.index, std::move(encoded));
   free_in_steps(std::move(erased_chunks), context_.tasks);

@@ -140,7 +140,8 @@ void ReplicaServer::serve_tail(pb::TailRequest& request,
     result.set_history(encode_segment({.checkpoint = tail.checkpoint,
                                        .changes = tail.changes,
                                        .events = tail.events,
-                                       .version = tail.version},
+                                       .version = tail.version,
+                                       .packed_history = tail.packed_history},
                                       request.target().previous().time()));
   }
   read_page(tail.readings, request, result);

@@ -176,11 +176,13 @@ void ReplicaStore::apply_append(const pb::Append& append) {
   const std::vector<LpIndex>& object_lps = context_.model.object_lps;
   for (StateChange& change : unpack_changes(append.changes())) {
     if (auto& replica = replicas_[object_lps[change.state.object]]) {
+      unpack_remainder(replica->tail);
       replica->tail.changes.push_back(std::move(change));
     }
   }
   for (const Event& event : unpack_events(append.events())) {
     if (auto& replica = replicas_[object_lps[event.receiver]]) {
+      unpack_remainder(replica->tail);
       replica->tail.events.push_back(event);
     }
   }
@@ -221,6 +223,7 @@ void ReplicaStore::apply_reset(const pb::Reset& reset) {
   replica->covered_time = reset.covered_time();
   replica->position = reset.position();
   replica->final_change_count = replica->final_event_count = 0;
+  unpack_remainder(replica->tail);
   erase_batches(replica->tail,
                 [&](Time time) { return time > reset.covered_time(); });
   std::erase_if(replica->spans, [&](const pb::Span& span) {

@@ -135,7 +135,9 @@ class ReplicaStore {
   void insert_readings(const pb::Readings& readings);
   bool should_log_tail(LpIndex lp) const;
   bool depends_on_unsynced_segment(const pb::LogRecord& record) const;
-  // The end of the first segment, or of the span that begins in it.
+  // Returns null unless a span begins in the first segment.
+  const pb::Span* find_first_span(const Replica& replica) const;
+  // The end of that span, or else of the first segment.
   Time get_sealing_time(const Replica& replica) const;
   void store_first_segment(Replica& replica);
   // Does nothing unless the checkpoint has an earlier version than its segment.

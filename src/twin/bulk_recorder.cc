@@ -25,10 +25,7 @@ constexpr std::uint64_t kMaxUndurableBatchCount = 3;
 BulkRecorder::BulkRecorder(const NodeContext& context,
                            const std::vector<LpIndex>& lps,
                            ProblemRecorder& problems, Snapshot start)
-    : context_(context),
-      problems_(problems),
-      journals_(lps.size()),
-      covered_time_(start.time) {
+    : context_(context), problems_(problems), journals_(lps.size()) {
   const auto find_lp_position = [&](ObjectIndex object) -> std::uint32_t {
     return std::ranges::lower_bound(lps, context.model.object_lps[object]) -
            lps.begin();
@@ -51,8 +48,8 @@ BulkRecorder::BulkRecorder(const NodeContext& context,
   }
 }
 
-void BulkRecorder::add_step(Time end_time) {
-  steps_.push_back({end_time, lps_.size()});
+void BulkRecorder::add_step(Time begin_time, Time end_time) {
+  steps_.push_back({begin_time, end_time, lps_.size()});
   for (Lp& lp : lps_) lp.step_end_time = std::min(lp.step_end_time, end_time);
 }
 
@@ -120,21 +117,23 @@ bool BulkRecorder::is_span_full(const Lp& lp) {
 void BulkRecorder::finish_span(Lp& lp, Time end_time) {
   lp.reading_count = 0;
   lp.span.set_lp(lp.index);
-  lp.span.set_begin_time(lp.packer.get_begin_time());
+  const Time step_time = find_step(end_time)->begin_time;
+  lp.span.set_begin_time(std::max(lp.packer.get_begin_time(), step_time));
+  lp.span.set_repeats_remainder(lp.packer.get_begin_time() < step_time);
   lp.span.set_end_time(end_time);
-  lp.span.set_history(lp.packer.finish_block(end_time));
+  lp.span.set_history(lp.packer.encode_block());
   lp.span.set_end_snapshot(compress_bytes(
-      pack_snapshot(lp.packer.take_snapshot()).SerializeAsString()));
+      pack_snapshot(lp.packer.start_block(end_time)).SerializeAsString()));
   if (end_time < find_last_boundary(lp, lp.step_end_time)) enqueue_span(lp);
 }
 
 void BulkRecorder::finish_step(Lp& lp) {
   TWINWARP_CHECK(!lp.span.history().empty());
-  lp.span.set_remainder(lp.packer.finish_block(lp.time));
+  lp.span.set_remainder(lp.packer.encode_block());
   enqueue_span(lp);
   // No earlier time of the step is ever the commit point.
-  for (const ObjectState& state : lp.packer.take_snapshot().objects) {
-    problems_.record_state(lp.time, state.object, state.bytes);
+  for (const packed::Object& object : lp.packer.get_objects()) {
+    problems_.record_state(lp.time, object.index, object.get_state());
   }
   auto step = find_step(lp.time);
   --step->unfinished_lp_count;
@@ -150,7 +149,7 @@ void BulkRecorder::write_spans(LogWriter& writer) {
   while (!steps_.empty() &&
          writer.get_batch_count() <
              writer.get_durable_batch_count() + kMaxUndurableBatchCount) {
-    auto& [end_time, unfinished_lp_count, spans] = steps_.front();
+    auto& [begin_time, end_time, unfinished_lp_count, spans] = steps_.front();
     if (unfinished_lp_count > 0 &&
         (spans.empty() || unwritten_bytes_ < kSpanBatchBytes)) {
       break;
@@ -162,9 +161,8 @@ void BulkRecorder::write_spans(LogWriter& writer) {
     }
     unwritten_bytes_ -= bytes;
     const bool is_last = unfinished_lp_count == 0 && spans.empty();
-    if (is_last) covered_time_ = end_time;
     // No report waits for it: get_unwritten_time delays the commit instead.
-    writer.write_batch(kMaxTime, covered_time_);
+    writer.write_batch(kMaxTime, is_last ? end_time : begin_time);
     if (!is_last) continue;
     written_steps_.emplace_back(end_time, writer.get_batch_count());
     steps_.pop_front();

@@ -22,7 +22,7 @@ class BulkRecorder final : public ExecutionObserver {
                ProblemRecorder& problems, Snapshot start);
 
   // Requires: a segment of each LP ends in the step.
-  void add_step(Time end_time);
+  void add_step(Time begin_time, Time end_time);
 
   void add_state(const Transmission& event, std::uint32_t index,
                  std::size_t size, std::span<const ChangedWord> words) override;
@@ -65,6 +65,7 @@ class BulkRecorder final : public ExecutionObserver {
     std::uint32_t position = 0;
   };
   struct Step {
+    Time begin_time = 0;
     Time end_time = 0;
     std::size_t unfinished_lp_count = 0;
     std::deque<pb::Span> unwritten_spans;
@@ -86,8 +87,6 @@ class BulkRecorder final : public ExecutionObserver {
   std::vector<ObjectLocation> locations_;
   // Those whose last batch has yet to be written.
   std::deque<Step> steps_;
-  // The begin of steps_.front().
-  Time covered_time_;
   // The end times and batch counts of the written steps that are not durable.
   std::deque<std::pair<Time, std::uint64_t>> written_steps_;
   std::size_t unwritten_bytes_ = 0;

@@ -48,7 +48,8 @@ class PackedRun : private ExecutionObserver {
       journal_.pack_through(time, packer_);
     }
     entry_count_ = packer_.get_entry_count();
-    span_.packed_history = packer_.finish_block(end_time);
+    span_.packed_history = packer_.encode_block();
+    end_digest_ = compute_digest(packer_.start_block(end_time));
   }
 
   const Segment& get_span() const { return span_; }
@@ -78,7 +79,7 @@ class PackedRun : private ExecutionObserver {
     }
     Snapshot end = oracle.take_snapshot();
     end.reading_digest = 0;
-    EXPECT_EQ(compute_digest(packer_.take_snapshot()), compute_digest(end));
+    EXPECT_EQ(end_digest_, compute_digest(end));
   }
 
  private:
@@ -116,6 +117,7 @@ class PackedRun : private ExecutionObserver {
   Segment span_;
   HistoryJournal journal_;
   HistoryPacker packer_;
+  std::uint64_t end_digest_ = 0;
   std::size_t entry_count_ = 0;
   std::size_t removal_count_ = 0;
 };

@@ -131,7 +131,7 @@ void LiveTimeline::start_bulk_step() {
     recorder_.emplace(context_, lps_, problems_, engine_.take_snapshot());
   }
   ++bulk_step_count_;
-  recorder_->add_step(closed_time_);
+  recorder_->add_step(final_time_, closed_time_);
   engine_.observe_history(closed_time_, *recorder_);
   covered_time_ = closed_time_;
   // The last batch of the step follows all of its readings.
