@@ -5,6 +5,7 @@
 #include <array>
 #include <random>
 
+#include "base/compression.h"
 #include "history/codec.h"
 #include "kernel/chaotic_model.h"
 #include "kernel/sequential_engine.h"
