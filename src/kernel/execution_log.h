@@ -79,10 +79,6 @@ class ExecutionLog {
   // A log that `exceeds_cache` has large chunks, prefetches them, and reuses
   // all of them until it is destroyed.
   explicit ExecutionLog(bool exceeds_cache) : exceeds_cache_(exceeds_cache) {}
-  void set_exceeds_cache(bool exceeds_cache) {
-    exceeds_cache_ = exceeds_cache;
-    spare_chunks_.clear();
-  }
 
   // Starts a record. It may move until finish_record returns its address.
   void start_record(const Transmission& event, RecordLink previous) {
@@ -174,7 +170,7 @@ class ExecutionLog {
   template <typename Predicate>
   void release_chunks_if(Predicate should_release);
 
-  bool exceeds_cache_;
+  const bool exceeds_cache_;
   char* record_start_ = nullptr;
   char* cursor_ = nullptr;
   char* limit_ = nullptr;

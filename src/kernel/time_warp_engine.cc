@@ -326,23 +326,6 @@ Snapshot TimeWarpEngine::take_snapshot() const {
   return snapshot;
 }
 
-void TimeWarpEngine::set_blocks(std::span<const std::uint32_t> object_blocks,
-                                std::size_t memory_budget_bytes) {
-  Implementation& engine = *implementation_;
-  std::vector<ObjectState> objects;
-  objects.reserve(engine.objects_.size());
-  for (const ObjectTimeline& object : engine.objects_) {
-    objects.push_back({object.object});
-  }
-  BlockedQueue queue(object_blocks, objects);
-  for (const QueueEntry& entry : engine.queue_.list_entries()) {
-    queue.push_item(engine.queue_.get_item(entry), entry.object);
-  }
-  engine.queue_ = std::move(queue);
-  engine.log_.set_exceeds_cache(!object_blocks.empty());
-  engine.options_.memory_budget_bytes = memory_budget_bytes;
-}
-
 void TimeWarpEngine::reserve_memory(Time time, std::size_t bytes) {
   implementation_->reserve_end_time_ = time;
   implementation_->reserve_bytes_ = bytes;

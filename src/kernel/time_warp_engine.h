@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -139,9 +138,6 @@ class TimeWarpEngine {
   // The exported history equals the executed history before the returned time.
   // A caller of export_history caps its GVT reports there.
   Time get_unexported_time() const;
-  // Changes these two of the TimeWarpOptions. Moves every pending event.
-  void set_blocks(std::span<const std::uint32_t> object_blocks,
-                  std::size_t memory_budget_bytes);
   // Events through `time` may use `bytes` more than memory_budget_bytes.
   void reserve_memory(Time time, std::size_t bytes);
   // After run_events(horizon) has run nothing: whether that is for lack of

@@ -80,7 +80,7 @@ class TimeWarpEngine::Implementation {
 
   const Model& model_;
   const std::shared_ptr<const std::vector<WorkerIndex>> owners_;
-  TimeWarpOptions options_;
+  const TimeWarpOptions options_;
   const LocalIndexMap local_indexes_;
   const Prefetcher prefetcher_;
   StateArena arena_;

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "history/codec.h"
-#include "kernel/execution_log.h"
 #include "membership/placement.h"
 
 namespace twinwarp {
@@ -113,7 +112,6 @@ void LiveTimeline::close_time(Time time, bool is_bulk) {
   if (!is_bulk || lps_.empty()) {
     TWINWARP_CHECK(!recorder_ || !recorder_->get_unwritten_time());
     bulk_begin_time_.reset();
-    if (recorder_) engine_.set_blocks({}, get_engine_budget(context_));
     recorder_.reset();
   } else if (time > closed_time_) {
     // The same on all nodes, and not before any node's covered_time_.
@@ -131,8 +129,6 @@ void LiveTimeline::start_bulk_step() {
   if (final_time_ != bulk_begin_time_ || covered_time_ == closed_time_) return;
   if (!recorder_) {
     recorder_.emplace(context_, lps_, problems_, engine_.take_snapshot());
-    engine_.set_blocks(context_.model.object_lps,
-                       3 * get_engine_budget(context_));
   }
   ++bulk_step_count_;
   recorder_->add_step(final_time_, closed_time_);
@@ -157,30 +153,6 @@ bool LiveTimeline::is_memory_short() const {
 bool LiveTimeline::advance_horizon() {
   // More queued readings would leave even less memory for executing them.
   if (lps_.empty() || engine_.has_pending_event(horizon_)) return false;
-  const std::uint64_t event_count =
-      engine_.get_statistics().executed_count - step_start_count_;
-  if (!add_horizon_step()) return false;
-  if (!recorder_) return true;
-  // Each LP runs through the whole stride while its states are in the cache.
-  const std::size_t max_count =
-      get_engine_budget(context_) / 2 / kTypicalRecordSize;
-  if (event_count > max_count || 2 * stride_ > window_.get_width()) {
-    stride_ = std::max(stride_ / 2, kLongHorizonStep);
-  } else if (2 * event_count < max_count &&
-             4 * stride_ <= window_.get_width()) {
-    stride_ *= 2;
-  }
-  // GVT advances only to the end of a stride, so all nodes use the same ends.
-  const Time end_time = (horizon_ / stride_ + 1) * stride_;
-  for (std::size_t reading_count = step_reading_count_;
-       horizon_ < end_time && reading_count < kMaxLongStepReadingCount &&
-       add_horizon_step();) {
-    reading_count += step_reading_count_;
-  }
-  return true;
-}
-
-bool LiveTimeline::add_horizon_step() {
   if (horizon_ >= get_bulk_limit()) return false;
   const Time now = clock_.get_time();
   const Time limit =

@@ -91,9 +91,6 @@ class LiveTimeline {
   bool is_memory_short() const;
   void send_batches();
   // Adds one step of readings to the engine, if it may run that far.
-  bool add_horizon_step();
-  // Does so once the engine has reached the horizon; in a bulk step,
-  // repeatedly.
   bool advance_horizon();
   // The time through which events may be executed now.
   Time get_execution_limit() const;
@@ -126,8 +123,6 @@ class LiveTimeline {
   // Of the bulk step that ends at closed_time_.
   std::optional<Time> bulk_begin_time_;
   std::optional<BulkRecorder> recorder_;
-  // How far advance_horizon goes in a bulk step.
-  Duration stride_ = kSecond;
   std::uint64_t bulk_step_count_ = 0;
   Duration bulk_busy_time_ = 0;
   // The end of the last slice of a bulk step, if work remained after it.
