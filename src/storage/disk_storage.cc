@@ -25,6 +25,8 @@ constexpr int kBackgroundNiceness = 10;
 constexpr auto kDatabaseVerifyInterval = 10s;
 constexpr auto kMirrorVerifyInterval = 10min;
 constexpr auto kMaintenanceInterval = 250ms;
+// How long segments wait for more, unless another write waits for them.
+constexpr auto kSegmentGroupDelay = 80ms;
 constexpr auto kSpaceCacheDuration = 100ms;
 // The pause between two deletions, which leaves the journal to the log's syncs.
 constexpr auto kTrashDeleteInterval = 5ms;
@@ -119,6 +121,15 @@ std::vector<DiskStorage::QueuedBatch> DiskStorage::take_batches(
   std::unique_lock lock(mutex_);
   queue.has_batches.wait(
       lock, [&] { return is_stopping_ || !queue.batches.empty(); });
+  // The copies of a repair so share a commit of the file system's journal.
+  if (&queue == &segment_queue_) {
+    queue.has_batches.wait_for(lock, kSegmentGroupDelay, [&] {
+      return is_stopping_ ||
+             !std::ranges::all_of(queue.batches, [](const QueuedBatch& queued) {
+               return queued.batch.changes_segments();
+             });
+    });
+  }
   if (is_stopping_) return {};
   return std::exchange(queue.batches, {});
 }
