@@ -60,14 +60,14 @@ def measure_repair(client: Client, sampler: CommitSampler) -> None:
         client, lambda status: status["missing_segment_count"] > len(status["lps"])
     )
     start = get_time()
+    # The lag of the failover and the rejoin is not that of the repair.
+    time.sleep(3)
+    copy_start = get_time()
     nodes = range(len(client.get_json("/v1/status")["nodes"]))
     missing_counts = [
         client.get_metrics(node)["twinwarp_missing_segments"] for node in nodes
     ]
     node = missing_counts.index(max(missing_counts))
-    # The lag of the failover and the rejoin is not that of the repair.
-    time.sleep(3)
-    copy_start = get_time()
     wait_for_status(client, lambda status: status["missing_segment_count"] == 0)
     seconds = (get_time() - start) / SECOND
     report_phase(sampler, "repair", copy_start, node=node)
