@@ -22,7 +22,6 @@ constexpr std::size_t kMaxStepCount = 2;
 }  // namespace
 
 BulkSteps::BulkSteps(Duration segment_duration, std::size_t memory_budget_bytes)
-    // The first segment of a version may have twice the duration.
     : min_length_(2 * segment_duration + kWriteAheadMargin),
       max_length_(
           std::max(min_length_, kMaxStepSegmentCount * segment_duration)),
@@ -30,6 +29,18 @@ BulkSteps::BulkSteps(Duration segment_duration, std::size_t memory_budget_bytes)
           std::clamp(static_cast<Duration>(memory_budget_bytes >> 20) *
                          kStepDurationPerMebibyte,
                      kMinStepDuration, kMaxStepDuration)) {}
+
+bool BulkSteps::has_boundaries(const SegmentLayout& layout, LpIndex lp_count,
+                               Time close_time, Time target_time) const {
+  const Time end_time = close_time + min_length_;
+  if (end_time > target_time) return false;
+  for (LpIndex lp = 0; lp < lp_count; ++lp) {
+    const SegmentId id =
+        layout.find_segment(lp, close_time + kWriteAheadMargin);
+    if (layout.get_end_time(id) > end_time) return false;
+  }
+  return true;
+}
 
 std::optional<Time> BulkSteps::start_step(Time final_time, Time close_time,
                                           Time target_time, Time running_time) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "history/segment_layout.h"
 
 namespace twinwarp {
 
@@ -18,6 +19,11 @@ class BulkSteps {
   // While true, no time but a result of take_written_step may be committed.
   bool is_active() const { return !end_times_.empty(); }
 
+  // Whether a segment of each LP ends in the shortest step after `close_time`,
+  // and that step by `target_time`. Frequent version switches lengthen a
+  // segment.
+  bool has_boundaries(const SegmentLayout& layout, LpIndex lp_count,
+                      Time close_time, Time target_time) const;
   // Returns the end of a new step after `close_time`, if one is due. A wave
   // must then close that time.
   std::optional<Time> start_step(Time final_time, Time close_time,

@@ -15,6 +15,14 @@ TEST_F(BulkStepsTest, ShortBacklogStartsNoStep) {
   EXPECT_EQ(steps.start_step(0, 0, 62 * kSecond, 0), 62 * kSecond);
 }
 
+TEST_F(BulkStepsTest, NoStepStartsInALongSegmentAfterVersionSwitches) {
+  const SegmentLayout layout(30 * kSecond, 4,
+                             {{0}, {kSecond}, {2 * kSecond}, {3 * kSecond}});
+
+  EXPECT_FALSE(steps.has_boundaries(layout, 4, 10 * kSecond, kHour));
+  EXPECT_TRUE(steps.has_boundaries(layout, 4, 60 * kSecond, kHour));
+}
+
 TEST_F(BulkStepsTest, OnlyTheEndOfAFinalAndWrittenStepIsCommitted) {
   const Time first = steps.start_step(0, 0, kHour, 0).value_or(0);
   EXPECT_EQ(steps.start_step(first - 1, first, kHour, 1), std::nullopt);

@@ -63,6 +63,12 @@ bool CommitDriver::advance_bulk_steps() {
   if (!waves_.empty() || final_time_ == initial_commit_time_) {
     return bulk_steps_.is_active();
   }
+  if (!bulk_steps_.is_active() &&
+      !bulk_steps_.has_boundaries(context_.get_layout(),
+                                  context_.model.lp_count, close_time_,
+                                  get_target_time())) {
+    return false;
+  }
   const Time now = context_.get_running_time();
   if (const auto end_time = bulk_steps_.start_step(final_time_, close_time_,
                                                    get_target_time(), now)) {
