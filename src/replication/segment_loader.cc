@@ -20,7 +20,7 @@ constexpr std::size_t kMaxReplyBytes = 512 << 10;
 constexpr std::size_t kMaxUnsyncedReplyCount = 16;
 constexpr Duration kMaxPunctualTickGap = 6 * kMillisecond;
 // The pause after kMaxReplyBytes, as a multiple of the delay of ticks.
-constexpr Duration kPauseFactor = 32;
+constexpr Duration kPauseFactor = 16;
 // Leaves repair at least 2 MB/s.
 constexpr Duration kMaxTickDelay = 8 * kMillisecond;
 
