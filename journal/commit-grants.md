@@ -66,3 +66,6 @@ The simulator found both once a source wrote to most LPs with each request, so t
 - **This one was on main for 13 minutes.** Admission assumed that a sealed time is closed. A node can now learn of a commit from a read, and seal
   that time, before any wave tells it. A late reading for that segment was reported as accepted and stored nowhere. The first 2,000 seeds passed; other
   builds failed in one of 600. The Spin model has no sealing. An assertion, a scripted test and a mutation now cover it.
+
+Seed 9101584 ran out of memory above 9 GB. In a rollback cascade, a primary that wanted to grant rewrote the same history after every slice. It now
+does so only when it has no unfinished write and no unacknowledged batch before that time.

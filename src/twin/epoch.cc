@@ -159,7 +159,9 @@ void Epoch::update_grant(bool is_engine_idle) {
   LogWriter& writer = active_->writer;
   links_.acknowledge_batches(grants);
   if (grants.get_granted_time() >= grants.get_expected_time()) return;
-  if (is_engine_idle) {
+  // In a rollback cascade, each slice would rewrite the same history.
+  if (is_engine_idle && writer.get_undurable_time() == kMaxTime &&
+      links_.get_unacknowledged_time() > grants.get_expected_time()) {
     timeline_->write_history_through(grants.get_expected_time(), writer);
   }
   const Time unfinished_time = timeline_->get_unfinished_time();
