@@ -113,6 +113,9 @@ def run_step(endpoints: Endpoints, rate: int, options: argparse.Namespace) -> An
         "lost_source_count": len(monitor.lost_sources),
         "flow_reasons": monitor.flow_reasons,
         "peak_memory_mib": round(monitor.peak_metrics[_MEMORY] / 2**20),
+        "free_heap_at_peak_mib": round(
+            monitor.peak_metrics["twinwarp_free_heap_bytes"] / 2**20
+        ),
         "consumers_at_peak_mib": {
             name.split('"')[1]: round(value / 2**20)
             for name, value in monitor.peak_metrics.items()

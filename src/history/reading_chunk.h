@@ -63,9 +63,9 @@ class ReadingChunk {
   // The memory in use. Requires: is_packed().
   std::size_t get_packed_bytes() const {
     constexpr std::size_t kSpilledHandleBytes = 64;
-    return sizeof(Packed) + (packed_->spilled_columns
-                                 ? kSpilledHandleBytes
-                                 : packed_->columns.size());
+    return sizeof(ReadingChunk) + sizeof(Packed) +
+           (packed_->spilled_columns ? kSpilledHandleBytes
+                                     : packed_->columns.size());
   }
 
   // Requires: not empty, and not packed.

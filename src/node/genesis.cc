@@ -1,13 +1,13 @@
 #include "node/genesis.h"
 
 #include <fmt/format.h>
-#include <gperftools/malloc_extension_c.h>
 
 #include "base/compression.h"
 #include "base/system_clock.h"
 #include "cluster/version_history.h"
 #include "model/live_plant.h"
 #include "model/revision/plant_source.h"
+#include "node/allocator.h"
 #include "node/secrets.h"
 #include "node/slow_plant_model.h"
 #include "plant/file/plant_file.h"
@@ -50,10 +50,8 @@ absl::StatusOr<PartitionedModel> load_genesis_model(const pb::Genesis& genesis,
       const auto definition,
       load_definition({.definition = genesis.definition(),
                        .first_model_version = genesis.model_version()}));
-#ifdef TWINWARP_USES_TCMALLOC
   // The text and its parsed form took more than the definition.
-  MallocExtension_ReleaseFreeMemory();
-#endif
+  release_free_pages(SIZE_MAX, /*kept_bytes=*/0);
   PartitionedModel partitioned = create_live_plant(definition, genesis.seed());
   if (slow_lp.event_time > 0) {
     partitioned.model = std::make_shared<SlowPlantModel>(

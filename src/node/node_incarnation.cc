@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 
 #include "api/scenario_routes.h"
+#include "node/allocator.h"
 #include "node/backup_routes.h"
 #include "node/credentials.h"
 #include "node/genesis.h"
@@ -120,6 +121,8 @@ void NodeIncarnation::schedule_tick() {
       memory.set_usage(MemoryConsumer::kHttpBodies,
                        api_server_.get_body_bytes());
     }
+    constexpr std::size_t kReleasedBytesPerTick = 256 << 10;
+    release_free_pages(kReleasedBytesPerTick, config_.memory_budget_bytes / 8);
     twin_->tick();
     if (scenarios_) scenarios_->tick();
   }));
@@ -148,6 +151,8 @@ void NodeIncarnation::add_metrics(MetricWriter& writer) {
                        static_cast<double>(duration) / kSecond,
                        {{"state", state}});
   }
+  writer.add_gauge("free_heap_bytes", "Resident memory that is not allocated.",
+                   static_cast<double>(get_free_heap_bytes()));
   writer.add_gauge("peer_connections", "Open connections with other nodes.",
                    network_->get_connection_count());
 }

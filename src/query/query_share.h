@@ -34,7 +34,7 @@ class QueryShareController {
   double get_share() const { return share_; }
 
  private:
-  const QuerySharePolicy policy_;
+  const QuerySharePolicy policy_{};
   double share_ = policy_.max_share;
 };
 

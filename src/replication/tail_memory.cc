@@ -9,7 +9,7 @@ namespace twinwarp {
 namespace {
 
 // A Reading and its share of the unused capacity of a ReadingSet.
-constexpr std::size_t kBytesPerReading = 64;
+constexpr std::size_t kBytesPerReading = 56;
 // About 0.5 ms of work.
 constexpr std::size_t kMaxChunksPerStep = 100;
 constexpr std::size_t kMaxLpsPerStep = 4;
@@ -19,8 +19,8 @@ constexpr std::size_t kMaxCachedChunkCount = 1000;
 std::size_t estimate_history_bytes(const Segment& tail) {
   constexpr std::size_t kMaxSampleCount = 8;
   const std::size_t stride = tail.changes.size() / kMaxSampleCount + 1;
-  std::size_t bytes = tail.changes.size() * sizeof(StateChange) +
-                      tail.events.size() * sizeof(Event);
+  std::size_t bytes = tail.changes.capacity() * sizeof(StateChange) +
+                      tail.events.capacity() * sizeof(Event);
   for (std::size_t index = 0; index < tail.changes.size(); index += stride) {
     bytes += stride * tail.changes[index].state.bytes.size();
   }
@@ -42,16 +42,17 @@ std::size_t TailMemory::get_used_bytes(std::size_t reading_count) const {
   return (reading_count -
           std::min(reading_count, total_size_.packed_reading_count)) *
              kBytesPerReading +
-         total_size_.byte_count;
+         total_size_.packed_bytes;
 }
 
 void TailMemory::pack_excess(std::size_t reading_count, Time commit_time) {
   limit_caches();
-  // Packing and spilling cost CPU time, so each applies only to the excess.
-  const std::size_t budget_bytes = context_.memory_budget_bytes;
-  const bool is_large = get_used_bytes(reading_count) > budget_bytes / 3;
-  const bool spills = total_size_.byte_count > budget_bytes / 6 &&
-                      !is_disk_nearly_full(context_.storage.get_space());
+  // Packing costs CPU time, so only the excess is packed.
+  const bool is_large =
+      get_used_bytes(reading_count) + total_size_.history_bytes >
+      context_.memory_budget_bytes / 5 * 2;
+  const bool spills =
+      is_large && !is_disk_nearly_full(context_.storage.get_space());
   std::size_t chunk_allowance = is_large ? kMaxChunksPerStep : 0;
   std::size_t visited_count = 0;
   for (std::size_t step = 0;
@@ -61,13 +62,14 @@ void TailMemory::pack_excess(std::size_t reading_count, Time commit_time) {
       ++visited_count;
       const auto packed = tail->readings.pack_through(
           commit_time, chunk_allowance, spills ? &context_.storage : nullptr);
-      size = {packed.reading_count,
-              packed.byte_count + estimate_history_bytes(*tail)};
+      size = {packed.reading_count, packed.byte_count,
+              estimate_history_bytes(*tail)};
     }
     const auto previous = std::exchange(sizes_[next_lp_], size);
     total_size_.packed_reading_count +=
         size.packed_reading_count - previous.packed_reading_count;
-    total_size_.byte_count += size.byte_count - previous.byte_count;
+    total_size_.packed_bytes += size.packed_bytes - previous.packed_bytes;
+    total_size_.history_bytes += size.history_bytes - previous.history_bytes;
     if (is_large && chunk_allowance == 0) break;
     next_lp_ = (next_lp_ + 1) % sizes_.size();
   }

@@ -10,8 +10,8 @@
 namespace twinwarp {
 
 // Bounds the memory of a node's tails. Admission cannot bound their committed
-// part, which stays until its segment ends, so a large one is packed, and a
-// larger one spilled to disk. See journal/tail-memory.md.
+// part, which stays until its segment ends, so a large one is packed and
+// spilled to disk. See journal/tail-memory.md.
 class TailMemory {
  public:
   // `find_tail` returns null for an LP without a replica.
@@ -23,13 +23,16 @@ class TailMemory {
 
   // Takes about 0.5 ms at most. The tails have `reading_count` readings.
   void pack_excess(std::size_t reading_count, Time commit_time);
+  // Of the readings. Changes and events only make more readings spill: if they
+  // caused refusals, they would stop the commit that frees them.
   std::size_t get_used_bytes(std::size_t reading_count) const;
 
  private:
   struct TailSize {
     std::size_t packed_reading_count = 0;
-    // Of the packed readings, the changes and the events.
-    std::size_t byte_count = 0;
+    std::size_t packed_bytes = 0;
+    // Of the changes and the events.
+    std::size_t history_bytes = 0;
   };
 
   void limit_caches();
