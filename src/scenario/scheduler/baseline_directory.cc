@@ -26,7 +26,8 @@ constexpr Duration kRecordingStallTimeout = 30 * kSecond;
 constexpr double kUsedBaselinePenalty = 2;
 constexpr std::size_t kMaxCopyCount = 8;
 constexpr std::uint32_t kMaxFailedTransferCount = 2;
-// Applies until a baseline is measured.
+// These apply until they are measured.
+constexpr Duration kAssumedByteTransferDuration = kSecond / 20'000'000;
 constexpr double kAssumedBytesPerObjectHour = 280;
 
 Duration get_horizon(const RunMonitor& run) {
@@ -338,7 +339,9 @@ std::optional<NodeIndex> BaselineDirectory::choose_node(
 
 BaselineEntry* BaselineDirectory::choose_entry_to_copy() const {
   BaselineEntry* best_entry = nullptr;
-  Duration longest_wait = 0;
+  Duration longest_wait = transfer_duration_.value_or(
+      static_cast<Duration>(latest_copy_.size_bytes) *
+      kAssumedByteTransferDuration);
   for (const auto& [key, entry] : entries_) {
     const std::size_t count = entry->copies.size() + entry->transfers.size();
     // Each copy is the source of one transfer at a time.
@@ -352,7 +355,7 @@ BaselineEntry* BaselineDirectory::choose_entry_to_copy() const {
     const Duration wait = (entry->demand + context_.get_monotonic_time() -
                            entry->last_served_time) /
                           static_cast<Duration>(count);
-    if (wait > std::max(longest_wait, transfer_duration_)) {
+    if (wait > longest_wait) {
       best_entry = entry.get();
       longest_wait = wait;
     }

@@ -145,7 +145,7 @@ class BaselineDirectory {
   StragglerDetector stragglers_;
   Duration recorded_horizon_ = 0;
   // Of the latest transfer.
-  Duration transfer_duration_ = 0;
+  std::optional<Duration> transfer_duration_;
   Time commit_point_ = kMinTime;
   std::uint64_t checked_epoch_ = 0;
   // Those that get runs. No run may wait for a copy on another node.

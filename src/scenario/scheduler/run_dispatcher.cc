@@ -317,13 +317,12 @@ void RunDispatcher::start_runs() {
   if (entries_.empty()) calibrator_.start_run(pool);
   update_baseline_demand();
   if (!start_scenario_runs(pool, /*has_spare_nodes=*/false)) return;
-  const std::vector<NodeIndex> spare_nodes = pool.list_idle_nodes();
-  if (spare_nodes.empty() ||
+  if (pool.list_idle_nodes().empty() ||
       !start_scenario_runs(pool, /*has_spare_nodes=*/true)) {
     return;
   }
   update_baseline_demand();
-  baselines_.start_transfers(spare_nodes);
+  baselines_.start_transfers(pool.list_idle_nodes());
   baselines_.start_backup_recordings(pool);
   // The idle nodes will soon have work for the waiting runs.
   if (baselines_.has_awaited_transfers()) return;
