@@ -25,6 +25,8 @@ constexpr Duration kRecordingStallTimeout = 30 * kSecond;
 // slower by this factor for each baseline in use of which it has the only copy.
 constexpr double kUsedBaselinePenalty = 2;
 constexpr std::size_t kMaxCopyCount = 8;
+// At most one in this many nodes receives a copy at a time.
+constexpr std::size_t kTransferNodeDivisor = 4;
 constexpr std::uint32_t kMaxFailedTransferCount = 2;
 // These apply until they are measured.
 constexpr Duration kAssumedByteTransferDuration = kSecond / 20'000'000;
@@ -41,6 +43,14 @@ Duration BaselineEntry::get_cached_horizon() const {
   for (const auto& [node, copy] : copies)
     horizon = std::max(horizon, copy.horizon);
   return horizon;
+}
+
+std::set<NodeIndex> BaselineEntry::list_nodes() const {
+  std::set<NodeIndex> nodes;
+  for (const auto& [node, copy] : copies) nodes.insert(node);
+  for (const auto& [node, run] : transfers) nodes.insert(node);
+  if (recording != nullptr) nodes.insert(recording->get_nodes().front());
+  return nodes;
 }
 
 std::optional<NodeIndex> BaselineEntry::find_copy(
@@ -293,7 +303,7 @@ std::optional<NodeIndex> BaselineDirectory::start_recording(
     const std::vector<NodeIndex>& idle_nodes) {
   TWINWARP_CHECK(entry.recording == nullptr);
   std::optional<NodeIndex> node = entry.find_copy(idle_nodes);
-  if (!node) node = choose_node(horizon, idle_nodes);
+  if (!node) node = choose_node(entry, horizon, idle_nodes);
   if (!node) return std::nullopt;
   entry.recording = start_recording_run(entry, horizon, *node);
   return node;
@@ -306,30 +316,42 @@ std::unique_ptr<RunMonitor> BaselineDirectory::start_recording_run(
   return start_run(use, horizon, node);
 }
 
-std::optional<NodeIndex> BaselineDirectory::choose_node(
-    Duration horizon, const std::vector<NodeIndex>& nodes) const {
-  struct CacheLoad {
-    double penalty = 1;
-    // Of the baselines for which runs wait.
-    std::size_t size_bytes = 0;
-  };
+std::map<NodeIndex, BaselineDirectory::CacheLoad>
+BaselineDirectory::measure_cache_loads() const {
   std::map<NodeIndex, CacheLoad> loads;
   for (const auto& [key, entry] : entries_) {
     if (!is_current(entry)) continue;
-    for (const auto& [node, copy] : entry->copies) {
-      loads[node].penalty +=
-          kUsedBaselinePenalty / static_cast<double>(entry->copies.size());
-      if (entry->demand > 0) loads[node].size_bytes += copy.size_bytes;
+    const std::size_t size_bytes =
+        (entry->copies.empty() ? latest_copy_ : entry->copies.begin()->second)
+            .size_bytes;
+    const std::set<NodeIndex> nodes = entry->list_nodes();
+    for (const NodeIndex node : nodes) {
+      CacheLoad& load = loads[node];
+      load.penalty += kUsedBaselinePenalty / static_cast<double>(nodes.size());
+      load.backlog += entry->demand / std::ssize(nodes);
+      if (entry->demand > 0) load.awaited_bytes += size_bytes;
+      if (entry->demand > 0 || node == *nodes.begin())
+        load.current_bytes += size_bytes;
     }
   }
+  return loads;
+}
+
+std::optional<NodeIndex> BaselineDirectory::choose_node(
+    const BaselineEntry& entry, Duration horizon,
+    const std::vector<NodeIndex>& nodes) const {
+  if (nodes.empty()) return std::nullopt;
+  std::map<NodeIndex, CacheLoad> loads = measure_cache_loads();
   std::optional<NodeIndex> best_node;
   double best_cost = INFINITY;
   for (const NodeIndex node : nodes) {
     const CacheLoad& load = loads[node];
+    const std::size_t used_bytes =
+        entry.demand > 0 ? load.awaited_bytes : load.current_bytes;
     const double cost = load.penalty * context_.run_costs.get_slowdown(
                                            node, context_.get_monotonic_time());
     if (cost < best_cost &&
-        (load.size_bytes == 0 || fits_cache(horizon, load.size_bytes))) {
+        (used_bytes == 0 || fits_cache(horizon, used_bytes))) {
       best_node = node;
       best_cost = cost;
     }
@@ -337,11 +359,9 @@ std::optional<NodeIndex> BaselineDirectory::choose_node(
   return best_node;
 }
 
-BaselineEntry* BaselineDirectory::choose_entry_to_copy() const {
-  BaselineEntry* best_entry = nullptr;
-  Duration longest_wait = transfer_duration_.value_or(
-      static_cast<Duration>(latest_copy_.size_bytes) *
-      kAssumedByteTransferDuration);
+std::multimap<Duration, BaselineEntry*, std::greater<>>
+BaselineDirectory::list_entries_to_copy() const {
+  std::multimap<Duration, BaselineEntry*, std::greater<>> entries;
   for (const auto& [key, entry] : entries_) {
     const std::size_t count = entry->copies.size() + entry->transfers.size();
     // Each copy is the source of one transfer at a time.
@@ -352,32 +372,47 @@ BaselineEntry* BaselineDirectory::choose_entry_to_copy() const {
       continue;
     }
     // The runs that occupy its nodes may last as long again as they have.
-    const Duration wait = (entry->demand + context_.get_monotonic_time() -
-                           entry->last_served_time) /
-                          static_cast<Duration>(count);
-    if (wait > longest_wait) {
-      best_entry = entry.get();
-      longest_wait = wait;
-    }
+    entries.emplace((entry->demand + context_.get_monotonic_time() -
+                     entry->last_served_time) /
+                        static_cast<Duration>(count),
+                    entry.get());
   }
-  return best_entry;
+  return entries;
 }
 
-void BaselineDirectory::start_transfers(std::vector<NodeIndex> idle_nodes) {
+void BaselineDirectory::start_transfers(
+    const std::vector<NodeIndex>& idle_nodes) {
+  const Duration transfer_duration = transfer_duration_.value_or(
+      static_cast<Duration>(latest_copy_.size_bytes) *
+      kAssumedByteTransferDuration);
+  const auto entries = list_entries_to_copy();
+  if (entries.empty() || entries.begin()->first <= transfer_duration) return;
+  std::set<NodeIndex> receivers;
   for (const auto& [key, entry] : entries_) {
-    for (const auto& [node, run] : entry->transfers)
-      std::erase(idle_nodes, node);
+    for (const auto& [node, run] : entry->transfers) receivers.insert(node);
   }
-  while (BaselineEntry* const entry = choose_entry_to_copy()) {
+  std::map<NodeIndex, CacheLoad> loads = measure_cache_loads();
+  std::vector<NodeIndex> targets = idle_nodes;
+  targets.insert(targets.end(), eligible_nodes_.begin(), eligible_nodes_.end());
+  std::ranges::stable_sort(targets, {},
+                           [&](NodeIndex node) { return loads[node].backlog; });
+  for (const auto& [wait, entry] : entries) {
+    if (receivers.size() * kTransferNodeDivisor >= eligible_nodes_.size())
+      return;
     const Duration horizon = entry->get_cached_horizon();
-    std::vector<NodeIndex> targets = idle_nodes;
-    for (const auto& [node, copy] : entry->copies) std::erase(targets, node);
-    const std::optional<NodeIndex> target = choose_node(horizon, targets);
-    if (!target) return;
-    pb::BaselineUse use = entry->specify_use(*target);
-    use.set_is_copy_only(true);
-    entry->transfers[*target] = start_run(use, horizon, *target);
-    std::erase(idle_nodes, *target);
+    for (const NodeIndex target : targets) {
+      const CacheLoad& load = loads[target];
+      if (wait <= transfer_duration + 2 * load.backlog) break;
+      if (receivers.contains(target) || entry->copies.contains(target) ||
+          !fits_cache(horizon, load.current_bytes)) {
+        continue;
+      }
+      pb::BaselineUse use = entry->specify_use(target);
+      use.set_is_copy_only(true);
+      entry->transfers[target] = start_run(use, horizon, target);
+      receivers.insert(target);
+      break;
+    }
   }
 }
 
@@ -434,7 +469,7 @@ void BaselineDirectory::start_backup_recordings(NodePool& pool) {
     if (!detectors[horizon].is_straggler(entry->demand > 0 ? remaining
                                                            : remaining / 2))
       continue;
-    const auto node = choose_node(horizon, pool.list_idle_nodes());
+    const auto node = choose_node(*entry, horizon, pool.list_idle_nodes());
     if (!node) return;
     entry->backup_recording = start_recording_run(*entry, horizon, *node);
     entry->has_had_backup = true;

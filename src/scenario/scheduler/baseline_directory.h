@@ -29,6 +29,8 @@ struct BaselineEntry {
 
   // Returns the horizon of the longest copy, or 0.
   Duration get_cached_horizon() const;
+  // Returns the nodes that have, record or receive it.
+  std::set<NodeIndex> list_nodes() const;
   // Returns the first of `nodes` that has a copy.
   std::optional<NodeIndex> find_copy(const std::vector<NodeIndex>& nodes) const;
   // Returns how a run on `node` gets the longest copy.
@@ -93,9 +95,9 @@ class BaselineDirectory {
       BaselineEntry& entry, Duration horizon,
       const std::vector<NodeIndex>& idle_nodes);
 
-  // Copies the baselines with the longest waits to `idle_nodes`, as far as a
-  // copy takes less time than it saves.
-  void start_transfers(std::vector<NodeIndex> idle_nodes);
+  // Copies the baselines with the longest waits to the nodes with the shortest,
+  // `idle_nodes` first, as far as a copy takes less time than it saves.
+  void start_transfers(const std::vector<NodeIndex>& idle_nodes);
   bool has_awaited_transfers() const;
 
   // Takes the contents of a node's cache from `run`, which has an outcome.
@@ -116,22 +118,36 @@ class BaselineDirectory {
   // The fork time, the seed and the sample interval.
   using Key = std::tuple<Time, std::uint64_t, Duration>;
 
+  // The baselines that one node has, records or receives.
+  struct CacheLoad {
+    double penalty = 1;
+    // Its share of their demand.
+    Duration backlog = 0;
+    // Of those for which runs wait, and with one copy of each current one.
+    std::size_t awaited_bytes = 0;
+    std::size_t current_bytes = 0;
+  };
+
   BaselineReference find_entry(const pb::ScenarioRequest& request,
                                Time fork_time, std::uint32_t replication) const;
   const BaselineReference& find_or_add_entry(const Key& key);
   // Whether a request uses it, or a new one could share it.
   bool is_current(const BaselineReference& entry) const;
   bool is_expected(const BaselineEntry& entry) const;
+  std::map<NodeIndex, CacheLoad> measure_cache_loads() const;
   // Returns a fast one of `nodes` that has few baselines in use, and the memory
-  // for another with `horizon`.
+  // for `entry` with `horizon`.
   std::optional<NodeIndex> choose_node(
-      Duration horizon, const std::vector<NodeIndex>& nodes) const;
+      const BaselineEntry& entry, Duration horizon,
+      const std::vector<NodeIndex>& nodes) const;
   std::unique_ptr<RunMonitor> start_run(const pb::BaselineUse& use,
                                         Duration horizon, NodeIndex node);
   std::unique_ptr<RunMonitor> start_recording_run(const BaselineEntry& entry,
                                                   Duration horizon,
                                                   NodeIndex node);
-  BaselineEntry* choose_entry_to_copy() const;
+  // By the time for which their runs will wait, the longest first.
+  std::multimap<Duration, BaselineEntry*, std::greater<>> list_entries_to_copy()
+      const;
   void poll_transfers(BaselineEntry& entry);
   void remove_unused_entries();
   void remove_lost_copies();

@@ -60,6 +60,8 @@ class BaselinePlan {
   std::optional<Step> find_differential_step(
       std::uint32_t run_index, const std::vector<NodeIndex>& idle_nodes) const;
 
+  // Whether the changes select only a few objects.
+  bool is_narrow() const { return has_narrow_changes_; }
   // The duration of a differential run, relative to a full one.
   double get_assumed_cost() const;
   // Adds a waiting run to BaselineEntry::demand.

@@ -93,7 +93,11 @@ bool Ensemble::is_refresh_due() const {
 }
 
 bool Ensemble::can_start_run() const {
-  return is_refresh_due() || std::ranges::any_of(entries_, is_unstarted);
+  // A recording that starts later would soon be too old to be shared.
+  return is_refresh_due() ||
+         (context_.get_monotonic_time() <
+              last_refresh_time_ + get_refresh_period() / 2 &&
+          std::ranges::any_of(entries_, is_unstarted));
 }
 
 void Ensemble::replace_entries(std::size_t thread_count) {
@@ -120,6 +124,7 @@ void Ensemble::replace_entries(std::size_t thread_count) {
 }
 
 void Ensemble::start_runs(NodePool& pool) {
+  if (!can_start_run()) return;
   if (is_refresh_due()) replace_entries(pool.count_threads());
   auto recording_count = static_cast<std::size_t>(std::ranges::count_if(
       entries_, [](const auto& entry) { return entry->recording != nullptr; }));

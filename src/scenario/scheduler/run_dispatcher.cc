@@ -317,16 +317,22 @@ void RunDispatcher::start_runs() {
   if (entries_.empty()) calibrator_.start_run(pool);
   update_baseline_demand();
   if (!start_scenario_runs(pool, /*has_spare_nodes=*/false)) return;
-  if (pool.list_idle_nodes().empty() ||
+  baselines_.start_backup_recordings(pool);
+  if (!pool.list_idle_nodes().empty() &&
       !start_scenario_runs(pool, /*has_spare_nodes=*/true)) {
     return;
   }
   update_baseline_demand();
   baselines_.start_transfers(pool.list_idle_nodes());
-  baselines_.start_backup_recordings(pool);
   // The idle nodes will soon have work for the waiting runs.
   if (baselines_.has_awaited_transfers()) return;
   for (auto& [id, entry] : entries_) entry.job->start_backup_runs(pool);
+  // Replicated scenarios tend to arrive together, and need all nodes then.
+  if (std::ranges::any_of(entries_, [](const auto& item) {
+        return item.second.job->is_replicated();
+      })) {
+    return;
+  }
   ensemble_.start_runs(pool);
 }
 

@@ -223,9 +223,10 @@ void ScenarioJob::start_backup_runs(NodePool& pool) {
     const std::optional<Duration> remaining =
         run->estimate_remaining_duration();
     if (!remaining || backup_runs_.contains(index)) continue;
-    const bool is_slow = stragglers_.get_median_duration() == 0
-                             ? !run->get_status().is_differential()
-                             : stragglers_.is_straggler(remaining);
+    const bool is_slow =
+        stragglers_.get_median_duration() == 0
+            ? !run->get_status().is_differential() && baseline_plan_.is_narrow()
+            : stragglers_.is_straggler(remaining);
     const auto step = is_slow ? baseline_plan_.find_differential_step(
                                     index, pool.list_idle_nodes())
                               : std::nullopt;
