@@ -51,6 +51,28 @@ credits carry a difference upstream too, so a fifth of all events are in lines w
 **KPI samples.** Thirty-two samples took 1.34-1.41 s through snapshots, and take 0.66-0.73 s from the
 states in place. Time Warp workers still use snapshots: divided among 75 workers, that is 20 ms each.
 
+### With the specialized handler
+
+Commit 9f3dd20 against 53d8951: median (range) of three alternating runs of `run_benchmark PLANT 8`. Five plants ran at
+once on one 8-core VM, whose host was busier than for the table above. The changes hit other stations than there.
+`bench/plant_shapes.py` writes the last three plants.
+
+| Plant | Commit | Full | Recorded | Station stops | Area stops |
+|---|---|---|---|---|---|
+| Reference; fbb5bbe 22.7 (17.0-23.1) | Old | 9.9 (8.6-14.0) | 15.1 (10.8-16.0) | 2.4 (2.4-2.5) | 7.9 (7.7-8.8) |
+| | New | 8.2 (4.9-9.0) | 9.9 (6.6-11.7) | 1.7 (1.0-1.9), 14% | 4.7 (3.7-5.3), 59% |
+| Coupled; 20.2 (14.3-22.5) | Old | 19.8 (17.5-20.3) | 20.2 (19.8-23.6) | 3.6 (3.2-4.3) | 11.1 (9.3-13.5) |
+| | New | 13.3 (11.5-19.6) | 21.5 (15.5-24.5) | 3.8 (3.4-3.9), 20% | 9.4 (9.4-11.4), 67% |
+| Short transfers; 22.0 (21.3-22.3) | Old | 24.4 (20.1-24.8) | 25.6 (22.1-26.3) | 2.4 (1.8-2.5) | 11.7 (8.4-13.2) |
+| | New | 16.4 (12.7-16.5) | 16.8 (15.5-21.0) | 1.8 (1.7-1.8), 10% | 9.2 (8.8-11.2), 61% |
+| Shared fleets; 22.0 (19.3-27.6) | Old | 15.7 (13.5-15.9) | 16.0 (15.7-18.1) | 3.6 (3.6-4.2) | 6.4 (6.3-9.7) |
+| | New | 6.0 (5.9-10.2) | 8.0 (7.6-12.9) | 1.8 (1.6-2.9), 22% | 5.1 (3.7-5.6), 59% |
+| Serial line; 24.9 (22.1-28.7) | Old | 27.9 (25.6-31.4) | 29.6 (26.2-32.9) | 0.31 (0.31-0.36) | 0.42 (0.35-0.65) |
+| | New | 19.3 (16.1-20.0) | 22.3 (14.6-23.2) | 0.30 (0.18-0.34), 0.6% | 0.36 (0.30-0.52), 2% |
+
+Reconvergence was not built. Random draws are indexed by a station's job count, and the parts' IDs differ, so a line that
+has lost one job never equals the baseline again.
+
 ## The size of a baseline
 
 | Change, reference plant | Effect | Kept |

@@ -52,7 +52,43 @@ CPU times. Identical code differs by about 2% in this way.
 
 A fleet's scan is still linear, because an index would change the stored states and so every digest.
 
-We did not build a second handler for plain objects. The tests for features that an object lacks are an
-estimated 100 well-predicted instructions, so it would gain perhaps 15% for a second copy of the rules.
-The floor needs one step for each hand-off instead of a timer, a part and a credit, which is another
-model with other results.
+## One set of rules, compiled for each profile
+
+We had estimated that a handler for plain objects would gain 15%, at the price of a second copy of the rules. Both
+were wrong. The rules now take any step type, and `SpecializedStep` answers with constants what its `Profile` rules
+out: tracking, stops, loans, a second link, a second slot. The compiler makes one copy for each profile and message
+kind. Events and digests are unchanged, and `ObjectProfileTest` compares every profile with the general handler.
+
+Instructions are Callgrind's count for a 2 h what-if of `generate --objects 3000`, fixed costs included. Times are
+CPU seconds for 4 h of the reference plant. The machines' speed varied by a factor of two within minutes, so all variants
+ran at once, pinned to one core; the three figures are three such cores. Each row includes those above it.
+
+| Change | Commit | Instructions for each event | Seconds | Own gain |
+|---|---|---|---|---|
+| Before | d49a1b0 | 866 | 6.99, 6.52, 5.82 | |
+| A table of specialized functions, constants in one cache line, and a calendar queue within a window | 6c6835d | 541 | 5.68, 5.23, 5.03 | 1.21x |
+| The handler inlined into `EventLoop`, events built in their queue, deliveries to other groups in batches | 82869e7 | 484 | 4.69, 4.25, 4.22 | 1.21x |
+| No conversion to `Step` for a credit; parts not unpacked into bit-fields | 1f1222e | 437 | 4.25, 3.98, 3.87 | 1.09x |
+| KPI samples into flat arrays, with prefetching | c8ef83a | 429 | 4.05, 3.85, 3.75 | 1.04x |
+
+The first design derived the specialized step from `Step`. Its address escaped to every rare case, so its fields were
+reloaded after each store, and each write tested for an undo log. The second is a separate type that converts to a
+`Step` only when a rare case needs one.
+
+| Tried and dropped | Result |
+|---|---|
+| Profile-guided optimization of the handler | 3%; not worth a training step in the build |
+| `gnu::cold` on the rare calls | None, but kept as documentation |
+| Copying all states into fresh contiguous memory every 40 simulated minutes | 1-3% slower |
+
+## What is left
+
+Half the instructions gave 1.65 times the speed, not the three times that we wanted. A hand-off is still 2.56 events
+and about 1,100 instructions. An event of a plain object takes about 300: 65 to enter and leave it, 55 for a send, 30
+for the clocks, 35 in the queue, and the rest in the rules. The 9% of events with special rules take 500 each. No line
+has more than 3% of the loop.
+
+We counted what a different model would save. Sending a part to a conveyor with its travel time removes 10% of the events,
+merging a request with its part 5%, and ignoring credits that unblock nothing 4% of the instructions. Each changes what
+queries and tracking see, so none was built. The floor of 36 ns needs hand-offs as direct calls among the objects of one
+line, without event keys. That is a second model, whose results Time Warp could not reproduce.

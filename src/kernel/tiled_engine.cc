@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <limits>
-#include <ranges>
 
+#include "absl/types/span.h"
 #include "base/check.h"
 #include "kernel/tiled_implementation.h"
 
@@ -257,7 +257,8 @@ void TiledEngine::Implementation::enter_group(Group& group) {
   if (next + 1 != next_groups.end()) __builtin_prefetch(next[1].objects.data());
   for (const Event& event : next->events) __builtin_prefetch(&event);
   for (const ObjectIndex object :
-       next->objects | std::views::take(EventLoop::kAddressPrefetchDistance)) {
+       absl::MakeSpan(next->objects)
+           .subspan(0, EventLoop::kAddressPrefetchDistance)) {
     prefetcher_.prefetch_addresses(object, objects_.data());
   }
   loop_.set_upcoming_objects(next->objects);
@@ -266,8 +267,8 @@ void TiledEngine::Implementation::enter_group(Group& group) {
   if (!headers_[index].is_active) loop_.set_upcoming_objects({});
   const Tile& tile = tiles_[index];
   for (const Event& input :
-       std::span(tile.recorded_inputs).subspan(tile.next_input) |
-           std::views::take(kPrefetchedInputCount)) {
+       absl::MakeSpan(tile.recorded_inputs)
+           .subspan(tile.next_input, kPrefetchedInputCount)) {
     __builtin_prefetch(&input);
   }
 }
