@@ -81,3 +81,36 @@ Three periods of 12 s that began at the request had a p99 of 256 ms, against 199
 median rose by 1 ms. These periods include the moment at which 68 nodes each load the whole fork from all 80. A fork is
 therefore now loaded in pages of 3,000 objects, 20 ms apart, and each node starts at other LPs. That adds about 0.4 s to
 a sequential run of the reference plant. Its effect on the lag has not been measured; `bench/single_run.py --lag-seconds 12` does that.
+
+## Why a thread got less than its duty
+
+`top` showed what-if threads at 21 to 55% of a core, beside idle time. We suspected the yields and the loading of forks, and
+added `twinwarp_scenario_thread_seconds_total`. Neither was the cause. A pause is proportional to a task's *wall* time, which
+includes the live work that preempted it. The thread therefore gets the duty times what the twin leaves: 0.63 x 0.64 on one of five
+machines. And the controller sat near its lower bound, because these machines have delays without any what-if.
+
+All nodes then switched their duty every 2 s, under a full load of runs. Each cell has 11 s of 80 machines, or 13 to 17 s of five
+machines at 2,000 readings/s.
+
+| Duty | No what-ifs | Adaptive from 60% | 60% | 75% | 90% | 100% |
+|---|---|---|---|---|---|---|
+| 80 machines: share of the core | | 55% | 48% | 61% | 71% | 75% |
+| Idle | 82% | 26% | 34% | 20% | 8% | 3% |
+| Time in delays beyond 3 ms | 0.1% | 0.1% | 0.1% | 0.2% | 1.1% | 2.1% |
+| Lag p90 and p99, ms | 201, 239 | 210, 238 | 200, 233 | 201, 230 | 211, 281 | 218, 258 |
+| 5 machines: share of the core | | 39% | 37% | 46% | 52% | 56% |
+| Lag p90 and p99, ms | 164, 172 | 171, 192 | 169, 192 | 171, 192 | 181, 206 | 187, 219 |
+
+The quota also pays for the host's work on the machine's packets, so about a fifth of the core must stay idle. The lower bound is now
+75%. The duty then settled at 0.77 to 0.88, and a thread got 63 to 75% of its core. We had expected a factor of two, and got 1.1 to 1.3.
+
+**Wrong guess 3.** A virtual CPU that sleeps may resume on another core, with cold caches. So half of 60 nodes paused only for 10 ms
+or more at a time. Their runs took 13.4 s against 13.8 s, and 16.7 s against 16.8 s. We left it as it was.
+
+## Huge pages
+
+On one of these machines, the first write to a fresh 2 MiB page took 9.7 ms at the median and up to 42 ms, since the host must supply it.
+Their kernel is not preemptible, so the whole node waits. Small pages spread that over 512 faults. Engines request
+huge pages for their large arrays, that is, at the start of every run. A node now disables them once it has loaded the plant.
+
+We have no alternating measurement of this change. With it alone, 30 uncached pairs raised the lag p99 from 218 to 228 ms, their start included.

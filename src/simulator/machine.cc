@@ -70,10 +70,18 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
   friend class Machine;
 
   bool run_pending_work() {
-    executor_.run_pending_work();
-    executor_.run_pending_work();
+    for (int count = 0; count < 2 && is_scenario_task_due(); ++count) {
+      executor_.run_pending_work();
+      next_scenario_task_time_ =
+          environment_.get_time() + machine_.scenario_task_interval_;
+    }
     // The node runs last, because it flushes the messages of the tasks.
-    return node_.run_pending_work() || executor_.has_tasks();
+    return node_.run_pending_work() || is_scenario_task_due();
+  }
+
+  bool is_scenario_task_due() const {
+    return executor_.has_tasks() &&
+           environment_.get_time() >= next_scenario_task_time_;
   }
 
   void attach_service(TwinService& service) {
@@ -136,6 +144,7 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
   SimulatedStorage storage_;
   SimulatedNetwork::Endpoint endpoint_;
   InlineExecutor executor_;
+  Time next_scenario_task_time_ = 0;
   TwinNode node_;
   std::optional<ScenarioService> scenarios_;
 };

@@ -45,6 +45,10 @@ class Machine {
   Disk& get_disk() { return disk_; }
   // The CPU time of one event of the token model.
   void set_event_cost(Duration cost) { event_cost_ = cost; }
+  // Slows only what-ifs, to one executor task in each `interval`.
+  void set_scenario_task_interval(Duration interval) {
+    scenario_task_interval_ = interval;
+  }
   void step_wall_clock(Duration step) { wall_clock_error_ += step; }
 
   // These return null, or 0, during an outage.
@@ -71,6 +75,7 @@ class Machine {
   Disk disk_;
   Duration wall_clock_error_;
   Duration event_cost_ = kMicrosecond;
+  Duration scenario_task_interval_ = 0;
   int outage_count_ = 0;
   NodeStatistics past_statistics_;
   std::unique_ptr<Incarnation> incarnation_;

@@ -163,6 +163,22 @@ TEST_F(ScenarioSchedulingTest, RunsBypassALostForkSource) {
   EXPECT_EQ(record.execution().failed_attempt_count(), 0);
 }
 
+TEST_F(ScenarioSchedulingTest, IdleNodesRepeatTheRunsOfASlowNode) {
+  // A run on this node would take a minute.
+  cluster_.get_machine(3).set_scenario_task_interval(kSecond);
+  for (const auto engine :
+       {pb::ScenarioRequest::AUTOMATIC, pb::ScenarioRequest::SEQUENTIAL}) {
+    pb::ScenarioRequest request = create_paired_request(5);
+    request.set_engine(engine);
+
+    const pb::ScenarioExecution execution = run_scenario(request).execution();
+
+    EXPECT_GT(execution.wall_duration(), kSecond);
+    EXPECT_LT(execution.wall_duration(), 15 * kSecond);
+    EXPECT_EQ(execution.failed_attempt_count(), 0);
+  }
+}
+
 class ManyWorkersTest : public ScenarioSchedulingTest {
  protected:
   ManyWorkersTest() : ScenarioSchedulingTest({.node_count = 15}) {}
