@@ -61,6 +61,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 ## What-ifs
 
 - [Sharing baselines among planners](shared-baselines.md)
+- [Where the time of replications goes](replication-scheduling.md)
 - [Keeping replications when the scheduler fails](saved-replications.md)
 - [Exact-differential simulation](differential-simulation.md)
 - [Cache blocking on one core](cache-blocking.md)

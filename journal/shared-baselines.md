@@ -80,7 +80,7 @@ The scheduler logged the wall time of each run in B's shift change.
 
 That is 96 s of 68 nodes, of the 123 s that it lasted, so scheduling leaves little. A recording needs 11 s of CPU time on an otherwise idle machine. On 15
 machines with the feed, `top` gave the what-if thread 21 to 55% of its core, at a [duty](what-if-duty.md) of 60 to 86%, with
-9 to 58% idle. We did not find out why it gets less than its duty. Even with whole cores, the measured CPU times add up to
+9 to 58% idle. [The cause](what-if-duty.md#why-a-thread-got-less-than-its-duty) and [the next changes](replication-scheduling.md) came later. Even with whole cores, the measured CPU times add up to
 2,700 s, or 40 s of 68 nodes.
 
 ## The ensemble

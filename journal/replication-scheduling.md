@@ -1,0 +1,88 @@
+# Where the time of replications goes
+
+**Problem.** With [shared baselines](shared-baselines.md), 30 pairs took 35 s uncached and 11 to 14 s cached, and a shift change up to
+66 s. A run took 9 to 11 CPU seconds on an idle machine and there were 68 workers, so we took most of the wait for overhead.
+
+Figures are from 80 one-core machines with the feed and 8 h, one run each of `bench/what_if.py`. Versions did not alternate, and the
+engine became faster between them, so only the *parts* of a wait compare. With `SPDLOG_LEVEL=debug`, the scheduler logs
+each run's start-up and total time. The benchmark sums the time that all what-if threads ran, were preempted and paused.
+
+## The account
+
+**Wrong guess 1.** An uncached request has almost no overhead. Its 60 runs start at once, and the wait is the slowest one.
+
+| 30 uncached pairs, seconds | 351ce0f | e99eb6d | Coupled, e99eb6d |
+|---|---|---|---|
+| From a run's start to its first progress | 1.9 | 1.0 | 1.3 |
+| Median recording: the thread runs | 13.5 | 8.6 | 20 |
+| is preempted by the twin | 2.7 | 1.7 | 3.8 |
+| pauses for [the quota](what-if-duty.md#why-a-thread-got-less-than-its-duty) | 4.5 | 1.8 | 3.4 |
+| From the median to the slowest machine | 10.9 | 2.9 | 24 |
+| Submission, aggregation and the client's poll | 1.2 | 0.2 | 0.4 |
+| Total | 34.8 | 16.3 | 53 |
+
+The three parts of a recording are its wall time, divided as the time of all threads was. Machines that share a host slow each other. A full
+run took 3.4 s on the fastest machine and 11.7 s on the median one; of the coupled plant, 7.7 s, 30 s, and 52 s on the slowest.
+The roofline is 60 runs of 8.6 CPU seconds on 68 threads with 70% of a core, or 10.8 s. So only cached baselines can meet 8 s.
+
+A cached request, in contrast, was mostly overhead. One took 28.5 s for runs of about 3 s:
+
+| Cause | Cost | Change |
+|---|---|---|
+| The ensemble recorded on the fastest nodes, which held the previous baselines. Every run first copied its baseline. | 3 s | A baseline that a request could share keeps recordings and the forecast off its node. |
+| A run that was still copying had no progress, so it restarted under Time Warp on 3, then on 6 nodes. | 16 s | A slow run continues, and gets a *backup* only if that is predicted to end sooner. |
+
+Since 42d0c52 they took 3.9, 1.2 and 2.8 s. The slowest run accounts for all but 0.3 to 0.6 s of that.
+
+| Thread-seconds of a shift change | 42d0c52 | e99eb6d |
+|---|---|---|
+| Four area stops | 1,920 | 1,470 |
+| Sixteen station stops | 1,240 | 1,050 |
+| Recordings | 460 | 560 |
+| Five single runs | 440 | 230 |
+| Sum, divided by 68 | 60 s | 49 s |
+| From the first request to the last result | 64 s | 58 s |
+
+Suspended runs count twice here. A shift change is thus limited by capacity: the last request comes at 30 s, and the work lasts for about 60.
+An area request that selects a new fault must start afresh, which adds 30 recordings. On these machines a differential area stop
+took 7 to 11 s, against 11 to 13 s for a full run.
+
+## Decisions
+
+**Turns.** Equal shares make all requests end last, and the target is the longest wait, which first-come-first-served minimizes.
+Each scenario keeps one thread for its first estimate. A turn ends after one run for each thread, so 200 replications cannot block others.
+In a simulated cluster, the second of five equal requests ended at 96% of the last one's time with equal shares, and ends before 70% now.
+
+**A copy is no part of a run.** A run that was bound to a copy waited 3.5 s to compute for 0.6 s. Now the directory copies
+a baseline when the expected wait for it exceeds a copy's duration, and runs take whichever node is free first.
+
+**Wrong guess 2 (e99eb6d): copy only to idle nodes**, since 65 copies had cost about 5% of a shift change. But area stops kept the other
+38 nodes busy, and all station stops then ended in a chain on the slowest node with a baseline, after 35 to 41 s. Since b321ca2, any node with a much shorter
+backlog is a target. A copy takes 4 to 5 s, with pauses of a quarter of that time. During 23 copies, the highest lag of 2 s was 194 to 211 ms, as without them.
+
+**Forks are relayed** over a binary tree of the nodes that need them, page by page, and cached for a minute.
+
+| 60 nodes load one fork | Each reads from all 80 | Relay | Cached |
+|---|---|---|---|
+| Until the first progress, s | 1.9 | 1.0 | 0.5 |
+| Added CPU seconds of all protocol threads | 10.6 | About 1 | |
+
+We expected the bytes to matter, but both ways move the same number. A second all-to-all load, by 30 nodes, added only about 1.5 CPU seconds. So the cost was presumably
+the TLS handshakes of 4,000 new connections.
+
+**Preemption spares awaited recordings.** In an uncached, coupled shift change, five single runs in a row each took the fastest nodes.
+Those ran the recordings, which took 51 s instead of 32 s while all 20 planners waited. The forecast also shared nodes with a single run, which then took 18 s instead of 4 s.
+
+**Backups start early, and gain little.** A recording is compared with the projected durations of the others, so a backup
+starts after 2 s. Of 23 such backups, about three won: the spare nodes are the ones believed slowest, and a node's durations 40 s apart correlated by only 0.4 to 0.6.
+They remain as a guard against a very slow node. A differential backup of a full run, once its recording is done, won 11 of 13 times on the coupled plant and once in 14 on the reference plant.
+
+**The scheduler's own node.** Its ticks came up to 112 ms late, with lags of 292 to 521 ms. Each poll had copied the whole record, and each request all
+shared results. A job now also waits eight times as long as an aggregation took, which is 10 to 160 ms, before its next. In three later shift changes that node had one such delay.
+
+**The ensemble still follows demand.** 68 busy nodes left the lag p99 unchanged (186 ms, and 186 ms before), which argues for keeping baselines at all times.
+But that would occupy 10 of 68 threads for the reference plant and 21 for the coupled one, and busy machines slow single runs on their neighbors. Each request instead extends the renewals by 3 minutes, up to 30.
+For the coupled plant the ensemble hardly helps on these machines: the last recording ends after 42 to 53 s, and at 60 s the baselines are too old.
+
+**Five nodes.** A recording waits rather than evict a baseline for which a run waits. `SmallCacheTest` passes without this rule, since turns of
+five runs keep equal requests in step. We have not measured it on five machines.
