@@ -24,10 +24,21 @@ void ReadingChunk::insert_reading(std::size_t index, const Reading& reading) {
   totals_ = totals;
 }
 
-void ReadingChunk::cache_totals() {
-  if (totals_) return;
+void ReadingChunk::append_chunk(ReadingChunk& next) {
+  ReadingTotals totals = cache_totals();
+  totals.digest += next.cache_totals().digest;
+  totals.resend_count += next.cache_totals().resend_count;
+  std::vector<Reading>& readings = modify_readings();
+  readings.insert(readings.end(), next.get_readings().begin(),
+                  next.get_readings().end());
+  totals_ = totals;
+}
+
+const ReadingTotals& ReadingChunk::cache_totals() {
+  if (totals_) return *totals_;
   ReadingTotals& totals = totals_.emplace();
   for (const Reading& reading : get_readings()) totals.add_reading(reading);
+  return totals;
 }
 
 std::size_t ReadingChunk::get_cache_fill_count() { return cache_fill_count; }
@@ -57,7 +68,7 @@ std::vector<Reading> ReadingChunk::decode_readings() const {
 
 void ReadingChunk::fill_cache() const {
   readings_ = decode_readings();
-  ++cache_fill_count;
+  cache_fill_count += readings_.size();
 }
 
 }  // namespace twinwarp

@@ -45,10 +45,11 @@ class ReadingChunk {
     totals_.reset();
     return readings_;
   }
-  // Keeps the cached totals.
+  // These two keep the cached totals.
   void insert_reading(std::size_t index, const Reading& reading);
+  void append_chunk(ReadingChunk& next);
 
-  void cache_totals();
+  const ReadingTotals& cache_totals();
   // Present from cache_totals or pack_in_place until modify_readings.
   const std::optional<ReadingTotals>& get_totals() const { return totals_; }
 
@@ -74,7 +75,7 @@ class ReadingChunk {
   void drop_cache() {
     if (!readings_.empty() && packed_) readings_ = std::vector<Reading>();
   }
-  // How many caches this thread has filled so far.
+  // How many readings this thread has decoded into caches so far.
   static std::size_t get_cache_fill_count();
 
  private:

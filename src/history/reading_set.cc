@@ -10,6 +10,8 @@ namespace {
 // out-of-order insertions. A chunk takes 8 KiB.
 constexpr std::size_t kChunkFillCount = 152;
 constexpr std::size_t kChunkCapacity = 170;
+// A spilled chunk keeps 200 bytes in memory, so several are packed as one.
+constexpr std::size_t kMaxMergedChunkCount = 8;
 
 // std::partition_point, with an exponential search from the end of `elements`.
 template <typename Element, typename Predicate>
@@ -148,6 +150,20 @@ std::vector<ReadingChunk> ReadingSet::erase_prefix(const_iterator last) {
   return erased;
 }
 
+std::size_t ReadingSet::merge_chunks(std::size_t index, std::size_t max_count,
+                                     Time time) {
+  const auto first = chunks_.begin() + static_cast<std::ptrdiff_t>(index);
+  auto last = first + 1;
+  std::size_t count = 1;
+  for (; count < max_count && last != chunks_.end() && !last->is_packed() &&
+         last->back().time <= time;
+       ++count, ++last) {
+    first->append_chunk(*last);
+  }
+  chunks_.erase(first + 1, last);
+  return count;
+}
+
 ReadingSet::PackedSize ReadingSet::pack_through(Time time,
                                                 std::size_t& chunk_allowance,
                                                 Storage* storage) {
@@ -160,7 +176,8 @@ ReadingSet::PackedSize ReadingSet::pack_through(Time time,
     Chunk& chunk = chunks_[count];
     if (!chunk.is_packed()) {
       if (chunk_allowance == 0 || chunk.back().time > time) break;
-      --chunk_allowance;
+      chunk_allowance -= merge_chunks(
+          count, std::min(chunk_allowance, kMaxMergedChunkCount), time);
       chunk.pack_in_place(storage);
     }
     packed_size_.reading_count += chunk.size();

@@ -116,6 +116,10 @@ class ReadingSet {
     return chunk->modify_readings();
   }
 
+  // Joins the unpacked chunks from `index` that end by `time`, and returns
+  // their number.
+  std::size_t merge_chunks(std::size_t index, std::size_t max_count, Time time);
+
   std::vector<Chunk> chunks_;
   // Of a prefix of chunks_. Valid only if its last chunk is packed.
   std::size_t packed_chunk_count_ = 0;

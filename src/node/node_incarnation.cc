@@ -121,8 +121,11 @@ void NodeIncarnation::schedule_tick() {
       memory.set_usage(MemoryConsumer::kHttpBodies,
                        api_server_.get_body_bytes());
     }
+    // Without heavy ingest, the next what-if reuses the free pages.
     constexpr std::size_t kReleasedBytesPerTick = 256 << 10;
-    release_free_pages(kReleasedBytesPerTick, config_.memory_budget_bytes / 8);
+    release_free_pages(
+        kReleasedBytesPerTick,
+        config_.memory_budget_bytes / (storage_->is_pacing() ? 16 : 2));
     twin_->tick();
     if (scenarios_) scenarios_->tick();
   }));

@@ -14,7 +14,7 @@ constexpr std::size_t kBytesPerReading = 56;
 constexpr std::size_t kMaxChunksPerStep = 100;
 constexpr std::size_t kMaxLpsPerStep = 4;
 // About 8 MiB. A query of the whole plant decodes every chunk.
-constexpr std::size_t kMaxCachedChunkCount = 1000;
+constexpr std::size_t kMaxCachedReadingCount = 160'000;
 
 std::size_t estimate_history_bytes(const Segment& tail) {
   constexpr std::size_t kMaxSampleCount = 8;
@@ -31,7 +31,7 @@ std::size_t estimate_history_bytes(const Segment& tail) {
 
 void TailMemory::limit_caches() {
   const std::size_t fill_count = ReadingChunk::get_cache_fill_count();
-  if (fill_count - dropped_fill_count_ < kMaxCachedChunkCount) return;
+  if (fill_count - dropped_fill_count_ < kMaxCachedReadingCount) return;
   dropped_fill_count_ = fill_count;
   for (LpIndex lp = 0; lp < sizes_.size(); ++lp) {
     if (Segment* tail = find_tail_(lp)) tail->readings.drop_caches();
