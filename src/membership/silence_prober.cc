@@ -30,8 +30,12 @@ void SilenceProber::send_ping(NodeIndex reporter,
         ping_times_.erase(node);
         if (is_recovering || !reply.ok() || reply->incarnation() != incarnation)
           return;
-        // If it was evicted meanwhile, an equal delay does not evict it again.
+        // A later reply ends a failure, not a delay. If this limit grew with
+        // the timeout, each failure could lengthen the timeout for the next.
         const Time now = context_.get_running_time();
+        if (now - ping_time > 2 * context_.get_settings().failure_timeout())
+          return;
+        // If it was evicted meanwhile, an equal delay does not evict it again.
         context_.backoff.get_delays().record_delay(
             create_delay(now - silence_start_time, reporter, node), now);
       });

@@ -130,5 +130,15 @@ TEST_F(FailoverTest, TheSameDelayDoesNotEvictTwice) {
   EXPECT_EQ(read_status(7).eviction_count(), 1);
 }
 
+TEST_F(FailoverTest, AFailureDoesNotLengthenARaisedTimeout) {
+  start_cluster({.node_count = 8}).run_for(10 * kSecond);
+  for (const Duration delay : {230, 400}) delay_node(5, delay * kMillisecond);
+  for (const NodeIndex node : {6, 3}) {
+    delay_node(node, 1500 * kMillisecond);
+    get_cluster().run_for(3 * kSecond);
+  }
+  EXPECT_EQ(read_status(7).eviction_count(), 2);
+}
+
 }  // namespace
 }  // namespace twinwarp::scripted
