@@ -110,14 +110,25 @@ The first version of the last change took a node's ping of itself for a gap betw
 |---|---|---|---|---|
 | Before these changes | 5 | 229, 372 | 595, 789 | 516, 729 |
 | The first three, on other machines, one of which had gaps of up to 211 ms | 10 | 274, 515 | 685, 1,173 | 669, 991 |
+| All, at 6ea866e | 20 | 264, 603 | 593, 1,741 | 615, 3,329 |
+| The first 37 trials of that run | 12 or 13 | 265, 442 | 550, 642 | 533, 662 |
 
-The second row led to the last two changes.
+The second row led to the last two changes. **The medians show no clear gain, and still miss 0.5 s.**
+
+**The timeout ran away.** In trial 38 a pause stalled for 943 ms, so something had raised the timeout to about 800 ms. From then
+on no pause or cut of 1.5 s evicted its nodes, and commit waited for them instead. We have no logs of that run. The code explains
+it: a reply within twice the *current* timeout counted as a healthy delay, so the pause raised the timeout to its maximum of 2.4 s,
+and each later fault kept it there. A scripted test reproduces this. The limit is now twice the *setting*, which has not run on 80 machines.
+
+One healthy delay of 600 ms still raises the timeout above such faults, which then keep it there for as long as they recur. A
+maximum of 5/3 of the setting, exceeded only after repeated false suspicions, would end that. We did not try it on an overloaded machine.
 
 ## A large plant on few machines
 
 With 750,000 objects on five nodes, building an engine is one task of 500-1,130 ms, and the first commit batch takes 500-800 ms.
 A node answers no ping meanwhile, and one run had five false evictions. From a recovery until the third commit after it,
 the timeout is now at least 10 µs for each object of an average node: 1.5 s there, and 94 ms, which has no effect, on 80 nodes.
+Three runs then had none. Killing a node stalled commit for 1.3-1.6 s, against 2.6 s in one run before all these changes.
 Splitting those tasks would also find a second failure sooner. It was not built.
 
 ## Left alone

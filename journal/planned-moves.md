@@ -36,4 +36,4 @@ With prefetch, a drain with 2.8 million uncommitted readings still stalled commi
 run of readings again. A chunk of readings now caches its digest until it changes, so the prefetch pays for the hashes.
 A fence also no longer seals segments.
 
-In one run each on a busy machine, the stalls of a drain and of its end fell from 554 and 634 ms to 79 and 74 ms.
+In three alternating runs on a busy machine, the stalls of a drain and of its end fell from 504-715 ms to 71-86 ms.
