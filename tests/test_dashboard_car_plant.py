@@ -183,6 +183,23 @@ def test_what_if_watches_a_body_in_any_case_or_suggests_it(api, browser):
     assert "0 of 1 runs" not in browser.wait_for_text(result, 'Did you mean "Vin7a"?')
 
 
+def test_added_station_is_listed_marked_and_found(running_api, browser):
+    browser.open_page(running_api.cluster.url)
+    browser.wait_for_text(DOWN, "None")
+    plant = running_api.get_json("/v1/plant")
+    (sealer,) = (entry for entry in plant["objects"] if entry["name"] == "sealer-2")
+    added = {"name": "touch-up", "type": "station", "cycle_time": "30s"}
+    plant["objects"].insert(0, added | {"area": "sealer", "next": sealer["next"]})
+    sealer["next"] = ["touch-up"]
+    outcome = running_api.send_request("POST", "/v1/plant", plant).json
+    running_api.cluster.wait_for_commit(parse_time(outcome["after"]) + 1)
+    commit_changes(running_api, {"object": "touch-up", "stop_for": "1h"})
+    browser.wait_for_text(DOWN, "touch-up")
+    assert "sealer" in list_marked_areas(browser)
+    browser.enter_text(SEARCH_FIELD, "Touch up\n")
+    assert "area sealer" in browser.wait_for_text(select_card("touch-up"), "down")
+
+
 def test_alarm_names_its_station_and_value(running_api, browser):
     values = {"ecoat-oven.temperature": 201.5, "framing-4-robot-2.fault": 1}
     commit_readings(running_api, values)

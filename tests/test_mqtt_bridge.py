@@ -20,7 +20,7 @@ from ingest_support import (
     get_future_time,
     list_holding_sources,
 )
-from local_cluster import BINARY, run_twinwarp, wait_until
+from local_cluster import BINARY, parse_time, run_twinwarp, wait_until
 from mqtt_mocks import (
     encode_varint,
     run_merging_broker,
@@ -177,6 +177,21 @@ def encode_fields(*fields):
 def encode_payload(time_ns, sequence, *metrics):
     entries = [(2, encode_fields(*metric.items())) for metric in metrics]
     return encode_fields((1, time_ns // MILLISECOND), *entries, (3, sequence))
+
+
+def test_follows_an_edit_of_the_plant(start_cluster, broker, peer):
+    cluster = start_cluster(*CLUSTER_OPTIONS, plant=INGEST_PLANT)
+    sensors = [{"name": "seal.level", "object": "seal", "kind": "analog"}]
+    with run_bridge(cluster, broker):
+        plant = INGEST_PLANT | {"sensors": sensors}
+        response = cluster.send_until_decided("POST", "/v1/plant", plant)
+        t = parse_time(response.json["after"])
+        wait_until(lambda: time.time_ns() > t + 200 * MILLISECOND)
+        readings = [("seal.flow", t, 1), ("seal.level", t + 1, 2)]
+        for sensor, time_ns, value in (*readings, ("seal.flow", t + 1, 3)):
+            peer.publish(f"plant/{sensor}", {"time": time_ns, "value": value})
+        assert peer.receive_refusals(1)[0]["code"] == "unknown_sensor"
+        assert_stored_once(cluster, readings)
 
 
 def test_forwards_json_and_publishes_refusals(cluster, broker, peer, tmp_path):

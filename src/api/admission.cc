@@ -10,6 +10,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
+#include "api/plant_query.h"
 #include "client/reading_json.h"
 #include "flow/overload_error.h"
 #include "http/limits.h"
@@ -109,31 +110,25 @@ struct ReadingAdmission::Submission {
   Callback<IngestOutcome> done;
   IngestResult result;
   std::size_t decided_count = 0;
+  // The calls of finish_submission that have yet to come.
+  int awaited_count = 1;
   Quota::Reservation reservation;
 };
 
-ReadingAdmission::ReadingAdmission(TwinService& service,
-                                   const plant::PlantDefinition& plant,
-                                   const Clock& clock, WorkerPool& workers)
+ReadingAdmission::ReadingAdmission(TwinService& service, const Clock& clock,
+                                   WorkerPool& workers)
     : service_(service),
-      plant_(plant),
       clock_(clock),
       workers_(workers),
       start_time_(service.get_genesis().start_time()),
       max_ahead_(service.get_genesis().settings().max_ahead()) {}
 
-void ReadingAdmission::add_reading(IngestRequest& request, std::uint32_t index,
-                                   std::string_view sensor, Time time,
-                                   const Value& value,
-                                   std::uint32_t sequence) const {
-  add_named_reading(plant_, request, index, sensor, time, value, sequence);
-}
-
 void add_named_reading(const plant::PlantDefinition& plant,
                        IngestRequest& request, std::uint32_t index,
                        std::string_view sensor, Time time, const Value& value,
                        std::uint32_t sequence) {
-  const auto sensor_index = plant::find_sensor(plant, sensor);
+  const auto sensor_index =
+      plant::find_sensor(plant, sensor, plant.find_revision(time));
   if (!sensor_index) {
     request.refusals.push_back(
         {index, RefusalCode::kUnknownSensor,
@@ -189,7 +184,25 @@ void ReadingAdmission::submit_request(IngestRequest request,
   submission->result.commit_point = start_time_;
   submission->request = std::move(request);
   submission->done = std::move(done);
+  if (!submission->request.refusals.empty()) confirm_revision(submission);
   submit_slice(submission, 0);
+}
+
+// A revision that this node has missed may accept what the parser has refused.
+// The primaries check the other readings.
+void ReadingAdmission::confirm_revision(
+    const std::shared_ptr<Submission>& submission) {
+  ++submission->awaited_count;
+  confirm_switches(service_, [this, submission](absl::Status status) {
+    if (!submission->done) return;
+    if (submission->request.plant->revision !=
+        get_newest_switch(service_.get_genesis()).revision()) {
+      status =
+          absl::UnavailableError("the plant has changed during the request");
+    }
+    if (!status.ok()) return std::exchange(submission->done, nullptr)(status);
+    finish_submission(submission);
+  });
 }
 
 void ReadingAdmission::handle_request(IngestRequest request,
@@ -221,7 +234,8 @@ void ReadingAdmission::submit_slice(
                                  request.readings.begin() + end},
                     .resend_options = request.resend_options,
                     .is_holding = request.is_holding || request.watermark ||
-                                  request.max_disorder};
+                                  request.max_disorder,
+                    .revision = request.plant->revision};
   if (count <= kSliceReadingCount) {
     batch.watermark = request.watermark;
     batch.derived_watermark = submission->derived_watermark;
@@ -265,6 +279,7 @@ void ReadingAdmission::handle_slice_result(
 
 void ReadingAdmission::finish_submission(
     const std::shared_ptr<Submission>& submission) {
+  if (--submission->awaited_count > 0) return;
   const auto& admissions = submission->result.admissions;
   const std::size_t refusal_count =
       std::count_if(admissions.begin(), admissions.end(), is_refusal);
@@ -311,7 +326,8 @@ Refusal ReadingAdmission::describe_refusal(const Submission& submission,
   const Reading& reading = submission.request.readings[position];
   std::string subject =
       fmt::format("sensor={} time={} value=",
-                  quote_text(plant::get_sensor_name(plant_, reading.sensor)),
+                  quote_text(plant::get_sensor_name(
+                      *submission.request.plant, reading.sensor, reading.time)),
                   format_time(reading.time));
   append_value_json(subject, reading.value);
   const auto create_refusal = [&](RefusalCode code, std::string_view cause) {

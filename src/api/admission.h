@@ -22,11 +22,13 @@
 // The one path by which readings of every format enter the twin.
 namespace twinwarp {
 
-// A parsed request. Fill it through ReadingAdmission::add_reading and
+// A parsed request. Fill it through add_named_reading and
 // add_invalid, in order of index.
 struct IngestRequest {
   void add_invalid(std::uint32_t index, std::string message);
 
+  // The result of ApiContext::get_plant by which the readings were validated.
+  std::shared_ptr<const plant::PlantDefinition> plant;
   std::string source;
   std::optional<Time> watermark;
   // Derives the watermark from the newest reading.
@@ -78,14 +80,8 @@ absl::StatusOr<std::optional<FlowHeaders>> parse_flow_headers(
 
 class ReadingAdmission {
  public:
-  ReadingAdmission(TwinService& service, const plant::PlantDefinition& plant,
-                   const Clock& clock, WorkerPool& workers);
-
-  // Resolves `sensor` and validates `value`, then appends a reading or a
-  // refusal to `request`. Thread-safe, so a parser may run on a worker.
-  void add_reading(IngestRequest& request, std::uint32_t index,
-                   std::string_view sensor, Time time, const Value& value,
-                   std::uint32_t sequence = 0) const;
+  ReadingAdmission(TwinService& service, const Clock& clock,
+                   WorkerPool& workers);
 
   // Succeeds once every reading is durable or refused, and records the
   // refusals. Fails with kInvalidArgument for an invalid source or watermark,
@@ -105,13 +101,13 @@ class ReadingAdmission {
                     std::size_t offset);
   void handle_slice_result(const std::shared_ptr<Submission>& submission,
                            std::size_t offset, const IngestResult& result);
+  void confirm_revision(const std::shared_ptr<Submission>& submission);
   void finish_submission(const std::shared_ptr<Submission>& submission);
   IngestOutcome create_outcome(Submission& submission) const;
   Refusal describe_refusal(const Submission& submission,
                            std::size_t position) const;
 
   TwinService& service_;
-  const plant::PlantDefinition& plant_;
   const Clock& clock_;
   WorkerPool& workers_;
   const Time start_time_;

@@ -59,7 +59,8 @@ std::string collect_alarms(const std::vector<Reading>& last_readings,
     const json description =
         describe_object(version, state.object, state.bytes, last_readings);
     if (query.area != kAllAreas &&
-        description["area"] != plant.areas[query.area]) {
+        (query.area >= plant.areas.size() ||
+         description["area"] != plant.areas[query.area])) {
       continue;
     }
     const plant::ObjectDefinition& object = plant.objects[state.object];

@@ -20,8 +20,14 @@ namespace twinwarp {
 // What the routes of one TwinService share. Handlers and their callbacks may
 // capture it by reference: none of them runs after its destruction.
 struct ApiContext {
+  // Returns the newest revision, which may not have begun. It has the objects
+  // and sensors of all revisions, and their names at any time. Only for the
+  // protocol thread; the result may be used on any.
+  std::shared_ptr<const plant::PlantDefinition> get_plant() const {
+    return service.get_model().get_plant().share_definition();
+  }
+
   TwinService& service;
-  const plant::PlantDefinition& plant;
   const Clock& clock;
   Router& router;
   WorkerPool& workers;

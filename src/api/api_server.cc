@@ -25,16 +25,15 @@ constexpr std::size_t kWorkerThreadCount = 2;
 struct Attachment {
   Attachment(TwinService& service, boost::asio::io_context& io_context,
              const Clock& clock, const TagMap& tag_map)
-      : plant(service.get_model().get_plant().get_definition()),
-        workers(std::in_place, io_context, kWorkerThreadCount),
+      : workers(std::in_place, io_context, kWorkerThreadCount),
         query_worker(std::in_place, io_context,
                      service.get_query_service().get_plant_scheduler()),
-        admission(service, plant, clock, *workers),
-        context{service,  plant,         clock,    router,
-                *workers, *query_worker, admission} {
+        admission(service, clock, *workers),
+        context{service, clock, router, *workers, *query_worker, admission} {
     add_ingest_routes(context);
     add_change_routes(context);
     add_order_routes(context);
+    add_revision_routes(context);
     add_influx_routes(context, tag_map);
     add_status_routes(context);
     add_object_routes(context);
@@ -58,7 +57,6 @@ struct Attachment {
     query_worker.reset();
   }
 
-  const plant::PlantDefinition& plant;
   Router router;
   std::optional<WorkerPool> workers;
   std::optional<QueryWorker> query_worker;

@@ -11,6 +11,7 @@
 #include "plant/model/changes.h"
 #include "plant/model/event_rate.h"
 #include "plant/model/records.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {
@@ -27,6 +28,8 @@ struct ObjectOverride {
 };
 
 struct LiveChange {
+  // The revision at the time of the change.
+  std::shared_ptr<const plant::PlantDefinition> plant;
   // Empty for kDefaultChangeDelay after the checks.
   std::optional<Time> time;
   // Their times are relative to `time`.
@@ -79,9 +82,18 @@ void submit_changes(ApiContext& context, const RecentChanges& recent,
   const absl::StatusOr<Time> now = context.service.get_cluster_time();
   if (!now.ok()) return responder.send_error(now.status());
   const Time time = change.time.value_or(*now + kDefaultChangeDelay);
-  IngestRequest changes{.readings = std::move(change.readings)};
+  IngestRequest changes{.plant = context.get_plant(),
+                        .readings = std::move(change.readings)};
   for (Reading& reading : changes.readings) {
     reading.time += time;
+    if (const std::uint32_t revision =
+            changes.plant->find_revision(reading.time);
+        revision != change.plant->revision) {
+      return responder.send_error(absl::AlreadyExistsError(
+          fmt::format("the change at time={} falls into revision={} of the "
+                      "plant; send it once that is committed",
+                      format_time(reading.time), revision)));
+    }
     changes.indexes.push_back(changes.indexes.size());
   }
   // A check in progress may have read an earlier commit point.
@@ -116,17 +128,19 @@ void submit_if_sustainable(ApiContext& context, const RecentChanges& recent,
   const auto check_rates = [=, &context](PlantAnswer answer) {
     std::vector<Reading> pending = *recent;
     std::erase_if(pending, [&](const Reading& reading) {
-      return reading.time <= answer.time;
+      return reading.time <= answer.time ||
+             !plant::has_sensor(*change.plant, reading.sensor);
     });
     context.workers.run_task(
-        [&plant = context.plant, results = std::move(answer.results),
+        [&plant = *change.plant, results = std::move(answer.results),
          pending = std::move(pending), change,
          node_count =
              context.service.get_configuration().members_size()]() mutable {
           plant::ParameterOverrides overrides;
           for (const auto& [object, parameters] :
                decode_records<ObjectOverride>(results)) {
-            overrides.emplace(object, parameters);
+            if (object < plant.objects.size())
+              overrides.emplace(object, parameters);
           }
           std::ranges::sort(pending, ReadingOrder());
           // A repeated request is applied once.
@@ -163,23 +177,21 @@ absl::StatusOr<std::optional<Time>> parse_change_time(
   return time;
 }
 
-absl::Status post_changes(ApiContext& context, const RecentChanges& recent,
-                          HttpRequest& request, const Responder& responder) {
-  TWINWARP_ASSIGN_OR_RETURN(json body, parse_json_object(request.body));
-  TWINWARP_RETURN_IF_ERROR(check_known_fields(body, {"time", "changes"}));
-  TWINWARP_ASSIGN_OR_RETURN(const std::optional<Time> time,
-                            parse_change_time(context.service, body));
+void convert_live_change(ApiContext& context, const RecentChanges& recent,
+                         std::optional<Time> time, const json& changes,
+                         const Responder& responder,
+                         const SharedPlantVersion& version) {
   // With whether it makes an object faster than in the plant file.
   using Converted = std::pair<LiveChange, bool>;
   context.workers.run_task(
-      [&plant = context.plant, time,
-       changes = std::move(body["changes"])]() -> absl::StatusOr<Converted> {
+      [plant = version->share_definition(), time,
+       changes]() -> absl::StatusOr<Converted> {
         TWINWARP_ASSIGN_OR_RETURN(std::vector<Reading> readings,
-                                  plant::convert_changes(plant, changes, -1));
+                                  plant::convert_changes(*plant, changes, -1));
         plant::ParameterOverrides overrides;
         const bool is_faster =
-            plant::apply_rate_changes(plant, readings, overrides);
-        return Converted{{time, std::move(readings)}, is_faster};
+            plant::apply_rate_changes(*plant, readings, overrides);
+        return Converted{{plant, time, std::move(readings)}, is_faster};
       },
       responder.on_result<Converted>(
           [&context, recent, responder](Converted converted) {
@@ -188,6 +200,19 @@ absl::Status post_changes(ApiContext& context, const RecentChanges& recent,
               return submit_if_sustainable(context, recent, change, responder);
             submit_changes(context, recent, std::move(change), responder);
           }));
+}
+
+absl::Status post_changes(ApiContext& context, const RecentChanges& recent,
+                          HttpRequest& request, const Responder& responder) {
+  TWINWARP_ASSIGN_OR_RETURN(json body, parse_json_object(request.body));
+  TWINWARP_RETURN_IF_ERROR(check_known_fields(body, {"time", "changes"}));
+  TWINWARP_ASSIGN_OR_RETURN(const std::optional<Time> time,
+                            parse_change_time(context.service, body));
+  TWINWARP_ASSIGN_OR_RETURN(const Time now, context.service.get_cluster_time());
+  load_plant_version(context, time.value_or(now + kDefaultChangeDelay),
+                     responder.on_result<SharedPlantVersion>(std::bind_front(
+                         convert_live_change, std::ref(context), recent, time,
+                         std::move(body["changes"]), responder)));
   return absl::OkStatus();
 }
 
@@ -201,17 +226,12 @@ void submit_orders(ApiContext& context, std::vector<Reading> orders,
 }
 
 void add_change_routes(ApiContext& context) {
-  register_snapshot_function(
-      context, kOverridesFunction,
-      [&plant = context.plant,
-       current = &context.service.get_model().get_plant()](
-          const PlantVersion& version, const Snapshot& snapshot,
-          std::string_view) {
-        // The states have another layout until the first commit after an
-        // upgrade.
-        return &version == current ? list_overrides(plant, snapshot)
-                                   : std::string();
-      });
+  register_snapshot_function(context, kOverridesFunction,
+                             [](const PlantVersion& version,
+                                const Snapshot& snapshot, std::string_view) {
+                               return list_overrides(version.get_definition(),
+                                                     snapshot);
+                             });
   context.router.add_route(
       {.method = "POST",
        .pattern = "/v1/changes",

@@ -112,12 +112,13 @@ void ClusterMonitor::write_cluster_metrics(MetricWriter& writer) const {
                    "Objects that keep disagreeing with their sensors.",
                    status_->disagreement_count());
   for (const pb::ObjectDisagreement& entry : status_->disagreements()) {
+    if (entry.object() >= context_.get_plant()->objects.size()) continue;
     writer.add_gauge(
         "sensor_disagreement_seconds",
         "For how long the object has disagreed with its sensors; 16 objects at "
         "most.",
         get_lag_seconds(status_->now(), entry.since()),
-        {{"object", context_.plant.objects[entry.object()].name},
+        {{"object", context_.get_plant()->objects[entry.object()].name},
          {"kind", std::string(plant::kDiscrepancyNames.at(entry.code()))}});
   }
   writer.add_counter("cluster_evictions_total",

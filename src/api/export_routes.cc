@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <numeric>
+#include <set>
 
 #include "api/routes.h"
 #include "base/record_codec.h"
@@ -41,10 +42,10 @@ struct ReadingFilter {
 // `to`, followed by pb::Readings.
 class WindowMapper : public SegmentMapper, private SegmentVisitor {
  public:
-  WindowMapper(const plant::PlantDefinition& plant,
+  WindowMapper(std::shared_ptr<const plant::PlantDefinition> plant,
                const MapArguments& arguments)
       : SegmentVisitor(select_readings(arguments.from, arguments.to)),
-        plant_(plant),
+        plant_(std::move(plant)),
         filter_(decode_record<ReadingFilter>(arguments.argument)) {}
 
   SegmentVisitor& get_visitor() override { return *this; }
@@ -58,7 +59,7 @@ class WindowMapper : public SegmentMapper, private SegmentVisitor {
       if (reading.time > complete_time_) return;
       if ((filter_.sensor != kAny && reading.sensor != filter_.sensor) ||
           (filter_.object != kAny &&
-           plant::get_sensor_object(plant_, reading.sensor) !=
+           plant::get_sensor_object(*plant_, reading.sensor) !=
                filter_.object)) {
         continue;
       }
@@ -70,7 +71,7 @@ class WindowMapper : public SegmentMapper, private SegmentVisitor {
     }
   }
 
-  const plant::PlantDefinition& plant_;
+  const std::shared_ptr<const plant::PlantDefinition> plant_;
   const ReadingFilter filter_;
   pb::Readings columns_;
   std::uint32_t reading_count_ = 0;
@@ -111,14 +112,19 @@ Window merge_window(const HistoryResult& lps, Time end_time) {
   return window;
 }
 
+// Skips the readings of other names than `sensor_name`, unless that is empty.
 std::string format_lines(const plant::PlantDefinition& plant,
+                         std::string_view sensor_name,
                          std::span<const Reading> readings) {
   constexpr std::size_t kTypicalLineBytes = 128;
   std::string lines;
   lines.reserve(readings.size() * kTypicalLineBytes);
   for (const Reading& reading : readings) {
+    const std::string name =
+        plant::get_sensor_name(plant, reading.sensor, reading.time);
+    if (!sensor_name.empty() && name != sensor_name) continue;
     lines += R"({"sensor":)";
-    append_json_string(lines, plant::get_sensor_name(plant, reading.sensor));
+    append_json_string(lines, name);
     lines += R"(,"time":")";
     lines += format_time(reading.time);
     lines += R"(","value":)";
@@ -137,6 +143,8 @@ std::string format_lines(const plant::PlantDefinition& plant,
 struct ExportSelection {
   std::vector<LpIndex> lps;
   ReadingFilter filter;
+  // Set if that name has belonged to several sensors.
+  std::string sensor_name;
 };
 
 // Produces the chunks of GET /v1/readings, holding one window at a time.
@@ -164,10 +172,12 @@ class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
     context_.service.get_query_service().get_plant_scheduler().charge_time(
         std::ssize(chunk) * kLineTransferDuration);
     context_.query_worker.run_task(
-        [self = shared_from_this(), chunk] {
-          return format_lines(self->context_.plant, chunk);
+        [plant = context_.get_plant(), self = shared_from_this(), chunk] {
+          return format_lines(*plant, self->selection_.sensor_name, chunk);
         },
-        done);
+        [self = shared_from_this(), done](std::string lines) {
+          lines.empty() ? self->read_chunk(done) : done(std::move(lines));
+        });
     has_started_ = true;
   }
 
@@ -256,22 +266,34 @@ class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
 };
 
 absl::StatusOr<ExportSelection> parse_export_selection(
-    const ApiContext& context, const HttpRequest& request) {
+    const ApiContext& context, const HttpRequest& request, Interval interval) {
   const PartitionedModel& model = context.service.get_model();
   ExportSelection selection;
   ReadingFilter& filter = selection.filter;
   if (const auto name = request.find_query("object")) {
-    TWINWARP_ASSIGN_OR_RETURN(filter.object, resolve_object(context, *name));
+    TWINWARP_ASSIGN_OR_RETURN(filter.object,
+                              resolve_object(context, *name, interval));
     selection.lps = {model.object_lps[filter.object]};
   }
   if (const auto name = request.find_query("sensor")) {
-    const auto sensor = plant::find_sensor(context.plant, *name);
-    if (!sensor) {
-      return absl::NotFoundError(
-          fmt::format("sensor={} is not in the plant", quote_text(*name)));
+    const auto plant = context.get_plant();
+    std::set<SensorIndex> sensors;
+    std::set<LpIndex> lps;
+    for (std::uint32_t revision = plant->find_revision(interval.from);
+         revision <= plant->find_revision(interval.to); ++revision) {
+      if (const auto sensor = plant::find_sensor(*plant, *name, revision)) {
+        sensors.insert(*sensor);
+        lps.insert(model.get_sensor_lp(*sensor));
+      }
     }
-    filter.sensor = *sensor;
-    selection.lps = {model.get_sensor_lp(*sensor)};
+    if (sensors.empty())
+      return create_unknown_name_error(context, "sensor", *name);
+    if (sensors.size() == 1) {
+      filter.sensor = *sensors.begin();
+    } else {
+      selection.sensor_name = *name;
+    }
+    selection.lps.assign(lps.begin(), lps.end());
   }
   if (selection.lps.empty()) {
     selection.lps.resize(model.lp_count);
@@ -294,12 +316,14 @@ void start_export(const std::shared_ptr<ReadingExport>& source,
 
 absl::Status get_readings(ApiContext& context, HttpRequest& request,
                           const Responder& responder) {
-  TWINWARP_ASSIGN_OR_RETURN(const ExportSelection selection,
-                            parse_export_selection(context, request));
-  const std::size_t reading_count = std::min(
-      kMaxQueryReadingCount, selection.lps.size() * kMaxSegmentReadingCount);
   return confirm_interval(
       context, request, kMaxTime, responder, [=, &context](Interval interval) {
+        TWINWARP_ASSIGN_OR_RETURN(
+            const ExportSelection selection,
+            parse_export_selection(context, request, interval));
+        const std::size_t reading_count =
+            std::min(kMaxQueryReadingCount,
+                     selection.lps.size() * kMaxSegmentReadingCount);
         const auto start = [=, &context](Quota::Reservation reservation) {
           start_export(std::make_shared<ReadingExport>(
                            context, selection, interval, responder.get_client(),
@@ -308,6 +332,7 @@ absl::Status get_readings(ApiContext& context, HttpRequest& request,
         };
         reserve_query_memory(context, reading_count * kBytesPerExportedReading,
                              responder.on_result<Quota::Reservation>(start));
+        return absl::OkStatus();
       });
 }
 
@@ -315,9 +340,12 @@ absl::Status get_readings(ApiContext& context, HttpRequest& request,
 
 void add_export_routes(ApiContext& context) {
   context.service.register_history_function(
-      "readings", {[&context](const MapArguments& arguments) {
-        return std::make_unique<WindowMapper>(context.plant, arguments);
-      }});
+      "readings", {.create_mapper =
+                       [&context](const MapArguments& arguments) {
+                         return std::make_unique<WindowMapper>(
+                             context.get_plant(), arguments);
+                       },
+                   .needs_model = false});
   context.router.add_route(
       {.method = "GET",
        .pattern = "/v1/readings",

@@ -73,19 +73,15 @@ absl::StatusOr<WriteOptions> parse_options(const HttpRequest& request) {
   }
   TWINWARP_ASSIGN_OR_RETURN(const std::optional<Duration> max_disorder,
                             parse_duration_parameter(request, "max_disorder"));
-  const std::string_view resend =
-      request.find_query("resend_late")
-          .value_or(max_disorder ? "true" : "false");
-  if (resend != "true" && resend != "false") {
-    return absl::InvalidArgumentError(fmt::format(
-        "resend_late={} must be true or false", quote_text(resend)));
-  }
+  TWINWARP_ASSIGN_OR_RETURN(const bool resends_late_states,
+                            parse_boolean_parameter(request, "resend_late",
+                                                    max_disorder.has_value()));
   TWINWARP_ASSIGN_OR_RETURN(FieldOptions fields, parse_field_options(request));
   return WriteOptions{
       .source = std::string(request.find_query("source").value_or("")),
       .max_disorder = max_disorder,
       .is_compressed = encoding == "gzip",
-      .resends_late_states = resend == "true",
+      .resends_late_states = resends_late_states,
       .binding_scope = std::hash<std::string_view>()(
           request.find_query("ignore_fields").value_or("")),
       .format = {.precision = precisions.at(name),
@@ -121,20 +117,21 @@ IngestRequest create_ingest_request(DecodedLines lines,
 }
 
 absl::StatusOr<ParsedWrite> parse_write_request(
-    const plant::PlantDefinition& plant, WriteEndpoint& endpoint,
-    const WriteOptions& options, std::string body) {
+    const std::shared_ptr<const plant::PlantDefinition>& plant,
+    WriteEndpoint& endpoint, const WriteOptions& options, std::string body) {
   if (options.is_compressed) {
     TWINWARP_ASSIGN_OR_RETURN(body, inflate_bytes(body, kMaxIngestBodyBytes));
   }
   SeriesBindings bindings(&endpoint.bindings);
   const SeriesResolver resolver(
-      plant, endpoint.tag_map, bindings,
+      *plant, endpoint.tag_map, bindings,
       {.binding_scope = options.binding_scope + endpoint.tag_map.get_hash()});
   TWINWARP_ASSIGN_OR_RETURN(
       DecodedLines lines, decode_line_protocol(body, resolver, options.format));
   ParsedWrite parsed{.ignored = lines.batch.ignored,
                      .unconfirmed_bindings = bindings.list_own_bindings()};
   parsed.request = create_ingest_request(std::move(lines), options);
+  parsed.request.plant = plant;
   return parsed;
 }
 
@@ -222,7 +219,7 @@ void start_write(ApiContext& context,
                  const std::shared_ptr<const std::string>& body,
                  const Responder& responder) {
   context.workers.run_task(
-      [&plant = context.plant, endpoint, options, body] {
+      [plant = context.get_plant(), endpoint, options, body] {
         return parse_write_request(plant, *endpoint, options, *body);
       },
       [=, &context](absl::StatusOr<ParsedWrite> parsed) {

@@ -44,8 +44,9 @@ absl::Status post_readings(ApiContext& context, HttpRequest& request,
       return status;
     }
   }
+  const auto plant = context.get_plant();
   const auto submit_request =
-      [&context, responder,
+      [&context, responder, plant,
        is_holding = flow.has_value()](absl::StatusOr<IngestRequest> parsed) {
         if (absl::IsResourceExhausted(parsed.status())) {
           return responder.send_response(create_error_response(
@@ -53,19 +54,20 @@ absl::Status post_readings(ApiContext& context, HttpRequest& request,
         }
         if (!parsed.ok()) return responder.send_error(parsed.status());
         parsed->is_holding = is_holding;
+        parsed->plant = plant;
         context.admission.handle_request(*std::move(parsed), responder);
       };
   if (request.body.size() <= kMaxInlineBodyBytes) {
-    auto parsed = decode_request(request.body, encoding, kMaxInlineBodyBytes,
-                                 context.plant);
+    auto parsed =
+        decode_request(request.body, encoding, kMaxInlineBodyBytes, *plant);
     if (!absl::IsResourceExhausted(parsed.status())) {
       submit_request(std::move(parsed));
       return absl::OkStatus();
     }
   }
   context.workers.run_task(
-      [&plant = context.plant, body = std::move(request.body), encoding] {
-        return decode_request(body, encoding, kMaxIngestBodyBytes, plant);
+      [plant, body = std::move(request.body), encoding] {
+        return decode_request(body, encoding, kMaxIngestBodyBytes, *plant);
       },
       submit_request);
   return absl::OkStatus();

@@ -162,23 +162,26 @@ class KpiReader : public std::enable_shared_from_this<KpiReader> {
 
 absl::Status get_kpis(ApiContext& context, HttpRequest& request,
                       const Responder& responder) {
-  std::optional<ObjectIndex> object;
-  if (const auto name = request.find_query("object")) {
-    TWINWARP_ASSIGN_OR_RETURN(object, resolve_object(context, *name));
-  }
+  const std::optional<std::string> name(request.find_query("object"));
   TWINWARP_ASSIGN_OR_RETURN(const auto step,
                             parse_duration_parameter(request, "step"));
   return confirm_interval(
       context, request, kDefaultKpiLength, responder,
-      [&context, responder, object, step](Interval interval) {
+      [&context, responder, name, step](Interval interval) {
+        std::optional<ObjectIndex> object;
+        if (name) {
+          TWINWARP_ASSIGN_OR_RETURN(object,
+                                    resolve_object(context, *name, interval));
+        }
         const Duration length = interval.to - interval.from;
         if (step && *step <= (length - 1) / kMaxStepCount) {
-          return responder.send_error(absl::InvalidArgumentError(fmt::format(
+          return absl::InvalidArgumentError(fmt::format(
               "step={} divides the interval of {} into more than {} steps",
-              format_duration(*step), format_duration(length), kMaxStepCount)));
+              format_duration(*step), format_duration(length), kMaxStepCount));
         }
         std::make_shared<KpiReader>(context, responder, object, interval, step)
             ->start_reading();
+        return absl::OkStatus();
       });
 }
 
@@ -195,8 +198,10 @@ void add_kpi_routes(ApiContext& context) {
       context, "object_kpis",
       [](const PlantVersion& plant, const Snapshot& snapshot,
          std::string_view argument) {
-        return encode_record(plant.count_object_kpis(
-            snapshot, decode_record<ObjectIndex>(argument)));
+        const auto object = decode_record<ObjectIndex>(argument);
+        return encode_record(object < plant.get_definition().objects.size()
+                                 ? plant.count_object_kpis(snapshot, object)
+                                 : plant::KpiCounters());
       });
   context.router.add_route(
       {.method = "GET",

@@ -32,7 +32,10 @@ json describe_object(const PlantVersion& version, ObjectIndex object,
   json description = version.describe_state(object, state);
   json& sensors = description["sensors"] = json::object();
   for (const Reading& reading : last_readings) {
-    if (plant::get_sensor_object(plant, reading.sensor) != object) continue;
+    if (plant::get_sensor_object(plant, reading.sensor) != object ||
+        (plant.revision > 0 && !plant::has_sensor(plant, reading.sensor))) {
+      continue;
+    }
     json& sensor = sensors[plant::get_sensor_name(plant, reading.sensor)];
     if (sensor.is_null()) {
       sensor = {{"time", format_time(reading.time)},

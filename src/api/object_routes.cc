@@ -31,42 +31,74 @@ const std::string& get_state(const Snapshot& snapshot, ObjectIndex object) {
 }
 
 void send_object(const Responder& responder, const PlantAnswer& answer) {
+  if (answer.results.at(0).empty()) {
+    return responder.send_error(
+        absl::UnavailableError("the forecast precedes the revision with this "
+                               "object; the next one will have it"));
+  }
   json body = describe_consistency(answer);
   body["state"] = json::parse(answer.results.at(0));
   responder.send_json(body);
 }
 
-absl::Status get_object(ApiContext& context, HttpRequest& request,
-                        const Responder& responder) {
-  TWINWARP_ASSIGN_OR_RETURN(const ObjectIndex object,
-                            resolve_object(context, request.path_parameter));
-  TWINWARP_ASSIGN_OR_RETURN(const TimeSelection selection,
-                            parse_time_selection(request));
-  if (selection.time || !selection.is_speculative) {
-    query_plant(context, responder.get_client(), selection,
-                create_object_query(context, "object", object),
-                responder.on_result<PlantAnswer>(
-                    std::bind_front(send_object, responder)));
-    return absl::OkStatus();
+void send_estimate(const ApiContext& context, ObjectIndex object,
+                   const Responder& responder,
+                   const SpeculativeState& estimate) {
+  const pb::Genesis& genesis = context.service.get_genesis();
+  if (estimate.version > get_newest_version(genesis)) {
+    return responder.send_error(
+        absl::UnavailableError("this node lacks a revision of the plant"));
+  }
+  load_plant_version(
+      context, get_version_end_time(genesis, estimate.version),
+      responder.on_result<SharedPlantVersion>(
+          [=](const SharedPlantVersion& plant) {
+            send_object(
+                responder,
+                {estimate.time,
+                 estimate.commit_point,
+                 {serialize_json(describe_object(*plant, object, estimate.state,
+                                                 estimate.last_readings))}});
+          }));
+}
+
+// The object has `name` at `name_time`.
+void read_object(ApiContext& context, const std::string& name,
+                 TimeSelection selection, const Responder& responder,
+                 Time name_time) {
+  const auto object = resolve_object(context, name, {name_time, name_time});
+  if (!object.ok()) return responder.send_error(object.status());
+  if (!selection.is_speculative) selection.time = name_time;
+  if (selection.time) {
+    return query_plant(context, responder.get_client(), selection,
+                       create_object_query(context, "object", *object),
+                       responder.on_result<PlantAnswer>(
+                           std::bind_front(send_object, responder)));
   }
   context.service.read_speculative_state(
-      object,
-      responder.on_result<SpeculativeState>(
-          [&context, object, responder](const SpeculativeState& estimate) {
-            send_object(responder,
-                        {estimate.time,
-                         estimate.commit_point,
-                         {serialize_json(describe_object(
-                             context.service.get_model().get_plant(), object,
-                             estimate.state, estimate.last_readings))}});
-          }));
+      *object, responder.on_result<SpeculativeState>(std::bind_front(
+                   send_estimate, std::cref(context), *object, responder)));
+}
+
+absl::Status get_object(ApiContext& context, HttpRequest& request,
+                        const Responder& responder) {
+  TWINWARP_ASSIGN_OR_RETURN(const TimeSelection selection,
+                            parse_time_selection(request));
+  auto read =
+      std::bind_front(read_object, std::ref(context),
+                      std::move(request.path_parameter), selection, responder);
+  if (selection.is_speculative) {
+    read(std::min(selection.time.value_or(kMaxTime), get_live_time(context)));
+  } else {
+    confirm_time(context, selection.time, "at",
+                 responder.on_result<Time>(std::move(read)));
+  }
   return absl::OkStatus();
 }
 
 struct ChangeHeader {
   Time time = 0;
-  std::uint32_t state_size = 0;
-  ModelVersion model_version = 0;
+  std::size_t state_size = 0;
 };
 
 // Its result is the time through which it is complete, or kMaxTime if that is
@@ -80,7 +112,6 @@ class ChangeMapper : public SegmentMapper, private SegmentVisitor {
                         .has_events = false,
                         .compacted_time = arguments.from}),
         object_(decode_record<ObjectIndex>(arguments.argument)),
-        model_version_(get_model_version(genesis, arguments.version)),
         from_(arguments.from) {
     // The state at a switch time is the last of the earlier version.
     if (find_version(genesis, from_) != arguments.version) ++from_;
@@ -115,14 +146,10 @@ class ChangeMapper : public SegmentMapper, private SegmentVisitor {
   }
 
   std::string encode_change(Time time, const std::string& state) const {
-    return encode_record(ChangeHeader{time,
-                                      static_cast<std::uint32_t>(state.size()),
-                                      model_version_}) +
-           state;
+    return encode_record(ChangeHeader{time, state.size()}) + state;
   }
 
   const ObjectIndex object_;
-  const ModelVersion model_version_;
   Time from_;
   Time complete_time_ = kMaxTime;
   std::string initial_state_;
@@ -147,7 +174,8 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
   HistoryReader(ApiContext& api_context, Responder request_responder)
       : context(api_context), responder(std::move(request_responder)) {}
 
-  void start_reading(Interval requested) {
+  absl::Status start_reading(const std::string& name, Interval requested) {
+    TWINWARP_ASSIGN_OR_RETURN(object, resolve_object(context, name, requested));
     interval = requested;
     read_through = interval.from;
     // An interval that begins at a switch time has no segment with the state at
@@ -157,11 +185,27 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
                            interval.from + 1)
              .empty();
     read_window(begins_at_switch ? 0 : kHistoryWindow);
+    return absl::OkStatus();
   }
 
+  // A window has one version. Without a length, it is the state at its time.
   void read_window(Duration length) {
+    const pb::Genesis& genesis = context.service.get_genesis();
     window_start_time = std::exchange(
-        read_through, std::min(interval.to, read_through + length));
+        read_through,
+        std::min({interval.to, read_through + length,
+                  get_version_end_time(
+                      genesis, find_version(genesis, read_through + 1))}));
+    load_plant_version(context, read_through,
+                       responder.on_result<SharedPlantVersion>(std::bind_front(
+                           &HistoryReader::query_window, shared_from_this())));
+  }
+
+  void query_window(SharedPlantVersion version) {
+    plant = std::move(version);
+    if (object >= plant->get_definition().objects.size()) {
+      return continue_reading(/*is_full=*/false);
+    }
     context.service.query_history(
         {"object_changes",
          encode_record(object),
@@ -187,9 +231,7 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
       while (!bytes.empty()) {
         const auto header = consume_record<ChangeHeader>(bytes);
         json state =
-            context.service.get_model()
-                .get_plant_version(header.model_version)
-                .describe_state(object, bytes.substr(0, header.state_size));
+            plant->describe_state(object, bytes.substr(0, header.state_size));
         bytes.remove_prefix(header.state_size);
         if (lists_status_only) state = {{"status", state["status"]}};
         if (!states.empty() && states.back()["state"] == state) continue;
@@ -228,6 +270,8 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
 
   ApiContext& context;
   const Responder responder;
+  // Of the current window.
+  SharedPlantVersion plant;
   ObjectIndex object = 0;
   std::uint64_t limit = 0;
   bool lists_status_only = false;
@@ -240,8 +284,6 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
 absl::Status get_history(ApiContext& context, HttpRequest& request,
                          const Responder& responder) {
   const auto reader = std::make_shared<HistoryReader>(context, responder);
-  TWINWARP_ASSIGN_OR_RETURN(reader->object,
-                            resolve_object(context, request.path_parameter));
   TWINWARP_ASSIGN_OR_RETURN(
       const auto limit,
       parse_integer_parameter(request, "limit", 1, kMaxChangeCount));
@@ -252,9 +294,9 @@ absl::Status get_history(ApiContext& context, HttpRequest& request,
         fmt::format("detail={} must be state or status", quote_text(detail)));
   }
   reader->lists_status_only = detail == "status";
-  return confirm_interval(
-      context, request, kDefaultHistoryLength, responder,
-      std::bind_front(&HistoryReader::start_reading, reader));
+  return confirm_interval(context, request, kDefaultHistoryLength, responder,
+                          std::bind_front(&HistoryReader::start_reading, reader,
+                                          request.path_parameter));
 }
 
 }  // namespace
@@ -267,6 +309,7 @@ void add_object_routes(ApiContext& context) {
                                             const Snapshot& snapshot,
                                             std::string_view argument) {
     const auto object = decode_record<ObjectIndex>(argument);
+    if (object >= plant.get_definition().objects.size()) return std::string();
     return serialize_json(
         describe_object(plant, object, get_state(snapshot, object), {}));
   };

@@ -62,6 +62,7 @@ std::string count_departures(const PlantVersion& plant,
   const auto state =
       std::ranges::find(snapshot.objects, decode_record<ObjectIndex>(argument),
                         &ObjectState::object);
+  if (state == snapshot.objects.end()) return encode_record(std::uint64_t{0});
   return encode_record(plant.count_parts({.objects = {*state}}).handoff_count);
 }
 
@@ -128,6 +129,7 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     const auto id = plant::PartId::parse_text(id_);
     if (!id) return send_not_found();
     part_id_ = *id;
+    plant_ = answer.plant->share_definition();
     has_departures_ = answer.plant->has_gates();
     if (!answer.commit_point || *answer.commit_point >= time_) {
       return find_absent_part();
@@ -170,24 +172,22 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
 
   void find_absent_part() {
     const plant::PartId& id = part_id_;
-    if (has_departures_ && plant::has_departure_record(context_.plant, id)) {
+    if (has_departures_ && plant::has_departure_record(*plant_, id)) {
       return find_departure(time_);
     }
-    if (!id.is_generated() ||
-        id.get_origin() >= context_.plant.objects.size()) {
+    if (!id.is_generated() || id.get_origin() >= plant_->objects.size()) {
       return continue_search();
     }
     const Time start_time = context_.service.get_genesis().start_time();
-    const bool is_initial_part = context_.plant.objects[id.get_origin()].type !=
-                                 plant::ObjectType::kSource;
+    const bool is_initial_part =
+        plant_->objects[id.get_origin()].type != plant::ObjectType::kSource;
     find_entry(id, start_time - 1, is_initial_part ? start_time : time_);
   }
 
   // Asks the ID's home object at `time`. Reads only that object's LP.
   void find_departure(Time time) {
-    PlantQuery query =
-        create_object_query(context_, "departure",
-                            plant::get_home_object(context_.plant, part_id_));
+    PlantQuery query = create_object_query(
+        context_, "departure", plant::get_home_object(*plant_, part_id_));
     query.argument = encode_record(part_id_);
     query_plant(
         context_, responder_.get_client(), {.time = time}, std::move(query),
@@ -205,7 +205,9 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     if (departure.time == kMinTime) return search_first_version();
     body_["departure"] = {
         {"time", format_time(departure.time)},
-        {"object", context_.plant.objects[departure.object].name},
+        {"object", context_.get_plant()->get_object_name(
+                       departure.object,
+                       context_.get_plant()->find_revision(departure.time))},
         {"fate", plant::kDepartureReasonNames.at(
                      static_cast<std::size_t>(departure.reason))}};
     body_["last_seen"] = format_time(departure.time - 1);
@@ -338,6 +340,7 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   const std::string id_;
   const TimeSelection selection_;
   const bool ignores_case_;
+  std::shared_ptr<const plant::PlantDefinition> plant_;
   plant::PartId part_id_;
   bool has_departures_ = false;
   std::uint64_t limit_;
@@ -358,14 +361,11 @@ absl::Status get_part(ApiContext& context, HttpRequest& request,
   TWINWARP_ASSIGN_OR_RETURN(
       const auto limit,
       parse_integer_parameter(request, "limit", 1, kMaxLocationCount));
-  const auto ignore_case = request.find_query("ignore_case").value_or("false");
-  if (ignore_case != "true" && ignore_case != "false") {
-    return absl::InvalidArgumentError(fmt::format(
-        "ignore_case={} must be true or false", quote_text(ignore_case)));
-  }
+  TWINWARP_ASSIGN_OR_RETURN(const bool ignores_case,
+                            parse_boolean_parameter(request, "ignore_case"));
   std::make_shared<PartTracer>(context, responder, request.path_parameter,
                                selection, limit.value_or(kDefaultLocationCount),
-                               ignore_case == "true")
+                               ignores_case)
       ->start_trace();
   return absl::OkStatus();
 }

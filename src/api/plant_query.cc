@@ -10,6 +10,7 @@
 #include "base/record_codec.h"
 #include "cluster/version_history.h"
 #include "http/request_parsing.h"
+#include "plant/model/names.h"
 
 namespace twinwarp {
 namespace {
@@ -27,21 +28,19 @@ void query_committed(ApiContext& context,
   // The interval (time, time + 1] selects the first segment after a switch.
   const Time end_time = query.reads_migrated_state ? time + 1 : time;
   const bool is_point_query = query.lps.size() == 1;
+  // The replicas load it at the same time.
+  load_plant_version(context, end_time, [](const auto& /*plant*/) {});
   context.service.query_history(
       {std::move(query.function), std::move(query.argument), time, end_time,
        std::move(query.lps), is_point_query, std::move(client)},
       [&context, reservation = *std::move(reservation), time, end_time,
        done = std::move(done)](absl::StatusOr<HistoryResult> lps) {
         if (!lps.ok()) return done(lps.status());
-        PlantAnswer answer{
-            .time = time,
-            .plant = &get_plant_version(
-                context, find_version(context.service.get_genesis(), end_time)),
-            .reservation = reservation};
+        PlantAnswer answer{.time = time, .reservation = reservation};
         for (std::vector<std::string>& segments : *lps) {
           answer.results.push_back(std::move(segments.at(0)));
         }
-        done(std::move(answer));
+        complete_answer(context, end_time, std::move(answer), done);
       });
 }
 
@@ -68,8 +67,48 @@ void query_speculative(ApiContext& context,
 
 const PlantVersion& get_plant_version(const ApiContext& context,
                                       VersionIndex version) {
-  return context.service.get_model().get_plant_version(
-      get_model_version(context.service.get_genesis(), version));
+  const pb::Genesis& genesis = context.service.get_genesis();
+  return context.service.get_models()
+      .get_model(get_switch(genesis, version).revision_id())
+      ->get_plant_version(get_model_version(genesis, version));
+}
+
+void load_plant_version(const ApiContext& context, Time time,
+                        Callback<SharedPlantVersion> done) {
+  const pb::Genesis& genesis = context.service.get_genesis();
+  context.service.get_models().load_model(
+      find_revision_id(genesis, time),
+      [model_version = get_model_version(genesis, find_version(genesis, time)),
+       done = std::move(done)](const absl::StatusOr<SharedModel>& model) {
+        if (!model.ok()) return done(model.status());
+        done((*model)->plant_versions.at(model_version - 1));
+      });
+}
+
+void complete_answer(const ApiContext& context, Time time, PlantAnswer answer,
+                     Callback<PlantAnswer> done) {
+  load_plant_version(context, time,
+                     [answer = std::move(answer), done = std::move(done)](
+                         absl::StatusOr<SharedPlantVersion> plant) mutable {
+                       if (!plant.ok()) return done(plant.status());
+                       answer.plant = *std::move(plant);
+                       done(std::move(answer));
+                     });
+}
+
+absl::Status check_switches(const TwinService& service) {
+  if (service.has_current_switches()) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("node {} is not in the current epoch, and may lack a "
+                  "revision of the plant",
+                  service.get_node_index()));
+}
+
+void confirm_switches(TwinService& service, StatusCallback done) {
+  service.get_commit_point(
+      [&service, done = std::move(done)](const absl::StatusOr<Time>& time) {
+        done(time.ok() ? check_switches(service) : time.status());
+      });
 }
 
 void register_snapshot_function(ApiContext& context, const std::string& name,
@@ -161,7 +200,9 @@ void query_plant(ApiContext& context, std::shared_ptr<RequestControl> client,
        done = std::move(done)](const absl::StatusOr<Time>& time) mutable {
         if (!time.ok()) return done(time.status());
         const std::size_t object_count =
-            query.lps.size() == 1 ? 0 : context.plant.objects.size();
+            query.lps.size() == 1
+                ? 0
+                : context.service.get_model().object_lps.size();
         reserve_query_memory(
             context, object_count * kResultBytesPerObject,
             std::bind_front(query_committed, std::ref(context),
@@ -244,10 +285,10 @@ Time get_history_start(const ApiContext& context) {
                                   std::min(retention / 4, kMaxRetentionMargin));
 }
 
-absl::Status confirm_interval(ApiContext& context, const HttpRequest& request,
-                              Duration default_length,
-                              const Responder& responder,
-                              std::function<void(Interval)> on_success) {
+absl::Status confirm_interval(
+    ApiContext& context, const HttpRequest& request, Duration default_length,
+    const Responder& responder,
+    std::function<absl::Status(Interval)> on_success) {
   TWINWARP_ASSIGN_OR_RETURN(const auto from,
                             parse_time_parameter(request, "from"));
   TWINWARP_ASSIGN_OR_RETURN(auto to, parse_time_parameter(request, "to"));
@@ -256,21 +297,23 @@ absl::Status confirm_interval(ApiContext& context, const HttpRequest& request,
         "from={} is after to={}", format_time(*from), format_time(*to)));
   }
   const Time start_time = context.service.get_genesis().start_time();
-  confirm_time(context, to, "to",
-               responder.on_result<Time>([=, &context](Time end_time) {
-                 if (from > end_time) {
-                   return responder.send_error(absl::FailedPreconditionError(
-                       fmt::format("from={} is after commit_point={}",
-                                   format_time(*from), format_time(end_time))));
-                 }
-                 const Time default_from =
-                     default_length == kMaxTime
-                         ? start_time
-                         : std::clamp(get_history_start(context),
-                                      end_time - default_length, end_time);
-                 on_success({std::max(from.value_or(default_from), start_time),
-                             end_time});
-               }));
+  confirm_time(
+      context, to, "to",
+      responder.on_result<Time>([=, &context](Time end_time) {
+        if (from > end_time) {
+          return responder.send_error(absl::FailedPreconditionError(
+              fmt::format("from={} is after commit_point={}",
+                          format_time(*from), format_time(end_time))));
+        }
+        const Time default_from =
+            default_length == kMaxTime
+                ? start_time
+                : std::clamp(get_history_start(context),
+                             end_time - default_length, end_time);
+        const absl::Status status = on_success(
+            {std::max(from.value_or(default_from), start_time), end_time});
+        if (!status.ok()) responder.send_error(status);
+      }));
   return absl::OkStatus();
 }
 
@@ -285,16 +328,36 @@ absl::StatusOr<std::optional<plant::AreaIndex>> parse_area(
     const ApiContext& context, const HttpRequest& request) {
   const auto name = request.find_query("area");
   if (!name) return std::nullopt;
-  if (const auto area = context.plant.find_area(*name)) return area;
+  if (const auto area =
+          plant::find_name<plant::AreaIndex>(context.get_plant()->areas, *name))
+    return area;
   return absl::InvalidArgumentError(
       fmt::format("area={} is not an area of the plant", quote_text(*name)));
 }
 
 absl::StatusOr<ObjectIndex> resolve_object(const ApiContext& context,
-                                           std::string_view name) {
-  if (const auto object = context.plant.find_object(name)) return *object;
+                                           std::string_view name,
+                                           Interval interval) {
+  const auto plant = context.get_plant();
+  for (std::uint32_t end = plant->find_revision(interval.to) + 1;
+       end > plant->find_revision(interval.from); --end) {
+    if (const auto object = plant->find_object(name, end - 1)) return *object;
+  }
+  return create_unknown_name_error(context, "object", name);
+}
+
+absl::Status create_unknown_name_error(const ApiContext& context,
+                                       std::string_view field,
+                                       std::string_view name) {
+  TWINWARP_RETURN_IF_ERROR(check_switches(context.service));
   return absl::NotFoundError(
-      fmt::format("object={} is not in the plant", quote_text(name)));
+      fmt::format("{}={} is not in the plant{}", field, quote_text(name),
+                  context.get_plant()->revision > 0 ? " at that time" : ""));
+}
+
+Time get_live_time(const ApiContext& context) {
+  const Time commit_point = context.service.get_statistics().commit_point;
+  return commit_point == kMinTime ? kMaxTime : commit_point + 1;
 }
 
 }  // namespace twinwarp

@@ -20,11 +20,23 @@ namespace twinwarp {
 
 struct ApiContext;
 class MetricWriter;
+class TwinService;
 
-// Returns the reader of the states of `version`. Only for the protocol thread;
-// the result may be used on any.
+using SharedPlantVersion = std::shared_ptr<const PlantVersion>;
+
+// Returns the reader of the states of `version`, within a history function.
 const PlantVersion& get_plant_version(const ApiContext& context,
                                       VersionIndex version);
+
+// Calls `done` with the reader of the state at `time`, at once if that is in
+// memory. The result may be used on any thread.
+void load_plant_version(const ApiContext& context, Time time,
+                        Callback<SharedPlantVersion> done);
+
+// Fails with kUnavailable unless TwinService::has_current_switches.
+absl::Status check_switches(const TwinService& service);
+// Succeeds if this node has every switch that was reported before the call.
+void confirm_switches(TwinService& service, StatusCallback done);
 
 // Thread-safe. `snapshot` is one LP, or several in a forecast, and `plant`
 // reads its states.
@@ -75,10 +87,14 @@ struct PlantAnswer {
   std::optional<Time> commit_point;
   std::vector<std::string> results;
   // The version that produced `results`.
-  const PlantVersion* plant = nullptr;
+  SharedPlantVersion plant;
   // For `results`. Must be released on the protocol thread.
   Quota::Reservation reservation;
 };
+
+// Calls `done` with `answer`, whose `plant` is then the version at `time`.
+void complete_answer(const ApiContext& context, Time time, PlantAnswer answer,
+                     Callback<PlantAnswer> done);
 
 // Returns {"consistency", "time"}, and "commit_point" if speculative.
 nlohmann::json describe_consistency(const PlantAnswer& answer);
@@ -133,17 +149,28 @@ struct Interval {
 absl::Status confirm_interval(ApiContext& context, const HttpRequest& request,
                               Duration default_length,
                               const Responder& responder,
-                              std::function<void(Interval)> on_success);
+                              std::function<absl::Status(Interval)> on_success);
 
 // Returns whether the query has "detail=full".
 absl::StatusOr<bool> parse_full_detail(const HttpRequest& request);
 
-// Parses the query parameter "area".
+// Parses the query parameter "area", which may be of any revision.
 absl::StatusOr<std::optional<plant::AreaIndex>> parse_area(
     const ApiContext& context, const HttpRequest& request);
 
-// Fails with kNotFound.
+// Returns the last object that had `name` in the committed `interval`, with its
+// start. Fails as create_unknown_name_error does.
 absl::StatusOr<ObjectIndex> resolve_object(const ApiContext& context,
-                                           std::string_view name);
+                                           std::string_view name,
+                                           Interval interval);
+
+// Returns kNotFound, or kUnavailable if this node may have missed a revision.
+absl::Status create_unknown_name_error(const ApiContext& context,
+                                       std::string_view field,
+                                       std::string_view name);
+
+// Returns a time at which the revision applies that the live timeline runs, as
+// far as this node knows.
+Time get_live_time(const ApiContext& context);
 
 }  // namespace twinwarp

@@ -105,6 +105,7 @@ std::string format_scenario_csv(const plant::PlantDefinition& plant,
   const std::string plant_suffix =
       format_suffix(partial_cells, format_text_cell(request.question()));
   for (int scope = 0; scope <= area_series.areas_size(); ++scope) {
+    if (scope > 0 && !plant.area_profiles[scope - 1].has_objects) continue;
     const std::string area =
         scope == 0 ? "" : format_text_cell(plant.areas[scope - 1]);
     append_rows(plant, result.totals(), scope,

@@ -172,14 +172,24 @@ std::string_view get_status_name(const pb::ScenarioRecord& record) {
 
 }  // namespace
 
+absl::StatusOr<std::optional<Time>> parse_fork_time(std::string_view body) {
+  TWINWARP_ASSIGN_OR_RETURN(const json object, parse_json_object(body));
+  const json at = object.value("at", json());
+  if (at.is_null() || at == "now") return std::nullopt;
+  return parse_json_time(at, "at");
+}
+
 absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
-    const plant::PlantDefinition& plant, std::string_view body) {
+    const plant::PlantDefinition& plant, Time fork_time,
+    std::string_view body) {
   TWINWARP_ASSIGN_OR_RETURN(const json object, parse_json_object(body));
   FieldParser fields(
       object, "",
       {"horizon", "at", "seed", "replications", "baseline", "changes", "target",
        "sample_interval", "name", "planner", "engine", "workers"});
   pb::ScenarioRequest request;
+  request.set_fork_time(fork_time);
+  request.set_revision(plant.revision);
   parse_experiment(fields, request);
   parse_execution(fields, request);
   const json* target =
@@ -188,12 +198,7 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
   if (target != nullptr) {
     TWINWARP_RETURN_IF_ERROR(parse_target(*target, *request.mutable_target()));
   }
-  const json at = object.value("at", json());
-  request.set_allows_earlier_fork(at.is_null());
-  if (!at.is_null() && at != "now") {
-    TWINWARP_ASSIGN_OR_RETURN(const Time time, parse_json_time(at, "at"));
-    request.set_fork_time(time);
-  }
+  request.set_allows_earlier_fork(object.value("at", json()).is_null());
   TWINWARP_RETURN_IF_ERROR(validate_request(plant, request));
   set_selected_objects(plant, request);
   request.set_question(format_question(request));

@@ -12,7 +12,10 @@ namespace twinwarp {
 
 // Returns a request that has passed validate_request.
 absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
-    const plant::PlantDefinition& plant, std::string_view body);
+    const plant::PlantDefinition& plant, Time fork_time, std::string_view body);
+
+// Returns the field "at" of such a body, or nothing for the commit point.
+absl::StatusOr<std::optional<Time>> parse_fork_time(std::string_view body);
 
 // Returns everything but the result.
 nlohmann::json describe_scenario(const pb::ScenarioRecord& record);

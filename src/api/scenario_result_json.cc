@@ -64,6 +64,7 @@ class ResultDescriber {
                         {"departures", describe_departures()},
                         {"runs", describe_runs()}};
     for (std::size_t index = 0; index < plant_.areas.size(); ++index) {
+      if (!plant_.area_profiles[index].has_objects) continue;
       description["areas"][plant_.areas[index]] = describe_scope(index + 1);
     }
     if (request_.has_target())

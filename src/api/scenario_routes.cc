@@ -35,17 +35,38 @@ absl::StatusOr<std::string> parse_id(const HttpRequest& request) {
       fmt::format("no scenario has id={}", quote_text(id)));
 }
 
-// Returns a callback that answers with `render(record)`, on a worker thread.
+absl::Status check_revision(const ScenarioApi& api, std::uint32_t revision) {
+  if (revision <= api.context.get_plant()->revision) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("this node lacks revision={} of the plant", revision));
+}
+
+// Returns a callback that answers with render(plant, record), on a worker
+// thread. `plant` is the revision of the record, which must have `area`.
 template <typename Render>
 Callback<pb::ScenarioRecord> render_record(const ScenarioApi& api,
                                            const Responder& responder,
-                                           Render render) {
+                                           OptionalArea area, Render render) {
   return responder.on_result<pb::ScenarioRecord>(
-      [&workers = api.context.workers, responder,
-       render](pb::ScenarioRecord record) {
-        workers.respond_from_worker(
-            responder,
-            [render, record = std::move(record)] { return render(record); });
+      [=](pb::ScenarioRecord received) {
+        const auto record =
+            std::make_shared<pb::ScenarioRecord>(std::move(received));
+        if (const absl::Status status =
+                check_revision(api, record->request().revision());
+            !status.ok()) {
+          return responder.send_error(status);
+        }
+        const auto respond = [=](const SharedPlantVersion& version) {
+          if (area >= version->get_definition().areas.size()) {
+            return responder.send_error(absl::InvalidArgumentError(
+                "area is not an area of that revision of the plant"));
+          }
+          api.context.workers.respond_from_worker(responder, [=] {
+            return render(version->get_definition(), *record);
+          });
+        };
+        load_plant_version(api.context, record->request().fork_time(),
+                           responder.on_result<SharedPlantVersion>(respond));
       });
 }
 
@@ -53,16 +74,16 @@ Callback<pb::ScenarioRecord> render_scenario(const ScenarioApi& api,
                                              const Responder& responder,
                                              OptionalArea area,
                                              bool has_full_detail = false) {
-  return render_record(api, responder,
-                       [&plant = api.context.plant, area,
-                        has_full_detail](const pb::ScenarioRecord& record) {
-                         json body = describe_scenario(record);
-                         if (has_full_detail)
-                           body["text"] =
-                               describe_request_text(record.request());
-                         body["result"] = describe_result(plant, record, area);
-                         return create_json_response(body);
-                       });
+  return render_record(
+      api, responder, area,
+      [area, has_full_detail](const plant::PlantDefinition& plant,
+                              const pb::ScenarioRecord& record) {
+        json body = describe_scenario(record);
+        if (has_full_detail)
+          body["text"] = describe_request_text(record.request());
+        body["result"] = describe_result(plant, record, area);
+        return create_json_response(body);
+      });
 }
 
 void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
@@ -73,27 +94,39 @@ void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
     response.headers.emplace_back("Location", "/v1/scenarios/" + id);
     responder.send_response(std::move(response));
   };
-  const auto time = request.has_fork_time() ? std::optional(request.fork_time())
-                                            : std::nullopt;
-  confirm_time(api.context, time, "at",
-               responder.on_result<Time>(
-                   [api, responder, send_id,
-                    request = std::move(request)](Time fork_time) mutable {
-                     request.set_fork_time(fork_time);
-                     api.scenarios.submit_scenario(
-                         std::move(request),
-                         responder.on_result<pb::ScenarioRecord>(send_id));
-                   }));
+  api.scenarios.submit_scenario(
+      std::move(request), responder.on_result<pb::ScenarioRecord>(send_id));
+}
+
+// Parses `body` for the revision of the plant at `fork_time`.
+void parse_scenario(const ScenarioApi& api, const Responder& responder,
+                    const std::shared_ptr<const std::string>& body,
+                    Time fork_time) {
+  const auto parse = [body, fork_time](const SharedPlantVersion& version) {
+    return parse_scenario_request(version->get_definition(), fork_time, *body);
+  };
+  load_plant_version(
+      api.context, fork_time,
+      responder.on_result<SharedPlantVersion>(
+          [=](const SharedPlantVersion& version) {
+            api.context.workers.run_task(
+                std::bind_front(parse, version),
+                responder.on_result<pb::ScenarioRequest>(
+                    std::bind_front(submit_scenario_request, api, responder)));
+          }));
 }
 
 absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
                            const Responder& responder) {
+  const auto body =
+      std::make_shared<const std::string>(std::move(request.body));
   api.context.workers.run_task(
-      [&plant = api.context.plant, body = std::move(request.body)] {
-        return parse_scenario_request(plant, body);
-      },
-      responder.on_result<pb::ScenarioRequest>(
-          std::bind_front(submit_scenario_request, api, responder)));
+      [body] { return parse_fork_time(*body); },
+      responder.on_result<std::optional<Time>>([=](std::optional<Time> time) {
+        confirm_time(api.context, time, "at",
+                     responder.on_result<Time>(std::bind_front(
+                         parse_scenario, api, responder, body)));
+      }));
   return absl::OkStatus();
 }
 
@@ -127,8 +160,8 @@ absl::Status delete_scenario(const ScenarioApi& api, HttpRequest& request,
 absl::Status get_scenario_csv(const ScenarioApi& api, HttpRequest& request,
                               const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(const std::string id, parse_id(request));
-  const auto render_csv = [&plant = api.context.plant,
-                           id](const pb::ScenarioRecord& record) {
+  const auto render_csv = [id](const plant::PlantDefinition& plant,
+                               const pb::ScenarioRecord& record) {
     if (record.result().empty()) {
       return create_error_response(
           409, "conflict",
@@ -142,8 +175,9 @@ absl::Status get_scenario_csv(const ScenarioApi& api, HttpRequest& request,
              fmt::format("attachment; filename=\"scenario-{}{}.csv\"", id,
                          is_result_partial(record) ? "-partial" : "")}}};
   };
-  api.scenarios.read_scenario(id, pb::ScenarioRead::AREA_SERIES,
-                              render_record(api, responder, render_csv));
+  api.scenarios.read_scenario(
+      id, pb::ScenarioRead::AREA_SERIES,
+      render_record(api, responder, std::nullopt, render_csv));
   return absl::OkStatus();
 }
 
@@ -151,8 +185,8 @@ absl::Status get_forecast(const ScenarioApi& api, HttpRequest& request,
                           const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(const OptionalArea area,
                             parse_area(api.context, request));
-  const auto render_forecast = [&plant = api.context.plant, area,
-                                now = api.context.clock.get_wall_time()](
+  const auto render_forecast = [area, now = api.context.clock.get_wall_time()](
+                                   const plant::PlantDefinition& plant,
                                    const pb::ScenarioRecord& record) {
     const Time commit_point = record.request().fork_time();
     return create_json_response(
@@ -163,8 +197,8 @@ absl::Status get_forecast(const ScenarioApi& api, HttpRequest& request,
               kSecond},
          {"result", describe_result(plant, record, area)}});
   };
-  api.scenarios.read_forecast(get_detail(area),
-                              render_record(api, responder, render_forecast));
+  api.scenarios.read_forecast(
+      get_detail(area), render_record(api, responder, area, render_forecast));
   return absl::OkStatus();
 }
 
@@ -189,10 +223,22 @@ void query_forecast(const ScenarioApi& api, Time time, const PlantQuery& query,
                              });
         }
         if (!answer.ok()) return done(answer.status());
-        done(PlantAnswer{time,
+        if (absl::Status status = check_revision(api, answer->revision());
+            !status.ok()) {
+          return done(std::move(status));
+        }
+        complete_answer(api.context, answer->commit_point(),
+                        {time,
                          answer->commit_point(),
-                         {answer->values().begin(), answer->values().end()},
-                         &api.context.service.get_model().get_plant()});
+                         {answer->values().begin(), answer->values().end()}},
+                        [done](absl::StatusOr<PlantAnswer> completed) {
+                          // A forecast has the current model version.
+                          if (completed.ok()) {
+                            completed->plant = std::make_shared<PlantVersion>(
+                                completed->plant->share_definition());
+                          }
+                          done(std::move(completed));
+                        });
       });
 }
 
@@ -232,12 +278,12 @@ void add_scenario_routes(ApiContext& context, ScenarioService& scenarios) {
   add_route("GET", "/v1/scenarios/{id}/csv", Role::kRead, {}, get_scenario_csv);
   add_route("GET", "/v1/forecast", Role::kRead, {"area"}, get_forecast);
 
-  const PlantVersion& plant = context.service.get_model().get_plant();
   for (const auto& entry : context.snapshot_functions) {
     const bool reads_statuses = entry.first == "map" || entry.first == "object";
     scenarios.register_forecast_function(
-        entry.first, [&plant, function = entry.second, reads_statuses](
-                         const Snapshot& snapshot, std::string_view argument) {
+        entry.first, [function = entry.second, reads_statuses](
+                         const PlantVersion& plant, const Snapshot& snapshot,
+                         std::string_view argument) {
           if (!reads_statuses) return function(plant, snapshot, argument);
           return function(
               plant,

@@ -109,6 +109,8 @@ json describe_versions(const pb::Genesis& genesis) {
   for (const pb::VersionSwitch& version_switch : genesis.switches()) {
     versions.push_back({{"model_version", version_switch.model_version()},
                         {"after", format_time(version_switch.time())}});
+    if (version_switch.revision() > 0)
+      versions.back()["revision"] = version_switch.revision();
   }
   return versions;
 }
@@ -116,17 +118,20 @@ json describe_versions(const pb::Genesis& genesis) {
 // Returns the fields of the status that need the plant or the genesis.
 json describe_twin(const ApiContext& context, const pb::ClusterStatus& status) {
   const pb::Genesis& genesis = context.service.get_genesis();
+  const auto plant = context.get_plant();
   json failed_objects = json::array();
   for (const pb::FailedObject& failure : status.failed_objects()) {
-    failed_objects.push_back(
-        {{"name", context.plant.objects[failure.object()].name},
-         {"code", failure.code()}});
+    // This node may have missed a revision.
+    if (failure.object() >= plant->objects.size()) continue;
+    failed_objects.push_back({{"name", plant->objects[failure.object()].name},
+                              {"code", failure.code()}});
   }
   json disagreements = json::array();
   json warnings = status.warnings();
   for (const pb::ObjectDisagreement& entry : status.disagreements()) {
+    if (entry.object() >= plant->objects.size()) continue;
     const json& added = disagreements.emplace_back(
-        plant::convert_to_json(context.plant, entry.object(),
+        plant::convert_to_json(*plant, entry.object(),
                                {.since = entry.since(), .code = entry.code()}));
     warnings.push_back(
         fmt::format("object {} has disagreed with its sensors since {}: {}",
@@ -139,8 +144,9 @@ json describe_twin(const ApiContext& context, const pb::ClusterStatus& status) {
           {"history_start", format_time(get_history_start(context))},
           {"seed", genesis.seed()},
           {"model_version", get_newest_model_version(genesis)},
+          {"revision", plant->find_revision(status.commit_point())},
           {"versions", describe_versions(genesis)},
-          {"object_count", context.plant.file_object_count},
+          {"object_count", plant->file_object_count},
           {"tolerated_node_loss", genesis.node_count() == 1 ? 0 : 2},
           {"settings", describe_settings(status.settings())},
           {"source_max_holds", describe_source_max_holds(status.settings())},

@@ -57,7 +57,7 @@ void run_change(const ChangeOptions& options) {
 void add_change_command(CLI::App& app) {
   const auto options = std::make_shared<ChangeOptions>();
   CLI::App& command = *app.add_subcommand(
-      "change", "Change parameters, objects or sensors of the live plant");
+      "change", "Change parameters of the live plant, or stop its objects");
   add_client_options(command, options->client);
   command
       .add_option("changes", options->changes_path,

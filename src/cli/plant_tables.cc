@@ -57,6 +57,15 @@ ImportResult import_tables(const std::vector<std::string>& paths,
   return import_plant(files, options);
 }
 
+std::string read_plant_text(const std::vector<std::string>& paths,
+                            const TableOptions& options) {
+  if (paths.size() == 1 && !is_table_path(paths[0]))
+    return get_or_throw(read_file(paths[0]));
+  ImportResult result = import_tables(paths, options);
+  report_plant_errors(convert_to_json(result.errors), /*prints_json=*/false);
+  return std::move(result.plant_text);
+}
+
 json convert_to_json(const std::vector<TableError>& errors) {
   json entries = json::array();
   for (const TableError& error : errors) {

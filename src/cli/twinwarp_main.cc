@@ -25,6 +25,7 @@ int main(int argc, char** argv) {
     twinwarp::add_query_command(app);
     twinwarp::add_change_command(app);
     twinwarp::add_orders_command(app);
+    twinwarp::add_plant_command(app);
     twinwarp::add_what_if_command(app);
     twinwarp::add_verify_command(app);
     twinwarp::add_cluster_command(app);

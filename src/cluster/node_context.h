@@ -46,6 +46,11 @@ struct NodeContext {
   SegmentLayout get_layout() const {
     return create_segment_layout(genesis, model.lp_count);
   }
+  // Returns the revision of the state and the readings at `time`, which must
+  // not be before this node's commit point.
+  SharedModel get_model_at(Time time) const {
+    return models.get_model(find_revision_id(genesis, time));
+  }
   Time get_running_time() const { return tasks.get_running_time(); }
 
   // The attempts for a client's request that starts now.
@@ -76,6 +81,7 @@ struct NodeContext {
   const std::size_t memory_budget_bytes;
   const bool has_unbounded_optimism;
   const pb::Genesis& genesis;
+  // See ModelStore::get_newest_model.
   const PartitionedModel& model;
   const Clock& clock;
   Network& network;
@@ -84,6 +90,7 @@ struct NodeContext {
   TaskQueue& tasks;
   TimeoutBackoff& backoff;
   VersionRecorder& versions;
+  ModelStore& models;
 };
 
 }  // namespace twinwarp

@@ -1,14 +1,40 @@
 #include "cluster/version_recorder.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "cluster/genesis_store.h"
+#include "cluster/revision.pb.h"
 #include "cluster/settings.h"
 
 namespace twinwarp {
+namespace {
+
+constexpr Duration kRevisionFetchTimeout = 2 * kSecond;
+constexpr std::uint32_t kMaxRevisionTimeoutFactor = 10;
+
+}  // namespace
+
+VersionRecorder::VersionRecorder(pb::Genesis& genesis, NodeIndex node,
+                                 Storage& storage, Messenger& messenger,
+                                 ModelStore& models)
+    : genesis_(genesis),
+      node_(node),
+      storage_(storage),
+      messenger_(messenger),
+      models_(models) {
+  messenger.register_service<pb::RevisionRequest, pb::Revision>(
+      [this](Peer, pb::RevisionRequest& request,
+             const Callback<pb::Revision>& reply) {
+        const pb::Revision* const revision =
+            find_revision(genesis_, request.id());
+        if (revision != nullptr) return reply(*revision);
+        reply(absl::NotFoundError("this node lacks the revision"));
+      });
+}
 
 void VersionRecorder::upgrade_format() {
   if (genesis_.format_version() == kFormatVersion) return;
@@ -31,9 +57,84 @@ absl::Status VersionRecorder::record_switches(const VersionSwitches& switches) {
         missing->model_version(), format_time(missing->time()), node_));
   }
   if (added == switches.end()) return absl::OkStatus();
+  const RevisionId newest_id = switches.rbegin()->revision_id();
+  TWINWARP_RETURN_IF_ERROR(prepare_revision(newest_id, /*source=*/0));
   *genesis_.mutable_switches() = switches;
+  // Another child of its parent has been chosen.
+  const auto is_obsolete = [&](const pb::Revision& revision) {
+    const RevisionId parent_id = revision.parent_id();
+    return find_revision_switch(genesis_, revision.id()) == nullptr &&
+           parent_id != newest_id &&
+           (parent_id == 0 ||
+            find_revision_switch(genesis_, parent_id) != nullptr);
+  };
+  auto& revisions = *genesis_.mutable_revisions();
+  revisions.erase(
+      std::remove_if(revisions.begin(), revisions.end(), is_obsolete),
+      revisions.end());
   store_genesis();
-  return absl::OkStatus();
+  return models_.update_newest_model();
+}
+
+void VersionRecorder::record_revision(pb::Revision revision) {
+  if (find_revision(genesis_, revision.id()) != nullptr) return;
+  *genesis_.add_revisions() = std::move(revision);
+  store_genesis();
+}
+
+absl::Status VersionRecorder::prepare_revision(RevisionId id,
+                                               NodeIndex source) {
+  if (id == 0 || find_revision_switch(genesis_, id) != nullptr)
+    return absl::OkStatus();
+  RevisionId missing_id = id;
+  while (const pb::Revision* const revision =
+             find_revision(genesis_, missing_id)) {
+    missing_id = revision->parent_id();
+  }
+  // The parent runs until the switch, and is needed for the migration.
+  const auto is_loaded = [this](RevisionId needed_id) {
+    if (models_.find_model(needed_id) != nullptr) return true;
+    if (!std::exchange(is_preparing_, true)) {
+      models_.load_model(needed_id,
+                         [this](const absl::StatusOr<SharedModel>& model) {
+                           is_preparing_ = false;
+                           if (!model.ok())
+                             spdlog::error("{}", model.status().ToString());
+                         });
+    }
+    return false;
+  };
+  if (missing_id != 0) {
+    fetch_revision(missing_id, source);
+  } else if (is_loaded(id) &&
+             is_loaded(find_revision(genesis_, id)->parent_id())) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(fmt::format(
+      "node {} is loading the plant's revision {:016x}", node_, id));
+}
+
+// A quorum of the control nodes has each revision that a switch has chosen.
+void VersionRecorder::fetch_revision(RevisionId id, NodeIndex source) {
+  if (std::exchange(is_preparing_, true)) return;
+  const std::uint32_t voter_count = get_voter_count(genesis_.node_count());
+  const std::uint32_t position = failed_fetch_count_ % (voter_count + 1);
+  const std::uint32_t pass = failed_fetch_count_ / (voter_count + 1);
+  const NodeIndex peer =
+      position == 0 ? source : (node_ + position) % voter_count;
+  const NodeIndex relay = pass / 2 % genesis_.node_count();
+  pb::RevisionRequest request;
+  request.set_id(id);
+  messenger_.call_peer<pb::Revision>(
+      pass % 2 == 0 || relay == node_ ? PeerRoute(peer)
+                                      : PeerRoute(peer, relay),
+      Lane::kBulk, request,
+      kRevisionFetchTimeout * std::min(pass + 1, kMaxRevisionTimeoutFactor),
+      [this](absl::StatusOr<pb::Revision> revision) {
+        is_preparing_ = false;
+        failed_fetch_count_ = revision.ok() ? 0 : failed_fetch_count_ + 1;
+        if (revision.ok()) record_revision(*std::move(revision));
+      });
 }
 
 void VersionRecorder::record_settings(const pb::Settings& settings) {

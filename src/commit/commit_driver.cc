@@ -302,7 +302,7 @@ Time CommitDriver::get_target_time() const {
   if (context_.get_running_time() < reopen_end_time_) return commit_time_;
   const auto limit = sources_.get_limit();
   return std::min({get_clock_limit(), limit ? limit->watermark : kMaxTime,
-                   flow_.get_close_limit()});
+                   flow_.get_close_limit(), time_limit_});
 }
 
 void CommitDriver::start_wave() {

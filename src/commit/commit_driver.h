@@ -43,6 +43,13 @@ class CommitDriver {
   // A quorum has accepted this time.
   Time get_commit_time() const { return commit_time_; }
   Time get_final_time() const { return final_time_; }
+  // No later time has been closed.
+  Time get_close_time() const { return close_time_; }
+  // No later time will be. Requires: time >= get_close_time().
+  void set_time_limit(Time time) {
+    TWINWARP_CHECK(time >= close_time_);
+    time_limit_ = time;
+  }
   // The report of the last wave.
   const std::optional<pb::Report>& get_report() const { return report_; }
 
@@ -113,6 +120,7 @@ class CommitDriver {
   const Time initial_commit_time_ = commit_time_;
   BulkSteps bulk_steps_{context_.get_settings().segment_duration(),
                         context_.memory_budget_bytes};
+  Time time_limit_ = kMaxTime;
   std::optional<pb::Report> report_;
   FlowController flow_;
   std::set<std::pair<Time, NodeIndex>> commit_waiters_;

@@ -34,6 +34,12 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
       [this](const auto& request, auto reply) {
         coordinator_->drain_node(request, std::move(reply));
       });
+  context.messenger.register_service<pb::SwitchRequest, pb::SwitchReply>(
+      [this](Peer peer, pb::SwitchRequest& request,
+             const Callback<pb::SwitchReply>& reply) {
+        if (!is_coordinating()) return reply(get_role_error());
+        reply(coordinator_->request_switch(peer.index, request));
+      });
   context.messenger.register_service<pb::StatusRequest, pb::ClusterStatus>(
       [this](Peer, pb::StatusRequest&,
              const Callback<pb::ClusterStatus>& reply) {

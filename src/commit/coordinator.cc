@@ -33,6 +33,9 @@ Coordinator::Coordinator(const NodeContext& context, CoordinatorState& state)
 
 void Coordinator::finish_election() {
   switch_model_version(context_, proposer_, [this] {
+    // The probes name the newest revision. The recovery reports a failure.
+    context_.versions.record_switches(proposer_.get_state().switches())
+        .IgnoreError();
     machine_.finish_election(context_.get_running_time());
     membership_.start_health_check(proposer_.get_state().configuration());
   });
@@ -42,6 +45,7 @@ void Coordinator::tick() {
   proposer_.tick();
   if (!is_elected() || has_ended()) return;
   if (machine_.get_phase() == Phase::kCheckingHealth) return check_health();
+  if (switcher_ && switcher_->needs_new_epoch()) return machine_.end_epoch();
   if (const Time now = context_.get_running_time();
       now >= next_supervision_time_ ||
       membership_.has_suspects(configuration_.epoch())) {
@@ -276,6 +280,7 @@ void Coordinator::activate_epoch() {
     holds_.start_epoch();
     driver_.emplace(context_, proposer_, clock_, state_.sources,
                     state_.reopen_end_time, state_.pacing_end_time);
+    switcher_.emplace(context_, proposer_, clock_, *driver_);
     driver_->advance_round();
   });
 }

@@ -10,6 +10,7 @@
 #include "commit/coordinator_state.h"
 #include "commit/hold_manager.h"
 #include "commit/planned_move.h"
+#include "commit/revision_switcher.h"
 #include "consensus/proposer.h"
 #include "membership/slow_node_detector.h"
 
@@ -51,6 +52,10 @@ class Coordinator {
   void close_source(const std::string& source, Callback<pb::Empty> reply);
   void change_settings(const pb::SettingsChange& change,
                        Callback<pb::Settings> reply);
+  absl::StatusOr<pb::SwitchReply> request_switch(
+      NodeIndex sender, const pb::SwitchRequest& request) {
+    return switcher_->request_switch(sender, request);
+  }
   void drain_node(const pb::DrainRequest& request, Callback<pb::Empty> reply);
 
   // These may be called at any time.
@@ -102,6 +107,7 @@ class Coordinator {
   Proposer proposer_;
   HoldManager holds_{context_, proposer_, clock_, state_.sources};
   std::optional<CommitDriver> driver_;
+  std::optional<RevisionSwitcher> switcher_;
   std::optional<PlannedMove> move_;
   SlowNodeDetector slow_nodes_;
 };

@@ -50,7 +50,7 @@ PlannedMove::PlannedMove(const NodeContext& context, const Proposer& proposer,
     request.set_epoch(current.epoch());
     request.set_commit_time(proposer.get_commit_time());
     *request.mutable_epoch_ends() = current.epoch_ends();
-    *request.mutable_switches() = proposer.get_state().switches();
+    *request.mutable_switches() = context.genesis.switches();
     send_request(node, request);
   }
 }

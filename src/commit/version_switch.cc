@@ -25,14 +25,22 @@ void switch_model_version(const NodeContext& context, Proposer& proposer,
     return done();
   }
   const Time time = proposer.get_commit_time();
+  if (const VersionSwitches& switches = proposer.get_state().switches();
+      !switches.empty() && switches.rbegin()->time() > time) {
+    return done();
+  }
   spdlog::info("switching from model_version={} to {} after commit_time={}",
                from, to, format_time(time));
   proposer.write_state(
       [&](pb::ControlState& state) {
-        pb::VersionSwitch& version_switch = *state.add_switches();
+        pb::VersionSwitch version_switch;
+        // The revision stays.
+        if (!state.switches().empty())
+          version_switch = *state.switches().rbegin();
         version_switch.set_time(time);
         version_switch.set_model_version(to);
         version_switch.set_has_spread_segments(true);
+        *state.add_switches() = version_switch;
       },
       std::move(done));
 }
@@ -44,8 +52,10 @@ absl::Status check_model_version(const NodeContext& context,
   return absl::FailedPreconditionError(fmt::format(
       "the cluster has model_version={}, and this release runs version {}; {}",
       version, context.model.version,
-      version > context.model.version
-          ? "install the later release again"
+      version > context.model.version ? "install the later release again"
+      : state.configuration().epoch() > 0
+          ? "run the previous release until its last `twinwarp plant apply` is "
+            "committed"
           : "the cluster never started and has no history, so erase its data "
             "directories and run `twinwarp cluster init` again"));
 }

@@ -3,6 +3,6 @@ pkg_check_modules(mosquitto REQUIRED IMPORTED_TARGET libmosquitto)
 twinwarp_add_layer(connectors DEPENDS
   PkgConfig::mosquitto
   ZLIB::ZLIB
+  twinwarp_cluster
   twinwarp_formats
-  twinwarp_model
 )

@@ -15,6 +15,14 @@ namespace {
 
 using simdjson::dom::element;
 
+// Less than the lead of a switch, so that a new sensor is known before its
+// first reading.
+constexpr std::chrono::milliseconds kRevisionPollInterval{250};
+
+std::uint32_t read_revision(simdjson::simdjson_result<element> field) {
+  return field.is_uint64() ? field.get_uint64().value() : 0;
+}
+
 // The two functions throw if the sensor `entry` lacks a field or has an unknown
 // value.
 
@@ -29,7 +37,7 @@ ObjectIndex find_or_add_object(element entry, plant::PlantDefinition& catalog) {
 }
 
 void add_sensor(element entry, plant::PlantDefinition& catalog) {
-  plant::SensorDefinition& sensor = catalog.sensors.emplace_back();
+  plant::SensorDefinition sensor;
   sensor.name = std::string_view(entry["name"]);
   sensor.object = find_or_add_object(entry, catalog);
   sensor.kind = plant::find_name<plant::SensorKind>(plant::kSensorKindNames,
@@ -37,25 +45,68 @@ void add_sensor(element entry, plant::PlantDefinition& catalog) {
                     .value();
   if (!entry["min"].error()) sensor.min = entry["min"].get_double();
   if (!entry["max"].error()) sensor.max = entry["max"].get_double();
-  catalog.sensor_names.append_name(sensor.name);
+  if (const auto index = catalog.sensor_names.find_index(sensor.name)) {
+    catalog.sensors[*index] = sensor;
+  } else {
+    catalog.sensors.push_back(sensor);
+    catalog.sensor_names.append_name(sensor.name);
+  }
+}
+
+absl::Status add_sensors(const std::string& body,
+                         plant::PlantDefinition& catalog) try {
+  simdjson::dom::parser parser;
+  const element document = parser.parse(body);
+  for (const element entry : document["sensors"]) add_sensor(entry, catalog);
+  catalog.revision = read_revision(document["revision"]);
+  return absl::OkStatus();
+} catch (const std::exception& error) {
+  return absl::InternalError(
+      fmt::format("invalid response to GET /v1/sensors: {}", error.what()));
 }
 
 }  // namespace
 
-absl::StatusOr<std::shared_ptr<const plant::PlantDefinition>>
-fetch_sensor_catalog(const ClusterClientOptions& options) {
+absl::StatusOr<std::shared_ptr<plant::PlantDefinition>> fetch_sensor_catalog(
+    const ClusterClientOptions& options) {
   TWINWARP_ASSIGN_OR_RETURN(const std::string body,
                             fetch_from_random_node(options, "/v1/sensors"));
   auto catalog = std::make_shared<plant::PlantDefinition>();
-  try {
-    simdjson::dom::parser parser;
-    for (const element entry : parser.parse(body)["sensors"])
-      add_sensor(entry, *catalog);
-  } catch (const std::exception& error) {
-    return absl::InternalError(
-        fmt::format("invalid response to GET /v1/sensors: {}", error.what()));
-  }
+  TWINWARP_RETURN_IF_ERROR(add_sensors(body, *catalog));
   return catalog;
+}
+
+void CatalogUpdater::schedule_poll() {
+  timer_.expires_after(kRevisionPollInterval);
+  timer_.async_wait([this](boost::system::error_code error) {
+    if (error) return;
+    endpoint_ = client_.choose_endpoint();
+    fetch_body("/v1/node", &CatalogUpdater::handle_node);
+  });
+}
+
+void CatalogUpdater::fetch_body(std::string target, BodyHandler handler) {
+  request_ = client_.send_until_decided(
+      endpoint_, {.target = std::move(target)},
+      [this, handler](const absl::StatusOr<ClientResponse>& response) {
+        response.ok() && response->status == 200
+            ? (this->*handler)(response->body)
+            : schedule_poll();
+      });
+}
+
+void CatalogUpdater::handle_node(const std::string& body) {
+  simdjson::dom::parser parser;
+  if (read_revision(parser.parse(body)["revision"]) <= catalog_.revision)
+    return schedule_poll();
+  fetch_body(fmt::format("/v1/sensors?revision={}", catalog_.revision + 1),
+             &CatalogUpdater::handle_sensors);
+}
+
+void CatalogUpdater::handle_sensors(const std::string& body) {
+  if (add_sensors(body, catalog_).ok())
+    client_.start_routing(list_sensor_lps(catalog_));
+  schedule_poll();
 }
 
 SensorLps list_sensor_lps(const plant::PlantDefinition& plant) {

@@ -33,7 +33,7 @@ constexpr std::size_t kNoMessage = SIZE_MAX;
 // the messages that reached the broker before it.
 class MqttBridge {
  public:
-  MqttBridge(const BridgeOptions& options, const plant::PlantDefinition& plant,
+  MqttBridge(const BridgeOptions& options, plant::PlantDefinition& plant,
              WriteStatistics& statistics)
       : options_(options),
         statistics_(statistics),
@@ -42,6 +42,7 @@ class MqttBridge {
         decoder_(plant, options.format),
         arrivals_(options.state_file),
         client_(io_context_, options.cluster),
+        catalog_updater_(io_context_, client_, plant),
         writer_(client_, options.source,
                 [this](const WriteResult& result) { handle_result(result); }) {
     writer_.enable_resending();
@@ -288,6 +289,7 @@ class MqttBridge {
   boost::asio::io_context io_context_{1};
   boost::asio::signal_set signals_{io_context_, SIGINT, SIGTERM};
   ClusterClient client_;
+  CatalogUpdater catalog_updater_;
   ReadingWriter writer_;
   std::unique_ptr<MqttSession> session_;
   // The current batch. A reading's context is an index into it.
@@ -315,7 +317,7 @@ absl::Status run_mqtt_bridge(const BridgeOptions& options,
         "--source=\"{}\" must be one level of an MQTT topic", options.source));
   }
   // After a power cut the bridge may start before the cluster.
-  absl::StatusOr<std::shared_ptr<const plant::PlantDefinition>> plant;
+  absl::StatusOr<std::shared_ptr<plant::PlantDefinition>> plant;
   bool is_first_attempt = true;
   retry_until_done(kReconnectPolicy, std::nullopt, [&] {
     plant = fetch_sensor_catalog(options.cluster);

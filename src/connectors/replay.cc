@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cluster/version_history.h"
 #include "formats/readings_file.h"
 #include "history/codec.h"
 #include "kernel/sequential_engine.h"
 #include "model/live_plant.h"
-#include "model/version2/spares.h"
-#include "plant/file/plant_file.h"
+#include "model/plant_version.h"
 #include "plant/model/plant_model.h"
 #include "plant/model/sensors.h"
 
@@ -30,15 +30,9 @@ absl::StatusOr<Time> parse_time_field(const nlohmann::json& object,
   return parse_time(object.value(field, ""));
 }
 
-// The part of history that an earlier model version computed.
-struct RetiredInterval {
-  ModelVersion model_version = 0;
-  Time end_time = 0;
-};
-
-// Returns them in time order.
-absl::StatusOr<std::vector<RetiredInterval>> list_retired_intervals(
-    const nlohmann::json& status) {
+absl::StatusOr<pb::Genesis> fetch_revisions(HttpClient& client) {
+  TWINWARP_ASSIGN_OR_RETURN(const auto status,
+                            client.request_json("GET", "/v1/status"));
   if (const auto version = status.value("model_version", 0U);
       version != plant::kModelVersion) {
     return absl::FailedPreconditionError(
@@ -46,34 +40,35 @@ absl::StatusOr<std::vector<RetiredInterval>> list_retired_intervals(
                     "use the release that the cluster runs",
                     version, plant::kModelVersion));
   }
-  std::vector<RetiredInterval> intervals;
-  const nlohmann::json& versions = status.at("versions");
-  for (std::size_t index = 1; index < versions.size(); ++index) {
-    TWINWARP_ASSIGN_OR_RETURN(const Time end_time,
-                              parse_time_field(versions[index], "after"));
-    intervals.push_back({versions[index - 1].at("model_version"), end_time});
-  }
-  return intervals;
+  TWINWARP_ASSIGN_OR_RETURN(const std::string body,
+                            fetch_body(client, "/v1/plant/revisions"));
+  if (pb::Genesis genesis; genesis.ParseFromString(body)) return genesis;
+  return absl::DataLossError("the revisions of the plant are malformed");
 }
 
-// Returns null if the state at `time` has the current model version.
-const RetiredInterval* find_interval(
-    const std::vector<RetiredInterval>& intervals, Time time) {
-  const auto interval =
-      std::ranges::lower_bound(intervals, time, {}, &RetiredInterval::end_time);
-  return interval == intervals.end() ? nullptr : &*interval;
+// Returns the last instant of the model versions through `model_version`, if
+// the history has any.
+std::optional<Time> find_model_end(const pb::Genesis& genesis,
+                                   ModelVersion model_version) {
+  if (genesis.model_version() > model_version) return std::nullopt;
+  return std::ranges::upper_bound(genesis.switches(), model_version, {},
+                                  &pb::VersionSwitch::model_version)
+      ->time();
 }
 
-absl::Status check_replayable(const std::vector<RetiredInterval>& retired,
+absl::Status check_replayable(const pb::Genesis& genesis,
                               std::string_view option, Time time) {
-  const RetiredInterval* const interval = find_interval(retired, time);
-  if (interval == nullptr) return absl::OkStatus();
+  const ModelVersion version =
+      get_model_version(genesis, find_version(genesis, time));
+  if (version == plant::kModelVersion) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "--{} selects history of model_version={}, which ends at {}; release {} "
       "can replay that history, and this release what follows {}",
-      option, interval->model_version, format_time(interval->end_time),
-      get_last_release(interval->model_version),
-      format_time(retired.back().end_time)));
+      option, version,
+      format_time(find_model_end(genesis, version).value_or(time)),
+      get_last_release(version),
+      format_time(
+          find_model_end(genesis, plant::kModelVersion - 1).value_or(time))));
 }
 
 absl::StatusOr<Snapshot> fetch_snapshot(HttpClient& client, LpIndex lp_count,
@@ -121,12 +116,16 @@ absl::StatusOr<std::size_t> replay_lines(std::string_view lines,
   return readings.size();
 }
 
-absl::Status replay_readings(HttpClient& client,
-                             const plant::PlantDefinition& plant,
-                             SequentialEngine& engine, ReplayResult& result) {
+// Advances `snapshot` to `end_time`, within one version.
+absl::Status replay_readings(HttpClient& client, const PartitionedModel& model,
+                             Time end_time, Snapshot& snapshot,
+                             ReplayResult& result) {
+  if (snapshot.time == end_time) return absl::OkStatus();
+  const plant::PlantDefinition& plant = model.get_plant().get_definition();
+  SequentialEngine engine(*model.model, std::move(snapshot));
   std::string text;
   TWINWARP_RETURN_IF_ERROR(client.stream_body(
-      fmt::format("/v1/readings?from={}&to={}", engine.get_time(), result.time),
+      fmt::format("/v1/readings?from={}&to={}", engine.get_time(), end_time),
       [&](std::string_view piece) {
         text += piece;
         // 0 if there is no line break.
@@ -138,9 +137,9 @@ absl::Status replay_readings(HttpClient& client,
         text.erase(0, size);
         return absl::OkStatus();
       }));
-  engine.run_until(result.time);
-  result.event_count = engine.get_event_count();
-  result.replay_digest = format_digest(compute_digest(engine.take_snapshot()));
+  engine.run_until(end_time);
+  result.event_count += engine.get_event_count();
+  snapshot = engine.take_snapshot();
   return absl::OkStatus();
 }
 
@@ -161,40 +160,40 @@ absl::StatusOr<ReplayResult> replay_history(HttpClient& client,
                                                   format_time(result.time)));
   }
 
-  // A node that has answered a query knows every version switch.
-  TWINWARP_ASSIGN_OR_RETURN(const auto status,
-                            client.request_json("GET", "/v1/status"));
-  TWINWARP_ASSIGN_OR_RETURN(const Time start_time,
-                            parse_time_field(status, "start_time"));
-  TWINWARP_ASSIGN_OR_RETURN(const std::vector<RetiredInterval> retired,
-                            list_retired_intervals(status));
-  TWINWARP_RETURN_IF_ERROR(check_replayable(retired, "at", result.time));
+  // A node that has answered a query knows every switch before its time.
+  TWINWARP_ASSIGN_OR_RETURN(const pb::Genesis genesis, fetch_revisions(client));
+  TWINWARP_RETURN_IF_ERROR(check_replayable(genesis, "at", result.time));
   std::optional<Time> from = interval.from;
   if (from) {
     // The first instant to replay follows `from`.
-    TWINWARP_RETURN_IF_ERROR(check_replayable(retired, "from", *from + 1));
-  } else if (!retired.empty()) {
-    from = retired.back().end_time;
+    TWINWARP_RETURN_IF_ERROR(check_replayable(genesis, "from", *from + 1));
+  } else {
+    from = find_model_end(genesis, plant::kModelVersion - 1);
   }
-  result.from = from.value_or(start_time);
+  result.from = from.value_or(genesis.start_time());
 
-  TWINWARP_ASSIGN_OR_RETURN(const std::string text,
-                            fetch_body(client, "/v1/plant"));
-  TWINWARP_ASSIGN_OR_RETURN(const auto definition,
-                            plant::parse_revision(text, nullptr));
-  if (!retired.empty()) version2::append_spares(*definition);
-  const PartitionedModel live =
-      create_live_plant(definition, status.value("seed", std::uint64_t{0}));
+  VersionIndex version = find_version(genesis, result.from);
+  const auto load_model = [&] {
+    return load_live_plant(create_model_source(
+        genesis, get_switch(genesis, version).revision_id()));
+  };
+  TWINWARP_ASSIGN_OR_RETURN(PartitionedModel model, load_model());
   TWINWARP_ASSIGN_OR_RETURN(
       Snapshot snapshot,
-      from ? fetch_snapshot(client, definition->lp_count, *from)
-           : create_initial_snapshot(*live.model, start_time));
-  if (const RetiredInterval* const old = find_interval(retired, result.from)) {
-    live.migrate_snapshot(old->model_version, live.version, snapshot);
+      from ? fetch_snapshot(client, model.lp_count, *from)
+           : create_initial_snapshot(*model.model, result.from));
+  for (Time end_time = 0;
+       (end_time = get_version_end_time(genesis, version)) < result.time;) {
+    TWINWARP_RETURN_IF_ERROR(
+        replay_readings(client, model, end_time, snapshot, result));
+    ++version;
+    TWINWARP_ASSIGN_OR_RETURN(PartitionedModel next, load_model());
+    migrate_to_version(genesis, version, model, next, snapshot);
+    model = std::move(next);
   }
-  SequentialEngine engine(*live.model, std::move(snapshot));
   TWINWARP_RETURN_IF_ERROR(
-      replay_readings(client, *definition, engine, result));
+      replay_readings(client, model, result.time, snapshot, result));
+  result.replay_digest = format_digest(compute_digest(snapshot));
   return result;
 }
 

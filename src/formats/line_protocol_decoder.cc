@@ -233,7 +233,7 @@ absl::Status check_series_size(const InfluxSeries& series) {
 }  // namespace
 
 absl::StatusOr<DecodedLines> decode_line_protocol(
-    std::string_view text, const SeriesResolver& resolver,
+    std::string_view text, SeriesResolver resolver,
     const LineProtocolOptions& options) {
   if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
   // Telegraf reports a bad status with the timestamp of the last good value,
@@ -256,6 +256,7 @@ absl::StatusOr<DecodedLines> decode_line_protocol(
                (*line)->series.measurement == kHeartbeatMeasurement) {
       heartbeat_time = std::max(heartbeat_time, std::optional(sample->time));
     } else {
+      if (sample.ok()) resolver.select_time(sample->time);
       PointDecoder(**line, options.fields, builder, last_points)
           .decode_point(sample);
     }

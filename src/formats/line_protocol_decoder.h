@@ -31,7 +31,7 @@ struct DecodedLines {
 // Converts each field of `text` to a reading. Fails with kResourceExhausted
 // above options.max_item_count.
 absl::StatusOr<DecodedLines> decode_line_protocol(
-    std::string_view text, const SeriesResolver& resolver,
+    std::string_view text, SeriesResolver resolver,
     const LineProtocolOptions& options);
 
 }  // namespace twinwarp

@@ -166,7 +166,8 @@ const TagMap::Rule* SeriesResolver::find_rule(const std::string& name) const {
 
 std::optional<SensorIndex> SeriesResolver::find_sensor(
     const std::string& name) const {
-  const std::optional<SensorIndex> sensor = plant::find_sensor(plant_, name);
+  const std::optional<SensorIndex> sensor =
+      plant::find_sensor(plant_, name, revision_);
   if (sensor || !options_.ignores_case) return sensor;
   const auto entry = sensors_by_lower_case_.find(absl::AsciiStrToLower(name));
   return entry == sensors_by_lower_case_.end() ? std::nullopt : entry->second;

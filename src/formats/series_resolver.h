@@ -113,6 +113,9 @@ class SeriesResolver {
   SeriesResolver(const plant::PlantDefinition& plant, const TagMap& tag_map,
                  SeriesBindings& bindings, Options options);
 
+  // From now on, uses the names that the sensors have at `time`.
+  void select_time(Time time) { revision_ = plant_.find_revision(time); }
+
   // Tries the tag map for each name of the series, and then the plant. A series
   // that is found by a short name is bound to its sensor.
   SeriesResolution resolve_series(const SeriesName& name) const;
@@ -138,6 +141,7 @@ class SeriesResolver {
   const TagMap& tag_map_;
   SeriesBindings& bindings_;
   Options options_;
+  std::uint32_t revision_ = plant_.revision;
   // Filled if options_.ignores_case. A name that is ambiguous has no sensor.
   absl::flat_hash_map<std::string, std::optional<SensorIndex>>
       sensors_by_lower_case_;

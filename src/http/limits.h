@@ -10,6 +10,7 @@ namespace twinwarp {
 inline constexpr std::size_t kMaxHeaderBytes = 16 << 10;
 inline constexpr std::size_t kMaxBodyBytes = 256 << 10;
 inline constexpr std::size_t kMaxIngestBodyBytes = 16 << 20;
+inline constexpr std::size_t kMaxPlantFileBytes = 512 << 20;
 // The bodies of all requests that are being received or handled.
 inline constexpr std::size_t kMaxBufferedBodyBytes = 48 << 20;
 inline constexpr std::size_t kMaxReadingsPerRequest = 200'000;

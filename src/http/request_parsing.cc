@@ -138,4 +138,14 @@ absl::StatusOr<std::optional<std::uint64_t>> parse_integer_parameter(
   return value;
 }
 
+absl::StatusOr<bool> parse_boolean_parameter(const HttpRequest& request,
+                                             std::string_view name,
+                                             bool default_value) {
+  const auto text = request.find_query(name);
+  if (!text) return default_value;
+  if (*text == "true" || *text == "false") return *text == "true";
+  return absl::InvalidArgumentError(
+      fmt::format("{}={} must be true or false", name, quote_text(*text)));
+}
+
 }  // namespace twinwarp

@@ -53,4 +53,9 @@ absl::StatusOr<std::optional<std::uint64_t>> parse_integer_parameter(
     const HttpRequest& request, std::string_view name, std::uint64_t minimum,
     std::uint64_t maximum);
 
+// Accepts "true" and "false".
+absl::StatusOr<bool> parse_boolean_parameter(const HttpRequest& request,
+                                             std::string_view name,
+                                             bool default_value = false);
+
 }  // namespace twinwarp

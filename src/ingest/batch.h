@@ -40,6 +40,9 @@ struct IngestBatch {
   ResendOptions resend_options;
   // The source sends watermarks, although this batch may have none.
   bool is_holding = false;
+  // The newest revision that was known when the readings were validated. If it
+  // has ended before one of them, the batch fails with kUnavailable.
+  std::uint32_t revision = 0;
 };
 
 enum class Admission : std::uint8_t {

@@ -94,6 +94,7 @@ ReadingSet GateSources::create_outage_readings(
 }
 
 bool GateSources::merge_entry(const pb::GateBindings::Entry& entry) {
+  if (!context_.model.is_known_sensor(entry.sensor())) return false;
   Binding& binding = bindings_[entry.sensor()];
   if (entry.time() <= binding.last_time) return false;
   binding = {entry, entry.time()};

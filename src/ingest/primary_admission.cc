@@ -29,7 +29,7 @@ PrimaryAdmission::PrimaryAdmission(
       grant_relay_(grant_relay),
       grants_(grants),
       on_admitted_(std::move(on_admitted)),
-      resend_planner_(*context.model.model),
+      resend_planner_(context.model),
       queue_(memory, kClientRetryDuration) {
   // This epoch admits readings before the uncommitted resends of the last one.
   for (const LpIndex lp :
@@ -54,6 +54,7 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                   .source = message.source(),
                   .is_whole_batch = message.is_whole_batch()};
   if (message.has_watermark()) request.watermark = message.watermark();
+  request.revision = message.revision();
   AdmissionQueue::Request queued{
       .reading_count = request.readings.size(),
       .holder = message.is_holding() ? message.source() : ""};
@@ -97,7 +98,9 @@ void PrimaryAdmission::schedule_admission() {
 }
 
 void PrimaryAdmission::decide_request(Request pending) {
-  if (absl::Status status = check_request(pending.readings); !status.ok()) {
+  absl::Status status = check_revision(pending);
+  if (status.ok()) status = check_request(pending.readings);
+  if (!status.ok()) {
     queue_.release_readings(pending.readings.size());
     return pending.reply(std::move(status));
   }
@@ -173,7 +176,8 @@ void PrimaryAdmission::decide_readings(
   }
 
   request.awaited_count += lookups.size();
-  if (is_decided(request)) store_resends(request);
+  if (is_decided(request) && get_frozen_time() < time_limit_)
+    store_resends(request);
   for (auto& [segment, entries] : lookups) {
     search_segment(id, segment, std::move(entries));
   }
@@ -210,9 +214,12 @@ void PrimaryAdmission::handle_wave(const pb::Directive::Wave& wave) {
 
 void PrimaryAdmission::log_outages(const pb::Directive::Wave& wave) {
   if (wave.lost_sources().empty() || !writer_.get_status().ok()) return;
-  const ReadingSet admitted = gate_sources_.create_outage_readings(
-      {wave.lost_sources().begin(), wave.lost_sources().end()}, closed_time_,
-      replicas_);
+  ReadingSet admitted;
+  for (const Reading& outage : gate_sources_.create_outage_readings(
+           {wave.lost_sources().begin(), wave.lost_sources().end()},
+           closed_time_, replicas_)) {
+    if (is_admissible(outage)) admitted.insert(outage);
+  }
   store_readings(admitted);
 }
 
@@ -238,7 +245,9 @@ bool PrimaryAdmission::store_resends(Request& request) {
     const Segment& tail = get_tail(readings[index].sensor);
     const std::optional<Reading> resend = ResendPlanner::plan_resend(
         readings[index], request.admissions[index], tail, get_frozen_time());
-    if (!resend) continue;
+    if (!resend ||
+        (resend->time > get_frozen_time() && !is_admissible(*resend)))
+      continue;
     request.resends.push_back({index, resend->time, resend->sequence});
     if (resend->time > get_frozen_time() && !tail.readings.contains(*resend)) {
       admitted.insert(*resend);
@@ -305,6 +314,51 @@ pb::FlowReport PrimaryAdmission::create_flow_report(bool is_disk_full) const {
 
 bool PrimaryAdmission::is_too_far_ahead(const Reading& reading) const {
   return reading.time > clock_.get_time() + context_.get_settings().max_ahead();
+}
+
+Time PrimaryAdmission::set_time_limit(Time time) {
+  time_limit_ = time;
+  for (const LpIndex lp :
+       list_primary_lps(view_.configuration, context_.get_index())) {
+    for (const Reading& reading :
+         get_readings_after(replicas_.find_replica(lp)->tail.readings, time)) {
+      time = reading.time;
+    }
+  }
+  for (const auto& [id, request] : requests_) {
+    for (const std::size_t position : request.deferred_positions)
+      time = std::max(time, request.readings[position].time);
+  }
+  return time;
+}
+
+absl::Status PrimaryAdmission::check_revision(const Request& request) const {
+  const std::uint32_t revision = get_newest_switch(context_.genesis).revision();
+  if (request.revision == revision && time_limit_ == kMaxTime) [[likely]] {
+    return absl::OkStatus();
+  }
+  Time last_time = kMinTime;
+  for (const Reading& reading : request.readings)
+    last_time = std::max(last_time, reading.time);
+  if (request.revision > revision || last_time > time_limit_) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} is switching to another revision of the plant",
+                    context_.get_index()));
+  }
+  if (request.revision == revision) return absl::OkStatus();
+  const Time end_time =
+      list_revision_end_times(context_.genesis)[request.revision];
+  if (last_time <= end_time) return absl::OkStatus();
+  return absl::AbortedError(
+      fmt::format("the request was validated for revision={} of the plant, "
+                  "which ends at {}",
+                  request.revision, format_time(end_time)));
+}
+
+bool PrimaryAdmission::is_admissible(const Reading& generated) const {
+  return generated.time <= time_limit_ &&
+         context_.get_model_at(generated.time)
+             ->model->has_sensor(generated.sensor);
 }
 
 absl::Status PrimaryAdmission::check_request(
@@ -394,6 +448,13 @@ void PrimaryAdmission::finish_if_decided(RequestId id) {
   if (!request.readings.empty()) {
     if (!writer_.get_status().ok())
       return finish_step(id, writer_.get_status());
+    if (request.latest_refused_time > kMinTime &&
+        get_frozen_time() >= time_limit_) {
+      return finish_step(
+          id,
+          absl::UnavailableError(
+              "a resend awaits the switch to another revision of the plant"));
+    }
     if (store_resends(request)) return await_durable(id);
   }
   send_reply(request);

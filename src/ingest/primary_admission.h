@@ -44,6 +44,10 @@ class PrimaryAdmission {
   // epoch.
   void handle_wave(const pb::Directive::Wave& wave);
 
+  // Makes the requests with a reading after `time` fail, until the next call.
+  // Returns a time at or after every admitted reading.
+  Time set_time_limit(Time time);
+
   // `time` is committed in this epoch.
   void record_commit(Time time);
   // Decides the readings that waited for it.
@@ -79,6 +83,7 @@ class PrimaryAdmission {
     // The new readings that wait for the revocation of a grant.
     std::vector<std::size_t> deferred_positions;
     std::vector<Resend> resends;
+    std::uint32_t revision = 0;
   };
   struct Lookup {
     std::size_t position = 0;
@@ -105,6 +110,9 @@ class PrimaryAdmission {
     return std::max(closed_time_, grants_.get_granted_time());
   }
   bool is_too_far_ahead(const Reading& reading) const;
+  absl::Status check_revision(const Request& request) const;
+  // Whether a resend or an outage may be stored at its time.
+  bool is_admissible(const Reading& generated) const;
   absl::Status check_request(const std::vector<Reading>& readings) const;
   Admission decide_reading(const Reading& reading, const ReadingSet& stored,
                            const ReadingSet& admitted, Request& request) const;
@@ -130,6 +138,7 @@ class PrimaryAdmission {
   bool is_admission_scheduled_ = false;
   bool has_ended_ = false;
   Time closed_time_ = kMinTime;
+  Time time_limit_ = kMaxTime;
   Time commit_time_ = kMinTime;
   RequestId last_request_id_ = 0;
   std::map<RequestId, Request> requests_;

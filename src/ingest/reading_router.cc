@@ -133,6 +133,7 @@ void ReadingRouter::route_part(Part part) {
 void ReadingRouter::send_part(Part part) {
   pb::AdmitRequest request;
   request.set_source(part.submission->batch.source);
+  request.set_revision(part.submission->batch.revision);
   request.set_is_holding(part.submission->batch.is_holding ||
                          has_watermark(part.submission->batch));
   const IngestBatch& batch = part.submission->batch;
@@ -165,6 +166,10 @@ void ReadingRouter::handle_reply(Part part,
     return fail_submission(
         submission,
         create_overload_error(std::string(reply.status().message())));
+  }
+  if (absl::IsAborted(reply.status())) {
+    return fail_submission(submission,
+                           absl::UnavailableError(reply.status().message()));
   }
   if (!reply.ok()) {
     part.may_be_stored |= !absl::IsFailedPrecondition(reply.status());

@@ -138,7 +138,7 @@ std::vector<Reading> ResendPlanner::plan_corrections(const Reading& reading) {
 bool ResendPlanner::is_repeatable(const Reading& reading) const {
   return has_bad_quality(reading) ||
          (reading.value.get_type() != Value::Type::kString &&
-          model_.is_state_sensor(reading.sensor));
+          model_.model->is_state_sensor(reading.sensor));
 }
 
 }  // namespace twinwarp

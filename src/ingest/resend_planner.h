@@ -9,7 +9,7 @@
 
 #include "history/segment.h"
 #include "ingest/batch.h"
-#include "kernel/model.h"
+#include "model/partitioned_model.h"
 
 namespace twinwarp {
 
@@ -23,7 +23,7 @@ inline constexpr std::uint32_t kFirstResendSequence = 0xff000000;
 // journal/late-state.md.
 class ResendPlanner {
  public:
-  explicit ResendPlanner(const Model& model) : model_(model) {}
+  explicit ResendPlanner(const PartitionedModel& model) : model_(model) {}
 
   // Returns the indexes of the readings that `options` select. Each is the
   // newest of its sensor among those.
@@ -52,7 +52,7 @@ class ResendPlanner {
  private:
   bool is_repeatable(const Reading& reading) const;
 
-  const Model& model_;
+  const PartitionedModel& model_;
   // The last resend of each sensor and time.
   std::map<std::pair<SensorIndex, Time>, Reading> open_resends_;
 };

@@ -43,7 +43,8 @@ class Model {
 
   virtual ObjectIndex get_object_count() const = 0;
 
-  // Returns the object that receives the readings of `sensor`.
+  // Returns the object that receives the readings of `sensor`, or an index
+  // beyond the objects for an unknown sensor.
   virtual ObjectIndex get_reading_receiver(SensorIndex sensor) const = 0;
 
   // Builds the state, which starts empty, at the start time. May send events

@@ -350,6 +350,7 @@ void Membership::send_probe(NodeIndex index) {
       static_cast<Duration>(checked_nodes_.size()) * 2 * kMillisecond;
   pb::ProbeRequest request;
   request.set_is_evicted(nodes_[index].is_evicted);
+  request.set_revision_id(get_newest_revision_id(context_.genesis));
   context_.messenger.call_peer<pb::ProbeReply>(
       index, Lane::kLive, request,
       context_.get_failure_timeout(index) - context_.get_heartbeat_interval() +

@@ -2,7 +2,10 @@
 
 #include <array>
 
+#include "base/status.h"
 #include "model/plant_version.h"
+#include "model/revision/migration.h"
+#include "model/revision/plant_source.h"
 #include "model/version1/migration.h"
 #include "model/version1/reader.h"
 #include "model/version2/migration.h"
@@ -45,6 +48,12 @@ PartitionedModel create_live_plant(const SharedDefinition& definition,
         kRetiredVersions.at(from - 1).migrate_to_next_version(definition,
                                                               snapshot);
       }};
+  partitioned.migrate_from_revision =
+      [definition, seed](const PartitionedModel& previous, Snapshot& snapshot) {
+        plant::migrate_to_revision(
+            {previous.get_plant().share_definition(), seed, plant::Mode::kLive},
+            {definition, seed, plant::Mode::kLive}, snapshot);
+      };
   for (const RetiredVersion& version : kRetiredVersions) {
     partitioned.plant_versions.push_back(version.create_reader(definition));
   }
@@ -54,6 +63,15 @@ PartitionedModel create_live_plant(const SharedDefinition& definition,
   for (const plant::SensorDefinition& sensor : definition->sensors) {
     partitioned.sensor_lps.push_back(partitioned.object_lps[sensor.object]);
   }
+  return partitioned;
+}
+
+absl::StatusOr<PartitionedModel> load_live_plant(const ModelSource& source) {
+  TWINWARP_ASSIGN_OR_RETURN(const auto definition, load_definition(source));
+  PartitionedModel partitioned = create_live_plant(definition, source.seed);
+  partitioned.set_revision_end_times = [definition](std::vector<Time> times) {
+    definition->revision_end_times = std::move(times);
+  };
   return partitioned;
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string_view>
 
+#include "absl/status/statusor.h"
 #include "model/partitioned_model.h"
 #include "plant/model/definition.h"
 
@@ -14,6 +15,9 @@ namespace twinwarp {
 PartitionedModel create_live_plant(
     const std::shared_ptr<const plant::PlantDefinition>& definition,
     std::uint64_t seed);
+
+// The same for a stored revision; see model/revision/plant_source.h.
+absl::StatusOr<PartitionedModel> load_live_plant(const ModelSource& source);
 
 // Returns the last release that has the event handler of `version`.
 // Requires: 1 <= version < plant::kModelVersion.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "history/segment.h"
@@ -29,6 +30,10 @@ struct ModelSource {
 // The model that this release runs, and the assignment of its objects to LPs.
 // LPs with nearby indexes tend to be placed on the same node.
 struct PartitionedModel {
+  // False for a sensor that a later revision adds.
+  bool is_known_sensor(SensorIndex sensor) const {
+    return model->get_reading_receiver(sensor) < object_lps.size();
+  }
   LpIndex get_sensor_lp(SensorIndex sensor) const {
     if (sensor < sensor_lps.size()) return sensor_lps[sensor];
     return object_lps[model->get_reading_receiver(sensor)];
@@ -58,6 +63,13 @@ struct PartitionedModel {
   // independent of which other LPs `snapshot` holds.
   std::function<void(ModelVersion from, Snapshot& snapshot)>
       migrate_to_next_version;
+  // Likewise, from the previous revision. Its objects, sensors and LPs keep
+  // their indexes in this one, and each sensor its LP.
+  std::function<void(const PartitionedModel& previous, Snapshot& snapshot)>
+      migrate_from_revision;
+  // Called when this becomes the newest revision; see list_revision_end_times.
+  // May be empty.
+  std::function<void(std::vector<Time>)> set_revision_end_times;
   // For the model versions 1 to `version`; empty unless `model` is a plant.
   std::vector<std::shared_ptr<const PlantVersion>> plant_versions;
 };

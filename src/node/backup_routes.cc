@@ -71,9 +71,11 @@ absl::Status get_segment(ApiContext& context, HttpRequest& request,
 
 void add_backup_routes(ApiContext& context) {
   context.service.register_history_function(
-      "segment", {[](const MapArguments& arguments) {
-        return std::make_unique<BackupMapper>(arguments);
-      }});
+      "segment", {.create_mapper =
+                      [](const MapArguments& arguments) {
+                        return std::make_unique<BackupMapper>(arguments);
+                      },
+                  .needs_model = false});
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/cluster",
                             .handler = bind_context(context, get_genesis)});

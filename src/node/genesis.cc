@@ -6,7 +6,6 @@
 #include "base/system_clock.h"
 #include "cluster/version_history.h"
 #include "model/live_plant.h"
-#include "model/revision/plant_source.h"
 #include "node/allocator.h"
 #include "node/secrets.h"
 #include "node/slow_plant_model.h"
@@ -38,24 +37,16 @@ absl::StatusOr<pb::Genesis> create_genesis(const ClusterConfig& config,
   return genesis;
 }
 
-absl::StatusOr<PartitionedModel> load_genesis_model(const pb::Genesis& genesis,
-                                                    SlowLp slow_lp) {
-  if (const ModelVersion version = get_newest_model_version(genesis);
-      version == 0 || version > plant::kModelVersion) {
-    return absl::FailedPreconditionError(fmt::format(
-        "unknown model_version={}; this release supports versions 1 to {}",
-        version, plant::kModelVersion));
-  }
-  TWINWARP_ASSIGN_OR_RETURN(
-      const auto definition,
-      load_definition({.definition = genesis.definition(),
-                       .first_model_version = genesis.model_version()}));
+absl::StatusOr<PartitionedModel> load_node_model(SlowLp slow_lp,
+                                                 const ModelSource& source) {
+  TWINWARP_ASSIGN_OR_RETURN(PartitionedModel partitioned,
+                            load_live_plant(source));
   // The text and its parsed form took more than the definition.
   release_free_pages(SIZE_MAX, /*kept_bytes=*/0);
-  PartitionedModel partitioned = create_live_plant(definition, genesis.seed());
   if (slow_lp.event_time > 0) {
     partitioned.model = std::make_shared<SlowPlantModel>(
-        plant::PlantModel(definition, genesis.seed(), plant::Mode::kLive),
+        plant::PlantModel(partitioned.get_plant().share_definition(),
+                          source.seed, plant::Mode::kLive),
         slow_lp);
   }
   return partitioned;

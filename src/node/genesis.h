@@ -12,7 +12,8 @@ namespace twinwarp {
 absl::StatusOr<pb::Genesis> create_genesis(const ClusterConfig& config,
                                            std::string_view plant_text);
 
-absl::StatusOr<PartitionedModel> load_genesis_model(const pb::Genesis& genesis,
-                                                    SlowLp slow_lp = {});
+// For ModelLoader.
+absl::StatusOr<PartitionedModel> load_node_model(SlowLp slow_lp,
+                                                 const ModelSource& source);
 
 }  // namespace twinwarp

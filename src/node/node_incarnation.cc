@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include <boost/asio/post.hpp>
 
@@ -68,10 +69,9 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
           .url = config_.nodes[index_].url,
           .memory_budget_bytes = config_.memory_budget_bytes,
           .has_unbounded_optimism = config_.has_unbounded_optimism,
-          .load_model =
-              [this](const pb::Genesis& genesis) {
-                return load_genesis_model(genesis, config_.slow_lp);
-              },
+          .model_loader = {std::bind_front(load_node_model, config_.slow_lp),
+                           std::bind_front(&NodeIncarnation::run_in_background,
+                                           this)},
           .on_service_created =
               [this](TwinService& service) { attach_service(service); },
           .on_declared_lost = [this] { is_declared_lost_ = true; }},
@@ -88,6 +88,19 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
   spdlog::info("started: incarnation={:016x} url={}", incarnation_,
                config_.nodes[index_].url);
   return absl::OkStatus();
+}
+
+void NodeIncarnation::run_in_background(std::function<void()> work,
+                                        std::function<void()> done) {
+  // Below the protocol thread, and above what-ifs.
+  constexpr int kLoaderNiceness = 10;
+  loader_pool_.run_task(
+      [work = std::move(work)] {
+        setpriority(PRIO_PROCESS, gettid(), kLoaderNiceness);
+        work();
+        return true;
+      },
+      [done = std::move(done)](bool) { done(); });
 }
 
 void NodeIncarnation::attach_service(TwinService& service) {

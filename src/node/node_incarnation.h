@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "api/api_server.h"
+#include "api/worker_pool.h"
 #include "base/lifetime.h"
 #include "node/cluster_config.h"
 #include "scenario/scenario_service.h"
@@ -44,6 +45,9 @@ class NodeIncarnation {
 
  private:
   TcpNetworkOptions get_network_options() const;
+  // For ModelLoader.
+  void run_in_background(std::function<void()> work,
+                         std::function<void()> done);
   void attach_service(TwinService& service);
   void schedule_tick();
   void await_completions();
@@ -63,6 +67,7 @@ class NodeIncarnation {
   std::optional<TwinNode> twin_;
   ThreadExecutor executor_;
   std::optional<ScenarioService> scenarios_;
+  WorkerPool loader_pool_{io_context_, /*thread_count=*/1};
   boost::asio::posix::stream_descriptor completion_descriptor_;
   boost::asio::steady_timer tick_timer_;
 };

@@ -33,6 +33,7 @@ nlohmann::json describe_node(NodeIndex index, const TwinService* service) {
     node["cluster_id"] =
         fmt::format("{:016x}", service->get_genesis().cluster_id());
     node["ready"] = service->get_statistics().is_ready;
+    node["revision"] = get_newest_switch(service->get_genesis()).revision();
   }
   return node;
 }

@@ -13,8 +13,9 @@
 #include "history/codec.h"
 #include "history/segment_store.h"
 #include "membership/placement.h"
-#include "node/genesis.h"
+#include "model/live_plant.h"
 #include "node/secrets.h"
+#include "plant/model/plant_model.h"
 #include "replication/replica_store.h"
 #include "storage/disk_storage.h"
 
@@ -70,8 +71,11 @@ absl::Status check_compatibility(const BackupArchive& archive, Time time,
         format_duration(settings.retention()), format_duration(limit),
         format_time(first_time)));
   }
-  TWINWARP_ASSIGN_OR_RETURN(const PartitionedModel model,
-                            load_genesis_model(archive.genesis));
+  TWINWARP_RETURN_IF_ERROR(
+      check_model_support(archive.genesis, plant::kModelVersion));
+  TWINWARP_ASSIGN_OR_RETURN(
+      const PartitionedModel model,
+      load_live_plant(create_model_source(archive.genesis, 0)));
   if (model.lp_count == archive.lp_count) return absl::OkStatus();
   return absl::DataLossError(
       fmt::format("the backup's manifest has lp_count={}, but its plant has {}",

@@ -72,6 +72,8 @@ struct HistoryFunction {
   // Keeps the last result for each LP, for a function that many nodes query
   // with the same arguments.
   bool caches_results = false;
+  // Keeps the model of each segment's revision in memory while it is mapped.
+  bool needs_model = true;
   // If set, the function reads no history. It has one result for each node,
   // which is empty if the node did not answer.
   std::function<std::string(std::string_view argument)> map_node;

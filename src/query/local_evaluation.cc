@@ -29,7 +29,18 @@ void LocalEvaluation::start_next_item() {
         [this, &map_node] { finish_item(map_node(header_.argument())); });
   }
   item_ = create_item();
-  post_step();
+  if (!function_.definition.needs_model) return post_step();
+  const NodeContext& node = context_.node;
+  item_.is_loading = true;
+  node.models.load_model(
+      get_switch(node.genesis, node.get_layout().get_version(item_.id))
+          .revision_id(),
+      lifetime_.guard_callback([this](absl::StatusOr<SharedModel> model) {
+        if (!model.ok()) return finish_item(model.status());
+        item_.is_loading = false;
+        model_ = *std::move(model);
+        post_step();
+      }));
 }
 
 bool LocalEvaluation::poll_advance() {
@@ -59,7 +70,8 @@ void LocalEvaluation::post_step() {
 }
 
 void LocalEvaluation::run_step() {
-  if (const VersionIndex version = get_newest_version(context_.node.genesis);
+  if (const VersionIndex version =
+          find_version(context_.node.genesis, header_.to());
       version != header_.newest_version()) {
     return finish_item(absl::UnavailableError(fmt::format(
         "node {} knows {} version switches, and the requesting node {}",

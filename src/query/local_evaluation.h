@@ -65,6 +65,7 @@ class LocalEvaluation {
   int index_ = 0;
   bool has_item_ = false;
   Item item_;
+  SharedModel model_;
   Lifetime lifetime_;
 };
 

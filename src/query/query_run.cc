@@ -51,7 +51,7 @@ QueryRun::QueryRun(QueryContext& context, HistoryQuery query,
 }
 
 void QueryRun::start_query() {
-  header_.set_newest_version(get_newest_version(context_.node.genesis));
+  header_.set_newest_version(find_version(context_.node.genesis, query_.to));
   header_.set_start_time(context_.view.commit_point.time());
   if (query_.nodes.empty()) {
     add_segment_items();

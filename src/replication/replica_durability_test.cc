@@ -33,7 +33,8 @@ struct ReplicaNode : Clock, Network {
                 messenger,
                 tasks,
                 backoff,
-                versions} {
+                versions,
+                models} {
     *genesis.mutable_settings() = get_default_settings();
     genesis.mutable_settings()->set_segment_duration(kSecond);
     storage.entries = std::move(disk);
@@ -95,7 +96,9 @@ struct ReplicaNode : Clock, Network {
   TaskQueue tasks{*this};
   Messenger messenger{*this, tasks, 1};
   TimeoutBackoff backoff;
-  VersionRecorder versions{genesis, 0, storage};
+  ModelStore models{
+      genesis, {[this](const ModelSource&) { return model; }}, tasks};
+  VersionRecorder versions{genesis, 0, storage, messenger, models};
   NodeContext context;
   std::optional<SegmentStore> segments;
   std::optional<ReplicaStore> replicas;

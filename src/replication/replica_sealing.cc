@@ -150,10 +150,16 @@ void ReplicaStore::migrate_checkpoint(Replica& replica) {
   if (tail.version == version) return;
   TWINWARP_CHECK(tail.checkpoint.snapshot.time ==
                  layout.get_begin_time(replica.id));
-  context_.model.migrate_snapshot(
-      get_model_version(context_.genesis, tail.version),
-      get_model_version(context_.genesis, version), tail.checkpoint.snapshot);
-  tail.version = version;
+  // The models are in memory, unless this tail has been outdated for minutes.
+  const auto get_model = [&](VersionIndex index) {
+    return context_.models.get_model(
+        get_switch(context_.genesis, index).revision_id());
+  };
+  for (; tail.version < version; ++tail.version) {
+    migrate_to_version(context_.genesis, tail.version + 1,
+                       *get_model(tail.version), *get_model(tail.version + 1),
+                       tail.checkpoint.snapshot);
+  }
   // No restart may repeat the migration for history that was computed from its
   // result.
   log_tail(replica.id.lp);

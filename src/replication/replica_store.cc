@@ -15,6 +15,30 @@ namespace {
 constexpr int kTruncationsPerSegment = 2;
 constexpr std::size_t kTruncationBytes = 128 << 10;
 
+// A damaged disk can have an older genesis than its log, and so lack a
+// revision.
+bool has_known_indexes(const PartitionedModel& model,
+                       const pb::LogRecord& record) {
+  const auto is_known_object = [&](ObjectIndex object) {
+    return object < model.object_lps.size();
+  };
+  const auto has_known_sensors = [&](const pb::Readings& readings) {
+    return std::ranges::all_of(unpack_readings(readings),
+                               [&](const Reading& reading) {
+                                 return model.is_known_sensor(reading.sensor);
+                               });
+  };
+  return std::ranges::all_of(record.entries(), [&](const auto& entry) {
+    const pb::Append& append = entry.append();
+    return has_known_sensors(append.readings()) &&
+           has_known_sensors(entry.reset().readings()) &&
+           std::ranges::all_of(append.revoked_objects(), is_known_object) &&
+           std::ranges::all_of(append.changes().objects(), is_known_object) &&
+           std::ranges::all_of(unpack_events(append.events()), is_known_object,
+                               &Event::receiver);
+  });
+}
+
 }  // namespace
 
 void write_initial_log(const pb::LogRecord& record, WriteBatch& batch) {
@@ -46,7 +70,8 @@ void ReplicaStore::replay_log() {
   const auto replay_record = [&](std::string_view key, std::string_view value) {
     pb::LogRecord record;
     const bool is_intact =
-        record.ParseFromArray(value.data(), static_cast<int>(value.size()));
+        record.ParseFromArray(value.data(), static_cast<int>(value.size())) &&
+        has_known_indexes(context_.model, record);
     if (!is_intact || decode_key(key) != sequence_) interrupt_replicas();
     sequence_ = decode_key(key);
     if (is_intact) {

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/clock.h"
+#include "model/plant_version.h"
 #include "plant/model/definition.h"
 #include "scenario/executor.h"
 #include "scenario/scheduler/fork_relay_tree.h"
@@ -22,7 +23,8 @@ using SharedDefinition = std::shared_ptr<const plant::PlantDefinition>;
 
 // Evaluates a query on the forecast state of some or all LPs. Runs on an
 // executor thread, so it may read only immutable data.
-using ForecastFunction = std::function<std::string(const Snapshot& snapshot,
+using ForecastFunction = std::function<std::string(const PlantVersion& plant,
+                                                   const Snapshot& snapshot,
                                                    std::string_view argument)>;
 
 // The memory of a run: states, queues and one snapshot.
@@ -31,6 +33,16 @@ inline constexpr std::size_t kRunBytesPerObject = 1200;
 // What the components of one ScenarioService share.
 struct ScenarioContext {
   Time get_monotonic_time() const { return clock.get_monotonic_time(); }
+
+  // Calls `done` with the revision at `time`, at once if that is in memory.
+  void load_definition(Time time, Callback<SharedDefinition> done) const {
+    twin.get_models().load_model(
+        find_revision_id(twin.get_genesis(), time),
+        [done = std::move(done)](const absl::StatusOr<SharedModel>& model) {
+          if (!model.ok()) return done(model.status());
+          done((*model)->get_plant().share_definition());
+        });
+  }
 
   // Returns a value that differs from all others in the cluster.
   std::uint64_t generate_id() { return ++last_id; }
@@ -49,6 +61,8 @@ struct ScenarioContext {
   TwinService& twin;
   const Clock& clock;
   Executor& executor;
+  // The newest revision, for estimates of cost. A run has that of its fork
+  // time.
   SharedDefinition definition;
   std::size_t memory_budget_bytes = 0;
   // As in ScenarioOptions.

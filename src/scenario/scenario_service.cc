@@ -39,6 +39,8 @@ class ScenarioService::Implementation {
   }
 
   void tick() {
+    context.definition =
+        context.twin.get_model().get_plant().share_definition();
     host.tick();
     store.tick();
     if (find_scheduler_node() != context.twin.get_node_index()) {

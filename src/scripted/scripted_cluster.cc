@@ -15,12 +15,15 @@ namespace {
 // Each object counts its readings.
 class CountingModel : public Model {
  public:
-  explicit CountingModel(ObjectIndex object_count)
-      : object_count_(object_count) {}
+  CountingModel(ObjectIndex object_count, std::size_t revision)
+      : object_count_(object_count), sensor_count_(object_count + revision) {}
 
   ObjectIndex get_object_count() const override { return object_count_; }
   ObjectIndex get_reading_receiver(SensorIndex sensor) const override {
-    return sensor;
+    return has_sensor(sensor) ? sensor % object_count_ : sensor;
+  }
+  bool has_sensor(SensorIndex sensor) const override {
+    return sensor < sensor_count_;
   }
   void initialize_object(EventContext& context) const override {
     context.resize_state(sizeof(std::uint64_t));
@@ -38,7 +41,15 @@ class CountingModel : public Model {
 
  private:
   ObjectIndex object_count_;
+  SensorIndex sensor_count_;
 };
+
+PartitionedModel load_revision(PartitionedModel model,
+                               const ModelSource& source) {
+  model.model =
+      std::make_shared<CountingModel>(model.lp_count, source.deltas.size());
+  return model;
+}
 
 pb::Member create_member(NodeIndex index, std::uint64_t incarnation) {
   pb::Member member;
@@ -80,7 +91,8 @@ Stub::Stub(NodeIndex index, std::uint64_t incarnation, pb::Genesis& genesis,
            Storage& storage)
     : tasks(clock),
       messenger(network, tasks, incarnation),
-      versions(genesis, index, storage),
+      models(genesis, {[&model](const ModelSource&) { return model; }}, tasks),
+      versions(genesis, index, storage, messenger, models),
       context{.self = create_member(index, incarnation),
               .configured_node_count = genesis.node_count(),
               .memory_budget_bytes = 0,
@@ -93,14 +105,16 @@ Stub::Stub(NodeIndex index, std::uint64_t incarnation, pb::Genesis& genesis,
               .messenger = messenger,
               .tasks = tasks,
               .backoff = backoff,
-              .versions = versions} {
+              .versions = versions,
+              .models = models} {
   messenger.set_cluster_id(genesis.cluster_id());
 }
 
 ScriptedCluster::ScriptedCluster(const ClusterOptions& options)
     : options_(options) {
   spdlog::set_level(spdlog::level::off);
-  model_.model = std::make_shared<CountingModel>(options.node_count);
+  model_.model = std::make_shared<CountingModel>(options.node_count, 0);
+  model_.migrate_from_revision = [](const PartitionedModel&, Snapshot&) {};
   model_.object_lps = list_nodes();
   model_.lp_count = options.node_count;
   genesis_.set_format_version(kFormatVersion);
@@ -142,7 +156,7 @@ void ScriptedCluster::start_nodes(const std::vector<NodeIndex>& nodes) {
             .node_count = options_.node_count,
             .incarnation = last_incarnation_ += kIncarnationStep,
             .memory_budget_bytes = options_.memory_budget_bytes,
-            .load_model = [this](const pb::Genesis&) { return model_; },
+            .model_loader = {std::bind_front(load_revision, model_)},
             .on_service_created = register_history_functions,
             .on_declared_lost =
                 [&machine] { machine.is_declared_lost = true; }},

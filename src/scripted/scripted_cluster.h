@@ -16,6 +16,7 @@
 // A cluster without any randomness, for tests that script each fault. Time
 // passes in steps of 1 ms, in which each message travels one hop and each disk
 // syncs. There is one LP for each node, and LP i has one object and sensor i.
+// Each revision adds a sensor.
 namespace twinwarp::scripted {
 
 inline constexpr Time kStartTime = 1000 * kHour;
@@ -53,6 +54,7 @@ struct Stub {
   TaskQueue tasks;
   Messenger messenger;
   TimeoutBackoff backoff;
+  ModelStore models;
   VersionRecorder versions;
   NodeContext context;
   // Runs at each tick.

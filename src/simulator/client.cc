@@ -1,5 +1,7 @@
 #include "simulator/client.h"
 
+#include <memory>
+
 namespace twinwarp::simulator {
 namespace {
 
@@ -44,18 +46,26 @@ void Client::submit_batch(NodeIndex node, const IngestBatch& batch,
                           std::function<Time()> get_held_since,
                           StatusCallback done, BatchCompleter complete_batch) {
   checker_.record_submission(batch);
+  const auto validated = std::make_shared<IngestBatch>(batch);
   cluster_.send_request<IngestResult>(
       node,
-      [batch, complete_batch = std::move(complete_batch)](
+      [this, validated, complete_batch = std::move(complete_batch)](
           TwinService& service, Callback<IngestResult> reply) {
-        IngestBatch completed = batch;
+        // The API layer refuses these as unknown_sensor.
+        const pb::Genesis& genesis = service.get_genesis();
+        std::erase_if(validated->readings, [&](const Reading& reading) {
+          return !cluster_.get_model().has_sensor(genesis.switches(), reading);
+        });
+        validated->revision = get_newest_switch(genesis).revision();
+        IngestBatch completed = *validated;
         if (complete_batch) {
           const absl::Status status = complete_batch(service, completed);
           if (!status.ok()) return reply(status);
         }
         service.submit_readings(std::move(completed), std::move(reply));
       },
-      [this, batch, invocation = checker_.begin_invocation(node),
+      [this, validated, &batch = *validated,
+       invocation = checker_.begin_invocation(node),
        get_held_since = std::move(get_held_since),
        done = std::move(done)](absl::StatusOr<IngestResult> result) {
         const Environment& environment = cluster_.get_environment();

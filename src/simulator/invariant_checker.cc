@@ -1,5 +1,7 @@
 #include "simulator/invariant_checker.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 #include <array>
 #include <numeric>
@@ -26,6 +28,15 @@ bool is_outcome_consistent(Admission admission, const Value& value,
   }
   // A reading that was too far ahead may be accepted later.
   return admission != Admission::kTooLate || applied == nullptr;
+}
+
+bool is_gate(const TestModel& model, SensorIndex sensor) {
+  const auto has_gate = [sensor](const PartitionedModel& revision) {
+    return revision.model->has_sensor(sensor) &&
+           revision.model->is_silence_significant(sensor);
+  };
+  return has_gate(model.partitioned) ||
+         std::ranges::any_of(model.revisions, has_gate);
 }
 
 }  // namespace
@@ -212,6 +223,19 @@ void InvariantChecker::record_query(
       query.to, Answer<LpSummary>{invocation.node, complete_query, summaries});
 }
 
+void InvariantChecker::record_switches(NodeIndex node,
+                                       const VersionSwitches& switches) {
+  const auto [known, reported] = std::ranges::mismatch(
+      switches_, switches, google::protobuf::util::MessageDifferencer::Equals);
+  if (known == switches_.end()) {
+    switches_ = switches;
+  } else if (reported != switches.end()) {
+    throw Violation("node {} has the switch {{{}}}, and another node {{{}}}",
+                    node, reported->ShortDebugString(),
+                    known->ShortDebugString());
+  }
+}
+
 void InvariantChecker::verify_history(std::vector<Reading> readings,
                                       Time end_time) const {
   ReadingSet history;
@@ -219,11 +243,15 @@ void InvariantChecker::verify_history(std::vector<Reading> readings,
     if (!history.insert(reading).second) {
       throw Violation("P2: history has {} twice", format_reading(reading));
     }
+    if (!model_.has_sensor(switches_, reading)) {
+      throw Violation("P2: history has {}, whose sensor does not exist then",
+                      format_reading(reading));
+    }
     if (reading.value.is_resent()) continue;
     // The record of a lost hold.
     if (reading.sequence == kLostHoldSequence &&
         reading.value == Value::from_bad_quality() &&
-        model_.partitioned.model->is_silence_significant(reading.sensor)) {
+        is_gate(model_, reading.sensor)) {
       continue;
     }
     const auto record = readings_.find(reading.get_identity());
@@ -255,7 +283,7 @@ void InvariantChecker::verify_outcomes(const ReadingSet& history) const {
           "P2: node {} answered {} at {} for {} of LP {}, but history has {}",
           outcome.node, get_admission_name(outcome.admission),
           format_offset(outcome.reply_time), format_reading(reading),
-          model_.partitioned.get_sensor_lp(reading.sensor),
+          model_.get_last_revision().get_sensor_lp(reading.sensor),
           applied == nullptr ? "no such reading" : format_reading(*applied));
     }
   }
@@ -271,8 +299,8 @@ void InvariantChecker::verify_reading_answers(const ReadingSet& history,
       std::copy_if(find_reading_after(history, query.from),
                    find_reading_after(history, query.to),
                    std::back_inserter(expected), [&](const Reading& reading) {
-                     return model_.partitioned.get_sensor_lp(reading.sensor) ==
-                            lp;
+                     return model_.get_last_revision().get_sensor_lp(
+                                reading.sensor) == lp;
                    });
     }
     if (answer.records != expected) {

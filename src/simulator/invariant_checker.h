@@ -61,10 +61,10 @@ class InvariantChecker {
   void record_query(const Invocation& invocation, const HistoryQuery& query,
                     const absl::StatusOr<HistoryResult>& result);
 
-  // The replay of verify_history follows these.
-  void set_switches(VersionSwitches switches) {
-    switches_ = std::move(switches);
-  }
+  // All nodes must know prefixes of one list, which the replay of
+  // verify_history follows.
+  void record_switches(NodeIndex node, const VersionSwitches& switches);
+  const VersionSwitches& get_switches() const { return switches_; }
 
   // Checks the record against `readings`, which are all readings in committed
   // history through `end_time`, and against their sequential replay.

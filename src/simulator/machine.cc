@@ -96,14 +96,31 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
         service, *this, storage_, executor_);
   }
 
-  TwinNodeOptions create_options() {
-    PartitionedModel model = machine_.context_.model.get_version(
-        machine_.context_.installed_version);
+  PartitionedModel load_model(const ModelSource& source) {
+    const MachineContext& context = machine_.context_;
+    PartitionedModel model =
+        source.deltas.empty()
+            ? context.model.get_version(context.installed_version)
+            : context.model.get_revision(source.deltas.size());
     // Scenarios need the plant's own type.
-    if (!machine_.context_.parameters.uses_plant) {
+    if (!context.parameters.uses_plant) {
       model.model = std::make_shared<MeteredModel>(
           model.model, [this] { process_->consume_cpu(machine_.event_cost_); });
     }
+    return model;
+  }
+
+  void run_in_background(const std::function<void()>& work,
+                         std::function<void()> done) {
+    work();
+    environment_.schedule_task(
+        environment_.get_random().draw_log_uniform(kMillisecond, kSecond / 2),
+        [process = process_, done = std::move(done)] {
+          process->post_task(kTimerStream, done);
+        });
+  }
+
+  TwinNodeOptions create_options() {
     return {
         .index = machine_.index_,
         .node_count = machine_.listed_node_count_,
@@ -111,7 +128,9 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
         .address = fmt::format("node{}:1", machine_.index_),
         .url = fmt::format("http://node{}:2", machine_.index_),
         .memory_budget_bytes = machine_.context_.parameters.memory_budget_bytes,
-        .load_model = [model](const pb::Genesis&) { return model; },
+        .model_loader = {std::bind_front(&Incarnation::load_model, this),
+                         std::bind_front(&Incarnation::run_in_background,
+                                         this)},
         .on_service_created =
             [this](TwinService& service) { attach_service(service); },
         .on_declared_lost =

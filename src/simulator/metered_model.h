@@ -28,6 +28,9 @@ class MeteredModel : public Model {
     on_event_();
     model_->handle_event(event, context);
   }
+  bool has_sensor(SensorIndex sensor) const override {
+    return model_->has_sensor(sensor);
+  }
   bool is_silence_significant(SensorIndex sensor) const override {
     return model_->is_silence_significant(sensor);
   }

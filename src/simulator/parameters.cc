@@ -94,6 +94,8 @@ Parameters draw_parameters(std::uint32_t node_count, Random& random) {
       !parameters.exceeds_fault_model() && random.draw_one_in(3);
   parameters.changes_settings =
       random.draw_one_in(parameters.has_retention() ? 2 : 5);
+  parameters.applies_revisions =
+      !parameters.exceeds_fault_model() && random.draw_one_in(3);
   return parameters;
 }
 

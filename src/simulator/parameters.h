@@ -48,6 +48,8 @@ struct Parameters {
   bool requests_resends = false;
   // While faults are injected.
   bool changes_settings = false;
+  // Instead of upgrading the model version.
+  bool applies_revisions = false;
   pb::Settings settings;
   std::size_t memory_budget_bytes = 0;
   NetworkOptions network;

@@ -7,24 +7,17 @@
 #include "model/plant_version.h"
 #include "plant/model/changes.h"
 #include "plant/model/plant_model.h"
+#include "simulator/sequential_replay.h"
 
 namespace twinwarp::simulator {
 namespace {
 
 // Uses no code of src/scenario.
-std::uint64_t compute_expected_digest(const PartitionedModel& live_model,
-                                      const ReadingSet& history,
+std::uint64_t compute_expected_digest(SequentialReplay live,
                                       const pb::ScenarioRequest& request,
                                       std::uint64_t seed) {
-  SequentialEngine live(
-      *live_model.model,
-      create_initial_snapshot(*live_model.model, kSimulationStart));
-  for (const Reading& reading : history) {
-    if (reading.time <= request.fork_time()) live.add_reading(reading);
-  }
-  live.run_until(request.fork_time());
-
-  const Snapshot fork = live.take_snapshot();
+  const Snapshot fork = live.compute_snapshot(request.fork_time());
+  const PartitionedModel& live_model = live.get_model();
   const plant::PlantDefinition& definition =
       live_model.get_plant().get_definition();
   const plant::PlantModel model(live_model.get_plant().share_definition(), seed,
@@ -51,9 +44,9 @@ void Planner::verify_results(const ReadingSet& history) const {
     const auto verify_runs = [&](const pb::ScenarioRequest& run_request,
                                  const auto& outcomes) {
       for (std::uint32_t run = 0; run < request.replication_count(); ++run) {
-        const std::uint64_t expected =
-            compute_expected_digest(get_cluster().get_model().partitioned,
-                                    history, run_request, request.seed() + run);
+        const std::uint64_t expected = compute_expected_digest(
+            {get_cluster().get_model(), get_checker().get_switches(), history},
+            run_request, request.seed() + run);
         const int index = static_cast<int>(run);
         if (index >= outcomes.size() || outcomes[index].digest() != expected) {
           throw Violation(

@@ -32,11 +32,17 @@ void ResendChecker::record_result(const IngestBatch& batch,
   // A batch has at most one resend for each sensor, of its newest late reading.
   for (std::size_t index = 0; index < batch.readings.size(); ++index) {
     const Reading& reading = batch.readings[index];
+    // A resend's time may lie in any later revision.
+    if (!std::ranges::all_of(model_.revisions, [&](const auto& revision) {
+          return revision.model->has_sensor(reading.sensor);
+        })) {
+      continue;
+    }
     const Value::Type type = reading.value.get_type();
     const bool is_state =
         type == Value::Type::kBadQuality ||
         (type != Value::Type::kString &&
-         model_.partitioned.model->is_state_sensor(reading.sensor));
+         model_.get_last_revision().model->is_state_sensor(reading.sensor));
     if (is_state && result.admissions[index] == Admission::kTooLate &&
         std::ranges::count(batch.readings, reading.sensor, &Reading::sensor) ==
             1) {

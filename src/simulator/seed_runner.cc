@@ -104,6 +104,7 @@ class SeedRunner {
     total_.restarted_run_count += report.restarted_run_count;
     total_.differential_run_count += report.differential_run_count;
     total_.version_switch_count += report.version_switch_count;
+    total_.revision_count += report.revision_count;
     total_.resend_count += report.resend_count;
     total_.settings_change_count += report.settings_change_count;
   }
@@ -114,7 +115,8 @@ class SeedRunner {
         "simulated_seconds={} faults={} declarations={} messages={} "
         "readings={} bulk_steps={} "
         "rolled_back_events={} remote_anti_messages={} scenarios={} "
-        "restarted_runs={} differential_runs={} version_switches={} resends={} "
+        "restarted_runs={} differential_runs={} version_switches={} "
+        "revisions={} resends={} "
         "settings_changes={} "
         "fingerprint={:016x}\n",
         options_.simulation.seed, pass_count_, failure_count_,
@@ -124,7 +126,7 @@ class SeedRunner {
         total_.bulk_step_count, total_.rolled_back_count,
         total_.remote_anti_message_count, total_.scenario_count,
         total_.restarted_run_count, total_.differential_run_count,
-        total_.version_switch_count, total_.resend_count,
+        total_.version_switch_count, total_.revision_count, total_.resend_count,
         total_.settings_change_count, total_.fingerprint);
   }
 

@@ -44,25 +44,31 @@ void SequentialReplay::run_until(Time time) {
   engine_->run_until(time);
 }
 
-std::vector<LpState> SequentialReplay::compute_lp_states(Time time) {
+Snapshot SequentialReplay::compute_snapshot(Time time) {
   for (; next_switch_ != switches_.end() && next_switch_->time() < time;
        ++next_switch_) {
     run_until(next_switch_->time());
     Snapshot snapshot = engine_->take_snapshot();
+    const std::uint32_t revision = next_switch_->revision();
     const PartitionedModel& next =
-        versions_.get_version(next_switch_->model_version());
+        revision > 0 ? versions_.get_revision(revision)
+                     : versions_.get_version(next_switch_->model_version());
     next.migrate_snapshot(model_->version, next.version, snapshot);
+    if (revision > 0) next.migrate_from_revision(*model_, snapshot);
     model_ = &next;
     engine_.emplace(*next.model, std::move(snapshot));
   }
   run_until(time);
+  return engine_->take_snapshot();
+}
 
+std::vector<LpState> SequentialReplay::compute_lp_states(Time time) {
+  Snapshot snapshot = compute_snapshot(time);
   std::vector<LpState> states(model_->lp_count);
   for (LpIndex lp = 0; lp < model_->lp_count; ++lp) {
     states[lp].snapshot.time = time;
     states[lp].snapshot.reading_digest = lp_reading_digests_[lp];
   }
-  Snapshot snapshot = engine_->take_snapshot();
   for (ObjectState& state : snapshot.objects) {
     states[model_->object_lps[state.object]].snapshot.objects.push_back(
         std::move(state));

@@ -17,8 +17,11 @@ class SequentialReplay {
   SequentialReplay(const TestModel& model, const VersionSwitches& switches,
                    const ReadingSet& readings);
 
-  // Requires: `time` is not below that of an earlier call.
+  // Both require that `time` is not below that of an earlier call.
+  Snapshot compute_snapshot(Time time);
   std::vector<LpState> compute_lp_states(Time time);
+  // At the time of the last call.
+  const PartitionedModel& get_model() const { return *model_; }
 
  private:
   void run_until(Time time);

@@ -71,7 +71,9 @@ class SimulatedCluster {
       }
       require_reply(node,
                     std::is_same_v<Result, HistoryResult> ? kHistoryTimeout
-                                                          : kReplyTimeout,
+                    : std::is_same_v<Result, pb::VersionSwitch>
+                        ? kRevisionTimeout
+                        : kReplyTimeout,
                     has_replied);
       request(*service, reply);
     });
@@ -101,6 +103,7 @@ class SimulatedCluster {
   static constexpr Duration kReplyTimeout = 3 * kSecond;
   // A query continues for as long as it makes progress.
   static constexpr Duration kHistoryTimeout = 20 * kSecond;
+  static constexpr Duration kRevisionTimeout = 3 * kMinute;
 
   Duration draw_client_latency() const;
   // Throws Violation after `timeout` unless `*has_replied` by then, or the node

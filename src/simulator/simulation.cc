@@ -14,6 +14,7 @@
 #include "simulator/planner.h"
 #include "simulator/power_loss.h"
 #include "simulator/reader.h"
+#include "simulator/revision_applier.h"
 #include "simulator/segment_archive.h"
 #include "simulator/settings_changer.h"
 #include "simulator/writers.h"
@@ -35,8 +36,10 @@ class Simulation {
         random_(environment_.get_random()),
         parameters_(draw_parameters(options.node_count, random_)),
         model_(parameters_.uses_plant
-                   ? create_plant_model(parameters_.lp_count, random_)
-                   : create_token_model(parameters_.lp_count, random_)),
+                   ? create_plant_model(parameters_.lp_count, random_,
+                                        parameters_.applies_revisions)
+                   : create_token_model(parameters_.lp_count, random_,
+                                        parameters_.applies_revisions)),
         cluster_(environment_, parameters_, model_),
         checker_(environment_, parameters_, model_),
         injector_(cluster_),
@@ -61,6 +64,12 @@ class Simulation {
     cluster_.create_cluster();
     start_clients();
     wait_for_repair();
+    // An overloaded cluster must keep its epoch.
+    if (parameters_.applies_revisions &&
+        parameters_.profile != Profile::kOverload) {
+      revision_applier_.start_actions(
+          random_.draw_log_uniform(100 * kMillisecond, kSecond));
+    }
     if (parameters_.profile == Profile::kFaultModel ||
         parameters_.profile == Profile::kIntactDisks) {
       if (parameters_.profile == Profile::kFaultModel &&
@@ -136,7 +145,8 @@ class Simulation {
     wait_for_commit(environment_.get_time());
     const std::uint64_t epoch = cluster_.find_newest_configuration().epoch();
     const bool is_lagging = detect_lag(parameters_.fault_phase_duration);
-    if (is_lagging || cluster_.find_newest_configuration().epoch() != epoch) {
+    if (is_lagging || (cluster_.find_newest_configuration().epoch() != epoch &&
+                       !parameters_.applies_revisions)) {
       report_stall(
           "P4: without any fault, the epoch changed or the commit lag "
           "exceeded 2s");
@@ -289,6 +299,7 @@ class Simulation {
   Time finish_writers() {
     begin_phase("finishing");
     plain_writer_.stop_actions();
+    revision_applier_.stop_actions();
     planner_.stop_submissions();
     for (const auto& source : sources_) source->stop_readings();
     wait_until("a holding source's readings were not acknowledged", [this] {
@@ -333,9 +344,12 @@ class Simulation {
   }
 
   void read_switches() {
-    const pb::Genesis genesis = read_genesis();
-    checker_.set_switches(genesis.switches());
-    report_.version_switch_count = genesis.switches_size();
+    report_.version_switch_count =
+        get_newest_model_version(read_genesis()) - model_.partitioned.version;
+    wait_until("a node did not learn a switch",
+               [this] { return revision_applier_.record_switches(); });
+    revision_applier_.verify_replies();
+    report_.revision_count = get_newest_switch(read_genesis()).revision();
   }
 
   // The answers of the reader are checked against the result.
@@ -480,6 +494,7 @@ class Simulation {
   PlainWriter plain_writer_;
   Planner planner_;
   SettingsChanger settings_changer_{cluster_, checker_};
+  RevisionApplier revision_applier_{cluster_, checker_};
   std::vector<std::unique_ptr<HoldingSource>> sources_;
   SimulationReport report_;
 };

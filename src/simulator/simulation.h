@@ -29,6 +29,7 @@ struct SimulationReport {
   std::uint64_t restarted_run_count = 0;
   std::uint64_t differential_run_count = 0;
   std::uint64_t version_switch_count = 0;
+  std::uint64_t revision_count = 0;
   std::uint64_t resend_count = 0;
   std::uint64_t settings_change_count = 0;
 };

@@ -28,6 +28,13 @@ TEST(SimulationTest, SomeSeedSwitchesTheModelVersionTwice) {
   }
 }
 
+TEST(SimulationTest, SomeSeedAppliesThreeRevisions) {
+  std::uint64_t seed = 0;
+  while (run_simulation({.seed = seed}).revision_count < 3) {
+    ASSERT_LT(++seed, 200U);
+  }
+}
+
 // From 12 nodes the tree of directives has interior nodes.
 TEST(SimulationTest, FortyNodesRollBackAcrossNodesAndKeepThePromises) {
   const SimulationReport report = run_simulation({.node_count = 40});

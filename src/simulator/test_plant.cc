@@ -1,8 +1,12 @@
+#include <array>
 #include <nlohmann/json.hpp>
 
+#include "base/compression.h"
 #include "model/live_plant.h"
-#include "plant/file/plant_file.h"
+#include "model/plant_version.h"
+#include "model/revision/plant_edit.h"
 #include "plant/kpi/parts.h"
+#include "plant/model/plant_model.h"
 #include "plant/model/sensor_values.h"
 #include "plant/model/sensors.h"
 #include "simulator/test_model.h"
@@ -74,6 +78,45 @@ constexpr std::string_view kPlant = R"({
   ]
 })";
 
+// JSON patches, each of the previous result. They add a parallel station and
+// sensors, remove objects that hold parts, and rename and resize others.
+constexpr std::array kEdits = {
+    R"([{"op": "add", "path": "/objects/-", "value": {"name": "weld2",
+         "type": "station", "cycle_time": "250ms", "next": ["queue"]}},
+        {"op": "add", "path": "/objects/2/next/0", "value": "weld2"},
+        {"op": "add", "path": "/sensors/-",
+         "value": {"name": "s12", "object": "weld2", "kind": "body_id"}},
+        {"op": "remove", "path": "/sensors/3"}])",
+    R"([{"op": "replace", "path": "/objects/2/next", "value": ["weld", "weld2"]},
+        {"op": "replace", "path": "/objects/6/capacity", "value": 2},
+        {"op": "replace", "path": "/objects/13/next", "value": ["audit"]},
+        {"op": "remove", "path": "/objects/14"},
+        {"op": "remove", "path": "/objects/5"},
+        {"op": "remove", "path": "/sensors/8"},
+        {"op": "remove", "path": "/sensors/3"},
+        {"op": "replace", "path": "/sensors/0/name", "value": "current"},
+        {"op": "add", "path": "/sensors/0/renamed_from", "value": "s0"}])"};
+
+// The last revision returns to `file`.
+std::vector<PartitionedModel> create_revisions(const nlohmann::json& file,
+                                               ModelSource source,
+                                               PartitionedModel current) {
+  std::vector<PartitionedModel> revisions;
+  const auto add_revision = [&](const nlohmann::json& edited) {
+    source.deltas.push_back(
+        create_plant_edit(source, current.get_plant().get_definition(),
+                          edited.dump())
+            .value()
+            .delta);
+    current = revisions.emplace_back(load_live_plant(source).value());
+  };
+  nlohmann::json edited = file;
+  for (const char* patch : kEdits)
+    add_revision(edited = edited.patch(nlohmann::json::parse(patch)));
+  add_revision(file);
+  return revisions;
+}
+
 Value draw_sensor_value(plant::SensorKind kind, Random& random) {
   if (random.draw_one_in(20)) return Value::from_bad_quality();
   switch (kind) {
@@ -98,31 +141,34 @@ Value draw_sensor_value(plant::SensorKind kind, Random& random) {
 
 }  // namespace
 
-TestModel create_plant_model(LpIndex lp_count, Random& random) {
+TestModel create_plant_model(LpIndex lp_count, Random& random,
+                             bool has_revisions) {
   nlohmann::json file = nlohmann::json::parse(kPlant);
   LpIndex object_index = 0;
   for (nlohmann::json& object : file["objects"]) {
     object["lp"] =
         object_index < lp_count ? object_index++ : random.draw_index(lp_count);
   }
-  const auto parsed = plant::parse_plant(file.dump());
-  if (!parsed.ok()) throw std::logic_error(parsed.status().ToString());
-  const std::shared_ptr<const plant::PlantDefinition>& definition = *parsed;
-
-  TestModel model{
-      .name = "plant",
-      .partitioned = create_live_plant(definition, random.draw_bits())};
+  const ModelSource source{.definition = compress_bytes(file.dump()),
+                           .first_model_version = plant::kModelVersion,
+                           .seed = random.draw_bits()};
+  TestModel model{.name = "plant",
+                  .partitioned = load_live_plant(source).value()};
+  if (has_revisions)
+    model.revisions = create_revisions(file, source, model.partitioned);
+  const auto definition =
+      model.get_last_revision().get_plant().share_definition();
   for (SensorIndex sensor = 0; sensor < definition->sensors.size(); ++sensor) {
     model.sensors.push_back(sensor);
   }
   for (const char* name : {"load:cycle_time", "oven:stop_for"}) {
     model.sensors.push_back(plant::find_sensor(*definition, name).value());
   }
-  model.draw_value = [definition](SensorIndex sensor, Random& source) {
+  model.draw_value = [definition](SensorIndex sensor, Random& generator) {
     return plant::is_parameter_sensor(sensor)
-               ? Value::from_string(format_duration(source.draw_uniform(5, 30) *
-                                                    10 * kMillisecond))
-               : draw_sensor_value(definition->sensors[sensor].kind, source);
+               ? Value::from_string(format_duration(
+                     generator.draw_uniform(5, 30) * 10 * kMillisecond))
+               : draw_sensor_value(definition->sensors[sensor].kind, generator);
   };
   model.compute_part_balance = [definition](const Snapshot& snapshot) {
     const plant::PartTotals totals = plant::count_parts(*definition, snapshot);

@@ -48,13 +48,24 @@ bool reports_state(SensorIndex sensor) { return sensor % 2 == 0; }
 
 class TokenModel : public Model {
  public:
-  TokenModel(ObjectIndex object_count, ModelVersion version)
-      : object_count_(object_count), version_(version) {}
+  // Each revision adds an object with its sensors, and removes a sensor.
+  TokenModel(ObjectIndex first_object_count, ModelVersion version,
+             std::uint32_t revision = 0)
+      : object_count_(first_object_count + revision),
+        version_(version + revision),
+        revision_(revision) {}
 
   ObjectIndex get_object_count() const override { return object_count_; }
 
   ObjectIndex get_reading_receiver(SensorIndex sensor) const override {
-    return sensor % object_count_;
+    const ObjectIndex first_object_count = object_count_ - revision_;
+    return sensor < first_object_count * kSensorsPerObject
+               ? sensor % first_object_count
+               : sensor / kSensorsPerObject;
+  }
+
+  bool has_sensor(SensorIndex sensor) const override {
+    return sensor >= revision_ && sensor < object_count_ * kSensorsPerObject;
   }
 
   bool is_state_sensor(SensorIndex sensor) const override {
@@ -112,6 +123,7 @@ class TokenModel : public Model {
   }
 
   void handle_reading(const Reading& reading, EventContext& context) const {
+    TWINWARP_CHECK(has_sensor(reading.sensor));
     if (reading.value.get_type() != Value::Type::kNumber) return;
     const std::uint64_t bits = hash_reading(reading);
     update_hash(bits, context);
@@ -146,6 +158,7 @@ class TokenModel : public Model {
 
   ObjectIndex object_count_;
   ModelVersion version_;
+  std::uint32_t revision_;
 };
 
 // The result depends on the switch time, so replicas that disagree on it
@@ -163,6 +176,22 @@ void migrate_tokens(ModelVersion from, Snapshot& snapshot) {
     TWINWARP_CHECK(message.version++ == from);
     event.payload = Payload::encode(message);
   }
+}
+
+void migrate_revision(ModelVersion from, const PartitionedModel& previous,
+                      Snapshot& snapshot) {
+  const ObjectIndex added = previous.object_lps.size();
+  // The first object of each LP has the LP's index.
+  if (std::ranges::count(snapshot.objects, added % previous.lp_count,
+                         &ObjectState::object) != 0) {
+    const State state{.version = from};
+    std::string bytes(kStateHeaderSize + sizeof(state) +
+                          kInitialTokenCount * sizeof(std::uint64_t),
+                      0);
+    std::memcpy(&bytes[kStateHeaderSize], &state, sizeof(state));
+    snapshot.objects.push_back({added, std::move(bytes)});
+  }
+  migrate_tokens(from, snapshot);
 }
 
 Value draw_value(SensorIndex sensor, Random& random) {
@@ -197,7 +226,8 @@ std::int64_t compute_token_balance(const Snapshot& snapshot) {
 
 }  // namespace
 
-TestModel create_token_model(LpIndex lp_count, Random& random) {
+TestModel create_token_model(LpIndex lp_count, Random& random,
+                             bool has_revisions) {
   const ObjectIndex object_count = lp_count + random.draw_index(lp_count + 4);
   PartitionedModel partitioned{
       .model = std::make_shared<TokenModel>(object_count, 1),
@@ -207,17 +237,25 @@ TestModel create_token_model(LpIndex lp_count, Random& random) {
     partitioned.object_lps.push_back(object % lp_count);
   }
   std::vector<PartitionedModel> upgrades;
-  for (ModelVersion version = 2; version <= kLastVersion; ++version) {
-    PartitionedModel& upgrade = upgrades.emplace_back(partitioned);
-    upgrade.model = std::make_shared<TokenModel>(object_count, version);
-    upgrade.version = version;
+  std::vector<PartitionedModel> revisions;
+  PartitionedModel next = partitioned;
+  for (ModelVersion from = 1; from < kLastVersion; ++from) {
+    if (has_revisions) {
+      next.model = std::make_shared<TokenModel>(object_count, 1, from);
+      next.object_lps.push_back(next.object_lps.size() % lp_count);
+      next.migrate_from_revision = std::bind_front(migrate_revision, from);
+      revisions.push_back(next);
+    } else {
+      next.model = std::make_shared<TokenModel>(object_count, ++next.version);
+      upgrades.push_back(next);
+    }
   }
-  std::vector<SensorIndex> sensors(std::size_t{object_count} *
-                                   kSensorsPerObject);
+  std::vector<SensorIndex> sensors(next.object_lps.size() * kSensorsPerObject);
   std::iota(sensors.begin(), sensors.end(), 0);
   return {.name = "token",
           .partitioned = std::move(partitioned),
           .upgrades = std::move(upgrades),
+          .revisions = std::move(revisions),
           .sensors = std::move(sensors),
           .draw_value = draw_value,
           .compute_part_balance = compute_token_balance};

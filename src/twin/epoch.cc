@@ -97,6 +97,23 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   }
 }
 
+pb::SwitchReport Epoch::handle_switch_directive(
+    const pb::SwitchDirective& directive) {
+  pb::SwitchReport report;
+  // A relayed copy may arrive after the next round.
+  if (directive.round() < switch_round_) return report;
+  switch_round_ = directive.round();
+  VersionRecorder& versions = context_.versions;
+  report.set_is_loaded(
+      versions.prepare_revision(directive.revision_id(), directive.source())
+          .ok() &&
+      versions.record_switches(directive.switches()).ok());
+  report.set_last_reading_time(active_->admission.set_time_limit(
+      directive.has_admission_limit() ? directive.admission_limit()
+                                      : kMaxTime));
+  return report;
+}
+
 void Epoch::handle_report(NodeIndex child, const pb::Report& report) {
   monitor_.record_reply(child);
   tree_.add_report(child, report);
@@ -115,6 +132,10 @@ void Epoch::admit_readings(const pb::AdmitRequest& request,
 
 absl::StatusOr<pb::SpeculativeReply> Epoch::read_state(
     ObjectIndex object) const {
+  if (!timeline_->has_object(object)) {
+    return absl::UnavailableError(
+        "the revision with this object has not begun");
+  }
   const LpIndex lp = context_.model.object_lps[object];
   if (get_primary(get_configuration(), lp) != context_.get_index()) {
     return absl::UnavailableError(fmt::format(
@@ -219,7 +240,8 @@ void Epoch::start_recovery() {
 void Epoch::restore_recovered_lp(LpIndex lp, const RecoveryOutcome& outcome) {
   if (outcome.status.ok()) {
     const Segment& tail = state_.replicas.find_replica(lp)->tail;
-    TWINWARP_CHECK(tail.version == get_newest_version(context_.genesis));
+    TWINWARP_CHECK(tail.version ==
+                   find_version(context_.genesis, recover_.commit_time() + 1));
     snapshots_.push_back(restore_snapshot(tail, recover_.commit_time()));
   }
   for (const NodeIndex node : outcome.awaited_nodes) {

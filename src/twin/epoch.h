@@ -4,6 +4,7 @@
 #include <list>
 #include <optional>
 
+#include "cluster/revision.pb.h"
 #include "commit/participant_machine.h"
 #include "commit/tree_reducer.h"
 #include "ingest/primary_admission.h"
@@ -41,6 +42,9 @@ class Epoch {
   Duration get_max_delay(const pb::Directive::Wave& wave) const;
   // For the next wave. The first one activates the epoch.
   void handle_directive(const pb::Directive& directive);
+  // Requires: is_active().
+  pb::SwitchReport handle_switch_directive(
+      const pb::SwitchDirective& directive);
   void handle_report(NodeIndex child, const pb::Report& report);
   void handle_batch(NodeIndex sender, const pb::EventBatch& batch);
   void handle_acknowledgement(NodeIndex sender, std::uint64_t batch_count) {
@@ -110,6 +114,8 @@ class Epoch {
   Time reported_time_ = kMinTime;
   // Readings were written since the last slice that finished its work.
   bool has_new_readings_ = false;
+  // Of the last pb::SwitchDirective.
+  std::uint64_t switch_round_ = 0;
   bool is_history_complete_ = false;
   Time next_probe_time_ = 0;
 };

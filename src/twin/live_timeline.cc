@@ -77,6 +77,8 @@ LiveTimeline::LiveTimeline(const NodeContext& context,
                            const ClusterClock& clock, EventLinks& links,
                            CatchUpWindow& window, Snapshot snapshot)
     : context_(context),
+      version_(find_version(context.genesis, snapshot.time + 1)),
+      model_(context.get_model_at(snapshot.time + 1)),
       lps_(list_primary_lps(configuration, context.get_index())),
       replicas_(replicas),
       clock_(clock),
@@ -86,9 +88,9 @@ LiveTimeline::LiveTimeline(const NodeContext& context,
       covered_time_(snapshot.time),
       horizon_(snapshot.time),
       window_(window),
-      problems_(*context.model.model, snapshot),
-      engine_(*context.model.model, std::move(snapshot),
-              list_owners(context.model, configuration), context.get_index(),
+      problems_(*model_->model, snapshot),
+      engine_(*model_->model, std::move(snapshot),
+              list_owners(*model_, configuration), context.get_index(),
               {.memory_budget_bytes = get_engine_budget(context),
                .records_history = true,
                .cancels_aggressively = context.has_unbounded_optimism}) {
@@ -96,7 +98,8 @@ LiveTimeline::LiveTimeline(const NodeContext& context,
 }
 
 void LiveTimeline::add_reading(const Reading& reading) {
-  if (reading.time <= horizon_) engine_.add_reading(reading);
+  if (reading.time <= horizon_ && is_executable(reading))
+    engine_.add_reading(reading);
   unbatched_reading_time_ = std::min(unbatched_reading_time_, reading.time);
 }
 
@@ -172,7 +175,7 @@ bool LiveTimeline::advance_horizon() {
     std::size_t count = 0;
     for (const Reading& reading : get_readings_after(
              replicas_.find_replica(lps_[position])->tail.readings, horizon_)) {
-      if (reading.time > target) break;
+      if (reading.time > target || !is_executable(reading)) break;
       engine_.add_reading(reading);
       ++count;
     }
@@ -336,6 +339,7 @@ pb::SpeculativeReply LiveTimeline::read_state(ObjectIndex object) const {
   const Time time = std::clamp(clock_.get_time(), final_time_, horizon_);
   pb::SpeculativeReply reply;
   reply.set_time(time);
+  reply.set_version(version_);
   reply.set_state(engine_.copy_state(object, time));
   const Segment& tail = replicas_.find_replica(model.object_lps[object])->tail;
   for (const Reading& reading : restore_last_readings(tail, time)) {

@@ -71,6 +71,9 @@ class LiveTimeline {
   // time has advanced.
   bool release_through(Time time);
 
+  bool has_object(ObjectIndex object) const {
+    return object < model_->object_lps.size();
+  }
   // Requires: this node is the primary of `object`.
   pb::SpeculativeReply read_state(ObjectIndex object) const;
   TimeWarpStatistics get_statistics() const { return engine_.get_statistics(); }
@@ -90,6 +93,10 @@ class LiveTimeline {
   Time get_bulk_limit() const;
   bool is_memory_short() const;
   void send_batches();
+  // The next epoch executes the readings after a switch.
+  bool is_executable(const Reading& reading) const {
+    return reading.time <= get_version_end_time(context_.genesis, version_);
+  }
   // Adds one step of readings to the engine, if it may run that far.
   bool advance_horizon();
   // The time through which events may be executed now.
@@ -101,6 +108,8 @@ class LiveTimeline {
   void write_batch(LogWriter& writer);
 
   const NodeContext& context_;
+  const VersionIndex version_;
+  const SharedModel model_;
   const std::vector<LpIndex> lps_;
   const ReplicaStore& replicas_;
   const ClusterClock& clock_;

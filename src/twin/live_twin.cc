@@ -33,6 +33,8 @@ LiveTwin::LiveTwin(const NodeContext& context)
         relay_.start_epoch();
         router_.start_epoch();
       }) {
+  // The tails on this disk may have yet to pass the switch from this revision.
+  if (has_started()) context.get_model_at(state_.replicas.get_commit_time());
   if (context.get_index() < context.get_voter_count()) {
     control_node_.emplace(context, state_.view, state_.clock);
   }
@@ -131,7 +133,8 @@ void LiveTwin::read_speculative_state(ObjectIndex object,
         if (!reply.ok()) return done(reply.status());
         done(SpeculativeState{reply->time(), reply->commit_time(),
                               std::move(*reply->mutable_state()),
-                              unpack_readings(reply->last_readings())});
+                              unpack_readings(reply->last_readings()),
+                              reply->version()});
       });
 }
 

@@ -30,6 +30,17 @@ class LiveTwin : public TwinService {
   NodeIndex get_node_index() const override { return context_.get_index(); }
   const pb::Genesis& get_genesis() const override { return context_.genesis; }
   const PartitionedModel& get_model() const override { return context_.model; }
+  ModelStore& get_models() const override { return context_.models; }
+  bool has_current_switches() const override {
+    const ClusterView& view = state_.view;
+    return view.is_connected &&
+           view.configuration.epoch() >= view.commit_point.epoch();
+  }
+  void apply_revision(pb::Revision revision,
+                      Callback<pb::VersionSwitch> done) override {
+    twinwarp::apply_revision(context_, coordinator_, std::move(revision),
+                             std::move(done));
+  }
   const pb::Configuration& get_configuration() const override {
     return state_.view.configuration;
   }

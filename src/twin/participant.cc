@@ -95,6 +95,17 @@ void Participant::register_handlers() {
         }
         epoch_->admit_readings(request, std::move(reply));
       });
+  messenger.register_service<pb::SwitchDirective, pb::SwitchReport>(
+      [this](Peer, pb::SwitchDirective& directive,
+             const Callback<pb::SwitchReport>& reply) {
+        Epoch* const epoch = find_epoch(directive.epoch());
+        if (epoch == nullptr || !epoch->is_active())
+          return reply(pb::SwitchReport());
+        const pb::SwitchReport report =
+            epoch->handle_switch_directive(directive);
+        if (!report.is_loaded()) return reply(report);
+        context_.storage.write({}, [reply, report] { reply(report); });
+      });
   messenger.register_service<pb::SpeculativeRequest, pb::SpeculativeReply>(
       [this](Peer, pb::SpeculativeRequest& request,
              const Callback<pb::SpeculativeReply>& reply) {
@@ -115,9 +126,14 @@ void Participant::register_handlers() {
         reply(result);
       });
   messenger.register_service<pb::ProbeRequest, pb::ProbeReply>(
-      [this](Peer, pb::ProbeRequest& request,
+      [this](Peer peer, pb::ProbeRequest& request,
              const Callback<pb::ProbeReply>& reply) {
         if (request.is_evicted() && epoch_) epoch_->handle_eviction();
+        if (absl::Status status = context_.versions.prepare_revision(
+                request.revision_id(), peer.index);
+            !status.ok()) {
+          return reply(std::move(status));
+        }
         pb::ProbeReply result;
         *result.mutable_member() = context_.self;
         result.set_epoch(state_.replicas.get_epoch());

@@ -27,7 +27,8 @@ class TwinNode::Implementation {
         storage_(storage),
         tasks_(clock),
         messenger_(network, tasks_, options_.incarnation),
-        versions_(genesis_, options_.index, storage) {}
+        models_(genesis_, options_.model_loader, tasks_),
+        versions_(genesis_, options_.index, storage, messenger_, models_) {}
 
   absl::Status start() {
     // A control node that copied the genesis during `cluster init` would miss
@@ -87,6 +88,7 @@ class TwinNode::Implementation {
   void tick() {
     tasks_.run_due_timers();
     messenger_.expire_calls();
+    models_.tick();
     if (twin_) twin_->tick();
   }
 
@@ -113,9 +115,16 @@ class TwinNode::Implementation {
   }
 
   absl::Status adopt_genesis(pb::Genesis genesis) {
-    TWINWARP_ASSIGN_OR_RETURN(model_, options_.load_model(genesis));
     genesis_ = std::move(genesis);
-    return absl::OkStatus();
+    absl::Status status = models_.update_newest_model();
+    if (status.ok())
+      status =
+          check_model_support(genesis_, models_.get_newest_model().version);
+    if (!status.ok()) {
+      genesis_.Clear();
+      models_.clear_models();
+    }
+    return status;
   }
 
   void store_genesis(pb::Genesis genesis, WriteBatch batch,
@@ -139,8 +148,9 @@ class TwinNode::Implementation {
     self.set_url(options_.url);
     context_.emplace(NodeContext{
         std::move(self), options_.node_count, options_.memory_budget_bytes,
-        options_.has_unbounded_optimism, genesis_, model_, clock_, network_,
-        storage_, messenger_, tasks_, backoff_, versions_});
+        options_.has_unbounded_optimism, genesis_, models_.get_newest_model(),
+        clock_, network_, storage_, messenger_, tasks_, backoff_, versions_,
+        models_});
     if (genesis_.node_count() == 1) versions_.upgrade_format();
     messenger_.set_cluster_id(genesis_.cluster_id());
     messenger_.register_receiver<pb::SetAsideRequest>(
@@ -161,9 +171,9 @@ class TwinNode::Implementation {
   std::optional<GenesisFetcher> fetcher_;
   // Its cluster_id is 0 until it is known.
   pb::Genesis genesis_;
+  ModelStore models_;
   VersionRecorder versions_;
   std::uint64_t disk_id_ = 0;
-  PartitionedModel model_;
   std::optional<NodeContext> context_;
   std::optional<LiveTwin> twin_;
 };

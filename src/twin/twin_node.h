@@ -27,11 +27,9 @@ struct TwinNodeOptions {
   // LPs on slow nodes. It gains nothing and is off; turn it on only to measure
   // the rollback storm that the defaults prevent. See journal/live-timeline.md.
   bool has_unbounded_optimism = false;
-  // Called once, when the genesis is known.
-  std::function<absl::StatusOr<PartitionedModel>(const pb::Genesis&)>
-      load_model;
-  // Called once, after load_model and before the service handles a message;
-  // possibly within TwinNode::start.
+  ModelLoader model_loader;
+  // Called once, after the model is loaded and before the service handles a
+  // message; possibly within TwinNode::start.
   std::function<void(TwinService&)> on_service_created;
   // This disk was declared lost. The owner must destroy the node after the
   // call, set the disk's data aside and start again with an empty disk.

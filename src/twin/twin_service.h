@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "cluster/cluster.pb.h"
+#include "cluster/model_store.h"
 #include "flow/memory_account.h"
 #include "history/segment.h"
 #include "ingest/batch.h"
@@ -27,6 +28,8 @@ struct SpeculativeState {
   std::string state;
   // As in LpState, for this object's sensors.
   std::vector<Reading> last_readings;
+  // Of `state`. This node may not know it yet.
+  VersionIndex version = 0;
 };
 
 // Counters of this node since it started, and its current gauges.
@@ -63,7 +66,13 @@ class TwinService {
 
   virtual NodeIndex get_node_index() const = 0;
   virtual const pb::Genesis& get_genesis() const = 0;
+  // See ModelStore::get_newest_model. A switch changes its contents, so only
+  // the protocol thread may read it.
   virtual const PartitionedModel& get_model() const = 0;
+  virtual ModelStore& get_models() const = 0;
+  // Whether this node takes part in the epoch of the last commit point that it
+  // has learned, and so has the switches of that epoch.
+  virtual bool has_current_switches() const = 0;
   // The newest activated configuration known here; its epoch is 0 if none is.
   virtual const pb::Configuration& get_configuration() const = 0;
   virtual NodeStatistics get_statistics() const = 0;
@@ -113,6 +122,10 @@ class TwinService {
   // it.
   virtual void change_settings(const pb::SettingsChange& change,
                                Callback<pb::Settings> done) = 0;
+
+  // See commit/revision_switcher.h. It takes as long as loading the model.
+  virtual void apply_revision(pb::Revision revision,
+                              Callback<pb::VersionSwitch> done) = 0;
 
   // Moves all LPs off `node`, or allows them back.
   virtual void set_drained(NodeIndex node, bool is_drained,

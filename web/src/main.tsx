@@ -31,7 +31,7 @@ function Dashboard({ isSignedIn }: { isSignedIn: boolean }): VNode {
   const samples = useStatusSamples(polledStatus.data);
   const status = { ...polledStatus, data: useSourceStates(polledStatus.data) };
   const selection = useTimeSelection(status.data);
-  const { plant, map } = usePlant(selection, status.data !== undefined);
+  const { plant, map } = usePlant(selection, status.data);
   // The search field reports an unknown ID, and the plant view shows the body.
   const body = useInstant<PartAnswer>(
     status.data && kind === "body" ? encodePath`v1/parts/${name}` : undefined,
@@ -47,7 +47,7 @@ function Dashboard({ isSignedIn }: { isSignedIn: boolean }): VNode {
     if (!plant.data || !status.data) {
       return (
         <main>
-          <ResourceNotice resource={plant.data ? status : plant} />
+          <ResourceNotice resource={status.data ? plant : status} />
         </main>
       );
     }

@@ -101,7 +101,9 @@ std::string get_sensor_name(const PlantDefinition& definition,
 
 ObjectIndex get_sensor_object(const PlantDefinition& definition,
                               SensorIndex sensor) {
-  if (sensor < kFirstSlotSensor) return definition.sensors[sensor].object;
+  if (sensor < definition.sensors.size())
+    return definition.sensors[sensor].object;
+  if (sensor < kFirstSlotSensor) return kNoObject;
   return is_parameter_sensor(sensor)
              ? get_parameter_object(sensor)
              : (sensor - kFirstSlotSensor) / kSensorSlotCount;

@@ -36,20 +36,24 @@ class ForecastRecorder : public KpiRecorder {
 
 class QueryRecorder : public RunRecorder {
  public:
-  QueryRecorder(pb::ForecastQuery query, ForecastFunction function)
-      : query_(std::move(query)), function_(std::move(function)) {}
+  QueryRecorder(SharedDefinition definition, pb::ForecastQuery query,
+                ForecastFunction function)
+      : plant_(std::move(definition)),
+        query_(std::move(query)),
+        function_(std::move(function)) {}
 
   void record_sample(const Snapshot& snapshot) override {
     // A query at the time of a checkpoint has two samples at that time.
     if (function_ && snapshot.time == query_.time() &&
         result_.values().empty()) {
-      result_.add_values(function_(snapshot, query_.argument()));
+      result_.add_values(function_(plant_, snapshot, query_.argument()));
     }
   }
 
   pb::RunResult take_result() override { return std::move(result_); }
 
  private:
+  PlantVersion plant_;
   pb::ForecastQuery query_;
   ForecastFunction function_;
   pb::RunResult result_;
@@ -64,9 +68,11 @@ std::shared_ptr<RunRecorder> create_forecast_recorder(
                                             std::move(checkpoints));
 }
 
-std::shared_ptr<RunRecorder> create_query_recorder(pb::ForecastQuery query,
+std::shared_ptr<RunRecorder> create_query_recorder(SharedDefinition definition,
+                                                   pb::ForecastQuery query,
                                                    ForecastFunction function) {
-  return std::make_shared<QueryRecorder>(std::move(query), std::move(function));
+  return std::make_shared<QueryRecorder>(std::move(definition),
+                                         std::move(query), std::move(function));
 }
 
 }  // namespace twinwarp

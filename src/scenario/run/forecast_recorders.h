@@ -17,7 +17,8 @@ std::shared_ptr<RunRecorder> create_forecast_recorder(
     std::shared_ptr<Checkpoints> checkpoints);
 
 // Evaluates `function` at the time of `query`, unless it is null.
-std::shared_ptr<RunRecorder> create_query_recorder(pb::ForecastQuery query,
+std::shared_ptr<RunRecorder> create_query_recorder(SharedDefinition definition,
+                                                   pb::ForecastQuery query,
                                                    ForecastFunction function);
 
 }  // namespace twinwarp

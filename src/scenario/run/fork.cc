@@ -20,13 +20,14 @@ Snapshot decompress_snapshot(std::string_view compressed) {
   return unpack_snapshot(packed);
 }
 
-// A what-if runs the current model, whatever the version of `state`.
+// A what-if runs the current model version, on the revision of `state`.
 std::string create_lp_fork(const TwinService& twin, LpState state,
                            const MapArguments& arguments) {
-  const PartitionedModel& model = twin.get_model();
-  model.migrate_snapshot(
-      get_model_version(twin.get_genesis(), arguments.version), model.version,
-      state.snapshot);
+  const pb::Genesis& genesis = twin.get_genesis();
+  const SharedModel model = twin.get_models().get_model(
+      get_switch(genesis, arguments.version).revision_id());
+  model->migrate_snapshot(get_model_version(genesis, arguments.version),
+                          model->version, state.snapshot);
   return compress_snapshot(state.snapshot);
 }
 

@@ -43,7 +43,7 @@ std::size_t count_checkpoint_bytes(const Checkpoints& checkpoints) {
 }  // namespace
 
 struct RunHost::Run {
-  bool is_started() const { return inputs != nullptr; }
+  bool is_started() const { return specification.has_request(); }
   bool has_outcome() const {
     return status.outcome_case() != pb::RunStatus::OUTCOME_NOT_SET;
   }
@@ -248,8 +248,6 @@ void RunHost::start_run(Run& run, pb::RunSpecification specification) {
   run.self = *self;
   run.start_time = context_.get_monotonic_time();
   run.specification = std::move(specification);
-  run.inputs =
-      std::make_shared<const RunInputs>(context_.definition, run.specification);
   if (const std::string* const result =
           results_.find_result(run.specification.result_key())) {
     run.specification.clear_result_key();
@@ -261,6 +259,17 @@ void RunHost::start_run(Run& run, pb::RunSpecification specification) {
   pb::RunMessage message;
   *message.mutable_start() = run.specification;
   send_to_children(run, message);
+  context_.load_definition(run.specification.request().fork_time(),
+                           run.lifetime.guard_callback(std::bind_front(
+                               &RunHost::continue_start, this, std::ref(run))));
+}
+
+void RunHost::continue_start(
+    Run& run, const absl::StatusOr<SharedDefinition>& definition) {
+  if (!definition.ok())
+    return fail_run(run, definition.status(), context_.twin.get_node_index());
+  run.inputs =
+      std::make_shared<const RunInputs>(*definition, run.specification);
   if (const pb::BaselineUse& use = run.specification.baseline_use();
       run.uses_baseline() && use.has_source_node()) {
     const auto continue_run = [this, &run, &use] {
@@ -327,20 +336,25 @@ void RunHost::load_program(Run& run, std::vector<LpIndex> lps,
   }
   std::shared_ptr<RunRecorder> recorder;
   if (run.specification.checkpoint_stride() == 0) {
-    recorder = std::make_shared<KpiRecorder>(context_.definition,
-                                             run.inputs->get_end_time());
+    recorder = std::make_shared<KpiRecorder>(
+        run.inputs->model.share_definition(), run.inputs->get_end_time());
   } else {
     run.checkpoints = std::make_shared<Checkpoints>();
-    recorder = create_forecast_recorder(context_.definition, run.specification,
-                                        run.checkpoints);
+    recorder = create_forecast_recorder(run.inputs->model.share_definition(),
+                                        run.specification, run.checkpoints);
   }
-  const auto handle_fork =
-      [this, &run, recorder,
-       on_loaded = std::move(on_loaded)](absl::StatusOr<Fork> fork) {
-        if (fork.ok())
-          return on_loaded({run.inputs, *std::move(fork), recorder});
-        fail_run(run, fork.status(), context_.twin.get_node_index());
-      };
+  const auto handle_fork = [this, &run, recorder,
+                            on_loaded = std::move(on_loaded)](
+                               absl::StatusOr<Fork> fork) {
+    // This node may have learned of a switch since it chose the definition.
+    const pb::Genesis& genesis = context_.twin.get_genesis();
+    if (get_switch(genesis, find_version(genesis, run.inputs->start_time))
+            .revision() != run.inputs->model.get_definition().revision) {
+      fork = absl::UnavailableError("the node lacked a revision of the plant");
+    }
+    if (fork.ok()) return on_loaded({run.inputs, *std::move(fork), recorder});
+    fail_run(run, fork.status(), context_.twin.get_node_index());
+  };
   if (lps.empty()) {
     const auto& sources = run.specification.fork_sources();
     return forks_.load_plant_fork(run.inputs->start_time,
@@ -363,16 +377,17 @@ void RunHost::load_query_program(
   const bool is_selected =
       lps.empty() || query.lps().empty() ||
       std::ranges::find_first_of(lps, query.lps()) != lps.end();
-  on_loaded(
-      {run.inputs, forecast->second->checkpoints->at(run.inputs->start_time),
-       create_query_recorder(
-           query, is_selected ? context_.forecast_functions.at(query.function())
-                              : nullptr)});
+  on_loaded({run.inputs,
+             forecast->second->checkpoints->at(run.inputs->start_time),
+             create_query_recorder(
+                 run.inputs->model.share_definition(), query,
+                 is_selected ? context_.forecast_functions.at(query.function())
+                             : nullptr)});
 }
 
 void RunHost::deliver_driver_message(Run& run, NodeIndex sender,
                                      std::string_view message) {
-  if (!run.is_started()) {
+  if (run.driver == nullptr) {
     run.early_messages.emplace_back(sender, message);
   } else if (const auto worker = find_worker(run.specification, sender)) {
     run.driver->handle_message(*worker, message);

@@ -115,6 +115,7 @@ void Forecaster::refresh_forecast() {
   request.set_id("forecast");
   request.set_horizon(horizon_);
   request.set_fork_time(commit_point);
+  request.set_revision(context_.definition->find_revision(commit_point));
   apply_request_defaults(*context_.definition,
                          context_.twin.get_genesis().seed(), request);
   next_ = std::make_shared<ScenarioJob>(
@@ -199,6 +200,7 @@ bool Forecaster::advance_query(Query& query) {
   }
   pb::ForecastAnswer answer;
   answer.set_commit_point(query.forecast->get_request().fork_time());
+  answer.set_revision(query.forecast->get_request().revision());
   *answer.mutable_values() =
       parse_message<pb::RunResult>(status.result()).values();
   return complete_query(std::move(answer));

@@ -46,12 +46,12 @@ bool reports_fault(const plant::PlantDefinition& definition,
          sensor.is_active_value(reading.value.get_number());
 }
 
-std::string list_fault_sensors(const SharedDefinition& definition,
+std::string list_fault_sensors(const ScenarioContext& context,
                                const LpState& state,
                                const MapArguments& /*arguments*/) {
   std::string sensors;
   for (const Reading& reading : state.last_readings) {
-    if (reports_fault(*definition, reading))
+    if (reports_fault(*context.definition, reading))
       append_record(sensors, reading.sensor);
   }
   return sensors;
@@ -100,7 +100,7 @@ void register_live_input_functions(const ScenarioContext& context) {
       {.create_mapper = std::bind_front(
            create_state_mapper, StateSelection{.has_last_readings = true},
            StateFunction(
-               std::bind_front(list_fault_sensors, context.definition))),
+               std::bind_front(list_fault_sensors, std::cref(context)))),
        .merge_results = concatenate_results});
 }
 
@@ -108,6 +108,7 @@ void detect_new_fault(const ScenarioContext& context,
                       const std::vector<ObjectIndex>& objects, Time from,
                       Time to, Callback<bool> done) {
   if (objects.empty() || from >= to) return done(false);
+  if (objects.back() >= context.definition->objects.size()) return done(true);
   using Sensors = absl::StatusOr<std::set<SensorIndex>>;
   std::set<LpIndex> lps;
   for (const ObjectIndex object : objects)
@@ -116,8 +117,9 @@ void detect_new_fault(const ScenarioContext& context,
                                    done = std::move(done)](Sensors current) {
     if (!current.ok()) return done(current.status());
     std::erase_if(*current, [&](SensorIndex sensor) {
-      return !std::ranges::binary_search(
-          objects, context.definition->sensors.at(sensor).object);
+      return sensor >= context.definition->sensors.size() ||
+             !std::ranges::binary_search(
+                 objects, context.definition->sensors.at(sensor).object);
     });
     if (current->empty()) return done(false);
     query_fault_sensors(context.twin, lps, from,
@@ -150,6 +152,9 @@ void LiveChangeMonitor::scan_through(Time time, StatusCallback done) {
     scan_end_time_ = std::max(scan_end_time_, time);
     for (const Time change_time : collect_records<Time>(*result))
       last_change_time_ = std::max(last_change_time_, change_time);
+    for (const Time switch_time :
+         list_switch_times(context_.twin.get_genesis(), from, time))
+      last_change_time_ = std::max(last_change_time_, switch_time + 1);
     done(absl::OkStatus());
   };
   context_.twin.query_history(

@@ -20,7 +20,8 @@ void detect_new_fault(const ScenarioContext& context,
                       const std::vector<ObjectIndex>& objects, Time from,
                       Time to, Callback<bool> done);
 
-// Finds the latest live change, which is any reading of a parameter.
+// Finds the latest live change, which is any reading of a parameter, or a
+// switch.
 class LiveChangeMonitor {
  public:
   explicit LiveChangeMonitor(const ScenarioContext& context)

@@ -5,9 +5,10 @@
 namespace twinwarp {
 
 ResultCollector::Update ResultCollector::add_replications(
-    const Replications& replications, bool saves_progress) {
+    const SharedDefinition& definition, const Replications& replications,
+    bool saves_progress) {
   if (ordered_ == nullptr) {
-    ordered_ = std::make_unique<ResultAggregator>(definition_,
+    ordered_ = std::make_unique<ResultAggregator>(definition,
                                                   initial_record_.request());
     if (ordered_count_ > 0) ordered_->restore_state(initial_record_);
   }

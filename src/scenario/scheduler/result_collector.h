@@ -41,20 +41,19 @@ class ResultCollector {
     std::vector<pb::RunProfile> profiles;
   };
 
-  ResultCollector(SharedDefinition definition, pb::ScenarioRecord saved_record)
-      : definition_(std::move(definition)),
-        initial_record_(std::move(saved_record)),
+  explicit ResultCollector(pb::ScenarioRecord saved_record)
+      : initial_record_(std::move(saved_record)),
         ordered_count_(initial_record_.saved_replication_count()),
         saved_count_(ordered_count_) {}
 
-  Update add_replications(const Replications& replications,
+  Update add_replications(const SharedDefinition& definition,
+                          const Replications& replications,
                           bool saves_progress);
 
  private:
   void add_replication(std::uint32_t replication,
                        std::vector<pb::RunResult> runs);
 
-  const SharedDefinition definition_;
   pb::ScenarioRecord initial_record_;
   // Has the first ordered_count_ replications. Null until the first update.
   std::unique_ptr<ResultAggregator> ordered_;

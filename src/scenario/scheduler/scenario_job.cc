@@ -46,7 +46,7 @@ ScenarioJob::ScenarioJob(ScenarioContext& context, BaselineDirectory& baselines,
     pending_runs_.insert(index);
   }
   *record_.mutable_request() = std::move(request);
-  collector_ = std::make_shared<ResultCollector>(context.definition, record_);
+  collector_ = std::make_shared<ResultCollector>(record_);
 }
 
 ScenarioJob::~ScenarioJob() {
@@ -60,7 +60,7 @@ void ScenarioJob::restore_progress(const pb::ScenarioRecord& record) {
   }
   TWINWARP_CHECK(record.saved_replication_count() <
                  get_request().replication_count());
-  collector_ = std::make_shared<ResultCollector>(context_.definition, record);
+  collector_ = std::make_shared<ResultCollector>(record);
   record_ = record;
   result_.swap(*record_.mutable_result());
   area_series_.swap(*record_.mutable_area_series());
@@ -387,11 +387,29 @@ void ScenarioJob::submit_aggregation() {
   if (replications.empty()) return;
   record_.set_is_started(true);
   is_aggregating_ = true;
+  context_.load_definition(
+      get_request().fork_time(),
+      lifetime_.guard_callback(
+          [this, replications = std::make_shared<ResultCollector::Replications>(
+                     std::move(replications))](
+              const absl::StatusOr<SharedDefinition>& definition) {
+            // The runs have loaded it too.
+            aggregate_replications(definition.value(),
+                                   std::move(*replications));
+          }));
+}
+
+void ScenarioJob::aggregate_replications(
+    const SharedDefinition& definition,
+    ResultCollector::Replications replications) {
   const auto update = std::make_shared<ResultCollector::Update>();
+  const Time now = context_.get_monotonic_time();
   context_.executor.submit_task(
-      {[collector = collector_, update, replications = std::move(replications),
+      {[collector = collector_, definition, update,
+        replications = std::move(replications),
         saves_progress = is_progress_requested_] {
-         *update = collector->add_replications(replications, saves_progress);
+         *update = collector->add_replications(definition, replications,
+                                               saves_progress);
        },
        lifetime_.guard_callback([this, update, now] {
          const Time end_time = context_.get_monotonic_time();

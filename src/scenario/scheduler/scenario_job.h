@@ -97,6 +97,8 @@ class ScenarioJob {
   void retry_run(std::uint32_t run_index, const pb::RunFailure& failure);
   ResultCollector::Replications take_complete_replications();
   void submit_aggregation();
+  void aggregate_replications(const SharedDefinition& definition,
+                              ResultCollector::Replications replications);
   void complete_aggregation(ResultCollector::Update& update);
   void update_progress();
 

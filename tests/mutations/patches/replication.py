@@ -147,7 +147,7 @@ MUTATIONS = [
     Mutation(
         "drop_uncommitted_readings_at_switch",
         "replication/replica_sealing.cc",
-        "tail.version = version;",
+        "if (tail.version == version) return;",
         "ORIGINAL if (MUTANT) tail.readings.clear();",
     ),
     Mutation(

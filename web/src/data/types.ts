@@ -17,6 +17,7 @@ export interface Gate {
 export interface ClusterStatus {
   healthy: boolean;
   confirmed: boolean;
+  revision: number;
   node: number;
   absent_nodes: number[];
   awaited_nodes: number[];
@@ -61,6 +62,7 @@ export interface LayoutObject {
 }
 
 export interface Layout {
+  revision?: number;
   areas: string[];
   objects: LayoutObject[];
 }
@@ -81,6 +83,7 @@ export interface InsertedObject {
 
 export interface MapAnswer extends Answer {
   statuses: string;
+  revision?: number;
   inserted_objects?: InsertedObject[];
 }
 

@@ -55,12 +55,15 @@ function BodyList({ state }: { state: ObjectState }): VNode {
 
 export function ObjectPanel(props: {
   name: string;
+  revision: number;
   selection: TimeSelection;
 }): VNode {
   const { name, selection } = props;
   const path = encodePath`v1/objects/${name}`;
   const object = useInstant<ObjectAnswer>(path, selection, POLL_INTERVAL_MS);
-  const catalog = useResource<{ sensors: Sensor[] }>(`${path}/sensors`);
+  const catalog = useResource<{ sensors: Sensor[] }>(
+    `${path}/sensors?revision=${props.revision}`,
+  );
   return (
     <ResourceCard
       title={name}

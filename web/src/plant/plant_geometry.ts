@@ -22,6 +22,7 @@ export interface Area {
 }
 
 export interface PlantGeometry {
+  revision: number;
   objects: LayoutObject[];
   objectIndexes: Map<string, number>;
   areas: Area[];
@@ -136,6 +137,7 @@ export function createGeometry(
     ),
   }));
   return {
+    revision: layout.revision ?? 0,
     objects,
     objectIndexes,
     spacing,

@@ -156,7 +156,11 @@ export function PlantView(props: {
       <aside class="column">
         {kind === "object" ? (
           <>
-            <ObjectPanel name={name} selection={selection} />
+            <ObjectPanel
+              name={name}
+              revision={geometry.revision}
+              selection={selection}
+            />
             <StatusHistory name={name} selection={selection} />
           </>
         ) : kind === "body" ? (

@@ -1,0 +1,154 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "api/routes.h"
+#include "flow/overload_error.h"
+#include "http/request_parsing.h"
+#include "model/revision/plant_edit.h"
+#include "plant/model/event_rate.h"
+
+namespace twinwarp {
+namespace {
+
+// One POST /v1/plant.
+class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
+ public:
+  struct Options {
+    bool is_dry_run = false;
+    std::optional<std::uint64_t> base_revision;
+  };
+
+  PlantApplication(ApiContext& context, Options options, std::string text,
+                   Responder responder, Quota::Reservation reservation)
+      : context_(context),
+        options_(options),
+        text_(std::move(text)),
+        responder_(std::move(responder)),
+        reservation_(std::move(reservation)) {}
+
+  void compare_files(const absl::Status& confirmation) {
+    if (!confirmation.ok()) return responder_.send_error(confirmation);
+    const pb::Genesis& genesis = context_.service.get_genesis();
+    parent_id_ = get_newest_revision_id(genesis);
+    context_.service.get_models().run_in_background(
+        [self = shared_from_this(),
+         source = create_model_source(genesis, parent_id_),
+         current = context_.get_plant(),
+         node_count = context_.service.get_configuration().members_size()] {
+          self->status_ = self->create_edit(source, *current, node_count);
+        },
+        std::bind_front(&PlantApplication::apply_edit, shared_from_this()));
+  }
+
+ private:
+  absl::Status create_edit(const ModelSource& source,
+                           const plant::PlantDefinition& current,
+                           std::size_t node_count) {
+    TWINWARP_ASSIGN_OR_RETURN(
+        edit_, create_plant_edit(source, current, std::exchange(text_, {})));
+    // A repeated request finds its own result.
+    if (edit_.delta.empty()) return absl::OkStatus();
+    if (const auto base = options_.base_revision;
+        base && *base != current.revision) {
+      return absl::AlreadyExistsError(
+          fmt::format("base_revision={} is not the newest revision, {}", *base,
+                      current.revision));
+    }
+    return plant::check_event_rate(*std::exchange(edit_.definition, nullptr),
+                                   {}, node_count);
+  }
+
+  void apply_edit() {
+    reservation_.reset();
+    if (!status_.ok()) return responder_.send_error(status_);
+    if (options_.is_dry_run || edit_.delta.empty()) {
+      return send_outcome(
+          /*is_applied=*/false,
+          find_revision_switch(context_.service.get_genesis(), parent_id_));
+    }
+    context_.service.apply_revision(
+        create_revision(parent_id_, std::move(edit_.delta)),
+        responder_.on_result<pb::VersionSwitch>(
+            [self = shared_from_this()](const pb::VersionSwitch& chosen) {
+              self->send_outcome(/*is_applied=*/true, &chosen);
+            }));
+  }
+
+  // `newest` is null for revision 0.
+  void send_outcome(bool is_applied, const pb::VersionSwitch* newest) {
+    nlohmann::json body = {
+        {"applied", is_applied}, {"revision", 0}, {"after", nullptr}};
+    if (newest != nullptr) {
+      body.update({{"revision", newest->revision()},
+                   {"after", format_time(newest->time())}});
+    }
+    context_.workers.respond_from_worker(
+        responder_, [body, difference = std::move(edit_.difference)]() mutable {
+          body["difference_count"] = difference.count;
+          body["differences"] = std::move(difference.entries);
+          body["ignored_fields"] = difference.ignored_fields;
+          return create_json_response(body);
+        });
+  }
+
+  ApiContext& context_;
+  const Options options_;
+  std::string text_;
+  const Responder responder_;
+  Quota::Reservation reservation_;
+  RevisionId parent_id_ = 0;
+  absl::Status status_;
+  PlantEdit edit_;
+};
+
+absl::Status post_plant(ApiContext& context,
+                        const std::shared_ptr<Quota>& waiting_bytes,
+                        HttpRequest& request, const Responder& responder) {
+  PlantApplication::Options options;
+  TWINWARP_ASSIGN_OR_RETURN(options.is_dry_run,
+                            parse_boolean_parameter(request, "dry_run"));
+  TWINWARP_ASSIGN_OR_RETURN(
+      options.base_revision,
+      parse_integer_parameter(request, "base_revision", 0, UINT32_MAX));
+  Quota::Reservation reservation =
+      waiting_bytes->reserve_amount(request.body.size());
+  if (!reservation)
+    return create_overload_error("this node is comparing other plant files");
+  confirm_switches(
+      context.service,
+      std::bind_front(&PlantApplication::compare_files,
+                      std::make_shared<PlantApplication>(
+                          context, options, std::move(request.body), responder,
+                          std::move(reservation))));
+  return absl::OkStatus();
+}
+
+absl::Status get_revisions(ApiContext& context, HttpRequest& /*request*/,
+                           const Responder& responder) {
+  pb::Genesis genesis = context.service.get_genesis();
+  genesis.clear_settings();
+  responder.send_response({.content_type = "application/x-protobuf",
+                           .body = genesis.SerializeAsString()});
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_revision_routes(ApiContext& context) {
+  context.router.add_route(
+      {.method = "POST",
+       .pattern = "/v1/plant",
+       .role = Role::kAdmin,
+       .query_parameters = {"dry_run", "base_revision"},
+       .max_body_bytes = kMaxPlantFileBytes,
+       .handler =
+           std::bind_front(post_plant, std::ref(context),
+                           std::make_shared<Quota>(kMaxBufferedBodyBytes))});
+  context.router.add_route({.method = "GET",
+                            .pattern = "/v1/plant/revisions",
+                            .role = Role::kRead,
+                            .handler = bind_context(context, get_revisions)});
+}
+
+}  // namespace twinwarp

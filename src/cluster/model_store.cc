@@ -1,0 +1,108 @@
+#include "cluster/model_store.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace twinwarp {
+namespace {
+
+// A model that nothing uses stays at least and at most this long.
+constexpr Duration kMinIdleDuration = 5 * kSecond;
+constexpr Duration kMaxIdleDuration = 5 * kMinute;
+// Beyond this many objects in unused models, the oldest is freed early.
+constexpr std::size_t kMaxIdleObjectCount = 800'000;
+
+}  // namespace
+
+absl::Status ModelStore::update_newest_model() {
+  TWINWARP_ASSIGN_OR_RETURN(
+      const SharedModel model,
+      find_or_load_model(get_newest_revision_id(genesis_)));
+  if (std::exchange(newest_, model) == model) return absl::OkStatus();
+  if (model->set_revision_end_times) {
+    model->set_revision_end_times(list_revision_end_times(genesis_));
+  }
+  newest_copy_ = *model;
+  return absl::OkStatus();
+}
+
+SharedModel ModelStore::find_model(RevisionId id) {
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end()) return nullptr;
+  entry->second.use_time = tasks_.get_running_time();
+  return entry->second.model;
+}
+
+SharedModel ModelStore::get_model(RevisionId id) {
+  // Only a revision that every node could load is chosen.
+  return find_or_load_model(id).value();
+}
+
+void ModelStore::load_model(RevisionId id, Callback<SharedModel> done) {
+  if (SharedModel model = find_model(id)) return done(std::move(model));
+  waiters_[id].push_back(std::move(done));
+  if (waiters_[id].size() > 1) return;
+  const auto loaded = std::make_shared<absl::StatusOr<PartitionedModel>>();
+  run_in_background(
+      [loaded, load = loader_.load_model,
+       source = create_model_source(genesis_, id)] { *loaded = load(source); },
+      [this, id, loaded] {
+        const absl::StatusOr<SharedModel> model =
+            add_model(id, std::move(*loaded));
+        const auto waiters = waiters_.extract(id);
+        for (const Callback<SharedModel>& waiter : waiters.mapped())
+          waiter(model);
+      });
+}
+
+void ModelStore::run_in_background(std::function<void()> work,
+                                   std::function<void()> done) {
+  if (loader_.run_in_background) {
+    return loader_.run_in_background(std::move(work), std::move(done));
+  }
+  tasks_.post_task(WorkClass::kRepair,
+                   [work = std::move(work), done = std::move(done)] {
+                     work();
+                     done();
+                   });
+}
+
+void ModelStore::tick() {
+  if (entries_.size() <= 1) return;
+  const Time now = tasks_.get_running_time();
+  std::size_t idle_object_count = 0;
+  for (auto& [id, entry] : entries_) {
+    if (entry.model.use_count() > 1) {
+      entry.use_time = now;
+    } else {
+      idle_object_count += entry.model->object_lps.size();
+    }
+  }
+  const auto oldest = std::ranges::min_element(
+      entries_, {}, [](const auto& entry) { return entry.second.use_time; });
+  if (now - oldest->second.use_time < (idle_object_count > kMaxIdleObjectCount
+                                           ? kMinIdleDuration
+                                           : kMaxIdleDuration)) {
+    return;
+  }
+  run_in_background(
+      [model = std::move(entries_.extract(oldest).mapped().model)]() mutable {
+        model.reset();
+      },
+      [] {});
+}
+
+absl::StatusOr<SharedModel> ModelStore::find_or_load_model(RevisionId id) {
+  if (SharedModel model = find_model(id)) return model;
+  return add_model(id, loader_.load_model(create_model_source(genesis_, id)));
+}
+
+absl::StatusOr<SharedModel> ModelStore::add_model(
+    RevisionId id, absl::StatusOr<PartitionedModel> model) {
+  TWINWARP_RETURN_IF_ERROR(model.status());
+  entries_.try_emplace(
+      id, Entry{std::make_shared<PartitionedModel>(*std::move(model))});
+  return find_model(id);
+}
+
+}  // namespace twinwarp

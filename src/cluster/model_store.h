@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/status.h"
+#include "base/task_queue.h"
+#include "cluster/version_history.h"
+
+namespace twinwarp {
+
+using SharedModel = std::shared_ptr<const PartitionedModel>;
+
+struct ModelLoader {
+  // Thread-safe. May take seconds.
+  std::function<absl::StatusOr<PartitionedModel>(const ModelSource&)>
+      load_model;
+  // Calls `work` off the protocol thread, and then `done` on it, unless the
+  // node has been destroyed. If empty, both run in a task of the protocol
+  // thread.
+  std::function<void(std::function<void()> work, std::function<void()> done)>
+      run_in_background;
+};
+
+// The revisions of the model that one node has in memory: the newest, those in
+// use, and for a while those that were. Every RevisionId must be in the
+// genesis, with its ancestors.
+class ModelStore {
+ public:
+  ModelStore(const pb::Genesis& genesis, ModelLoader loader, TaskQueue& tasks)
+      : genesis_(genesis), loader_(std::move(loader)), tasks_(tasks) {}
+
+  // That of the last switch, which may lie ahead. It has the LPs of the objects
+  // and sensors of all revisions. The reference stays valid.
+  const PartitionedModel& get_newest_model() const { return newest_copy_; }
+  // Follows a change of the genesis. Blocks unless the model is in memory.
+  absl::Status update_newest_model();
+  // Follows the rejection of a genesis.
+  void clear_models() { entries_.clear(); }
+
+  // Returns null unless the model is in memory.
+  SharedModel find_model(RevisionId id);
+  // Blocks unless the model is in memory.
+  SharedModel get_model(RevisionId id);
+  // Calls `done` at once if the model is in memory.
+  void load_model(RevisionId id, Callback<SharedModel> done);
+
+  void run_in_background(std::function<void()> work,
+                         std::function<void()> done);
+
+  void tick();
+
+ private:
+  struct Entry {
+    SharedModel model;
+    Time use_time = 0;
+  };
+
+  absl::StatusOr<SharedModel> find_or_load_model(RevisionId id);
+  absl::StatusOr<SharedModel> add_model(RevisionId id,
+                                        absl::StatusOr<PartitionedModel> model);
+
+  const pb::Genesis& genesis_;
+  const ModelLoader loader_;
+  TaskQueue& tasks_;
+  SharedModel newest_;
+  PartitionedModel newest_copy_;
+  std::map<RevisionId, Entry> entries_;
+  std::map<RevisionId, std::vector<Callback<SharedModel>>> waiters_;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,92 @@
+#include "scripted/source_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+// Of revision 1, in LP 0.
+constexpr SensorIndex kAddedSensor = 5;
+
+class RevisionTest : public SourceFixture {
+ protected:
+  Future<pb::VersionSwitch> request_switch(NodeIndex node,
+                                           const std::string& delta = "edit") {
+    return start_future<pb::VersionSwitch>(
+        [&](Callback<pb::VersionSwitch> done) {
+          get_cluster().get_service(node).apply_revision(
+              create_revision(0, delta), std::move(done));
+        });
+  }
+  Time choose_switch(NodeIndex node) {
+    return get_cluster().wait_for_result(request_switch(node)).value().time();
+  }
+  const pb::VersionSwitch& get_known_switch(NodeIndex node) {
+    return get_newest_switch(get_cluster().get_service(node).get_genesis());
+  }
+};
+
+TEST_F(RevisionTest, TheSwitchFollowsEveryAcknowledgedReading) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time reading_time = cluster.get_time() + 10 * kSecond;
+  ASSERT_TRUE(write_reading(1, 4, 10 * kSecond));
+  EXPECT_GE(choose_switch(2), reading_time);
+  ASSERT_TRUE(wait_for_commit(0, 11 * kSecond));
+  EXPECT_EQ(count_readings(0, 4), 1);
+}
+
+TEST_F(RevisionTest, AReadingNeedsValidationByTheRevisionAtItsTime) {
+  start_cluster();
+  const Time time = choose_switch(2);
+  EXPECT_TRUE(write_batch(3, {.readings = {{time, 0}}}).ok());
+  EXPECT_TRUE(absl::IsUnavailable(
+      write_batch(3, {.readings = {{time + 1, 0}}}).status()));
+  EXPECT_TRUE(
+      write_batch(3, {.readings = {{time + 1, 0}}, .revision = 1}).ok());
+}
+
+TEST_F(RevisionTest, AReadingOfANewSensorSurvivesAPowerLossBeforeTheSwitch) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat();
+  const Reading reading{choose_switch(2) + 1, kAddedSensor};
+  ASSERT_TRUE(write_batch(3, {.readings = {reading}, .revision = 1}).ok());
+  cluster.run_for(kSecond);
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.start_nodes(cluster.list_nodes());
+  cluster.run_for(5 * kSecond);
+  ASSERT_TRUE(close_source().ok());
+  ASSERT_TRUE(wait_for_commit(2));
+  EXPECT_THAT(list_readings(2, 0), testing::ElementsAre(reading));
+}
+
+TEST_F(RevisionTest, OneOfTwoEditsOfARevisionIsChosen) {
+  ScriptedCluster& cluster = start_cluster();
+  const auto first = request_switch(1, "first");
+  const auto second = request_switch(2, "second");
+  EXPECT_THAT((std::vector{cluster.wait_for_result(first).status().code(),
+                           cluster.wait_for_result(second).status().code()}),
+              testing::UnorderedElementsAre(absl::StatusCode::kOk,
+                                            absl::StatusCode::kAlreadyExists));
+}
+
+TEST_F(RevisionTest, ASwitchCompletesOrNeverHappenedAfterAFailureAtAnyStep) {
+  for (Duration delay = 0, limit = kHour; delay <= limit;
+       delay += kMillisecond) {
+    SCOPED_TRACE(format_duration(delay));
+    ScriptedCluster& cluster = start_cluster();
+    request_switch(1);
+    cluster.run_for(delay);
+    const pb::VersionSwitch chosen = get_known_switch(0);
+    if (get_known_switch(4).revision() == 1) limit = delay;
+    cluster.stop_nodes({0, 1});
+    ASSERT_TRUE(wait_for_commit(2, kSecond));
+    EXPECT_GE(get_known_switch(2).revision(), chosen.revision());
+    const Time time = choose_switch(3);
+    EXPECT_TRUE(chosen.revision() == 0 || chosen.time() == time);
+    cluster.start_nodes({0, 1});
+    ASSERT_TRUE(cluster.run_until(
+        kMinute, [&] { return get_known_switch(1).time() == time; }));
+    ASSERT_TRUE(wait_for_commit(1, kSecond));
+  }
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
