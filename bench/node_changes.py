@@ -1,7 +1,7 @@
-"""Measures the commit lag through drains, or through the repair of a node.
+"""Measures the commit lag through drains, a node's repair, or edits of the plant.
 
 Prints one JSON line for each phase. For `repair`, erase the data directory of a
-node and restart it while this runs. Run `twinwarp feed` beside either.
+node and restart it while this runs. Run `twinwarp feed` beside each.
 """
 
 import argparse
@@ -84,9 +84,28 @@ def measure_repair(client: Client, sampler: CommitSampler) -> None:
     )
 
 
+def measure_edits(client: Client, sampler: CommitSampler) -> None:
+    """Each edit adds a buffer after one station, and removes a sensor."""
+    plant = client.send_request("GET", "/v1/plant").json
+    stations = [entry for entry in plant["objects"] if entry["type"] == "station"]
+    for station in stations[:: len(stations) // 5][:5]:
+        name = f"buffer-{get_time()}"
+        buffer = {"name": name, "type": "buffer", "capacity": 2}
+        plant["objects"].append(buffer | {key: station[key] for key in ("area", "next")})
+        station["next"] = [name]
+        plant["sensors"].pop()
+        start = get_time()
+        reply = client.send_request("POST", "/v1/plant", plant, timeout=300)
+        assert reply.status == 200, reply
+        revision = reply.json["revision"]
+        wait_for_status(client, lambda status: status["revision"] == revision)
+        time.sleep(2)
+        report_phase(sampler, f"revision {revision}", start)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("change", choices=["drain", "repair"])
+    parser.add_argument("change", choices=["drain", "repair", "edit"])
     parser.add_argument("--drained-nodes", type=int, nargs="+", default=[1, 2, 3])
     add_deployment_options(parser, remote=True)
     options = parser.parse_args()
@@ -98,6 +117,8 @@ def main() -> None:
             report_phase(sampler, "before", start)
             if options.change == "repair":
                 return measure_repair(client, sampler)
+            if options.change == "edit":
+                return measure_edits(client, sampler)
             for node in options.drained_nodes:
                 measure_drain(client, sampler, node)
 

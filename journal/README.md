@@ -101,7 +101,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [The speed of the plant's event handler](plant-handler-speed.md)
 - [Loading the large plant](plant-loading.md)
 - [The generated reference plant](reference-plant.md)
-- [Adding and removing objects in a running twin](structural-changes.md)
+- [Editing the plant of a running twin](structural-changes.md)
 
 ## Connectors and dashboard
 

@@ -1,39 +1,35 @@
-# Adding and removing objects in a running twin
+# Editing the plant of a running twin
 
 ## Problem
 
-Plants are rebuilt while the twin runs, and earlier history must stay readable. The cluster
-protocol has a fixed object count and partition, and its only input is a reading of at most 30
-bytes.
+Plants are rebuilt while the twin runs, and no earlier answer may change. Our first design had 16 spare
+objects and four sensor slots for each object, described by readings. It needed no protocol change, but
+allowed no chosen name, no new branch and no calendar. It is deleted; `model/version2/spares.h` keeps the clusters
+that used it running. The [version switch](version-switch.md) then made a new definition affordable.
 
-| Option | Verdict |
-|---|---|
-| A new plant definition for each epoch | Every node would need every revision before it executes or answers, and LPs would change their members. It touches recovery, history and verification. Not built. |
-| Stop, convert a backup, start a new cluster | Not a running twin. Not built. |
-| Declare future objects in the plant file and switch them on | Covers only what was foreseen. Not built. |
-| Spare objects and sensor slots, described by their own state | Chosen |
+## Decisions
 
-## Design
+| Question | Chosen | Rejected |
+|---|---|---|
+| Identity | Indexes and LPs never change. A removed entry leaves a tombstone, which keeps its totals. Routing, deduplication, segments, repair and backup so need only the newest revision. | Renumbering: LPs would exchange objects, and every stored reading would need its revision. |
+| The instant | After every admitted reading, and 0.5 s ahead | The commit point: acknowledged readings of removed sensors would lie after it. Now plus `max_ahead`: a minute of waiting for each edit. |
+| Readings while it is chosen | Only those beyond the planned instant are retried | Deferring readings until the switch commits: a holding source waits for its answer, and the switch for the source. |
+| The barrier | Four rounds within the epoch, then one recovery | An epoch change for the barrier too: two stalls. |
+| Distribution | A zstd delta on every disk, and its hash in the register | The delta in the register, which each election reads and rewrites. |
+| Old revisions | Loaded on demand, off the protocol thread, and freed after 5 minutes | Keeping all: each costs as much memory as the plant. |
+| Migration | Both ends of a link derive its credits from their own state and the two definitions. Effects on other objects wait for an event 1 ns after the switch. | An event for every object: unaffected objects would change their bytes and event counts. |
 
-The parser appends 16 spares to every plant, and each object has four sensor slots. A change is a
-reading; its result is records in object states; and `CurrentObject` derives an object's
-definition from the plant file and those records. So a change is durable, ordered, rolled back,
-replayed and forked by the code that exists, and a query for time T sees the structure at T. The
-protocol did not change, and what-ifs can insert objects too. An unchanged object pays one bit
-test for each event; a changed one copies its definition.
+A what-if carries the same delta in its request, and each worker migrates its part of the fork. It uses no
+shared baseline, whose tiles describe the other plant.
 
-The price is names. Any node must resolve a name to an index without asking another, so an added
-object is called `spare-1` and a sensor `weld:sensor1`. Chosen names would need a registry that
-every ingest request consults, and a node that had not yet seen an entry would answer differently.
+## Findings
 
-An insertion is one reading, with its capacity and time in the value. As separate readings, the
-parameters of a refused insertion would have altered the object that already used the spare.
+- A property test migrates random plants between random edits, and compares both ends of every link and the part
+  balance. It found a surplus of parts after a change of type that also ended a live change of the capacity.
+- We expected to need the revision in each stored reading. One number in each batch suffices: the primary
+  refuses a batch whose revision ends before one of its readings.
 
-Rewiring a link that holds credits is the delicate part. The sender passes its credits to the spare
-and forwards what the old receiver sent in the same instant. Two rules keep that sufficient: a link
-with a delay cannot be rewired, and a second insertion at the same object waits 1 ns. A property
-test inserts 16 objects into random plants at four instants, and compares both ends of every link.
+## Limits
 
-Removal has two meanings. A removed parallel station must take no more parts, and a removed station
-in series must not cut the line. The plant file decides which applies. A bypass takes 0.1 s, because
-a bypass in zero time between a source and a sink would never let the instant end.
+The number of LPs is fixed, so a plant that grows severalfold needs a new cluster for more parallelism. Tombstones
+and deltas outlive the retention period. Loading revision N decompresses N deltas.

@@ -2,6 +2,7 @@
 
 import copy
 import json
+import shutil
 import subprocess
 import time
 
@@ -17,6 +18,7 @@ from api_contract import (
 from ingest_support import export_readings, get_future_time
 from local_cluster import (
     BINARY,
+    REPOSITORY,
     parse_time,
     run_twinwarp,
     run_twinwarp_json,
@@ -109,6 +111,34 @@ def test_invalid_and_unchanged_files_change_nothing(line_api):
     for plant in (LINE_PLANT, line_api.get_json("/v1/plant")):
         outcome = line_api.send_request("POST", "/v1/plant", plant).json
         assert (outcome["applied"], outcome["differences"]) == (False, [])
+
+
+def test_what_if_tries_a_parallel_station(line_api, edited_path):
+    line_api.cluster.wait_for_commit(get_start_time(line_api.cluster) + SECOND)
+    command = ("what-if", "--url", line_api.cluster.url, "--plant", edited_path)
+    command += ("--at", line_api.cluster.get_commit_point(), "--horizon", "2m")
+    command += ("--baseline", "--stop", "seal2=1m")
+    sequential, distributed = (
+        run_twinwarp_json(*command, "--engine", engine)
+        for engine in ("sequential", "time_warp")
+    )
+    assert '+ object "seal2"' in sequential["request"]["plant_differences"]
+    assert sequential["result"] == distributed["result"]
+    rate = sequential["result"]["plant"]["jobs_per_hour"]
+    assert rate["mean"] == pytest.approx(18000, rel=0.01)
+    assert rate["baseline"]["mean"] == pytest.approx(12000, rel=0.01)
+    assert line_api.get_json("/v1/status")["revision"] == 0
+
+
+def test_tables_are_applied(start_cluster, tmp_path):
+    tables = shutil.copytree(REPOSITORY / "examples/tables", tmp_path / "tables")
+    run_twinwarp("import", tables, "--output", tmp_path / "plant.json")
+    cluster = start_cluster(plant=tmp_path / "plant.json", node_count=1)
+    *rows, _ = (tables / "sensors.csv").read_text().splitlines()
+    (tables / "sensors.csv").write_text("\n".join(rows))
+    outcome = run_twinwarp_json("plant", "apply", tables, "--url", cluster.url)
+    assert [entry["change"] for entry in outcome["differences"]] == ["removed"]
+    assert cluster.get_json("/v1/status")["revision"] == 1
 
 
 def test_earlier_answers_are_unchanged(switched):

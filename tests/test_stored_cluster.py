@@ -336,6 +336,21 @@ def test_switch_at_the_start_time(archive, tmp_path):
         assert cluster.get_json(path) == record["answers"][path]
 
 
+def test_an_edited_plant_replaces_a_spare_and_a_sensor_slot(archive, tmp_path):
+    with open_cluster(archive, tmp_path) as (cluster, record):
+        start_nodes(cluster)
+        end_time = continue_history(cluster, record)
+        plant = cluster.get_json("/v1/plant")
+        (sealer,) = (entry for entry in plant["objects"] if entry["name"] == "sealer")
+        store = {"name": "store", "renamed_from": "spare-1", "next": sealer["next"]}
+        plant["objects"].append(store | {"type": "buffer", "capacity": 3})
+        sealer["next"] = ["store"]
+        outcome = ApiClient(cluster).send_request("POST", "/v1/plant", plant).json
+        assert parse_time(outcome["after"]) > end_time
+        assert cluster.get_json("/v1/layout?revision=1")["objects"][-1]["name"] == "store"
+        check_answers(cluster, record["answers"])
+
+
 def test_backup_is_restored_and_continues(archive, tmp_path):
     with open_cluster(archive, tmp_path) as (cluster, record):
         restore_nodes(cluster, tmp_path / "backup")

@@ -18,8 +18,6 @@ namespace {
 
 using nlohmann::json;
 
-// Far enough ahead that a change without a time is not late.
-constexpr Duration kDefaultChangeDelay = kSecond;
 constexpr const char* kOverridesFunction = "parameter_overrides";
 
 struct ObjectOverride {
@@ -89,7 +87,9 @@ void submit_changes(ApiContext& context, const RecentChanges& recent,
     if (const std::uint32_t revision =
             changes.plant->find_revision(reading.time);
         revision != change.plant->revision) {
-      return responder.send_error(absl::AlreadyExistsError(
+      return responder.send_error(absl::Status(
+          change.is_idempotent ? absl::StatusCode::kUnavailable
+                               : absl::StatusCode::kAlreadyExists,
           fmt::format("the change at time={} falls into revision={} of the "
                       "plant; send it once that is committed",
                       format_time(reading.time), revision)));
@@ -218,10 +218,12 @@ absl::Status post_changes(ApiContext& context, const RecentChanges& recent,
 
 }  // namespace
 
-void submit_orders(ApiContext& context, std::vector<Reading> orders,
-                   const Responder& responder) {
+void submit_orders(ApiContext& context, const SharedPlantVersion& version,
+                   std::vector<Reading> orders, const Responder& responder) {
   submit_changes(context, std::make_shared<std::vector<Reading>>(),
-                 {.readings = std::move(orders), .is_idempotent = true},
+                 {.plant = version->share_definition(),
+                  .readings = std::move(orders),
+                  .is_idempotent = true},
                  responder);
 }
 

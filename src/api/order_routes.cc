@@ -89,14 +89,21 @@ absl::StatusOr<std::vector<Reading>> convert_order_request(
 
 absl::Status post_orders(ApiContext& context, HttpRequest& request,
                          const Responder& responder) {
-  context.workers.run_task(
-      [plant = &context.plant, body = std::move(request.body)] {
-        return convert_order_request(*plant, body);
-      },
-      responder.on_result<std::vector<Reading>>(
-          [&context, responder](std::vector<Reading> readings) {
-            submit_orders(context, std::move(readings), responder);
-          }));
+  TWINWARP_ASSIGN_OR_RETURN(const Time now, context.service.get_cluster_time());
+  const auto convert_body = [&context, responder,
+                             body = std::move(request.body)](
+                                const SharedPlantVersion& version) {
+    context.workers.run_task(
+        [version, body] {
+          return convert_order_request(version->get_definition(), body);
+        },
+        responder.on_result<std::vector<Reading>>(
+            [&context, responder, version](std::vector<Reading> readings) {
+              submit_orders(context, version, std::move(readings), responder);
+            }));
+  };
+  load_plant_version(context, now + kDefaultChangeDelay,
+                     responder.on_result<SharedPlantVersion>(convert_body));
   return absl::OkStatus();
 }
 

@@ -26,10 +26,13 @@ void add_static_routes(Router& router);
 void add_status_routes(ApiContext& context);
 void add_summary_routes(ApiContext& context);
 
+// Far enough ahead that a change without a time is not late.
+inline constexpr Duration kDefaultChangeDelay = kSecond;
+
 // Logs `orders`, whose time is 0, like changes without a time. Defined in
 // change_routes.cc.
-void submit_orders(ApiContext& context, std::vector<Reading> orders,
-                   const Responder& responder);
+void submit_orders(ApiContext& context, const SharedPlantVersion& version,
+                   std::vector<Reading> orders, const Responder& responder);
 
 // Returns `handler` with `context` as its first argument.
 template <typename Handler>

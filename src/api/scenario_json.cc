@@ -1,10 +1,14 @@
 #include "api/scenario_json.h"
 
+#include <simdjson.h>
+
 #include <array>
 #include <limits>
 
 #include "api/scenario_text.h"
 #include "http/request_parsing.h"
+#include "model/revision/plant_edit.h"
+#include "plant/model/event_rate.h"
 #include "plant/model/names.h"
 #include "scenario/request.h"
 
@@ -152,6 +156,8 @@ json describe_request(const pb::ScenarioRequest& request) {
       {"engine", kEngineNames.at(request.engine())}};
   if (request.worker_count() != 0)
     description["workers"] = request.worker_count();
+  for (const std::string& difference : request.plant_differences())
+    description["plant_differences"].push_back(difference);
   if (!request.has_target()) return description;
   const pb::ScenarioTarget& target = request.target();
   json& bounds = description["target"] = {{"kpi", target.kpi()}};
@@ -170,23 +176,81 @@ std::string_view get_status_name(const pb::ScenarioRecord& record) {
   return is_queued ? "queued" : kNames.at(record.state());
 }
 
+// Replaces the object in the field "plant" with null, and returns its text.
+std::string extract_plant_file(std::string& body) {
+  const simdjson::padded_string padded(body);
+  simdjson::ondemand::parser parser;
+  auto document = parser.iterate(padded);
+  std::string_view text;
+  simdjson::ondemand::object plant;
+  if (document["plant"].get(plant) != simdjson::SUCCESS ||
+      plant.raw_json().get(text) != simdjson::SUCCESS) {
+    return "";
+  }
+  text = text.substr(0, text.rfind('}') + 1);
+  body.replace(text.data() - padded.data(), text.size(), "null");
+  return std::string(text);
+}
+
+absl::StatusOr<PlantEdit> parse_plant_file(const plant::PlantDefinition& plant,
+                                           const ModelSource& source,
+                                           const std::string& file,
+                                           pb::ScenarioRequest& request) {
+  constexpr std::size_t kMaxDifferenceCount = 20;
+  if (file.empty()) return PlantEdit();
+  TWINWARP_ASSIGN_OR_RETURN(PlantEdit edit,
+                            create_plant_edit(source, plant, file));
+  if (edit.delta.empty()) return edit;
+  TWINWARP_RETURN_IF_ERROR(
+      plant::check_event_rate(*edit.definition, {}, kMaxWorkerCount));
+  if (edit.delta.size() > kMaxPlantDeltaBytes) {
+    return absl::InvalidArgumentError(
+        fmt::format("plant differs by {} compressed bytes from GET /v1/plant; "
+                    "the limit is {}",
+                    edit.delta.size(), kMaxPlantDeltaBytes));
+  }
+  request.set_plant_delta(edit.delta);
+  request.set_allows_earlier_fork(false);
+  const std::size_t count = edit.difference.count;
+  for (std::size_t index = 0; index < std::min(count, kMaxDifferenceCount);
+       ++index)
+    request.add_plant_differences(
+        format_difference(edit.difference.entries[index]));
+  if (count > kMaxDifferenceCount) {
+    request.add_plant_differences(
+        fmt::format("{} more differences", count - kMaxDifferenceCount));
+  }
+  return edit;
+}
+
 }  // namespace
 
-absl::StatusOr<std::optional<Time>> parse_fork_time(std::string_view body) {
+absl::StatusOr<ScenarioBody> split_scenario_body(std::string body) {
+  ScenarioBody parts{.plant_file = extract_plant_file(body)};
+  if (body.size() > kMaxRequestBytes) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the body without its plant exceeds the limit of {} bytes",
+                    kMaxRequestBytes));
+  }
   TWINWARP_ASSIGN_OR_RETURN(const json object, parse_json_object(body));
-  const json at = object.value("at", json());
-  if (at.is_null() || at == "now") return std::nullopt;
-  return parse_json_time(at, "at");
+  if (const json at = object.value("at", json());
+      !at.is_null() && at != "now") {
+    TWINWARP_ASSIGN_OR_RETURN(parts.fork_time, parse_json_time(at, "at"));
+  }
+  parts.request = std::move(body);
+  return parts;
 }
 
 absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
-    const plant::PlantDefinition& plant, Time fork_time,
-    std::string_view body) {
-  TWINWARP_ASSIGN_OR_RETURN(const json object, parse_json_object(body));
+    const plant::PlantDefinition& plant, const ModelSource& source,
+    Time fork_time, const ScenarioBody& body) {
+  TWINWARP_ASSIGN_OR_RETURN(const json object, parse_json_object(body.request));
   FieldParser fields(
       object, "",
       {"horizon", "at", "seed", "replications", "baseline", "changes", "target",
-       "sample_interval", "name", "planner", "engine", "workers"});
+       "sample_interval", "name", "planner", "engine", "workers", "plant"});
+  if (object.value("plant", json()) != nullptr)
+    fields.refuse_field("plant", "the object of a plant file");
   pb::ScenarioRequest request;
   request.set_fork_time(fork_time);
   request.set_revision(plant.revision);
@@ -199,8 +263,13 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
     TWINWARP_RETURN_IF_ERROR(parse_target(*target, *request.mutable_target()));
   }
   request.set_allows_earlier_fork(object.value("at", json()).is_null());
-  TWINWARP_RETURN_IF_ERROR(validate_request(plant, request));
-  set_selected_objects(plant, request);
+  TWINWARP_ASSIGN_OR_RETURN(
+      const PlantEdit edit,
+      parse_plant_file(plant, source, body.plant_file, request));
+  const plant::PlantDefinition& simulated =
+      edit.definition ? *edit.definition : plant;
+  TWINWARP_RETURN_IF_ERROR(validate_request(simulated, request));
+  set_selected_objects(simulated, request);
   request.set_question(format_question(request));
   return request;
 }

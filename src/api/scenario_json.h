@@ -4,18 +4,30 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "model/partitioned_model.h"
 #include "plant/model/definition.h"
 #include "scenario/scenario.pb.h"
 
 // The JSON form of scenarios, as docs/what-if.md describes it. Thread-safe.
 namespace twinwarp {
 
-// Returns a request that has passed validate_request.
-absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
-    const plant::PlantDefinition& plant, Time fork_time, std::string_view body);
+struct ScenarioBody {
+  // With null as its plant file.
+  std::string request;
+  // Empty if there is none.
+  std::string plant_file;
+  // Absent for the commit point.
+  std::optional<Time> fork_time;
+};
 
-// Returns the field "at" of such a body, or nothing for the commit point.
-absl::StatusOr<std::optional<Time>> parse_fork_time(std::string_view body);
+// Fails with kResourceExhausted if the request is too large.
+absl::StatusOr<ScenarioBody> split_scenario_body(std::string body);
+
+// Returns a request that has passed validate_request. `plant` is the revision
+// at `fork_time`, and `source` its stored form if `body` has a plant file.
+absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
+    const plant::PlantDefinition& plant, const ModelSource& source,
+    Time fork_time, const ScenarioBody& body);
 
 // Returns everything but the result.
 nlohmann::json describe_scenario(const pb::ScenarioRecord& record);

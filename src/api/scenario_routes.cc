@@ -8,6 +8,7 @@
 #include "api/scenario_list.h"
 #include "api/scenario_result_json.h"
 #include "api/scenario_text.h"
+#include "flow/overload_error.h"
 #include "http/request_parsing.h"
 #include "plant/kpi/state_json.h"
 #include "scenario/request.h"
@@ -21,6 +22,8 @@ using OptionalArea = std::optional<plant::AreaIndex>;
 struct ScenarioApi {
   ApiContext& context;
   ScenarioService& scenarios;
+  std::shared_ptr<Quota> pending_bytes =
+      std::make_shared<Quota>(kMaxBufferedBodyBytes);
 };
 
 pb::ScenarioRead::Detail get_detail(OptionalArea area) {
@@ -56,17 +59,20 @@ Callback<pb::ScenarioRecord> render_record(const ScenarioApi& api,
             !status.ok()) {
           return responder.send_error(status);
         }
-        const auto respond = [=](const SharedPlantVersion& version) {
-          if (area >= version->get_definition().areas.size()) {
+        const auto respond = [=](const SharedModel& model) {
+          if (area >= model->get_plant().get_definition().areas.size()) {
             return responder.send_error(absl::InvalidArgumentError(
                 "area is not an area of that revision of the plant"));
           }
           api.context.workers.respond_from_worker(responder, [=] {
-            return render(version->get_definition(), *record);
+            return render(model->get_plant().get_definition(), *record);
           });
         };
-        load_plant_version(api.context, record->request().fork_time(),
-                           responder.on_result<SharedPlantVersion>(respond));
+        const TwinService& twin = api.context.service;
+        twin.get_models().load_model(
+            find_revision_id(twin.get_genesis(), record->request().fork_time()),
+            responder.on_result<SharedModel>(respond),
+            record->request().plant_delta());
       });
 }
 
@@ -100,33 +106,51 @@ void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
 
 // Parses `body` for the revision of the plant at `fork_time`.
 void parse_scenario(const ScenarioApi& api, const Responder& responder,
-                    const std::shared_ptr<const std::string>& body,
+                    const std::shared_ptr<const ScenarioBody>& body,
                     Time fork_time) {
-  const auto parse = [body, fork_time](const SharedPlantVersion& version) {
-    return parse_scenario_request(version->get_definition(), fork_time, *body);
+  const auto parse_body = [=](const SharedPlantVersion& version) {
+    const auto submit = responder.on_result<pb::ScenarioRequest>(
+        std::bind_front(submit_scenario_request, api, responder));
+    const pb::Genesis& genesis = api.context.service.get_genesis();
+    ModelSource source;
+    if (!body->plant_file.empty()) {
+      source = create_model_source(genesis, get_newest_revision_id(genesis));
+      source.deltas.resize(version->get_definition().revision);
+    }
+    api.context.workers.run_task(
+        [=, source = std::move(source)] {
+          return parse_scenario_request(version->get_definition(), source,
+                                        fork_time, *body);
+        },
+        submit);
   };
-  load_plant_version(
-      api.context, fork_time,
-      responder.on_result<SharedPlantVersion>(
-          [=](const SharedPlantVersion& version) {
-            api.context.workers.run_task(
-                std::bind_front(parse, version),
-                responder.on_result<pb::ScenarioRequest>(
-                    std::bind_front(submit_scenario_request, api, responder)));
-          }));
+  load_plant_version(api.context, fork_time,
+                     responder.on_result<SharedPlantVersion>(parse_body));
 }
 
 absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
                            const Responder& responder) {
-  const auto body =
-      std::make_shared<const std::string>(std::move(request.body));
+  const Quota::Reservation reservation =
+      api.pending_bytes->reserve_amount(request.body.size());
+  if (!reservation)
+    return create_overload_error("this node is reading other plant files");
   api.context.workers.run_task(
-      [body] { return parse_fork_time(*body); },
-      responder.on_result<std::optional<Time>>([=](std::optional<Time> time) {
-        confirm_time(api.context, time, "at",
+      [text = std::move(request.body)] { return split_scenario_body(text); },
+      [=](absl::StatusOr<ScenarioBody> parts) {
+        if (absl::IsResourceExhausted(parts.status())) {
+          return responder.send_response(create_error_response(
+              413, "too_large", std::string(parts.status().message())));
+        }
+        if (!parts.ok()) return responder.send_error(parts.status());
+        const auto pending =
+            std::make_shared<std::pair<ScenarioBody, Quota::Reservation>>(
+                *std::move(parts), reservation);
+        const std::shared_ptr<const ScenarioBody> body(pending,
+                                                       &pending->first);
+        confirm_time(api.context, body->fork_time, "at",
                      responder.on_result<Time>(std::bind_front(
                          parse_scenario, api, responder, body)));
-      }));
+      });
   return absl::OkStatus();
 }
 
@@ -262,12 +286,15 @@ void add_scenario_routes(ApiContext& context, ScenarioService& scenarios) {
   const auto add_route = [&](const char* method, const char* pattern, Role role,
                              std::vector<std::string> parameters,
                              auto handler) {
-    context.router.add_route({.method = method,
-                              .pattern = pattern,
-                              .role = role,
-                              .query_parameters = std::move(parameters),
-                              .max_body_bytes = kMaxRequestBytes,
-                              .handler = std::bind_front(handler, api)});
+    context.router.add_route(
+        {.method = method,
+         .pattern = pattern,
+         .role = role,
+         .query_parameters = std::move(parameters),
+         .max_body_bytes = method == std::string_view("POST")
+                               ? kMaxRequestWithPlantBytes
+                               : kMaxRequestBytes,
+         .handler = std::bind_front(handler, api)});
   };
   add_route("POST", "/v1/scenarios", Role::kPlan, {}, post_scenario);
   add_route("GET", "/v1/scenarios", Role::kRead, {"limit", "before", "search"},

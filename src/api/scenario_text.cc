@@ -54,7 +54,8 @@ std::string format_change(const json& change) {
 }
 
 std::vector<std::string> format_changes(const pb::ScenarioRequest& request) {
-  std::vector<std::string> texts;
+  std::vector<std::string> texts(request.plant_differences().begin(),
+                                 request.plant_differences().end());
   if (request.changes().empty()) return texts;
   for (const json& change : json::parse(request.changes())) {
     texts.push_back(format_change(change));

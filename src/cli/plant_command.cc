@@ -6,6 +6,7 @@
 #include "cli/client_options.h"
 #include "cli/plant_tables.h"
 #include "client/blocking_retry.h"
+#include "model/revision/difference.h"
 
 namespace twinwarp {
 namespace {
@@ -25,28 +26,6 @@ struct ApplyOptions {
   bool is_dry_run = false;
   bool prints_json = false;
 };
-
-std::string format_difference(const nlohmann::json& entry) {
-  const std::string change = entry["change"];
-  std::string line = fmt::format("{} {}",
-                                 change == "added"     ? '+'
-                                 : change == "removed" ? '-'
-                                                       : '~',
-                                 entry["kind"].get<std::string>());
-  if (!entry["name"].is_null()) line += " " + entry["name"].dump();
-  if (change == "renamed")
-    return line + ": renamed from " + entry["from"].dump();
-  if (change != "changed") return line;
-  const auto format_value = [](const nlohmann::json& value) {
-    constexpr std::size_t kMaxSize = 200;
-    const std::string text = value.is_null() ? "(none)" : value.dump();
-    return text.size() <= kMaxSize ? text
-                                   : fmt::format("{:.{}}...", text, kMaxSize);
-  };
-  return fmt::format("{}: {}: {} -> {}", line,
-                     entry["field"].get<std::string>(),
-                     format_value(entry["from"]), format_value(entry["to"]));
-}
 
 void print_differences(const nlohmann::json& outcome) {
   const std::size_t count = outcome["difference_count"];

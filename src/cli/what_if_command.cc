@@ -8,6 +8,7 @@
 #include "cli/client_options.h"
 #include "cli/json_file.h"
 #include "cli/live_input.h"
+#include "cli/plant_tables.h"
 #include "cli/what_if_report.h"
 
 namespace twinwarp {
@@ -25,6 +26,8 @@ constexpr std::chrono::seconds kOutageTimeout(60);
 struct WhatIfOptions {
   ClientOptions client;
   std::string request_file;
+  std::vector<std::string> plant_paths;
+  TableOptions tables;
   // The fields that options set; they override those of the file.
   json fields = json::object();
   std::vector<json> changes;
@@ -165,8 +168,15 @@ void run_what_if(WhatIfOptions options) {
                                                 : format_what_if_list(list));
   }
   if (options.id.empty()) {
-    options.id = get_or_throw(client.request_json(
-        "POST", "/v1/scenarios", create_request(options).dump()))["id"];
+    std::string body = create_request(options).dump();
+    if (!options.plant_paths.empty()) {
+      // The order of its keys matters.
+      const auto plant = nlohmann::ordered_json::parse(
+          read_plant_text(options.plant_paths, options.tables));
+      body.insert(1, fmt::format(R"("plant":{},)", plant.dump()));
+    }
+    options.id =
+        get_or_throw(client.request_json("POST", "/v1/scenarios", body))["id"];
     fmt::print(stderr, "submitted scenario {}\n", options.id);
   }
   const std::string path = "/v1/scenarios/" + encode_url_component(options.id);
@@ -222,6 +232,9 @@ void add_request_options(CLI::App& group, WhatIfOptions& options) {
       .add_option("--request", options.request_file,
                   "JSON file with the request; options add to it")
       ->check(CLI::ExistingFile);
+  group.add_option("--plant", options.plant_paths,
+                   "Simulate this edited plant file, or these CSV tables");
+  add_table_options(group, options.tables);
   add_change_option(group, options, "--stop", parse_stop,
                     "OBJECT=DURATION[@AFTER]: stop an object or an area");
   add_change_option(group, options, "--set", parse_setting,

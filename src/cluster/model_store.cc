@@ -38,14 +38,21 @@ SharedModel ModelStore::get_model(RevisionId id) {
   return find_or_load_model(id).value();
 }
 
-void ModelStore::load_model(RevisionId id, Callback<SharedModel> done) {
+void ModelStore::load_model(RevisionId id, Callback<SharedModel> done,
+                            const std::string& delta) {
+  const RevisionId stored_id = id;
+  // A switch to the same edit needs its own model, which it modifies.
+  if (!delta.empty()) id = ~create_revision(id, delta).id();
   if (SharedModel model = find_model(id)) return done(std::move(model));
   waiters_[id].push_back(std::move(done));
   if (waiters_[id].size() > 1) return;
+  ModelSource source = create_model_source(genesis_, stored_id);
+  if (!delta.empty()) source.deltas.push_back(delta);
   const auto loaded = std::make_shared<absl::StatusOr<PartitionedModel>>();
   run_in_background(
-      [loaded, load = loader_.load_model,
-       source = create_model_source(genesis_, id)] { *loaded = load(source); },
+      [loaded, load = loader_.load_model, source = std::move(source)] {
+        *loaded = load(source);
+      },
       [this, id, loaded] {
         const absl::StatusOr<SharedModel> model =
             add_model(id, std::move(*loaded));

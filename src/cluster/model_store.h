@@ -44,8 +44,10 @@ class ModelStore {
   SharedModel find_model(RevisionId id);
   // Blocks unless the model is in memory.
   SharedModel get_model(RevisionId id);
-  // Calls `done` at once if the model is in memory.
-  void load_model(RevisionId id, Callback<SharedModel> done);
+  // Calls `done` at once if the model is in memory. A `delta` that is not empty
+  // selects an edit of the revision, which the genesis need not have.
+  void load_model(RevisionId id, Callback<SharedModel> done,
+                  const std::string& delta = "");
 
   void run_in_background(std::function<void()> work,
                          std::function<void()> done);

@@ -34,14 +34,13 @@ inline constexpr std::size_t kRunBytesPerObject = 1200;
 struct ScenarioContext {
   Time get_monotonic_time() const { return clock.get_monotonic_time(); }
 
-  // Calls `done` with the revision at `time`, at once if that is in memory.
-  void load_definition(Time time, Callback<SharedDefinition> done) const {
+  // Calls `done` with the plant that `request` simulates, at once if that is in
+  // memory.
+  void load_model(const pb::ScenarioRequest& request,
+                  Callback<SharedModel> done) const {
     twin.get_models().load_model(
-        find_revision_id(twin.get_genesis(), time),
-        [done = std::move(done)](const absl::StatusOr<SharedModel>& model) {
-          if (!model.ok()) return done(model.status());
-          done((*model)->get_plant().share_definition());
-        });
+        find_revision_id(twin.get_genesis(), request.fork_time()),
+        std::move(done), request.plant_delta());
   }
 
   // Returns a value that differs from all others in the cluster.

@@ -205,6 +205,13 @@ pb::RunSpecification specify_run(const pb::ScenarioRequest& request,
   *run.mutable_request() = request;
   run.mutable_request()->set_seed(request.seed() + run_index / stride);
   run.set_is_baseline(run_index % stride == 1);
+  if (!run.is_baseline() || request.plant_delta().empty()) return run;
+  // The other changes may name objects that only the edited plant has.
+  nlohmann::json changes = nlohmann::json::array();
+  for (const std::string& id : list_watched_parts(request))
+    changes.push_back({{"watch", id}});
+  run.mutable_request()->set_changes(changes.dump());
+  run.mutable_request()->clear_plant_delta();
   return run;
 }
 

@@ -26,7 +26,10 @@ inline constexpr std::int64_t kMaxSeriesPointCount = 10'000;
 // bounds each node's number of peers.
 inline constexpr std::uint32_t kMaxWorkerCount = 128;
 inline constexpr std::size_t kMaxLabelBytes = 200;
+// Without its plant file.
 inline constexpr std::size_t kMaxRequestBytes = 64 << 10;
+inline constexpr std::size_t kMaxRequestWithPlantBytes = 32 << 20;
+inline constexpr std::size_t kMaxPlantDeltaBytes = 256 << 10;
 
 // Returns an error that names the field and value unless `request` can run.
 // Takes up to a millisecond for each change that selects an area or a type.

@@ -1,5 +1,7 @@
 #include "model/revision/difference.h"
 
+#include <fmt/format.h>
+
 #include <map>
 #include <utility>
 
@@ -117,6 +119,28 @@ PlantDifference compare_plant_files(const PlantFileParts& current,
   compare_sections("object", &PlantFileParts::objects, &pb::Numbering::objects);
   compare_sections("sensor", &PlantFileParts::sensors, &pb::Numbering::sensors);
   return difference;
+}
+
+std::string format_difference(const nlohmann::json& entry) {
+  const std::string change = entry["change"];
+  std::string line = fmt::format("{} {}",
+                                 change == "added"     ? '+'
+                                 : change == "removed" ? '-'
+                                                       : '~',
+                                 entry["kind"].get<std::string>());
+  if (!entry["name"].is_null()) line += " " + entry["name"].dump();
+  if (change == "renamed")
+    return line + ": renamed from " + entry["from"].dump();
+  if (change != "changed") return line;
+  const auto format_value = [](const nlohmann::json& value) {
+    constexpr std::size_t kMaxSize = 200;
+    const std::string text = value.is_null() ? "(none)" : value.dump();
+    return text.size() <= kMaxSize ? text
+                                   : fmt::format("{:.{}}...", text, kMaxSize);
+  };
+  return fmt::format("{}: {}: {} -> {}", line,
+                     entry["field"].get<std::string>(),
+                     format_value(entry["from"]), format_value(entry["to"]));
 }
 
 }  // namespace twinwarp

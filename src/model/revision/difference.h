@@ -37,4 +37,7 @@ PlantDifference compare_plant_files(const PlantFileParts& current,
                                     const PlantFileParts& edited,
                                     const pb::Numbering& edited_numbering);
 
+// Returns one line for an entry of PlantDifference.
+std::string format_difference(const nlohmann::json& entry);
+
 }  // namespace twinwarp

@@ -51,10 +51,11 @@ void LocalRun::create_engine() {
   } else {
     run.tiling = plant::create_plant_tiling(inputs.model.get_definition());
     Snapshot start = merge_snapshots(std::move(start_parts_));
+    if (inputs.migrate_fork) inputs.migrate_fork(start);
     run.readings = inputs.list_readings(start);
-    run.load_start = [start = std::move(start),
+    run.load_start = [&inputs, start = std::move(start),
                       fork = program_.start_state]() mutable {
-      return start.objects.empty() ? decompress_fork(fork)
+      return start.objects.empty() ? inputs.load_start_state(fork)
                                    : std::exchange(start, {});
     };
     if (is_recorded_) {

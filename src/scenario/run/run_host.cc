@@ -66,6 +66,7 @@ struct RunHost::Run {
   std::vector<std::pair<NodeIndex, std::string>> early_messages;
 
   pb::RunSpecification specification;
+  SharedModel edited_model;
   std::shared_ptr<const RunInputs> inputs;
   WorkerIndex self = 0;
   std::vector<WorkerIndex> children;
@@ -259,17 +260,35 @@ void RunHost::start_run(Run& run, pb::RunSpecification specification) {
   pb::RunMessage message;
   *message.mutable_start() = run.specification;
   send_to_children(run, message);
-  context_.load_definition(run.specification.request().fork_time(),
-                           run.lifetime.guard_callback(std::bind_front(
-                               &RunHost::continue_start, this, std::ref(run))));
+  context_.load_model(run.specification.request(),
+                      run.lifetime.guard_callback(std::bind_front(
+                          &RunHost::continue_start, this, std::ref(run))));
 }
 
-void RunHost::continue_start(
-    Run& run, const absl::StatusOr<SharedDefinition>& definition) {
-  if (!definition.ok())
-    return fail_run(run, definition.status(), context_.twin.get_node_index());
-  run.inputs =
-      std::make_shared<const RunInputs>(*definition, run.specification);
+void RunHost::continue_start(Run& run,
+                             const absl::StatusOr<SharedModel>& model) {
+  if (!model.ok())
+    return fail_run(run, model.status(), context_.twin.get_node_index());
+  const pb::ScenarioRequest& request = run.specification.request();
+  if (!request.plant_delta().empty() && run.edited_model == nullptr) {
+    run.edited_model = *model;
+    return context_.twin.get_models().load_model(
+        find_revision_id(context_.twin.get_genesis(), request.fork_time()),
+        run.lifetime.guard_callback(
+            std::bind_front(&RunHost::continue_start, this, std::ref(run))));
+  }
+  const auto inputs =
+      std::make_shared<RunInputs>((run.edited_model ? run.edited_model : *model)
+                                      ->get_plant()
+                                      .share_definition(),
+                                  run.specification);
+  if (run.edited_model) {
+    inputs->migrate_fork = [from = *model,
+                            to = run.edited_model](Snapshot& fork) {
+      to->migrate_from_revision(*from, fork);
+    };
+  }
+  run.inputs = inputs;
   if (const pb::BaselineUse& use = run.specification.baseline_use();
       run.uses_baseline() && use.has_source_node()) {
     const auto continue_run = [this, &run, &use] {
@@ -349,7 +368,9 @@ void RunHost::load_program(Run& run, std::vector<LpIndex> lps,
     // This node may have learned of a switch since it chose the definition.
     const pb::Genesis& genesis = context_.twin.get_genesis();
     if (get_switch(genesis, find_version(genesis, run.inputs->start_time))
-            .revision() != run.inputs->model.get_definition().revision) {
+                .revision() +
+            (run.edited_model ? 1 : 0) !=
+        run.inputs->model.get_definition().revision) {
       fork = absl::UnavailableError("the node lacked a revision of the plant");
     }
     if (fork.ok()) return on_loaded({run.inputs, *std::move(fork), recorder});

@@ -47,8 +47,7 @@ class RunHost {
   void handle_message(NodeIndex sender, pb::RunMessage& message);
   void handle_link_failure(NodeIndex peer);
   void start_run(Run& run, pb::RunSpecification specification);
-  void continue_start(Run& run,
-                      const absl::StatusOr<SharedDefinition>& definition);
+  void continue_start(Run& run, const absl::StatusOr<SharedModel>& model);
   std::unique_ptr<RunDriver> start_driver(Run& run);
   BaselineOptions select_baseline_options(Run& run);
   std::string encode_inventory() const;

@@ -33,6 +33,12 @@ RunInputs::RunInputs(const SharedDefinition& definition,
   }
 }
 
+Snapshot RunInputs::load_start_state(const Fork& fork) const {
+  Snapshot start = decompress_fork(fork);
+  if (migrate_fork) migrate_fork(start);
+  return start;
+}
+
 std::vector<Reading> RunInputs::list_changes() const {
   std::vector<Reading> changes =
       convert_request_changes(model.get_definition(), request).value();
@@ -67,7 +73,8 @@ double RunInputs::get_progress(Time time) const {
 }
 
 std::pair<Snapshot, std::vector<Reading>> RunProgram::load_start_state() {
-  Snapshot snapshot = decompress_fork(std::exchange(start_state, nullptr));
+  Snapshot snapshot =
+      inputs->load_start_state(std::exchange(start_state, nullptr));
   recorder->record_sample(snapshot);
   std::vector<Reading> readings = inputs->list_readings(snapshot);
   return {std::move(snapshot), std::move(readings)};

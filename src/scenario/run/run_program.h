@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -23,6 +24,7 @@ struct RunInputs {
   RunInputs(const SharedDefinition& definition,
             const pb::RunSpecification& specification);
 
+  Snapshot load_start_state(const Fork& fork) const;
   // Returns the changes of the request that this run applies.
   std::vector<Reading> list_changes() const;
   // Returns the changes and the fork readings for the objects of `start`.
@@ -38,6 +40,8 @@ struct RunInputs {
   plant::PlantModel model;
   Time start_time;
   std::vector<Time> sample_times;
+  // Empty unless the request edits the plant.
+  std::function<void(Snapshot&)> migrate_fork;
 };
 
 // What one worker simulates and records, on either engine.

@@ -387,14 +387,18 @@ void ScenarioJob::submit_aggregation() {
   if (replications.empty()) return;
   record_.set_is_started(true);
   is_aggregating_ = true;
-  context_.load_definition(
-      get_request().fork_time(),
+  context_.load_model(
+      get_request(),
       lifetime_.guard_callback(
           [this, replications = std::make_shared<ResultCollector::Replications>(
                      std::move(replications))](
-              const absl::StatusOr<SharedDefinition>& definition) {
-            // The runs have loaded it too.
-            aggregate_replications(definition.value(),
+              const absl::StatusOr<SharedModel>& model) {
+            if (!model.ok()) {
+              is_aggregating_ = false;
+              return finish_job(pb::ScenarioRecord::FAILED,
+                                model.status().ToString());
+            }
+            aggregate_replications((*model)->get_plant().share_definition(),
                                    std::move(*replications));
           }));
 }
