@@ -15,7 +15,7 @@ from api_contract import (
     check_error,
     create_reading,
 )
-from ingest_support import export_readings, get_future_time
+from ingest_support import export_readings, get_future_time, list_holding_sources
 from local_cluster import (
     BINARY,
     REPOSITORY,
@@ -241,6 +241,21 @@ def test_nodes_that_missed_switches_return_and_serve_history(start_cluster):
     cluster.start()
     assert read_answers(cluster, *interval, node=4) == expected
     run_twinwarp("verify", "--url", cluster.urls[3])
+
+
+def test_feed_follows_the_revisions(start_cluster):
+    cluster = start_cluster(*OPTIONS, plant=LINE_PLANT)
+    api = ApiClient(cluster)
+    command = ["feed", "--url", cluster.url, "--rate", "200"]
+    with subprocess.Popen([BINARY, *command]) as feed:
+        wait_until(lambda: list_holding_sources(cluster))
+        begin = apply_plant(api, create_edited_plant()) + SECOND
+        readings = export_readings(cluster, begin, begin + 2 * SECOND)
+        feed.terminate()
+    assert {sensor for sensor, *_ in readings} == {"seal2.flow", "join.current"}
+    report = run_twinwarp_json(*command, "--duration", "1s")
+    assert "unknown_sensor" not in report["refused_by_code"]
+    run_twinwarp("verify", "--url", cluster.url)
 
 
 def test_backup_restores_each_revision(start_cluster, tmp_path):

@@ -53,6 +53,8 @@ void add_sensor(element entry, plant::PlantDefinition& catalog) {
   }
 }
 
+}  // namespace
+
 absl::Status add_sensors(const std::string& body,
                          plant::PlantDefinition& catalog) try {
   simdjson::dom::parser parser;
@@ -65,8 +67,6 @@ absl::Status add_sensors(const std::string& body,
       fmt::format("invalid response to GET /v1/sensors: {}", error.what()));
 }
 
-}  // namespace
-
 absl::StatusOr<std::shared_ptr<plant::PlantDefinition>> fetch_sensor_catalog(
     const ClusterClientOptions& options) {
   TWINWARP_ASSIGN_OR_RETURN(const std::string body,
@@ -76,16 +76,16 @@ absl::StatusOr<std::shared_ptr<plant::PlantDefinition>> fetch_sensor_catalog(
   return catalog;
 }
 
-void CatalogUpdater::schedule_poll() {
+void RevisionWatcher::schedule_poll() {
   timer_.expires_after(kRevisionPollInterval);
   timer_.async_wait([this](boost::system::error_code error) {
     if (error) return;
     endpoint_ = client_.choose_endpoint();
-    fetch_body("/v1/node", &CatalogUpdater::handle_node);
+    fetch_body("/v1/node", &RevisionWatcher::handle_node);
   });
 }
 
-void CatalogUpdater::fetch_body(std::string target, BodyHandler handler) {
+void RevisionWatcher::fetch_body(std::string target, BodyHandler handler) {
   request_ = client_.send_until_decided(
       endpoint_, {.target = std::move(target)},
       [this, handler](const absl::StatusOr<ClientResponse>& response) {
@@ -95,17 +95,16 @@ void CatalogUpdater::fetch_body(std::string target, BodyHandler handler) {
       });
 }
 
-void CatalogUpdater::handle_node(const std::string& body) {
+void RevisionWatcher::handle_node(const std::string& body) {
   simdjson::dom::parser parser;
-  if (read_revision(parser.parse(body)["revision"]) <= catalog_.revision)
+  if (read_revision(parser.parse(body)["revision"]) <= options_.revision)
     return schedule_poll();
-  fetch_body(fmt::format("/v1/sensors?revision={}", catalog_.revision + 1),
-             &CatalogUpdater::handle_sensors);
+  fetch_body(fmt::format(fmt::runtime(options_.target), options_.revision + 1),
+             &RevisionWatcher::handle_revision);
 }
 
-void CatalogUpdater::handle_sensors(const std::string& body) {
-  if (add_sensors(body, catalog_).ok())
-    client_.start_routing(list_sensor_lps(catalog_));
+void RevisionWatcher::handle_revision(const std::string& body) {
+  if (options_.add_revision(body).ok()) ++options_.revision;
   schedule_poll();
 }
 

@@ -42,7 +42,13 @@ class MqttBridge {
         decoder_(plant, options.format),
         arrivals_(options.state_file),
         client_(io_context_, options.cluster),
-        catalog_updater_(io_context_, client_, plant),
+        revisions_(io_context_, client_,
+                   {plant.revision, "/v1/sensors?revision={}",
+                    [this, &plant](const std::string& body) {
+                      absl::Status status = add_sensors(body, plant);
+                      client_.start_routing(list_sensor_lps(plant));
+                      return status;
+                    }}),
         writer_(client_, options.source,
                 [this](const WriteResult& result) { handle_result(result); }) {
     writer_.enable_resending();
@@ -289,7 +295,7 @@ class MqttBridge {
   boost::asio::io_context io_context_{1};
   boost::asio::signal_set signals_{io_context_, SIGINT, SIGTERM};
   ClusterClient client_;
-  CatalogUpdater catalog_updater_;
+  RevisionWatcher revisions_;
   ReadingWriter writer_;
   std::unique_ptr<MqttSession> session_;
   // The current batch. A reading's context is an index into it.

@@ -24,15 +24,8 @@ FeedGateways::FeedGateways(boost::asio::io_context& io_context,
                            ClusterClient& client, const Clock& clock,
                            const plant::PlantDefinition& definition,
                            GatewayOptions options, GatewayShard shard)
-    : clock_(clock),
-      definition_(definition),
-      options_(std::move(options)),
-      shard_(std::move(shard)),
-      timer_(io_context) {
-  sensor_routes_.reserve(definition.sensors.size());
-  while (sensor_routes_.size() < definition.sensors.size()) {
-    sensor_routes_.push_back(find_route(sensor_routes_.size()));
-  }
+    : clock_(clock), options_(std::move(options)), timer_(io_context) {
+  set_plant(definition, std::move(shard));
   for (std::uint32_t index = shard_.begin; index < shard_.end; ++index) {
     gateways_.push_back(
         {.writer = std::make_unique<ReadingWriter>(
@@ -116,10 +109,20 @@ void FeedGateways::schedule_tick(Duration interval,
   });
 }
 
+void FeedGateways::set_plant(const plant::PlantDefinition& definition,
+                             GatewayShard shard) {
+  definition_ = &definition;
+  shard_ = std::move(shard);
+  sensor_routes_.reserve(definition.sensors.size());
+  while (sensor_routes_.size() < definition.sensors.size()) {
+    sensor_routes_.push_back(find_route(sensor_routes_.size()));
+  }
+}
+
 FeedGateways::Route FeedGateways::find_route(SensorIndex sensor) const {
   if (sensor < sensor_routes_.size()) return sensor_routes_[sensor];
-  const ObjectIndex object = plant::get_sensor_object(definition_, sensor);
-  return {shard_.object_gateways[object], definition_.objects[object].lp};
+  const ObjectIndex object = plant::get_sensor_object(*definition_, sensor);
+  return {shard_.object_gateways[object], definition_->objects[object].lp};
 }
 
 void FeedGateways::advance_stream(Time now) {
@@ -166,12 +169,13 @@ void FeedGateways::release_readings(Gateway& gateway, Time time) {
     const SensorIndex sensor = entry.reading.sensor;
     if (sensor >= sensor_routes_.size()) continue;
     __builtin_prefetch(&sensor_routes_[sensor]);
-    plant::prefetch_text(definition_.sensor_names.get_name(sensor));
+    plant::prefetch_text(definition_->sensor_names.get_name(sensor));
   }
   for (const GatewayQueue::Entry& entry : entries) {
     const Reading& reading = entry.reading;
-    NamedReading named{plant::get_sensor_name(definition_, reading.sensor),
-                       reading.time, reading.sequence, reading.value};
+    NamedReading named{
+        plant::get_sensor_name(*definition_, reading.sensor, reading.time),
+        reading.time, reading.sequence, reading.value};
     if (!entry.is_duplicate) observe_(named);
     gateway.writer->add_reading({std::move(named),
                                  entry.is_duplicate ? kDuplicate : kOriginal,

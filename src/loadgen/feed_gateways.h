@@ -54,6 +54,9 @@ class FeedGateways {
                const Clock& clock, const plant::PlantDefinition& definition,
                GatewayOptions options, GatewayShard shard);
 
+  // `definition` must stay valid until the next call.
+  void set_plant(const plant::PlantDefinition& definition, GatewayShard shard);
+
   // See ReadingWriter::enable_resending.
   void enable_resending();
 
@@ -100,7 +103,7 @@ class FeedGateways {
                         StatusCallback done);
 
   const Clock& clock_;
-  const plant::PlantDefinition& definition_;
+  const plant::PlantDefinition* definition_ = nullptr;
   GatewayOptions options_;
   GatewayShard shard_;
   boost::asio::steady_timer timer_;

@@ -10,8 +10,10 @@
 #include "base/files.h"
 #include "base/system_clock.h"
 #include "client/cluster_fetch.h"
+#include "cluster/version_history.h"
 #include "connectors/cluster_plant.h"
 #include "loadgen/commit_lag_sampler.h"
+#include "model/revision/plant_source.h"
 #include "plant/file/plant_file.h"
 #include "plant/kpi/kpi.h"
 #include "plant/model/sensors.h"
@@ -22,6 +24,7 @@ namespace {
 using std::chrono::nanoseconds;
 using Definition = std::shared_ptr<const plant::PlantDefinition>;
 
+constexpr const char* kRevisionsTarget = "/v1/plant/revisions";
 constexpr Duration kProgressInterval = 5 * kSecond;
 
 absl::StatusOr<GatewayShard> create_shard(
@@ -49,7 +52,7 @@ absl::StatusOr<Definition> load_definition(const FeedOptions& options) {
     return fetch_sensor_catalog(options.cluster);
   const absl::StatusOr<std::string> text =
       options.plant_path.empty()
-          ? fetch_from_random_node(options.cluster, "/v1/plant")
+          ? fetch_from_random_node(options.cluster, "/v1/plant?revision=0")
           : read_file(options.plant_path);
   if (absl::IsPermissionDenied(text.status())) {
     return absl::PermissionDeniedError(fmt::format(
@@ -60,28 +63,99 @@ absl::StatusOr<Definition> load_definition(const FeedOptions& options) {
   return plant::parse_plant(*text);
 }
 
-// The result is at the cluster's start time.
-absl::StatusOr<std::unique_ptr<SyntheticSensors>> create_synthetic_sensors(
-    const FeedOptions& options, Definition definition,
-    std::vector<bool> is_in_shard) {
-  TWINWARP_ASSIGN_OR_RETURN(const std::string body,
-                            fetch_from_any_node(options.cluster, "/v1/status"));
-  const nlohmann::json status = nlohmann::json::parse(body);
-  TWINWARP_ASSIGN_OR_RETURN(
-      const Time start_time,
-      parse_time(status.at("start_time").get<std::string>()));
-  SyntheticOptions synthetic = options.synthetic;
-  synthetic.seed =
-      options.seed.value_or(status.at("seed").get<std::uint64_t>() + 1);
-  auto sensors = std::make_unique<SyntheticSensors>(
-      std::move(definition), synthetic, std::move(is_in_shard), start_time);
-  if (options.slowdown > 0) {
-    TWINWARP_RETURN_IF_ERROR(sensors->slow_down_stations(options.slowdown));
+// The synthetic plant, which is rebuilt with each revision of the cluster's.
+class SyntheticPlant {
+ public:
+  using RevisionObserver =
+      std::function<void(const plant::PlantDefinition&, const GatewayShard&)>;
+
+  SyntheticPlant(Definition definition, GatewayShard shard,
+                 RevisionObserver on_revision)
+      : definition_(std::move(definition)),
+        shard_(std::move(shard)),
+        on_revision_(std::move(on_revision)) {}
+
+  // The result is at the cluster's start time, and must not outlive this
+  // object.
+  absl::StatusOr<std::unique_ptr<SyntheticSensors>> create_sensors(
+      const FeedOptions& options) {
+    TWINWARP_ASSIGN_OR_RETURN(
+        std::string body, fetch_from_any_node(options.cluster, "/v1/status"));
+    const nlohmann::json status = nlohmann::json::parse(body);
+    TWINWARP_ASSIGN_OR_RETURN(
+        const Time start_time,
+        parse_time(status.at("start_time").get<std::string>()));
+    SyntheticOptions synthetic = options.synthetic;
+    synthetic.seed =
+        options.seed.value_or(status.at("seed").get<std::uint64_t>() + 1);
+    auto sensors = std::make_unique<SyntheticSensors>(describe_revision(),
+                                                      synthetic, start_time);
+    if (options.slowdown > 0) {
+      TWINWARP_RETURN_IF_ERROR(sensors->slow_down_stations(options.slowdown));
+    }
+    if (options.plant_path.empty() &&
+        status.at("versions").back().contains("revision")) {
+      TWINWARP_ASSIGN_OR_RETURN(
+          body, fetch_from_random_node(options.cluster, kRevisionsTarget));
+      TWINWARP_RETURN_IF_ERROR(add_switches(*sensors, body));
+    }
+    fmt::print(stderr, "feed: simulating the plant since {}\n",
+               format_time(start_time));
+    return sensors;
   }
-  fmt::print(stderr, "feed: simulating the plant since {}\n",
-             format_time(start_time));
-  return sensors;
-}
+
+  // `body` is a response to kRevisionsTarget.
+  absl::Status add_switches(SyntheticSensors& sensors,
+                            const std::string& body) {
+    const auto genesis = std::make_shared<pb::Genesis>();
+    if (!genesis->ParseFromString(body))
+      return absl::InternalError(
+          fmt::format("invalid response to GET {}", kRevisionsTarget));
+    for (const pb::VersionSwitch& entry : genesis->switches()) {
+      if (entry.revision() <= newest_revision_) continue;
+      newest_revision_ = entry.revision();
+      sensors.add_switch(entry.time(), [this, genesis, &entry] {
+        return load_revision(*genesis, entry);
+      });
+    }
+    return absl::OkStatus();
+  }
+
+  std::uint32_t get_newest_revision() const { return newest_revision_; }
+
+ private:
+  SyntheticSensors::Revision describe_revision() const {
+    SyntheticSensors::Revision revision{definition_};
+    for (const plant::SensorDefinition& sensor : definition_->sensors)
+      revision.is_in_shard.push_back(shard_.contains_object(sensor.object));
+    return revision;
+  }
+
+  SyntheticSensors::Revision load_revision(const pb::Genesis& genesis,
+                                           const pb::VersionSwitch& entry) {
+    const auto next = twinwarp::load_definition(
+                          create_model_source(genesis, entry.revision_id()))
+                          .value();
+    next->revision_end_times = definition_->revision_end_times;
+    next->revision_end_times.push_back(entry.time());
+    // A new object gets a gateway of its LP.
+    std::vector<std::uint32_t> lp_gateways(next->lp_count);
+    std::vector<std::uint32_t>& gateways = shard_.object_gateways;
+    for (ObjectIndex object = 0; object < next->objects.size(); ++object) {
+      std::uint32_t& gateway = lp_gateways[next->objects[object].lp];
+      if (object == gateways.size()) gateways.push_back(gateway);
+      gateway = gateways[object];
+    }
+    on_revision_(*next, shard_);
+    definition_ = next;
+    return describe_revision();
+  }
+
+  Definition definition_;
+  GatewayShard shard_;
+  const RevisionObserver on_revision_;
+  std::uint32_t newest_revision_ = 0;
+};
 
 // One run of a feed, on its own event loop.
 class Feed {
@@ -153,13 +227,14 @@ class Feed {
   }
 
   absl::Status create_sensors() {
-    std::vector<bool> is_in_shard;
-    for (const plant::SensorDefinition& sensor : definition_->sensors) {
-      is_in_shard.push_back(shard_.contains_object(sensor.object));
+    TWINWARP_ASSIGN_OR_RETURN(sensors_, plant_.create_sensors(options_));
+    if (options_.plant_path.empty()) {
+      revisions_.emplace(io_context_, client_,
+                         RevisionWatcher::Options{
+                             plant_.get_newest_revision(), kRevisionsTarget,
+                             std::bind_front(&SyntheticPlant::add_switches,
+                                             &plant_, std::ref(*sensors_))});
     }
-    TWINWARP_ASSIGN_OR_RETURN(sensors_,
-                              create_synthetic_sensors(options_, definition_,
-                                                       std::move(is_in_shard)));
     sensors_->skip_until(clock_.get_wall_time());
     // The time that the first call took.
     sensors_->skip_until(clock_.get_wall_time());
@@ -293,6 +368,9 @@ class Feed {
   boost::asio::io_context io_context_{1};
   ClusterClient client_;
   FeedGateways gateways_;
+  SyntheticPlant plant_{definition_, shard_,
+                        std::bind_front(&FeedGateways::set_plant, &gateways_)};
+  std::optional<RevisionWatcher> revisions_;
   std::unique_ptr<SyntheticSensors> sensors_;
   std::optional<RecordedStream> recording_;
   std::optional<CommitLagSampler> sampler_;
@@ -324,13 +402,13 @@ absl::StatusOr<nlohmann::json> compute_true_kpis(const FeedOptions& options,
                                                  Time from, Time to) {
   TWINWARP_ASSIGN_OR_RETURN(const Definition definition,
                             load_definition(options));
-  TWINWARP_ASSIGN_OR_RETURN(
-      const std::unique_ptr<SyntheticSensors> sensors,
-      create_synthetic_sensors(options, definition,
-                               std::vector<bool>(definition->sensors.size())));
+  SyntheticPlant truth(definition, {assign_gateways(*definition, 1)},
+                       [](const auto&...) {});
+  TWINWARP_ASSIGN_OR_RETURN(const auto sensors, truth.create_sensors(options));
   const auto count_kpis_at = [&](Time time) {
     sensors->skip_until(time);
-    return plant::count_kpis(*definition, sensors->take_snapshot());
+    return plant::count_kpis(sensors->get_definition(),
+                             sensors->take_snapshot());
   };
   const Time now = SystemClock().get_wall_time();
   if (from < sensors->get_time() || to <= from || to > now) {
@@ -341,8 +419,14 @@ absl::StatusOr<nlohmann::json> compute_true_kpis(const FeedOptions& options,
         format_time(now)));
   }
   const plant::KpiTotals first = count_kpis_at(from);
-  return convert_to_json(
-      *definition, derive_kpi_report(*definition, first, count_kpis_at(to)));
+  const std::uint32_t first_revision = sensors->get_definition().revision;
+  const plant::KpiTotals last = count_kpis_at(to);
+  const plant::PlantDefinition& revised = sensors->get_definition();
+  if (revised.revision != first_revision) {
+    return absl::InvalidArgumentError(
+        "--true-kpis must lie within one revision of the plant");
+  }
+  return convert_to_json(revised, derive_kpi_report(revised, first, last));
 }
 
 }  // namespace twinwarp

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "model/revision/migration.h"
 #include "plant/model/changes.h"
 
 namespace twinwarp {
@@ -17,21 +18,50 @@ constexpr std::size_t kScanPrefetchDistance = 16;
 
 }  // namespace
 
-SyntheticSensors::SyntheticSensors(
-    std::shared_ptr<const plant::PlantDefinition> definition,
-    const SyntheticOptions& options, std::vector<bool> is_in_shard,
-    Time start_time)
-    : definition_(std::move(definition)),
-      is_in_shard_(std::move(is_in_shard)),
-      ground_truth_(definition_, options.seed, start_time),
-      excursions_(*definition_, options.rate * options.transition_share,
-                  options.seed, start_time),
+SyntheticSensors::SyntheticSensors(Revision revision,
+                                   const SyntheticOptions& options,
+                                   Time start_time)
+    : ground_truth_(std::make_unique<plant::GroundTruth>(
+          revision.definition, options.seed, start_time)),
+      options_(options),
       // The complement decorrelates hot sensors from the excursion order.
       random_(~options.seed),
       time_(start_time) {
+  start_revision(std::move(revision));
+}
+
+Time SyntheticSensors::apply_switches() {
+  for (; !switches_.empty(); switches_.pop_front()) {
+    if (switches_.front().first > time_) return switches_.front().first;
+    Revision next = switches_.front().second();
+    Snapshot snapshot = take_snapshot();
+    plant::migrate_to_revision(
+        plant::PlantModel(definition_, options_.seed, plant::Mode::kForecast),
+        plant::PlantModel(next.definition, options_.seed,
+                          plant::Mode::kForecast),
+        snapshot);
+    ground_truth_ = std::make_unique<plant::GroundTruth>(
+        next.definition, options_.seed, std::move(snapshot));
+    for (const Reading& reading : excursions_->get_pending_transitions()) {
+      if (!next.definition->sensors[reading.sensor].is_removed)
+        inherited_transitions_.push_back(reading);
+    }
+    start_revision(std::move(next));
+  }
+  return kMaxTime;
+}
+
+void SyntheticSensors::start_revision(Revision revision) {
+  const SyntheticOptions& options = options_;
+  definition_ = std::move(revision.definition);
+  is_in_shard_ = std::move(revision.is_in_shard);
+  excursions_ = std::make_unique<ExcursionSchedule>(
+      *definition_, options.rate * options.transition_share, options.seed,
+      time_);
   std::vector<SensorIndex> sensors;
   for (SensorIndex index = 0; index < definition_->sensors.size(); ++index) {
-    if (definition_->sensors[index].kind == plant::SensorKind::kAnalog) {
+    if (definition_->sensors[index].kind == plant::SensorKind::kAnalog &&
+        !definition_->sensors[index].is_removed) {
       sensors.push_back(index);
     }
   }
@@ -66,22 +96,23 @@ absl::Status SyntheticSensors::slow_down_stations(double share) {
       const std::vector<Reading> readings,
       plant::convert_changes(*definition_, nlohmann::json::array({change}),
                              time_));
-  for (const Reading& reading : readings) ground_truth_.add_reading(reading);
+  for (const Reading& reading : readings) ground_truth_->add_reading(reading);
   return absl::OkStatus();
 }
 
 void SyntheticSensors::skip_until(Time time) {
   while (time_ < time) {
-    time_ = std::min(time, time_ + 10 * kSecond);
+    time_ = std::min({time, time_ + 10 * kSecond, apply_switches()});
     run_plant(time_);
   }
 }
 
 std::vector<Reading> SyntheticSensors::run_plant(Time end_time) {
-  std::vector<Reading> transitions;
-  excursions_.generate_transitions(end_time, transitions);
-  for (const Reading& reading : transitions) ground_truth_.add_reading(reading);
-  std::vector<Reading> changes = ground_truth_.run_until(end_time);
+  std::vector<Reading> transitions = std::exchange(inherited_transitions_, {});
+  excursions_->generate_transitions(end_time, transitions);
+  for (const Reading& reading : transitions)
+    ground_truth_->add_reading(reading);
+  std::vector<Reading> changes = ground_truth_->run_until(end_time);
   changes.insert(changes.end(), transitions.begin(), transitions.end());
   return changes;
 }
@@ -89,10 +120,12 @@ std::vector<Reading> SyntheticSensors::run_plant(Time end_time) {
 Time SyntheticSensors::generate_readings(Time end_time,
                                          std::vector<Reading>& readings) {
   if (is_exhausted() || end_time <= time_) return end_time;
-  end_time = std::min({end_time, time_ + kMaxStep, stop_time_});
+  end_time =
+      std::min({end_time, time_ + kMaxStep, stop_time_, apply_switches()});
   std::vector<Reading> changes = run_plant(end_time);
   if (end_time == stop_time_) {
-    const std::vector<Reading>& pending = excursions_.get_pending_transitions();
+    const std::vector<Reading>& pending =
+        excursions_->get_pending_transitions();
     changes.insert(changes.end(), pending.begin(), pending.end());
   }
   for (const Reading& reading : changes) {
@@ -125,12 +158,12 @@ void SyntheticSensors::run_scan(Scan& scan, Time end_time,
     scan.next_position = (scan.next_position + 1) % scan.sensors.size();
     if (const std::size_t ahead = scan.next_position + kScanPrefetchDistance;
         ahead < scan.sensors.size()) {
-      excursions_.prefetch_sensor(scan.sensors[ahead]);
+      excursions_->prefetch_sensor(scan.sensors[ahead]);
     }
     const Time time = time_ + 1 +
                       static_cast<Duration>(scan.next_slot_offset +
                                             max_jitter * draw_unit(random_));
-    const bool is_out_of_range = excursions_.is_out_of_range(index, time);
+    const bool is_out_of_range = excursions_->is_out_of_range(index, time);
     // An excursion that begins after the stop would never end.
     if (is_out_of_range && time > stop_time_) continue;
     const double first_draw = draw_unit(random_);

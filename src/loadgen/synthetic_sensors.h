@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <deque>
+#include <functional>
 #include <memory>
 #include <random>
 #include <span>
@@ -32,11 +34,20 @@ struct SyntheticOptions {
 // report each change; periodic analog readings fill the rest of the rate.
 class SyntheticSensors final : public ReadingStream {
  public:
-  // Produces the readings of the sensors for which `is_in_shard` is true.
+  struct Revision {
+    std::shared_ptr<const plant::PlantDefinition> definition;
+    // Whether the stream has the readings of each sensor.
+    std::vector<bool> is_in_shard;
+  };
+
   // `start_time` is that of the twin.
-  SyntheticSensors(std::shared_ptr<const plant::PlantDefinition> definition,
-                   const SyntheticOptions& options,
-                   std::vector<bool> is_in_shard, Time start_time);
+  SyntheticSensors(Revision revision, const SyntheticOptions& options,
+                   Time start_time);
+
+  // The plant is rebuilt as load_revision() after `time`.
+  void add_switch(Time time, std::function<Revision()> load_revision) {
+    switches_.emplace_back(time, std::move(load_revision));
+  }
 
   // Lengthens the cycle time of each object of type "station" by `share`. No
   // reading reports this change.
@@ -47,7 +58,8 @@ class SyntheticSensors final : public ReadingStream {
 
   // Returns the time through which the plant has run, and its state then.
   Time get_time() const { return time_; }
-  Snapshot take_snapshot() const { return ground_truth_.take_snapshot(); }
+  Snapshot take_snapshot() const { return ground_truth_->take_snapshot(); }
+  const plant::PlantDefinition& get_definition() const { return *definition_; }
 
   // Ends the stream after `time` and the excursions in progress then, so that
   // no object is left stopped by an analog value.
@@ -71,14 +83,21 @@ class SyntheticSensors final : public ReadingStream {
     std::uint64_t skip_count = 0;
   };
 
+  void start_revision(Revision revision);
+  // Applies those that are due, and returns the time of the next.
+  Time apply_switches();
   Scan create_scan(std::span<const SensorIndex> sensors, double rate) const;
   std::vector<Reading> run_plant(Time end_time);
   void run_scan(Scan& scan, Time end_time, std::vector<Reading>& readings);
 
   std::shared_ptr<const plant::PlantDefinition> definition_;
   std::vector<bool> is_in_shard_;
-  plant::GroundTruth ground_truth_;
-  ExcursionSchedule excursions_;
+  std::unique_ptr<plant::GroundTruth> ground_truth_;
+  std::unique_ptr<ExcursionSchedule> excursions_;
+  // They end the excursions of the previous revision.
+  std::vector<Reading> inherited_transitions_;
+  std::deque<std::pair<Time, std::function<Revision()>>> switches_;
+  const SyntheticOptions options_;
   std::mt19937_64 random_;
   Scan hot_scan_;
   Scan cold_scan_;

@@ -17,8 +17,8 @@ TEST(SyntheticSensorsTest,
       plant::parse_plant(
           plant::generate_plant({.object_count = 3000, .lp_count = 20}).value())
           .value();
-  SyntheticSensors sensors(definition, {},
-                           std::vector(definition->sensors.size(), true), 0);
+  SyntheticSensors sensors(
+      {definition, std::vector(definition->sensors.size(), true)}, {}, 0);
   sensors.stop_at(5 * kSecond);
   std::vector<Reading> readings;
   while (!sensors.is_exhausted()) sensors.generate_readings(kHour, readings);

@@ -169,9 +169,9 @@ class ObservedModel final : public PlantModel {
 class GroundTruth::Implementation {
  public:
   Implementation(std::shared_ptr<const PlantDefinition> definition,
-                 std::uint64_t seed, Time start_time)
+                 std::uint64_t seed, Snapshot start)
       : model(std::move(definition), seed, readings),
-        engine(model, create_initial_snapshot(model, start_time)) {}
+        engine(model, std::move(start)) {}
 
   std::vector<Reading> readings;
   ObservedModel model;
@@ -180,8 +180,15 @@ class GroundTruth::Implementation {
 
 GroundTruth::GroundTruth(std::shared_ptr<const PlantDefinition> definition,
                          std::uint64_t seed, Time start_time)
-    : implementation_(std::make_unique<Implementation>(std::move(definition),
-                                                       seed, start_time)) {}
+    : GroundTruth(
+          definition, seed,
+          create_initial_snapshot(PlantModel(definition, seed, Mode::kForecast),
+                                  start_time)) {}
+
+GroundTruth::GroundTruth(std::shared_ptr<const PlantDefinition> definition,
+                         std::uint64_t seed, Snapshot start)
+    : implementation_(std::make_unique<Implementation>(
+          std::move(definition), seed, std::move(start))) {}
 
 GroundTruth::~GroundTruth() = default;
 

@@ -16,6 +16,8 @@ class GroundTruth {
   // Body IDs match those of a twin with the same `start_time`.
   GroundTruth(std::shared_ptr<const PlantDefinition> definition,
               std::uint64_t seed, Time start_time);
+  GroundTruth(std::shared_ptr<const PlantDefinition> definition,
+              std::uint64_t seed, Snapshot start);
   ~GroundTruth();
 
   // Applies an analog reading or a parameter change to the plant. In-range
