@@ -207,6 +207,8 @@ class PlantBuilder {
     Json interval = {{"start", row.values["start"]},
                      {"end", row.values["end"]}};
     if (row.values.contains("days")) interval["days"] = row.values["days"];
+    if (row.values.contains("shift") && kind != "break")
+      interval["name"] = row.values["shift"];
     calendar->fields[kind == "break" ? "breaks" : "shifts"].push_back(interval);
   }
 

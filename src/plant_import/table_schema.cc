@@ -89,6 +89,7 @@ const std::vector<TableSchema>& get_table_schemas() {
         {"calendar"},
         {"kind", kKeyword, {"type"}},
         {"days", kDays},
+        {"shift", kText, {"name", "shift_name"}},
         {"time_zone", kText, {"zone"}}}},
       {TableKind::kLinks,
        "links",

@@ -13,17 +13,6 @@ constexpr std::array<std::string_view, 7> kDayNames = {
     "mon", "tue", "wed", "thu", "fri", "sat", "sun"};
 constexpr std::size_t kMaxCalendarCount = 1000;
 
-// Parses local time in `format` as if it were UTC.
-std::optional<Time> parse_local_time(const char* format,
-                                     std::string_view text) {
-  absl::Time time;
-  if (!absl::ParseTime(format, std::string(text), &time, nullptr) ||
-      time < absl::UnixEpoch() || time > absl::FromUnixNanos(kMaxTime / 2)) {
-    return std::nullopt;
-  }
-  return absl::ToUnixNanos(time);
-}
-
 Duration read_time_of_day(FieldReader& reader, std::string_view field) {
   reader.require_field(field);
   const std::string_view text = reader.read_string(field).value_or("00:00");
@@ -33,8 +22,9 @@ Duration read_time_of_day(FieldReader& reader, std::string_view field) {
   return time.value_or(0);
 }
 
-std::vector<Interval> read_weekly_intervals(FieldReader& calendar,
-                                            std::string_view field) {
+std::vector<Interval> read_weekly_intervals(
+    FieldReader& calendar, std::string_view field,
+    std::vector<std::string>* names = nullptr) {
   std::vector<Interval> intervals;
   for (const JsonElement element : calendar.read_array(field)) {
     FieldReader reader = calendar.read_nested(field, element);
@@ -51,6 +41,12 @@ std::vector<Interval> read_weekly_intervals(FieldReader& calendar,
         reader.add_error("days",
                          "must list mon, tue, wed, thu, fri, sat or sun");
       }
+    }
+    if (names != nullptr) {
+      const std::string name(reader.read_string("name").value_or(""));
+      if (name == "next" || name == "current")
+        reader.add_error("name", R"(must not be "next" or "current")");
+      names->resize(intervals.size(), name);
     }
     reader.reject_unread_fields();
   }
@@ -96,7 +92,8 @@ Calendar read_calendar(FieldReader& reader, PlantDraft& draft) {
     }
   }
   reader.require_field("shifts");
-  calendar.shifts = read_weekly_intervals(reader, "shifts");
+  calendar.shifts =
+      read_weekly_intervals(reader, "shifts", &calendar.shift_names);
   calendar.breaks = read_weekly_intervals(reader, "breaks");
   for (const std::string_view date : reader.read_strings("holidays")) {
     if (const auto begin = parse_local_time("%Y-%m-%d", date)) {

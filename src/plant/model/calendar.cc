@@ -15,8 +15,10 @@ Time get_week_start(Time local_time) {
   return local_time - (remainder < 0 ? remainder + kWeek : remainder);
 }
 
-bool contains_time(const Interval& interval, Time time) {
-  return interval.begin <= time && time < interval.end;
+bool is_in_any(const std::vector<Interval>& intervals, Time time) {
+  return std::ranges::any_of(intervals, [time](const Interval& interval) {
+    return interval.begin <= time && time < interval.end;
+  });
 }
 
 // Returns whether `local_time` is in an occurrence of one of `weekly`, each
@@ -34,22 +36,21 @@ bool is_in_weekly_interval(const std::vector<Interval>& weekly,
       const Time end = week + interval.end + extension;
       if (end <= local_time) continue;
       next_boundary = std::min(next_boundary, begin > local_time ? begin : end);
-      is_inside |= begin <= local_time &&
-                   std::none_of(exceptions.begin(), exceptions.end(),
-                                [&](const Interval& exception) {
-                                  return contains_time(exception, begin);
-                                });
+      is_inside |= begin <= local_time && !is_in_any(exceptions, begin);
     }
   }
   return is_inside;
 }
 
+auto find_next_offset(const std::vector<UtcOffset>& offsets, Time time) {
+  return std::ranges::upper_bound(offsets.begin() + 1, offsets.end(), time, {},
+                                  &UtcOffset::begin);
+}
+
 }  // namespace
 
 ShiftStatus Calendar::get_shift_status(Time time, Duration overtime) const {
-  const auto next_offset = std::partition_point(
-      utc_offsets.begin() + 1, utc_offsets.end(),
-      [&](const auto& entry) { return entry.begin <= time; });
+  const auto next_offset = find_next_offset(utc_offsets, time);
   const Duration offset = std::prev(next_offset)->offset;
   const Time local_time = time + offset;
   Time next_boundary = local_time + kWeek;
@@ -62,6 +63,46 @@ ShiftStatus Calendar::get_shift_status(Time time, Duration overtime) const {
               std::min(next_boundary - offset, next_offset == utc_offsets.end()
                                                    ? kMaxTime
                                                    : next_offset->begin)};
+}
+
+Time Calendar::convert_to_local(Time time) const {
+  return time + std::prev(find_next_offset(utc_offsets, time))->offset;
+}
+
+Time Calendar::convert_to_utc(Time local_time) const {
+  auto next = find_next_offset(utc_offsets, local_time - kDay);
+  Time time = local_time - std::prev(next)->offset;
+  for (; next != utc_offsets.end() && time >= next->begin; ++next)
+    time = std::max(local_time - next->offset, next->begin);
+  return time;
+}
+
+std::vector<Interval> Calendar::list_shifts(Time time,
+                                            std::string_view shift_name) const {
+  std::vector<Interval> matches;
+  const Time this_week = get_week_start(convert_to_local(time));
+  for (const Time week : {this_week - kWeek, this_week, this_week + kWeek}) {
+    for (std::size_t index = 0; index < shifts.size(); ++index) {
+      const Time begin = week + shifts[index].begin;
+      const Time end_time = convert_to_utc(week + shifts[index].end);
+      if (end_time > time && !is_in_any(holidays, begin) &&
+          (shift_name.empty() || shift_names.at(index) == shift_name)) {
+        matches.push_back({convert_to_utc(begin), end_time});
+      }
+    }
+  }
+  std::ranges::stable_sort(matches, {}, &Interval::begin);
+  return matches;
+}
+
+std::optional<Time> parse_local_time(const char* format,
+                                     std::string_view text) {
+  absl::Time time;
+  if (!absl::ParseTime(format, std::string(text), &time, nullptr) ||
+      time < absl::UnixEpoch() || time > absl::FromUnixNanos(kMaxTime / 2)) {
+    return std::nullopt;
+  }
+  return absl::ToUnixNanos(time);
 }
 
 absl::StatusOr<std::vector<UtcOffset>> load_utc_offsets(

@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "plant/model/lead_time.h"
+
 namespace twinwarp::plant {
 namespace {
 
@@ -12,15 +14,7 @@ constexpr Duration kMaxLookahead = 10 * kMinute;
 // A window below half of the typical cycle time has too few events to repay
 // its cache misses. See journal/cache-blocking.md.
 Duration compute_min_lookahead(const PlantDefinition& plant) {
-  std::vector<Duration> cycle_times = {0};
-  for (const ObjectDefinition& object : plant.objects) {
-    if (is_station(object.type) && !object.is_device()) {
-      cycle_times.push_back(object.parameters.process_time.mean);
-    }
-  }
-  const auto median = cycle_times.begin() + std::ssize(cycle_times) / 2;
-  std::ranges::nth_element(cycle_times, median);
-  return std::clamp(*median / 2, kSecond, kMaxLookahead);
+  return std::clamp(get_median_cycle_time(plant) / 2, kSecond, kMaxLookahead);
 }
 
 // Lines usually end where the flow splits or merges.
