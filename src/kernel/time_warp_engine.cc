@@ -151,7 +151,7 @@ Time TimeWarpEngine::Implementation::prepare_gvt_report() {
     queue_.push_item(event, get_local_index(event.receiver));
   }
   deferred_events_.clear();
-  queue_.set_blocked(log_.get_memory_bytes() < get_log_allowance() / 3 * 2);
+  queue_.set_blocked(log_.get_memory_bytes() < get_log_allowance() / 4 * 3);
   const QueueEntry* first = find_first_uncancelled();
   return first == nullptr ? kMaxTime : first->time;
 }

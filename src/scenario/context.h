@@ -54,7 +54,8 @@ struct ScenarioContext {
   // Bounds what a Time Warp worker keeps in order to undo events, with its
   // event queue.
   std::size_t get_speculation_budget_bytes() const {
-    return std::clamp<std::size_t>(memory_budget_bytes / 4, 32 << 20, 64 << 20);
+    return std::clamp<std::size_t>(memory_budget_bytes / 10 * 3, 32 << 20,
+                                   128 << 20);
   }
 
   TwinService& twin;

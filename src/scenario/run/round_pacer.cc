@@ -22,8 +22,8 @@ constexpr double kMaxRoundsPerWindow = 7;
 constexpr double kMaxWindow = 1e17;
 // The window grows up to the first, and shrinks above the second, since a
 // worker at its memory budget undoes valid events.
-constexpr double kTargetLogUsage = 0.7;
-constexpr double kMaxLogUsage = 0.85;
+constexpr double kTargetLogUsage = 0.8;
+constexpr double kMaxLogUsage = 0.95;
 // Bounds how many rounds a worker that is always slow causes.
 constexpr double kRequiredWindowShare = 0.3;
 // A multiple of the workers' mean busy time.

@@ -193,11 +193,15 @@ double NodePool::estimate_slowdown(NodeIndex node) const {
 
 std::size_t NodePool::choose_worker_count(std::span<const double> slowdowns,
                                           std::size_t minimum) const {
+  // Twice the workers must save 7% of the time, since the next request may need
+  // them.
+  constexpr double kWorkerCostExponent = 0.1;
   std::size_t best_count = minimum;
   double best_duration = INFINITY;
   for (std::size_t count = minimum; count <= slowdowns.size(); ++count) {
     const double duration =
-        costs_.estimate_event_duration(slowdowns.first(count));
+        costs_.estimate_event_duration(slowdowns.first(count)) *
+        std::pow(count, kWorkerCostExponent);
     if (duration < best_duration) {
       best_count = count;
       best_duration = duration;
