@@ -17,7 +17,11 @@ HEADER = {
         {
             "name": "three-shifts",
             "time_zone": "Europe/Berlin",
-            "shifts": [{"start": "06:00", "end": "06:00"}],
+            "shifts": [
+                {"name": "early", "start": "06:00", "end": "14:00"},
+                {"name": "late", "start": "14:00", "end": "22:00"},
+                {"name": "night", "start": "22:00", "end": "06:00"},
+            ],
             "breaks": [
                 {"start": f"{hour:02}:00", "end": f"{hour:02}:20"}
                 for hour in (2, 10, 18)

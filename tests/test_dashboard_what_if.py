@@ -2,6 +2,8 @@
 
 import csv
 import io
+from datetime import datetime, timedelta
+from zoneinfo import ZoneInfo
 
 import pytest
 
@@ -110,6 +112,7 @@ def test_result_states_the_target_and_the_interval_of_its_chance(browser):
     enter_fields(browser, horizon="10 min", target="1500", value="5 minutes\n")
     browser.wait_for_text(STATUS, "done")
     text = browser.wait_for_text(".tiles", "Against baseline -1,000")
+    assert text.startswith("Jobs, whole plant 1,000 to 1,000 P10 to P90")
     assert "Jobs ≥ 1,500 0 of 10 runs chance 0.0% to 30.8%" in text
     assert "in the baseline 10 of 10 runs chance 69.2% to 100.0%" in text
     browser.find_element("canvas[aria-label='Jobs per hour']")
@@ -134,6 +137,36 @@ def test_uncertain_departure_is_shown_with_its_probability(start_cluster, browse
     run_count = round(200 * departure["probability"])
     text = browser.wait_for_text(RESULT, f"horizon {run_count} of 200 runs chance")
     assert "in those runs at about" in text
+
+
+def test_list_of_values_is_ranked_side_by_side(browser):
+    browser.enter_text(TARGET_FIELD, HOSTILE_NAME)
+    enter_fields(browser, horizon="10m", after="9m", value="3m; 1m; 2m\n")
+    browser.wait_for_text(STATUS, "done")
+    text = browser.wait_for_text(f"{RESULT} table", "1m 2m 3m Rank: Jobs, overall 1 2 3")
+    assert "Overall -200 [-200, -200] -400 [-400, -400] -600 [-600, -600]" in text
+
+
+def test_named_alternatives_for_a_shift_with_a_clock_time(example_cluster, browser):
+    browser.open_page(example_cluster.url + "/#what-if")
+    browser.click_control("Add a change")
+    for index, name in enumerate(("booth", "framing"), 1):
+        texts = {"target": name, "value": "1h", "alternative": name, "after": "25:00"}
+        for field, text in texts.items():
+            browser.enter_text(f"fieldset:nth-of-type({index}) [name={field}]", text)
+    enter_fields(browser, replications="2", horizon="lunch\n")
+    wait_for_field_error(browser, "horizon", "current, early, late, next, night")
+    enter_fields(browser, horizon="next\n")
+    wait_for_field_error(browser, "after", "must be a local time")
+
+    start = datetime.now(ZoneInfo("Europe/Berlin")) + timedelta(hours=8)
+    for index in (1, 2):
+        editor = f"fieldset:nth-of-type({index})"
+        browser.enter_text(f"{editor} [name=after]", f"{start:%H:%M}")
+    browser.click_control("Run")
+    browser.wait_for_text(STATUS, "done")
+    text = browser.wait_for_text(f"{RESULT} thead", "booth")
+    assert sorted(text.split()) == ["booth", "framing"]
 
 
 def test_cancelled_what_if_and_its_export_are_marked_partial(browser):

@@ -113,6 +113,7 @@ def test_what_ifs_build_the_orders_and_can_change_them(api, tmp_path):
     options = ("--at", "now", "--horizon", "25m", "--orders", path, "--watch", "V29")
     rushed = run_twinwarp_json("what-if", "--url", api.cluster.url, *options)
     assert rushed["result"]["departures"][0]["probability"] == 1
+    assert rushed["result"]["departures"][0]["status"] == "not_started"
     assert api.get_json("/v1/orders")["orders"][0]["id"] == "V0"
 
 

@@ -33,7 +33,9 @@ def test_stop_of_a_deterministic_line_costs_its_exact_output(line_api):
     )["result"]
     jobs = result["plant"]["job_count"]
     assert (jobs["mean"], jobs["baseline"]["mean"]) == (1800, 2000)
-    assert jobs["difference"] == {"mean": -200, "low": -200, "high": -200}
+    assert jobs["difference"] == dict.fromkeys(
+        ("mean", "low", "high", "p10", "p50", "p90"), -200
+    )
     assert result["series"]["job_count"]["mean"] == [200, 200, 0] + [200] * 7
     assert result["plant"]["bottleneck"]["object"] == "seal"
     assert result["target"]["probability"] == 0

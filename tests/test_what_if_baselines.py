@@ -67,6 +67,15 @@ def test_later_request_shares_baselines_and_counts_after_from_itself(api):
     check_against_full_runs(api, second)
 
 
+def test_alternatives_share_extended_baselines(api):
+    request = create_request(api, extension="10m")
+    sweep = request["changes"].pop() | {"parameter": "after", "values": ["1m", "1h"]}
+    scenario = run_scenario(api, sweep=sweep, **request)
+    assert scenario["execution"]["shared_run_count"] == REPLICATION_COUNT
+    assert scenario["execution"]["differential_run_count"] > REPLICATION_COUNT
+    check_against_full_runs(api, scenario)
+
+
 def test_every_use_of_a_baseline_gives_the_result_of_full_runs(api):
     fork_time = run_scenario(api, **create_request(api))["request"]["at"]
     area = api.get_json("/v1/layout")["areas"][1]

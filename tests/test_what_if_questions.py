@@ -77,6 +77,18 @@ def test_maintenance_at_the_end_of_the_shift_costs_less(run_example):
     assert early["high"] < late["low"] < late["high"] < 0
 
 
+def test_maintenance_costs_as_much_late_as_early_with_the_extension(run_example):
+    alternatives = run_example("maintenance-windows")["alternatives"]
+    early, _, late = sorted(alternatives, key=lambda entry: entry["index"])
+    assert get_difference(late, "job_count")["low"] > -30
+    early_cost, late_cost = (
+        get_difference(entry["extension"]["overall"], "job_count")["mean"]
+        for entry in (early, late)
+    )
+    assert late_cost == pytest.approx(early_cost, abs=5)
+    assert late_cost < -30
+
+
 def test_later_breaks_apply_to_paint_alone(run_example):
     areas = run_example("staggered-breaks")["areas"]
     assert areas["paint"]["off_shift_share"]["mean"] == pytest.approx(1 / 16)
@@ -145,5 +157,5 @@ def test_options_build_the_request_and_the_report_is_text(api):
         "area": "paint",
         "at_least": 0.1,
     }
-    for text in (newest["id"], "paint is starved from", "P0-3 leaves at", "100%"):
+    for text in (newest["id"], "paint is starved from", "leaves at", "100%"):
         assert text in output

@@ -10,6 +10,7 @@ import urllib3
 
 from twinwarp.errors import TwinwarpError, UnavailableError
 from twinwarp.model import (
+    ClockTime,
     Consistency,
     Instant,
     ObjectState,
@@ -37,6 +38,10 @@ def _build_target(*segments: str, **parameters: Any) -> str:
     # Dots are escaped because URL parsers remove a segment "." or "..".
     path = "/".join(quote(name, safe="").replace(".", "%2E") for name in segments)
     return f"/v1/{path}" + (f"?{urlencode(query)}" if query else "")
+
+
+def _encode_json(body: Any) -> bytes:
+    return json.dumps(body, default=convert_to_nanoseconds).encode()
 
 
 class Client:
@@ -158,15 +163,29 @@ class Client:
 
     def submit_scenario(
         self,
-        horizon: str,
+        horizon: Optional[str] = None,
         changes: Sequence[Mapping[str, Any]] = (),
         *,
         at: Optional[Instant] = None,
+        window: Optional[tuple[ClockTime, ClockTime]] = None,
+        alternatives: Optional[Mapping[str, Sequence[Mapping[str, Any]]]] = None,
         **options: Any,
     ) -> str:
-        """Returns the ID. `options` are further fields, such as replications."""
-        request: dict[str, Any] = {"horizon": horizon, "changes": list(changes)}
-        request |= options
+        """Returns the ID. Requires `horizon`, `window` or the option `shift`.
+
+        `alternatives` has the changes of each by name. `options` are further
+        fields of the request, such as `replications` or `sweep`.
+        """
+        request: dict[str, Any] = {"changes": list(changes)} | options
+        if horizon is not None:
+            request["horizon"] = horizon
+        if window is not None:
+            request["window"] = {"from": window[0], "to": window[1]}
+        if alternatives is not None:
+            request["alternatives"] = [
+                {"name": name, "changes": list(entries)}
+                for name, entries in alternatives.items()
+            ]
         if at is not None:
             request["at"] = convert_to_nanoseconds(at)
         return self._request_json("POST", "/v1/scenarios", request)["id"]
@@ -201,7 +220,7 @@ class Client:
         response = self.transport.send_until_decided(
             method,
             target,
-            None if body is None else json.dumps(body).encode(),
+            None if body is None else _encode_json(body),
             timeout=self.timeout,
             attempt_timeout=_ATTEMPT_TIMEOUT_SECONDS,
         )

@@ -10,6 +10,8 @@ from typing import Any, Literal, NamedTuple, Optional, TypedDict, Union
 Value = Union[float, bool, str, None]
 #: Nanoseconds since the Unix epoch, or a datetime with a time zone.
 Instant = Union[int, datetime]
+# Text such as "06:00" is in the time zone of the plant.
+ClockTime = Union[Instant, str]
 Consistency = Literal["committed", "speculative"]
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)

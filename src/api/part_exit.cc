@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/record_codec.h"
 #include "http/request_parsing.h"
 #include "plant/tracking/directory.h"
 
@@ -14,16 +15,20 @@ namespace {
 // Each halving costs one simulation from a checkpoint of the forecast.
 constexpr Duration kPredictedExitPrecision = 100 * kMillisecond;
 
-bool is_release_pending(const PlantVersion& version, const Snapshot& snapshot,
-                        const plant::PartId& id) {
-  const plant::PlantDefinition& plant = version.get_definition();
-  if (plant::is_real_id(plant, id)) return false;
-  const auto origin = std::ranges::find(snapshot.objects, id.get_origin(),
-                                        &ObjectState::object);
-  return origin != snapshot.objects.end() &&
-         plant.objects[origin->object].type == plant::ObjectType::kSource &&
-         version.count_parts({.objects = {*origin}}).handoff_count <=
-             id.get_serial_number() % plant::kUnreadSerialOffset;
+void query_home_object(ApiContext& context,
+                       const std::shared_ptr<RequestControl>& client,
+                       const PlantQuery& query, Time time,
+                       Callback<plant::DepartureLookup> done) {
+  query_plant(context, client, {.time = time}, query,
+              [&context, client, query, done = std::move(done)](
+                  const absl::StatusOr<PlantAnswer>& answer) {
+                if (!answer.ok()) return done(answer.status());
+                const auto departure = decode_record<plant::DepartureLookup>(
+                    answer->results.at(0));
+                if (departure.eviction_time == kMinTime) return done(departure);
+                query_home_object(context, client, query,
+                                  departure.eviction_time, done);
+              });
 }
 
 // Bisects the interval for the time at which the exit stops being pending.
@@ -76,6 +81,29 @@ class ExitSearch : public std::enable_shared_from_this<ExitSearch> {
 };
 
 }  // namespace
+
+bool is_release_pending(const PlantVersion& version, const Snapshot& snapshot,
+                        const plant::PartId& id) {
+  const plant::PlantDefinition& plant = version.get_definition();
+  if (plant::is_real_id(plant, id)) return false;
+  const auto origin = std::ranges::find(snapshot.objects, id.get_origin(),
+                                        &ObjectState::object);
+  return origin != snapshot.objects.end() &&
+         plant.objects[origin->object].type == plant::ObjectType::kSource &&
+         version.count_parts({.objects = {*origin}}).handoff_count <=
+             id.get_serial_number() % plant::kUnreadSerialOffset;
+}
+
+void query_departure(ApiContext& context,
+                     const std::shared_ptr<RequestControl>& client,
+                     const plant::PlantDefinition& plant,
+                     const plant::PartId& id, Time time,
+                     Callback<plant::DepartureLookup> done) {
+  PlantQuery query = create_object_query(context, "departure",
+                                         plant::get_home_object(plant, id));
+  query.argument = encode_record(id);
+  query_home_object(context, client, query, time, std::move(done));
+}
 
 void register_exit_function(ApiContext& context) {
   register_snapshot_function(context, kExitPendingFunction,

@@ -5,8 +5,20 @@
 
 #include "api/api_context.h"
 
-// When a part leaves the plant in the forecast, which records no departures.
+// When a part leaves the plant. The forecast records no departures.
 namespace twinwarp {
+
+// Whether a source in `snapshot` has yet to release the part `id`.
+bool is_release_pending(const PlantVersion& version, const Snapshot& snapshot,
+                        const plant::PartId& id);
+
+// Finds the departure of `id` through the committed `time`. Reads only the LP
+// of its home object. Requires: plant::has_departure_record.
+void query_departure(ApiContext& context,
+                     const std::shared_ptr<RequestControl>& client,
+                     const plant::PlantDefinition& plant,
+                     const plant::PartId& id, Time time,
+                     Callback<plant::DepartureLookup> done);
 
 // A snapshot function whose argument is a valid part ID. Some result is not
 // empty if the part is in the plant, or if a source has yet to release it.

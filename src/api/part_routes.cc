@@ -173,7 +173,9 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   void find_absent_part() {
     const plant::PartId& id = part_id_;
     if (has_departures_ && plant::has_departure_record(*plant_, id)) {
-      return find_departure(time_);
+      return query_departure(
+          context_, responder_.get_client(), *plant_, id, time_,
+          std::bind_front(&PartTracer::handle_departure, shared_from_this()));
     }
     if (!id.is_generated() || id.get_origin() >= plant_->objects.size()) {
       return continue_search();
@@ -184,24 +186,9 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     find_entry(id, start_time - 1, is_initial_part ? start_time : time_);
   }
 
-  // Asks the ID's home object at `time`. Reads only that object's LP.
-  void find_departure(Time time) {
-    PlantQuery query = create_object_query(
-        context_, "departure", plant::get_home_object(*plant_, part_id_));
-    query.argument = encode_record(part_id_);
-    query_plant(
-        context_, responder_.get_client(), {.time = time}, std::move(query),
-        [self = shared_from_this()](const absl::StatusOr<PlantAnswer>& answer) {
-          if (!answer.ok()) return self->handle_error(answer.status());
-          self->handle_departure(
-              decode_record<plant::DepartureLookup>(answer->results.at(0)));
-        });
-  }
-
-  void handle_departure(const plant::DepartureLookup& departure) {
-    if (departure.eviction_time != kMinTime) {
-      return find_departure(departure.eviction_time);
-    }
+  void handle_departure(const absl::StatusOr<plant::DepartureLookup>& lookup) {
+    if (!lookup.ok()) return handle_error(lookup.status());
+    const plant::DepartureLookup& departure = *lookup;
     if (departure.time == kMinTime) return search_first_version();
     body_["departure"] = {
         {"time", format_time(departure.time)},

@@ -5,6 +5,7 @@
 #include <array>
 #include <limits>
 
+#include "api/scenario_question.h"
 #include "api/scenario_text.h"
 #include "http/request_parsing.h"
 #include "model/revision/plant_edit.h"
@@ -21,77 +22,6 @@ using nlohmann::json;
 constexpr std::array<std::string_view, 3> kEngineNames = {"auto", "sequential",
                                                           "time_warp"};
 
-// Reads the optional fields of one JSON object, and keeps the first error. A
-// null counts as absent.
-class FieldParser {
- public:
-  FieldParser(const json& object, std::string prefix,
-              std::initializer_list<std::string_view> known_fields)
-      : object_(object),
-        prefix_(std::move(prefix)),
-        status_(check_known_fields(object, known_fields)) {}
-
-  const json* find_field(const char* name,
-                         bool (json::*has_type)() const noexcept,
-                         std::string_view expected) {
-    const auto field = object_.find(name);
-    if (field == object_.end() || field->is_null()) return nullptr;
-    if (((*field).*has_type)()) return &*field;
-    refuse_field(name, expected);
-    return nullptr;
-  }
-
-  std::optional<std::string> parse_string(const char* name) {
-    const json* field = find_field(name, &json::is_string, "a string");
-    return field == nullptr ? std::nullopt
-                            : std::optional(field->get<std::string>());
-  }
-
-  std::optional<double> parse_number(const char* name) {
-    const json* field = find_field(name, &json::is_number, "a number");
-    return field == nullptr ? std::nullopt
-                            : std::optional(field->get<double>());
-  }
-
-  std::optional<std::uint64_t> parse_integer(const char* name,
-                                             std::uint64_t minimum,
-                                             std::uint64_t maximum) {
-    const std::string expected =
-        fmt::format("an integer from {} to {}", minimum, maximum);
-    const json* field = find_field(name, &json::is_number_unsigned, expected);
-    if (field == nullptr) return std::nullopt;
-    const auto value = field->get<std::uint64_t>();
-    if (value < minimum || value > maximum) refuse_field(name, expected);
-    return value;
-  }
-
-  std::optional<Duration> parse_duration_field(const char* name) {
-    constexpr std::string_view kExpected =
-        "a non-negative duration such as \"8h\"";
-    const json* field = find_field(name, &json::is_string, kExpected);
-    if (field == nullptr) return std::nullopt;
-    const auto duration = parse_duration(field->get<std::string>());
-    if (!duration.ok()) refuse_field(name, kExpected);
-    return duration.value_or(0);
-  }
-
-  void refuse_field(const char* name, std::string_view expected) {
-    status_.Update(absl::InvalidArgumentError(
-        object_.contains(name)
-            ? fmt::format("{}{}={:.80} must be {}", prefix_, name,
-                          serialize_json(object_.at(name)), expected)
-            : fmt::format("{}{} is missing; it must be {}", prefix_, name,
-                          expected)));
-  }
-
-  const absl::Status& get_status() const { return status_; }
-
- private:
-  const json& object_;
-  std::string prefix_;
-  absl::Status status_;
-};
-
 absl::Status parse_target(const json& object, pb::ScenarioTarget& target) {
   FieldParser fields(object, "target.", {"kpi", "area", "at_least", "at_most"});
   target.set_kpi(fields.parse_string("kpi").value_or(""));
@@ -104,9 +34,8 @@ absl::Status parse_target(const json& object, pb::ScenarioTarget& target) {
 }
 
 void parse_experiment(FieldParser& fields, pb::ScenarioRequest& request) {
-  const auto horizon = fields.parse_duration_field("horizon");
-  if (!horizon) fields.refuse_field("horizon", "a duration such as \"8h\"");
-  request.set_horizon(horizon.value_or(0));
+  if (const auto extension = fields.parse_duration_field("extension"))
+    request.set_extension(*extension);
   if (const auto interval = fields.parse_duration_field("sample_interval")) {
     request.set_sample_interval(*interval);
   }
@@ -117,14 +46,13 @@ void parse_experiment(FieldParser& fields, pb::ScenarioRequest& request) {
   request.set_replication_count(
       fields.parse_integer("replications", 1, kMaxReplicationCount)
           .value_or(1));
-  if (const json* flag =
-          fields.find_field("baseline", &json::is_boolean, "true or false")) {
-    request.set_includes_baseline(flag->get<bool>());
-  }
-  if (const json* changes =
-          fields.find_field("changes", &json::is_array, "an array")) {
-    request.set_changes(serialize_json(*changes));
-  }
+  const bool is_comparison = !request.alternatives().empty();
+  const json* const flag =
+      fields.find_field("baseline", &json::is_boolean, "true or false");
+  request.set_includes_baseline(flag != nullptr ? flag->get<bool>()
+                                                : is_comparison);
+  if (is_comparison && !request.includes_baseline())
+    fields.refuse_field("baseline", "true with alternatives or sweep");
 }
 
 void parse_execution(FieldParser& fields, pb::ScenarioRequest& request) {
@@ -146,7 +74,6 @@ json describe_request(const pb::ScenarioRequest& request) {
       {"name", request.name()},
       {"planner", request.planner()},
       {"at", format_time(request.fork_time())},
-      {"horizon", format_duration(request.horizon())},
       {"sample_interval", format_duration(request.sample_interval())},
       {"seed", request.seed()},
       {"replications", request.replication_count()},
@@ -154,6 +81,21 @@ json describe_request(const pb::ScenarioRequest& request) {
       {"changes", request.changes().empty() ? json::array()
                                             : json::parse(request.changes())},
       {"engine", kEngineNames.at(request.engine())}};
+  const plant::Interval window = get_window(request);
+  if (request.has_window_start()) {
+    description["window"] = {{"from", format_time(window.begin)},
+                             {"to", format_time(window.end)}};
+  } else {
+    description["horizon"] = format_duration(window.end - window.begin);
+  }
+  if (request.has_extension())
+    description["extension"] = format_duration(request.extension());
+  for (const pb::ScenarioAlternative& alternative : request.alternatives()) {
+    description["alternatives"].push_back(
+        {{"name", alternative.name()},
+         {"changes", json::parse(alternative.changes())}});
+  }
+  if (!request.rank_kpi().empty()) description["rank_by"] = request.rank_kpi();
   if (request.worker_count() != 0)
     description["workers"] = request.worker_count();
   for (const std::string& difference : request.plant_differences())
@@ -248,12 +190,14 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
   FieldParser fields(
       object, "",
       {"horizon", "at", "seed", "replications", "baseline", "changes", "target",
-       "sample_interval", "name", "planner", "engine", "workers", "plant"});
+       "sample_interval", "name", "planner", "engine", "workers", "plant",
+       "window", "shift", "extension", "alternatives", "sweep", "rank_by"});
   if (object.value("plant", json()) != nullptr)
     fields.refuse_field("plant", "the object of a plant file");
   pb::ScenarioRequest request;
   request.set_fork_time(fork_time);
   request.set_revision(plant.revision);
+  TWINWARP_RETURN_IF_ERROR(parse_question(plant, fields, request));
   parse_experiment(fields, request);
   parse_execution(fields, request);
   const json* target =
@@ -262,7 +206,8 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
   if (target != nullptr) {
     TWINWARP_RETURN_IF_ERROR(parse_target(*target, *request.mutable_target()));
   }
-  request.set_allows_earlier_fork(object.value("at", json()).is_null());
+  request.set_allows_earlier_fork(object.value("at", json()).is_null() &&
+                                  !request.has_window_start());
   TWINWARP_ASSIGN_OR_RETURN(
       const PlantEdit edit,
       parse_plant_file(plant, source, body.plant_file, request));
@@ -270,6 +215,7 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
       edit.definition ? *edit.definition : plant;
   TWINWARP_RETURN_IF_ERROR(validate_request(simulated, request));
   set_selected_objects(simulated, request);
+  extend_horizon(simulated, request);
   request.set_question(format_question(request));
   return request;
 }

@@ -1,14 +1,19 @@
 #include "api/scenario_result_json.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "absl/strings/ascii.h"
+#include "api/scenario_text.h"
 #include "scenario/request.h"
 #include "scenario/run/run_result.h"
 #include "scenario/scheduler/statistics.h"
+#include "scenario/store/ranking.h"
 #include "scenario/store/result_reader.h"
 
 namespace twinwarp {
@@ -19,6 +24,29 @@ using Runs = google::protobuf::RepeatedPtrField<pb::RunOutcome>;
 
 json convert_optional(const std::optional<double>& value) {
   return value ? json(*value) : json();
+}
+
+json describe_estimate(const Estimate& estimate, bool includes_percentiles) {
+  json description = {{"mean", convert_optional(estimate.mean)},
+                      {"low", convert_optional(estimate.low)},
+                      {"high", convert_optional(estimate.high)}};
+  if (!includes_percentiles) return description;
+  for (std::size_t index = 0; index < kPercentiles.size(); ++index)
+    description[fmt::format("p{}", kPercentiles[index])] =
+        convert_optional(estimate.percentiles[index]);
+  return description;
+}
+
+// A body that only the what-if's own orders name is unknown at the fork time.
+json describe_watched_part(const pb::WatchedPart& part, bool has_departure) {
+  // In the order of pb::WatchedPart::Status.
+  const std::array names = {has_departure ? "not_started" : "unknown",
+                            "not_started", "in_plant", "left", "in_plant"};
+  json description = {{"status", names.at(part.status())}};
+  if (part.has_departure_time())
+    description.update({{"left_at", format_time(part.departure_time())},
+                        {"fate", part.fate()}});
+  return description;
 }
 
 // Appends each leaf of `row` to the array at the same path in `columns`.
@@ -53,44 +81,86 @@ class ResultDescriber {
         record_(record),
         request_(record.request()),
         result_(decode_result(record)),
-        sample_times_(list_sample_times(request_)) {}
+        window_(get_window(request_)),
+        series_times_(list_series_times(request_)) {}
 
   json describe_result(std::optional<plant::AreaIndex> area) const {
-    json description = {{"from", format_time(request_.fork_time())},
-                        {"to", format_time(sample_times_.back())},
+    json description = {{"from", format_time(window_.begin)},
+                        {"to", format_time(window_.end)},
                         {"replication_count", result_.scenario_runs_size()},
                         {"plant", describe_scope(0)},
                         {"series", describe_series(area)},
-                        {"departures", describe_departures()},
+                        {"departures", describe_departures(result_)},
                         {"runs", describe_runs()}};
     for (std::size_t index = 0; index < plant_.areas.size(); ++index) {
       if (!plant_.area_profiles[index].has_objects) continue;
       description["areas"][plant_.areas[index]] = describe_scope(index + 1);
     }
-    if (request_.has_target())
-      description["target"] = describe_with_baseline(describe_target);
+    add_target_and_extension(result_, area, description);
+    if (!request_.alternatives().empty())
+      description["alternatives"] = describe_alternatives(area);
     return description;
   }
 
  private:
   // Describes the scenario's runs, and the baseline's in the field "baseline".
   template <typename Function>
-  json describe_with_baseline(Function describe) const {
-    json description = describe(result_.scenario_runs());
+  json describe_with_baseline(const pb::ScenarioResult& result,
+                              Function describe) const {
+    json description = describe(result.scenario_runs());
     if (request_.includes_baseline()) {
-      description["baseline"] = describe(result_.baseline_runs());
+      description["baseline"] = describe(result.baseline_runs());
     }
     return description;
+  }
+
+  // Has the plant, and `area` if there is one.
+  json describe_totals(const pb::KpiTable& table,
+                       std::optional<plant::AreaIndex> area) const {
+    json description = {{"plant", describe_row(table, 0)},
+                        {"areas", json::object()}};
+    if (area)
+      description["areas"][plant_.areas[*area]] =
+          describe_row(table, *area + 1);
+    return description;
+  }
+
+  void add_target_and_extension(const pb::ScenarioResult& result,
+                                std::optional<plant::AreaIndex> area,
+                                json& description) const {
+    if (request_.has_target())
+      description["target"] = describe_with_baseline(result, describe_target);
+    if (request_.extension() == 0) return;
+    description["extension"] = {
+        {"to", format_time(window_.end + request_.extension())},
+        {"beyond", describe_totals(result.beyond_totals(), area)},
+        {"overall", describe_totals(result.overall_totals(), area)}};
+  }
+
+  json describe_alternatives(std::optional<plant::AreaIndex> area) const {
+    json descriptions;
+    for (const RankedAlternative& entry :
+         rank_alternatives(request_, result_)) {
+      json& description = descriptions.emplace_back(
+          describe_totals(entry.result->totals(), area));
+      description.update(
+          {{"index", entry.index},
+           {"rank", entry.rank},
+           {"name", format_alternative(request_.alternatives(entry.index))},
+           {"difference_from_best",
+            describe_estimate(entry.difference_from_best, false)},
+           {"departures", describe_departures(*entry.result)}});
+      add_target_and_extension(*entry.result, area, description);
+    }
+    return descriptions;
   }
 
   json describe_row(const pb::KpiTable& table, std::size_t row) const {
     json description;
     for (std::size_t metric = 0; metric < kMetricNames.size(); ++metric) {
       const auto describe_view = [&](View view) -> json {
-        const Estimate estimate = get_estimate(table, view, row, metric);
-        return {{"mean", convert_optional(estimate.mean)},
-                {"low", convert_optional(estimate.low)},
-                {"high", convert_optional(estimate.high)}};
+        return describe_estimate(get_estimate(table, view, row, metric),
+                                 has_percentiles(table));
       };
       json& kpi = description[std::string(kMetricNames[metric])] =
           describe_view(kScenarioView);
@@ -119,10 +189,8 @@ class ResultDescriber {
     if (!request_.includes_baseline()) return description;
     const auto describe_onset = [this](bool is_present,
                                        std::uint32_t interval) {
-      return is_present
-                 ? json(format_time(request_.fork_time() +
-                                    interval * request_.sample_interval()))
-                 : json();
+      return is_present ? json(format_time(series_times_.at(interval)))
+                        : json();
     };
     const pb::ScenarioResult::Onset& onset =
         result_.onsets(static_cast<int>(scope));
@@ -138,25 +206,32 @@ class ResultDescriber {
         area ? decode_area_series(record_).areas(static_cast<int>(*area))
              : result_.plant_series();
     json series = {{"area", area ? json(plant_.areas[*area]) : json()}};
-    for (std::size_t row = 0; row < sample_times_.size(); ++row) {
-      series["times"].push_back(format_time(sample_times_[row]));
+    for (std::size_t row = 0; row + 1 < series_times_.size(); ++row) {
+      series["times"].push_back(format_time(series_times_[row + 1]));
       append_to_columns(describe_row(table, row), series);
     }
     return series;
   }
 
-  json describe_departures() const {
+  json describe_departures(const pb::ScenarioResult& result) const {
     json departures = json::array();
     for (const std::string& id : list_watched_parts(request_)) {
       json& departure = departures.emplace_back(describe_with_baseline(
+          result,
           [&](const Runs& runs) { return describe_departure(id, runs); }));
       departure["id"] = id;
+      if (const auto part = request_.watched_parts().find(id);
+          part != request_.watched_parts().end())
+        departure.update(
+            describe_watched_part(part->second, departure["probability"] > 0));
     }
     return departures;
   }
 
   json describe_departure(const std::string& id, const Runs& runs) const {
     MeanEstimator delay;
+    // A body that does not leave counts as infinitely late.
+    std::vector<double> delays(runs.size(), INFINITY);
     std::uint32_t count = 0;
     std::map<ObjectIndex, std::uint32_t> exit_counts;
     for (const pb::RunOutcome& run : runs) {
@@ -164,10 +239,10 @@ class ResultDescriber {
           run.departures().begin(), run.departures().end(),
           [&id](const pb::Departure& entry) { return entry.id() == id; });
       if (departure == run.departures().end()) continue;
-      ++count;
       ++exit_counts[departure->object()];
-      delay.add_sample(
-          static_cast<double>(departure->time() - request_.fork_time()));
+      delays[count] =
+          static_cast<double>(departure->time() - request_.fork_time());
+      delay.add_sample(delays[count++]);
     }
     const auto describe_time = [&](std::optional<double> offset) {
       const std::optional<double> mean = delay.get_mean();
@@ -186,6 +261,15 @@ class ResultDescriber {
         {"low", describe_time(half_width ? std::optional(-*half_width)
                                          : std::nullopt)},
         {"high", describe_time(half_width)}};
+    if (!has_percentiles(result_.totals())) return description;
+    std::ranges::sort(delays);
+    for (const int percent : kPercentiles) {
+      const double value = compute_percentile(delays, percent);
+      description["time"][fmt::format("p{}", percent)] =
+          std::isfinite(value)
+              ? json(format_time(request_.fork_time() + std::llround(value)))
+              : json();
+    }
     return description;
   }
 
@@ -193,6 +277,7 @@ class ResultDescriber {
     json descriptions = json::array();
     for (int index = 0; index < result_.scenario_runs_size(); ++index) {
       json& description = descriptions.emplace_back(describe_with_baseline(
+          result_,
           [&](const Runs& runs) { return describe_run(runs[index]); }));
       description["seed"] =
           request_.seed() + (result_.replications().empty()
@@ -225,7 +310,8 @@ class ResultDescriber {
   const pb::ScenarioRecord& record_;
   const pb::ScenarioRequest& request_;
   const pb::ScenarioResult result_;
-  const std::vector<Time> sample_times_;
+  const plant::Interval window_;
+  const std::vector<Time> series_times_;
 };
 
 }  // namespace

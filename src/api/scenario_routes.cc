@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/scenario_csv.h"
+#include "api/scenario_history.h"
 #include "api/scenario_json.h"
 #include "api/scenario_list.h"
 #include "api/scenario_result_json.h"
@@ -100,8 +101,12 @@ void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
     response.headers.emplace_back("Location", "/v1/scenarios/" + id);
     responder.send_response(std::move(response));
   };
-  api.scenarios.submit_scenario(
-      std::move(request), responder.on_result<pb::ScenarioRecord>(send_id));
+  read_scenario_history(api.context, responder, std::move(request),
+                        [=](pb::ScenarioRequest complete_request) {
+                          api.scenarios.submit_scenario(
+                              std::move(complete_request),
+                              responder.on_result<pb::ScenarioRecord>(send_id));
+                        });
 }
 
 // Parses `body` for the revision of the plant at `fork_time`.
@@ -318,6 +323,7 @@ void add_scenario_routes(ApiContext& context, ScenarioService& scenarios) {
               argument);
         });
   }
+  register_scenario_history_function(context);
   context.query_forecast = std::bind_front(query_forecast, api);
   context.metric_sources.emplace_back(std::bind_front(write_metrics, api));
 }

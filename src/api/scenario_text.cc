@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "http/http.h"
+#include "scenario/window.h"
 
 namespace twinwarp {
 namespace {
@@ -26,11 +27,8 @@ constexpr std::pair<const char*, const char*> kChangePrefixes[] = {
     {"remove", "remove "},
     {"set", ""},
     {"watch", "departure of "},
-    {"after", "after "}};
-
-std::string format_change_value(const json& value) {
-  return value.is_string() ? value.get<std::string>() : serialize_json(value);
-}
+    {"after", "after "},
+    {"at", "at "}};
 
 std::string format_change(const json& change) {
   std::vector<std::string> phrases;
@@ -53,12 +51,23 @@ std::string format_change(const json& change) {
   return fmt::to_string(fmt::join(phrases, ", "));
 }
 
-std::vector<std::string> format_changes(const pb::ScenarioRequest& request) {
-  std::vector<std::string> texts(request.plant_differences().begin(),
-                                 request.plant_differences().end());
-  if (request.changes().empty()) return texts;
-  for (const json& change : json::parse(request.changes())) {
+std::vector<std::string> format_change_list(const std::string& changes) {
+  std::vector<std::string> texts;
+  if (changes.empty()) return texts;
+  for (const json& change : json::parse(changes))
     texts.push_back(format_change(change));
+  return texts;
+}
+
+std::vector<std::string> format_changes(const pb::ScenarioRequest& request) {
+  std::vector<std::string> texts = format_change_list(request.changes());
+  texts.insert(texts.begin(), request.plant_differences().begin(),
+               request.plant_differences().end());
+  const char* prefix = "either ";
+  for (pb::ScenarioAlternative alternative : request.alternatives()) {
+    alternative.clear_name();
+    texts.push_back(std::exchange(prefix, "or ") +
+                    format_alternative(alternative));
   }
   return texts;
 }
@@ -73,14 +82,32 @@ std::string format_target(const pb::ScenarioTarget& target) {
   return text;
 }
 
+std::string format_period(const pb::ScenarioRequest& request) {
+  const plant::Interval window = get_window(request);
+  if (!request.has_window_start())
+    return format_duration(window.end - window.begin);
+  return fmt::format("{:.19}Z to {:.19}Z", format_time(window.begin),
+                     format_time(window.end));
+}
+
 }  // namespace
+
+std::string format_change_value(const json& value) {
+  return value.is_string() ? value.get<std::string>() : serialize_json(value);
+}
+
+std::string format_alternative(const pb::ScenarioAlternative& alternative) {
+  if (!alternative.name().empty()) return alternative.name();
+  const std::vector<std::string> texts =
+      format_change_list(alternative.changes());
+  return texts.empty() ? "no changes" : fmt::to_string(fmt::join(texts, "; "));
+}
 
 json describe_request_text(const pb::ScenarioRequest& request) {
   const std::vector<std::string> changes = format_changes(request);
   std::string title = request.name();
   if (title.empty()) title = fmt::to_string(fmt::join(changes, "; "));
-  if (title.empty())
-    title = format_duration(request.horizon()) + " without changes";
+  if (title.empty()) title = format_period(request) + " without changes";
   return {{"title", title}, {"changes", changes}};
 }
 
@@ -88,9 +115,9 @@ std::string format_question(const pb::ScenarioRequest& request) {
   std::vector<std::string> texts = format_changes(request);
   if (texts.empty()) texts.emplace_back("no changes");
   if (request.has_target()) texts.push_back(format_target(request.target()));
-  return fmt::format("{}; horizon {}; replications {}", fmt::join(texts, "; "),
-                     format_duration(request.horizon()),
-                     request.replication_count());
+  return fmt::format("{}; {} {}; replications {}", fmt::join(texts, "; "),
+                     request.has_window_start() ? "window" : "horizon",
+                     format_period(request), request.replication_count());
 }
 
 }  // namespace twinwarp

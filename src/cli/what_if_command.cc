@@ -5,6 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_split.h"
 #include "cli/client_options.h"
 #include "cli/json_file.h"
 #include "cli/live_input.h"
@@ -22,6 +24,7 @@ constexpr milliseconds kMinPollInterval(20);
 constexpr milliseconds kMaxPollInterval(500);
 // How long the command waits for a cluster that answers 503.
 constexpr std::chrono::seconds kOutageTimeout(60);
+constexpr std::array kPeriodFields = {"horizon", "window", "shift"};
 
 struct WhatIfOptions {
   ClientOptions client;
@@ -31,6 +34,7 @@ struct WhatIfOptions {
   // The fields that options set; they override those of the file.
   json fields = json::object();
   std::vector<json> changes;
+  std::vector<json> alternatives;
   std::string id;
   std::string area;
   std::string csv_file;
@@ -60,35 +64,67 @@ std::pair<std::string, std::string> split_argument(const std::string& text,
   return {text.substr(0, index), text.substr(index + separator.size())};
 }
 
-// Parses "NAME=VALUE[@AFTER]" into NAME, VALUE and a change with "after".
+// Parses "NAME=VALUE[@START]" into NAME, VALUE and a change with "after" or
+// "at".
 std::tuple<std::string, std::string, json> parse_assignment(
     const std::string& text, std::string_view usage) {
   auto [name, value] = split_argument(text, "=", usage);
   json change = json::object();
   if (value.find('@') != std::string::npos) {
-    std::string after;
-    std::tie(value, after) = split_argument(value, "@", usage);
-    change["after"] = after;
+    std::string start;
+    std::tie(value, start) = split_argument(value, "@", usage);
+    change[start.find(':') == std::string::npos ? "after" : "at"] = start;
   }
   return {name, value, change};
 }
 
 json parse_stop(const std::string& text) {
   auto [name, duration, change] =
-      parse_assignment(text, "OBJECT=DURATION[@AFTER]");
+      parse_assignment(text, "OBJECT=DURATION[@START]");
   change.update({{"object", name}, {"stop_for", duration}});
   return change;
 }
 
+// "-3" is a relative change, not a negative number.
+json parse_parameter_value(const std::string& text) {
+  return text.starts_with('-') ? json(text) : parse_value(text);
+}
+
 json parse_setting(const std::string& text) {
-  constexpr std::string_view kUsage = "OBJECT:PARAMETER=VALUE[@AFTER]";
+  constexpr std::string_view kUsage = "OBJECT:PARAMETER=VALUE[@START]";
   auto [name, value, change] = parse_assignment(text, kUsage);
   const auto [object, parameter] = split_argument(name, ":", kUsage);
-  // "-3" is a relative change, not a negative number.
-  change["set"][parameter] =
-      value.starts_with('-') ? json(value) : parse_value(value);
+  change["set"][parameter] = parse_parameter_value(value);
   change["object"] = object;
   return change;
+}
+
+// Either VALUES or START is the list to sweep.
+json parse_sweep(const std::string& text) {
+  constexpr std::string_view kUsage =
+      "OBJECT:PARAMETER=VALUE,...[@START] or OBJECT:PARAMETER=VALUE@START,...";
+  auto [name, values, sweep] = parse_assignment(text, kUsage);
+  auto [object, parameter] = split_argument(name, ":", kUsage);
+  const std::string start_field = sweep.contains("at") ? "at" : "after";
+  if (const std::string starts = sweep.value(start_field, "");
+      starts.find(',') != std::string::npos) {
+    sweep.clear();
+    (parameter == "stop_for" ? sweep : sweep["set"])[parameter] =
+        parse_parameter_value(std::exchange(values, starts));
+    parameter = start_field;
+  }
+  sweep.update({{"object", object}, {"parameter", parameter}});
+  for (const absl::string_view value : absl::StrSplit(values, ','))
+    sweep["values"].push_back(
+        parse_parameter_value(std::string(absl::StripAsciiWhitespace(value))));
+  return sweep;
+}
+
+json parse_window(const std::string& text) {
+  const auto [from, to] =
+      split_argument(text, text.find('/') == std::string::npos ? "-" : "/",
+                     "FROM-TO, or FROM/TO with dates");
+  return {{"from", from}, {"to", to}};
 }
 
 json parse_target(const std::string& text) {
@@ -106,7 +142,7 @@ json parse_target(const std::string& text) {
 }
 
 json create_request(const WhatIfOptions& options) {
-  json request = {{"horizon", "8h"}, {"changes", json::array()}};
+  json request = {{"changes", json::array()}};
   if (!options.request_file.empty()) {
     const json file = read_json_file(options.request_file);
     if (!file.is_object() || !file.value("changes", json::array()).is_array()) {
@@ -117,6 +153,18 @@ json create_request(const WhatIfOptions& options) {
     request.update(file);
   }
   request.update(options.fields);
+  // An option replaces the period of the file, whatever its form.
+  const auto has_period = [](const json& fields) {
+    return std::ranges::any_of(
+        kPeriodFields, [&](const char* name) { return fields.contains(name); });
+  };
+  for (const char* const name : kPeriodFields) {
+    if (has_period(options.fields) && !options.fields.contains(name))
+      request.erase(name);
+  }
+  if (!has_period(request)) request["horizon"] = "8h";
+  if (!options.alternatives.empty())
+    request["alternatives"] = options.alternatives;
   for (const json& change : options.changes)
     request["changes"].push_back(change);
   return request;
@@ -213,6 +261,18 @@ void add_field_option(CLI::App& group, WhatIfOptions& options,
       help);
 }
 
+void add_parsed_option(CLI::App& group, WhatIfOptions& options,
+                       const std::string& name,
+                       json (*parse)(const std::string&),
+                       const std::string& help) {
+  group.add_option_function<std::string>(
+      "--" + name,
+      [&options, name, parse](const std::string& text) {
+        options.fields[name] = parse(text);
+      },
+      help);
+}
+
 void add_change_option(CLI::App& group, WhatIfOptions& options,
                        const std::string& name,
                        json (*parse)(const std::string&),
@@ -221,7 +281,13 @@ void add_change_option(CLI::App& group, WhatIfOptions& options,
       .add_option_function<std::string>(
           name,
           [&options, parse](const std::string& text) {
-            options.changes.push_back(parse(text));
+            json change = parse(text);
+            if (options.alternatives.empty() || change.contains("watch")) {
+              options.changes.push_back(std::move(change));
+            } else {
+              options.alternatives.back()["changes"].push_back(
+                  std::move(change));
+            }
           },
           help)
       ->trigger_on_parse();
@@ -236,9 +302,9 @@ void add_request_options(CLI::App& group, WhatIfOptions& options) {
                    "Simulate this edited plant file, or these CSV tables");
   add_table_options(group, options.tables);
   add_change_option(group, options, "--stop", parse_stop,
-                    "OBJECT=DURATION[@AFTER]: stop an object or an area");
+                    "OBJECT=DURATION[@START]: stop an object or an area");
   add_change_option(group, options, "--set", parse_setting,
-                    "OBJECT:PARAMETER=VALUE[@AFTER]: change a parameter");
+                    "OBJECT:PARAMETER=VALUE[@START]: change a parameter");
   add_change_option(
       group, options, "--watch",
       [](const std::string& id) {
@@ -255,6 +321,31 @@ void add_request_options(CLI::App& group, WhatIfOptions& options) {
                     "A change as a JSON object");
   add_field_option<std::string>(group, options, "horizon",
                                 "How long to simulate; default: 8h");
+  add_parsed_option(
+      group, options, "window", parse_window,
+      "Report on 06:00-14:00 or FROM/TO, in the plant's time zone");
+  add_field_option<std::string>(
+      group, options, "shift",
+      "Report on the next, the current or a named shift");
+  add_field_option<std::string>(
+      group, options, "extension",
+      "How long to simulate beyond that; default with a baseline: one lead "
+      "time past a temporary change");
+  group
+      .add_option_function<std::string>(
+          "--alternative",
+          [&options](const std::string& name) {
+            options.alternatives.push_back({{"name", name}});
+          },
+          "NAME: compare the changes that follow with those of other "
+          "alternatives")
+      ->trigger_on_parse();
+  add_parsed_option(group, options, "sweep", parse_sweep,
+                    "Compare values, as in store:capacity=20,30,40, or times, "
+                    "as in booth:stop_for=45m@08:00,13:00");
+  add_field_option<std::string>(
+      group, options, "rank-by",
+      "The KPI that ranks alternatives; default: job_count");
   add_field_option<std::string>(
       group, options, "at",
       "The committed time to start from, or \"now\" for the commit point; "
@@ -265,11 +356,8 @@ void add_request_options(CLI::App& group, WhatIfOptions& options) {
   group.add_flag_callback(
       "--baseline", [&options] { options.fields["baseline"] = true; },
       "Pair each replication with an unchanged run");
-  group.add_option_function<std::string>(
-      "--target",
-      [&options](const std::string& text) {
-        options.fields["target"] = parse_target(text);
-      },
+  add_parsed_option(
+      group, options, "target", parse_target,
       "[AREA:]KPI>=NUMBER or <=: report the probability of meeting it");
   add_field_option<std::string>(group, options, "sample-interval",
                                 "The resolution of the time series");

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <cmath>
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "scenario/metrics.h"
@@ -31,6 +34,16 @@ std::string format_estimate(const json& estimate) {
              : fmt::format("{} +/- {:.{}f}", text, half_width, precision);
 }
 
+std::string format_percentiles(const json& estimate) {
+  if (estimate.value("p50", json()).is_null()) return "-";
+  const std::array<double, 3> values = {estimate["p10"], estimate["p50"],
+                                        estimate["p90"]};
+  const double magnitude = std::max(-values.front(), values.back());
+  const int precision = magnitude >= 10 ? 1 : 3;
+  return fmt::format("{:.{}f}", fmt::join(values, " / "),
+                     magnitude >= 100 ? 0 : precision);
+}
+
 std::string format_probability(const json& estimate) {
   return fmt::format("{:.0f}% ({:.0f}% to {:.0f}%)",
                      100 * estimate["probability"].get<double>(),
@@ -39,10 +52,16 @@ std::string format_probability(const json& estimate) {
 }
 
 std::string format_departure(const json& departure) {
-  return fmt::format("at {} through {}, with probability {}",
-                     format_text(departure["time"]["mean"]),
-                     format_text(departure["object"]),
-                     format_probability(departure));
+  const json& time = departure["time"];
+  if (time["mean"].is_null()) return "in no run within the simulated time";
+  std::string text = fmt::format(
+      "at {} through {}, with probability {}", format_text(time["mean"]),
+      format_text(departure["object"]), format_probability(departure));
+  for (const std::string name : {"p10", "p90"}) {
+    if (const json value = time.value(name, json()); !value.is_null())
+      text += fmt::format(", {} {:.19}Z", name, format_text(value));
+  }
+  return text;
 }
 
 std::string format_bottleneck(const json& bottleneck) {
@@ -57,20 +76,129 @@ std::string format_pair(const json& value, std::string (*format)(const json&)) {
              : format(value) + '\n';
 }
 
-std::string format_kpi_table(const std::string& title, const json& scope) {
-  const bool has_baseline = scope["job_count"].contains("baseline");
-  std::string text = fmt::format("{:<18} {:>22}", title, "scenario");
-  if (has_baseline)
-    text += fmt::format(" {:>22} {:>22}", "baseline", "difference");
-  for (const std::string_view name : kMetricNames) {
-    const json& kpi = scope[std::string(name)];
-    text += fmt::format("\n{:<18} {:>22}", name, format_estimate(kpi));
-    if (!has_baseline) continue;
-    text += fmt::format(" {:>22} {:>22}", format_estimate(kpi["baseline"]),
-                        format_estimate(kpi["difference"]));
+std::string format_watched_part(const json& departure) {
+  const std::string id = format_text(departure["id"]);
+  const std::string status = departure.value("status", "in_plant");
+  if (status == "left") {
+    return departure.contains("left_at")
+               ? fmt::format("{} has already left the plant: {} at {}\n", id,
+                             format_text(departure["fate"]),
+                             format_text(departure["left_at"]))
+               : id + " has already left the plant\n";
   }
-  return text +
-         "\nbottleneck: " + format_pair(scope["bottleneck"], format_bottleneck);
+  if (status == "unknown")
+    return id + " is unknown: no body or order has this ID\n";
+  return fmt::format("{} {}leaves {}", id,
+                     status == "in_plant" ? "" : "has not started yet, and ",
+                     format_pair(departure, format_departure));
+}
+
+using TextTable = std::vector<std::vector<std::string>>;
+
+// Aligns the first column to the left, and the others to the right.
+std::string format_table(const TextTable& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const auto& cells : rows) {
+    for (std::size_t column = 0; column < cells.size(); ++column)
+      widths[column] = std::max(widths[column], cells[column].size());
+  }
+  std::string text;
+  for (const auto& cells : rows) {
+    text += fmt::format("{:<{}}", cells[0], widths[0]);
+    for (std::size_t column = 1; column < cells.size(); ++column)
+      text += fmt::format("  {:>{}}", cells[column], widths[column]);
+    text += '\n';
+  }
+  return text;
+}
+
+// `area` is a name, or null for the plant.
+const json& select_scope(const json& totals, const json& area) {
+  return area.is_null() ? totals["plant"]
+                        : totals["areas"].at(area.get<std::string>());
+}
+
+std::string format_scope_name(const json& area) {
+  return area.is_null() ? "plant" : format_text(area);
+}
+
+std::string format_kpi_table(const json& result, const json& area) {
+  const json& scope = select_scope(result, area);
+  const bool has_baseline = scope["job_count"].contains("baseline");
+  TextTable rows = {{format_scope_name(area), "P10 / P50 / P90", "mean",
+                     "baseline", "difference"}};
+  rows[0].resize(has_baseline ? 5 : 3);
+  const auto add_row = [&](std::string_view label, const json& kpi) {
+    rows.push_back(
+        {std::string(label), format_percentiles(kpi), format_estimate(kpi)});
+    if (!has_baseline) return;
+    for (const char* const view : {"baseline", "difference"})
+      rows.back().push_back(format_estimate(kpi[view]));
+  };
+  for (const std::string_view name : kMetricNames) {
+    add_row(name, scope[std::string(name)]);
+    if (name != "job_count" || !result.contains("extension")) continue;
+    for (const std::string period : {"beyond", "overall"})
+      add_row("  " + period,
+              select_scope(result["extension"][period], area)["job_count"]);
+  }
+  return format_table(rows) +
+         "bottleneck: " + format_pair(scope["bottleneck"], format_bottleneck);
+}
+
+std::string format_comparison(const json& result, const json& area,
+                              const std::string& rank_kpi) {
+  TextTable rows;
+  const auto add_row =
+      [&](const std::string& label,
+          const std::function<std::string(const json&)>& format_cell) {
+        rows.push_back({label});
+        for (const json& alternative : result["alternatives"])
+          rows.back().push_back(format_cell(alternative));
+      };
+  const bool has_extension = result.contains("extension");
+  add_row(format_scope_name(area),
+          [](const json& entry) { return format_text(entry["name"]); });
+  add_row(
+      fmt::format("rank by {}{}", has_extension ? "overall " : "", rank_kpi),
+      [](const json& entry) { return entry["rank"].dump(); });
+  add_row("  against the best", [](const json& entry) {
+    return format_estimate(entry["difference_from_best"]);
+  });
+  add_row("jobs P10 / P50 / P90", [&](const json& entry) {
+    return format_percentiles(select_scope(entry, area)["job_count"]);
+  });
+  const auto format_cost = [&](const json& totals) {
+    return format_estimate(
+        select_scope(totals, area)["job_count"]["difference"]);
+  };
+  add_row("jobs against baseline", format_cost);
+  for (const std::string period : {"beyond", "overall"}) {
+    if (has_extension)
+      add_row("  " + period, [&](const json& entry) {
+        return format_cost(entry["extension"][period]);
+      });
+  }
+  if (result.contains("target"))
+    add_row("target met", [](const json& entry) {
+      return format_probability(entry["target"]);
+    });
+  for (const std::string_view metric : kMetricNames) {
+    const std::string name(metric);
+    add_row(name, [&](const json& entry) {
+      return format_estimate(select_scope(entry, area)[name]);
+    });
+  }
+  add_row("bottleneck", [&](const json& entry) {
+    return format_bottleneck(select_scope(entry, area)["bottleneck"]);
+  });
+  std::string text = format_table(rows);
+  for (const json& alternative : result["alternatives"]) {
+    for (const json& departure : alternative["departures"])
+      text += format_text(alternative["name"]) + ": " +
+              format_watched_part(departure);
+  }
+  return text;
 }
 
 std::string format_findings(const json& result) {
@@ -88,8 +216,7 @@ std::string format_findings(const json& result) {
     }
   }
   for (const json& departure : result["departures"]) {
-    text += fmt::format("{} leaves {}", format_text(departure["id"]),
-                        format_pair(departure, format_departure));
+    text += format_watched_part(departure);
   }
   for (const json& run : result["runs"]) {
     for (const json& cycle : run["deadlocks"]) {
@@ -109,17 +236,22 @@ std::string format_what_if(const json& scenario) {
   const json& result = scenario["result"];
   if (result.is_null()) return text;
   const json& area = result["series"]["area"];
+  const json& request = scenario["request"];
+  text += fmt::format("from {:.19}Z to {:.19}Z", format_text(result["from"]),
+                      format_text(result["to"]));
+  if (result.contains("extension"))
+    text += fmt::format(", and beyond until {:.19}Z",
+                        format_text(result["extension"]["to"]));
+  text += fmt::format("; replications: {} of {}\n",
+                      result["replication_count"].dump(),
+                      request["replications"].dump());
+  text += result.contains("alternatives")
+              ? format_comparison(result, area, request["rank_by"])
+              : format_kpi_table(result, area) + format_findings(result);
+  if (result["replication_count"] == 1) return text;
   return text +
-         fmt::format("from {} for {}; replications: {} of {}\n",
-                     format_text(result["from"]),
-                     format_text(scenario["request"]["horizon"]),
-                     result["replication_count"].dump(),
-                     scenario["request"]["replications"].dump()) +
-         (area.is_null()
-              ? format_kpi_table("plant", result["plant"])
-              : format_kpi_table(format_text(area),
-                                 result["areas"][area.get<std::string>()])) +
-         format_findings(result);
+         "P10 to P90 is the range of single runs; +/- is the 95% confidence "
+         "interval of a mean.\n";
 }
 
 std::string format_what_if_list(const json& list) {

@@ -22,6 +22,14 @@ inline std::size_t get_metric_index(std::string_view name) {
   return std::ranges::find(kMetricNames, name) - kMetricNames.begin();
 }
 
+// Whether a higher value of the KPI `name` is better.
+inline bool is_maximized(std::string_view name) {
+  return name.starts_with("job") || name == "first_pass_yield" ||
+         name == "oee" || name == "working_share";
+}
+
+inline constexpr std::array<int, 3> kPercentiles = {10, 50, 90};
+
 // Which runs an estimate describes.
 enum View : std::size_t { kScenarioView, kBaselineView, kDifferenceView };
 

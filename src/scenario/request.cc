@@ -23,18 +23,52 @@ std::int64_t get_max_sample_count(const plant::PlantDefinition& definition) {
       kMaxSampleCount);
 }
 
+Duration get_window_length(const pb::ScenarioRequest& request) {
+  const plant::Interval window = get_window(request);
+  return window.end - window.begin;
+}
+
+void set_default_sample_interval(const plant::PlantDefinition& definition,
+                                 pb::ScenarioRequest& request) {
+  if (request.has_sample_interval()) return;
+  const std::int64_t sample_count =
+      std::min(kDefaultSampleCount, get_max_sample_count(definition));
+  request.set_sample_interval(
+      divide_rounding_up(get_window_length(request), sample_count * kMinute) *
+      kMinute);
+}
+
+pb::ScenarioRequest select_alternative(pb::ScenarioRequest request, int index) {
+  if (request.alternatives().empty()) return request;
+  auto changes = nlohmann::json::parse(
+      request.changes().empty() ? "[]" : request.changes());
+  for (const auto& change :
+       nlohmann::json::parse(request.alternatives(index).changes()))
+    changes.push_back(change);
+  request.set_changes(changes.dump());
+  request.clear_alternatives();
+  return request;
+}
+
 absl::Status validate_size(const pb::ScenarioRequest& request) {
   if (request.horizon() < kSecond || request.horizon() > kMaxHorizon) {
     return absl::InvalidArgumentError(fmt::format(
         "horizon={} must be between 1s and {}",
         format_duration(request.horizon()), format_duration(kMaxHorizon)));
   }
-  if (request.horizon() * count_runs(request) > kMaxSimulatedDuration) {
+  if (request.extension() > kMaxHorizon - request.horizon()) {
     return absl::InvalidArgumentError(fmt::format(
-        "horizon={} times {} runs (replications, doubled by baseline) must "
-        "not exceed {}",
-        format_duration(request.horizon()), count_runs(request),
-        format_duration(kMaxSimulatedDuration)));
+        "extension={} must end within {} of at",
+        format_duration(request.extension()), format_duration(kMaxHorizon)));
+  }
+  const Duration duration = request.horizon() + request.extension();
+  if (duration * count_runs(request) > kMaxSimulatedDuration) {
+    return absl::InvalidArgumentError(
+        fmt::format("horizon={} times {} runs (of replications, baselines and "
+                    "alternatives) must "
+                    "not exceed {}",
+                    format_duration(duration), count_runs(request),
+                    format_duration(kMaxSimulatedDuration)));
   }
   return absl::OkStatus();
 }
@@ -43,7 +77,9 @@ absl::Status validate_sample_interval(const plant::PlantDefinition& definition,
                                       const pb::ScenarioRequest& request) {
   const std::int64_t max_sample_count = get_max_sample_count(definition);
   const Duration minimum = std::max(
-      kSecond, divide_rounding_up(request.horizon(), max_sample_count));
+      kSecond,
+      divide_rounding_up(get_window_length(request) + request.extension(),
+                         max_sample_count));
   if (request.has_sample_interval() && request.sample_interval() < minimum) {
     return absl::InvalidArgumentError(fmt::format(
         "sample_interval={} must be at least {}: this plant allows {} samples "
@@ -84,17 +120,52 @@ absl::Status validate_target(const plant::PlantDefinition& definition,
 }
 
 absl::Status validate_changes(const plant::PlantDefinition& definition,
-                              pb::ScenarioRequest request) {
-  // The validity of a change does not depend on the fork time.
-  request.set_fork_time(0);
+                              const pb::ScenarioRequest& request) {
   TWINWARP_ASSIGN_OR_RETURN(const auto readings,
                             convert_request_changes(definition, request));
-  if (readings.empty() || readings.back().time <= request.horizon())
+  if (readings.empty() ||
+      readings.back().time <= request.fork_time() + request.horizon())
     return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      fmt::format("changes: after={} must be less than horizon={}",
-                  format_duration(readings.back().time - 1),
-                  format_duration(request.horizon())));
+  return absl::InvalidArgumentError(fmt::format(
+      "changes: after={} must be less than horizon={}",
+      format_duration(readings.back().time - request.fork_time() - 1),
+      format_duration(request.horizon())));
+}
+
+absl::Status validate_alternatives(const plant::PlantDefinition& definition,
+                                   const pb::ScenarioRequest& request) {
+  for (int index = 0; index < request.alternatives_size(); ++index) {
+    const pb::ScenarioAlternative& alternative = request.alternatives(index);
+    // Errors then have the index that the change has within the alternative.
+    pb::ScenarioRequest own = request;
+    own.set_changes(alternative.changes());
+    absl::Status status = validate_label("name", alternative.name());
+    status.Update(validate_changes(definition, own));
+    if (status.ok() && !list_watched_parts(own).empty())
+      status = absl::InvalidArgumentError(
+          "changes: watch belongs in the changes of the request");
+    if (!status.ok()) {
+      return absl::InvalidArgumentError(fmt::format(
+          "alternatives[{}].{}", index, std::string(status.message())));
+    }
+    TWINWARP_RETURN_IF_ERROR(
+        validate_changes(definition, select_alternative(request, index)));
+  }
+  return absl::OkStatus();
+}
+
+// Returns false if a change would start at or after `limit`, or has "at".
+bool delay_changes(Duration delay, Duration limit, std::string& text) {
+  if (text.empty()) return true;
+  nlohmann::json changes = nlohmann::json::parse(text);
+  for (nlohmann::json& change : changes) {
+    const Duration total =
+        parse_duration(change.value("after", "0s")).value() + delay;
+    if (total >= limit || change.contains("at")) return false;
+    change["after"] = format_duration(total);
+  }
+  text = changes.dump();
+  return true;
 }
 
 }  // namespace
@@ -113,52 +184,73 @@ absl::Status validate_request(const plant::PlantDefinition& definition,
     return absl::InvalidArgumentError(fmt::format(
         "workers={} requires engine=\"time_warp\"", request.worker_count()));
   }
-  return validate_changes(definition, request);
+  TWINWARP_RETURN_IF_ERROR(validate_changes(definition, request));
+  return validate_alternatives(definition, request);
 }
 
 void set_selected_objects(const plant::PlantDefinition& definition,
                           pb::ScenarioRequest& request) {
-  const auto readings = convert_request_changes(definition, request);
   std::set<ObjectIndex> objects;
-  for (const Reading& reading : readings.value())
-    objects.insert(plant::get_sensor_object(definition, reading.sensor));
+  for (const pb::ScenarioRequest& alternative : list_alternatives(request)) {
+    const auto readings = convert_request_changes(definition, alternative);
+    for (const Reading& reading : readings.value())
+      objects.insert(plant::get_sensor_object(definition, reading.sensor));
+  }
   request.mutable_selected_objects()->Assign(objects.begin(), objects.end());
+}
+
+void extend_horizon(const plant::PlantDefinition& definition,
+                    pb::ScenarioRequest& request) {
+  const Duration horizon = request.horizon();
+  request.set_horizon(horizon + request.extension());
+  set_default_sample_interval(definition, request);
+  // Without a baseline, a change has no cost to report.
+  if (request.has_extension() || !request.includes_baseline()) return;
+  // Whole intervals let similar requests share the results of baselines.
+  const Duration interval = request.sample_interval();
+  const Duration extension = std::min(
+      {divide_rounding_up(estimate_extension(definition, request), interval) *
+           interval,
+       horizon, kMaxHorizon - horizon,
+       kMaxSimulatedDuration / count_runs(request) - horizon});
+  if (extension == 0) return;
+  request.set_extension(extension);
+  request.set_horizon(horizon + extension);
 }
 
 void apply_request_defaults(const plant::PlantDefinition& definition,
                             std::uint64_t seed, pb::ScenarioRequest& request) {
   if (!request.has_seed()) request.set_seed(seed);
   if (!request.has_replication_count()) request.set_replication_count(1);
-  if (!request.has_sample_interval()) {
-    const std::int64_t sample_count =
-        std::min(kDefaultSampleCount, get_max_sample_count(definition));
-    request.set_sample_interval(
-        divide_rounding_up(request.horizon(), sample_count * kMinute) *
-        kMinute);
-  }
+  set_default_sample_interval(definition, request);
 }
 
-std::vector<Time> list_sample_times(const pb::ScenarioRequest& request) {
-  std::vector<Time> times;
-  for (Duration offset = request.sample_interval(); offset < request.horizon();
-       offset += request.sample_interval()) {
-    times.push_back(request.fork_time() + offset);
-  }
-  times.push_back(request.fork_time() + request.horizon());
-  return times;
+std::vector<pb::ScenarioRequest> list_alternatives(
+    const pb::ScenarioRequest& request) {
+  std::vector<pb::ScenarioRequest> requests = {select_alternative(request, 0)};
+  for (int index = 1; index < request.alternatives_size(); ++index)
+    requests.push_back(select_alternative(request, index));
+  return requests;
 }
 
 absl::StatusOr<std::vector<Reading>> convert_request_changes(
     const plant::PlantDefinition& definition,
     const pb::ScenarioRequest& request) {
   if (request.changes().empty()) return std::vector<Reading>();
-  return plant::convert_changes(
-      definition, nlohmann::json::parse(request.changes(), nullptr, false),
-      request.fork_time());
+  auto changes = nlohmann::json::parse(request.changes(), nullptr, false);
+  for (nlohmann::json& change : changes) {
+    if (!change.contains("at")) continue;
+    change["after"] =
+        format_duration(parse_time(change["at"].get<std::string>()).value() -
+                        request.fork_time());
+    change.erase("at");
+  }
+  return plant::convert_changes(definition, changes, request.fork_time());
 }
 
 bool has_changes(const pb::ScenarioRequest& request) {
-  return !request.changes().empty() && request.changes() != "[]";
+  return (!request.changes().empty() && request.changes() != "[]") ||
+         !request.alternatives().empty();
 }
 
 std::optional<pb::ScenarioRequest> move_fork_time(pb::ScenarioRequest request,
@@ -166,16 +258,18 @@ std::optional<pb::ScenarioRequest> move_fork_time(pb::ScenarioRequest request,
   const Duration age = request.fork_time() - fork_time;
   request.set_fork_time(fork_time);
   if (age <= 0 || !has_changes(request)) return request;
-  nlohmann::json changes = nlohmann::json::parse(request.changes());
-  for (nlohmann::json& change : changes) {
-    const Duration delay = parse_duration(change.value("after", "0s")).value() +
-                           divide_rounding_up(age, kMillisecond) * kMillisecond;
-    if (delay >= request.horizon()) return std::nullopt;
-    change["after"] = format_duration(delay);
+  const Duration delay = divide_rounding_up(age, kMillisecond) * kMillisecond;
+  std::vector<std::string*> change_lists = {request.mutable_changes()};
+  for (pb::ScenarioAlternative& alternative : *request.mutable_alternatives())
+    change_lists.push_back(alternative.mutable_changes());
+  std::size_t size_bytes = 0;
+  for (std::string* const changes : change_lists) {
+    if (!delay_changes(delay, get_window_length(request), *changes))
+      return std::nullopt;
+    size_bytes += changes->size();
   }
-  request.set_changes(changes.dump());
   // Clients must be able to post the request again, in their own formatting.
-  if (request.changes().size() > kMaxRequestBytes / 2) return std::nullopt;
+  if (size_bytes > kMaxRequestBytes / 2) return std::nullopt;
   return request;
 }
 
@@ -190,7 +284,8 @@ std::set<std::string> list_watched_parts(const pb::ScenarioRequest& request) {
 }
 
 std::uint32_t count_runs_per_replication(const pb::ScenarioRequest& request) {
-  return request.includes_baseline() ? 2 : 1;
+  return std::max(request.alternatives_size(), 1) +
+         (request.includes_baseline() ? 1 : 0);
 }
 
 std::uint32_t count_runs(const pb::ScenarioRequest& request) {
@@ -202,7 +297,9 @@ pb::RunSpecification specify_run(const pb::ScenarioRequest& request,
                                  std::uint32_t run_index) {
   const std::uint32_t stride = count_runs_per_replication(request);
   pb::RunSpecification run;
-  *run.mutable_request() = request;
+  *run.mutable_request() = select_alternative(
+      request, std::max(static_cast<int>(run_index % stride) - 1, 0));
+  run.mutable_request()->clear_window_start_totals();
   run.mutable_request()->set_seed(request.seed() + run_index / stride);
   run.set_is_baseline(run_index % stride == 1);
   if (!run.is_baseline() || request.plant_delta().empty()) return run;

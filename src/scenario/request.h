@@ -11,12 +11,14 @@
 #include "kernel/reading.h"
 #include "plant/model/definition.h"
 #include "scenario/scenario.pb.h"
+#include "scenario/window.h"
 
 namespace twinwarp {
 
 // The limits that docs/what-if.md states.
 inline constexpr Duration kMaxHorizon = plant::kWeek;
 inline constexpr std::uint32_t kMaxReplicationCount = 200;
+inline constexpr std::size_t kMaxAlternativeCount = 16;
 // The horizon times the number of runs.
 inline constexpr Duration kMaxSimulatedDuration = 3200 * kHour;
 inline constexpr std::int64_t kMaxSampleCount = 500;
@@ -31,7 +33,8 @@ inline constexpr std::size_t kMaxRequestBytes = 64 << 10;
 inline constexpr std::size_t kMaxRequestWithPlantBytes = 32 << 20;
 inline constexpr std::size_t kMaxPlantDeltaBytes = 256 << 10;
 
-// Returns an error that names the field and value unless `request` can run.
+// Returns an error that names the field and value unless `request`, whose
+// horizon is not extended yet, can run.
 // Takes up to a millisecond for each change that selects an area or a type.
 absl::Status validate_request(const plant::PlantDefinition& definition,
                               const pb::ScenarioRequest& request);
@@ -40,15 +43,23 @@ absl::Status validate_request(const plant::PlantDefinition& definition,
 void set_selected_objects(const plant::PlantDefinition& definition,
                           pb::ScenarioRequest& request);
 
+// Adds the extension to the horizon of a valid request, after setting its
+// default. Takes as long as validate_request.
+void extend_horizon(const plant::PlantDefinition& definition,
+                    pb::ScenarioRequest& request);
+
 // Sets the optional fields that are absent, except the fork time.
 void apply_request_defaults(const plant::PlantDefinition& definition,
                             std::uint64_t seed, pb::ScenarioRequest& request);
 
 // The functions below require a valid request with the defaults applied.
 
-// Returns the end of each sample interval. The last one ends the horizon.
-std::vector<Time> list_sample_times(const pb::ScenarioRequest& request);
+// Returns a request for each alternative, with all of its changes, or else
+// `request`.
+std::vector<pb::ScenarioRequest> list_alternatives(
+    const pb::ScenarioRequest& request);
 
+// Ignores the alternatives.
 absl::StatusOr<std::vector<Reading>> convert_request_changes(
     const plant::PlantDefinition& definition,
     const pb::ScenarioRequest& request);
@@ -64,7 +75,8 @@ std::optional<pb::ScenarioRequest> move_fork_time(pb::ScenarioRequest request,
 // Returns the ids of the "watch" changes.
 std::set<std::string> list_watched_parts(const pb::ScenarioRequest& request);
 
-// A replication is one run, followed by its baseline if the request has one.
+// A replication is one run, followed by its baseline if the request has one,
+// and by the later alternatives.
 std::uint32_t count_runs_per_replication(const pb::ScenarioRequest& request);
 std::uint32_t count_runs(const pb::ScenarioRequest& request);
 

@@ -12,8 +12,7 @@ class ForecastRecorder : public KpiRecorder {
   ForecastRecorder(SharedDefinition definition,
                    const pb::RunSpecification& forecast,
                    std::shared_ptr<Checkpoints> checkpoints)
-      : KpiRecorder(std::move(definition), forecast.request().fork_time() +
-                                               forecast.request().horizon()),
+      : KpiRecorder(std::move(definition), forecast.request()),
         checkpoint_times_(list_checkpoint_times(forecast)),
         checkpoints_(std::move(checkpoints)) {}
 

@@ -356,7 +356,7 @@ void RunHost::load_program(Run& run, std::vector<LpIndex> lps,
   std::shared_ptr<RunRecorder> recorder;
   if (run.specification.checkpoint_stride() == 0) {
     recorder = std::make_shared<KpiRecorder>(
-        run.inputs->model.share_definition(), run.inputs->get_end_time());
+        run.inputs->model.share_definition(), run.inputs->request);
   } else {
     run.checkpoints = std::make_shared<Checkpoints>();
     recorder = create_forecast_recorder(run.inputs->model.share_definition(),

@@ -84,7 +84,7 @@ RunProgram create_kpi_program(const std::shared_ptr<const RunInputs>& inputs,
                               Fork start_state) {
   return {inputs, std::move(start_state),
           std::make_shared<KpiRecorder>(inputs->model.share_definition(),
-                                        inputs->get_end_time())};
+                                        inputs->request)};
 }
 
 }  // namespace twinwarp

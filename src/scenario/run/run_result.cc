@@ -25,6 +25,15 @@ void merge_outcome(const pb::RunOutcome& part, pb::RunOutcome& merged) {
   merged.mutable_departures()->MergeFrom(part.departures());
 }
 
+void merge_intervals(const auto& part, auto& merged) {
+  for (int index = 0; index < part.size(); ++index) {
+    auto& longest = *merged[index].mutable_area_bottlenecks();
+    for (const auto& entry : part[index].area_bottlenecks()) {
+      update_longest_active(entry.second, longest[entry.first]);
+    }
+  }
+}
+
 void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
   merge_outcome(part.outcome(), *merged.mutable_outcome());
   merged.set_rolled_back_count(merged.rolled_back_count() +
@@ -36,19 +45,18 @@ void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
   merged.mutable_profile()->MergeFrom(part.profile());
   merged.mutable_values()->MergeFrom(part.values());
   merged.mutable_waits()->append(part.waits());
-  for (int index = 0; index < part.intervals_size(); ++index) {
-    auto& longest =
-        *merged.mutable_intervals(index)->mutable_area_bottlenecks();
-    for (const auto& entry : part.intervals(index).area_bottlenecks()) {
-      update_longest_active(entry.second, longest[entry.first]);
-    }
-  }
+  merge_intervals(part.intervals(), *merged.mutable_intervals());
+  merge_intervals(part.cumulative_intervals(),
+                  *merged.mutable_cumulative_intervals());
 }
 
 }  // namespace
 
-KpiRecorder::KpiRecorder(SharedDefinition definition, Time end_time)
-    : definition_(std::move(definition)), end_time_(end_time) {}
+KpiRecorder::KpiRecorder(SharedDefinition definition,
+                         const pb::ScenarioRequest& request)
+    : definition_(std::move(definition)),
+      window_start_time_(request.window_start()),
+      end_time_(request.fork_time() + request.horizon()) {}
 
 void KpiRecorder::record_sample(const Snapshot& snapshot) {
   record_totals(plant::count_kpis(*definition_, snapshot));
@@ -60,11 +68,12 @@ void KpiRecorder::record_totals(plant::KpiTotals totals) {
   if (!std::ranges::is_sorted(stations, {}, &plant::ActiveTime::object)) {
     std::ranges::sort(stations, {}, &plant::ActiveTime::object);
   }
-  if (result_.samples().empty()) {
+  if (result_.samples().empty() || totals.time == window_start_time_)
     first_stations_ = stations;
-    result_.add_intervals();
-  } else {
+  if (!result_.samples().empty()) {
     record_bottlenecks(previous_stations_, stations, *result_.add_intervals());
+    record_bottlenecks(first_stations_, stations,
+                       *result_.add_cumulative_intervals());
   }
   result_.add_samples(plant::encode_kpi_totals(totals));
   previous_stations_ = std::move(stations);
@@ -87,8 +96,6 @@ void KpiRecorder::record_bottlenecks(const std::vector<plant::ActiveTime>& from,
 }
 
 void KpiRecorder::record_final_state(const Snapshot& snapshot) {
-  record_bottlenecks(first_stations_, previous_stations_,
-                     *result_.mutable_intervals(0));
   pb::RunOutcome& outcome = *result_.mutable_outcome();
   outcome.set_digest(compute_digest(snapshot));
   set_part_totals(plant::count_parts(*definition_, snapshot), outcome);

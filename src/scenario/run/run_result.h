@@ -29,8 +29,7 @@ class RunRecorder {
 
 class KpiRecorder : public RunRecorder {
  public:
-  // `end_time` is that of the last sample.
-  KpiRecorder(SharedDefinition definition, Time end_time);
+  KpiRecorder(SharedDefinition definition, const pb::ScenarioRequest& request);
 
   void record_sample(const Snapshot& snapshot) override;
   bool needs_snapshot(Time time) const override { return time == end_time_; }
@@ -44,6 +43,7 @@ class KpiRecorder : public RunRecorder {
   void record_final_state(const Snapshot& snapshot);
 
   SharedDefinition definition_;
+  Time window_start_time_;
   Time end_time_;
   // Sorted by object.
   std::vector<plant::ActiveTime> first_stations_;

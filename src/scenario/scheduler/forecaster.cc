@@ -74,6 +74,7 @@ std::vector<NodeIndex> Forecaster::tick() {
     live_changes_.poll_changes();
   }
   if (next_ != nullptr) suspected_nodes = next_->tick();
+  std::ranges::copy(ensemble_.tick(), std::back_inserter(suspected_nodes));
   refresh_forecast();
   std::size_t running_count = 0;
   for (auto query = queries_.begin();
@@ -95,7 +96,10 @@ void Forecaster::refresh_forecast() {
     refresh_time_ =
         next_start_time_ + kRefreshPeriod - 2 * (now - next_start_time_);
     min_refresh_time_ = now + (now - next_start_time_);
-    if (next_->get_state() == pb::ScenarioRecord::DONE) current_ = next_;
+    if (next_->get_state() == pb::ScenarioRecord::DONE) {
+      current_ = next_;
+      ensemble_.set_forecast(*current_, live_changes_.get_last_change_time());
+    }
     next_.reset();
   }
   const bool is_obsolete =
@@ -123,7 +127,9 @@ void Forecaster::refresh_forecast() {
   next_start_time_ = now;
 }
 
-void Forecaster::add_runs_to_pool(NodePool& pool) const {
+void Forecaster::add_runs_to_pool(NodePool& pool,
+                                  bool includes_background) const {
+  if (includes_background) ensemble_.add_runs_to_pool(pool);
   if (next_ != nullptr) next_->add_runs_to_pool(pool);
 }
 
@@ -152,9 +158,10 @@ absl::Status Forecaster::check_availability() const {
 }
 
 absl::StatusOr<pb::ScenarioRecord> Forecaster::read_record(
-    pb::ScenarioRead::Detail detail) const {
+    pb::ScenarioRead::Detail detail) {
   TWINWARP_RETURN_IF_ERROR(check_availability());
-  return current_->copy_record(detail);
+  const ScenarioJob* const ensemble = ensemble_.request_result();
+  return (ensemble != nullptr ? *ensemble : *current_).copy_record(detail);
 }
 
 void Forecaster::query_forecast(const pb::ForecastQuery& query,

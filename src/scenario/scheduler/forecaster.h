@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "scenario/scheduler/forecast_ensemble.h"
 #include "scenario/scheduler/live_inputs.h"
 #include "scenario/scheduler/scenario_job.h"
 
@@ -24,12 +25,13 @@ class Forecaster {
   bool can_start_run() const {
     return next_ != nullptr && next_->can_start_run();
   }
-  void add_runs_to_pool(NodePool& pool) const;
+  void add_runs_to_pool(NodePool& pool, bool includes_background) const;
   // Starts the next forecast if it is due and `pool` has nodes for it.
   void start_run(NodePool& pool, Sharing sharing);
+  ForecastEnsemble& get_ensemble() { return ensemble_; }
 
   absl::StatusOr<pb::ScenarioRecord> read_record(
-      pb::ScenarioRead::Detail detail) const;
+      pb::ScenarioRead::Detail detail);
   void query_forecast(const pb::ForecastQuery& query,
                       Callback<pb::ForecastAnswer> done);
 
@@ -52,6 +54,7 @@ class Forecaster {
   BaselineDirectory& baselines_;
   LiveChangeMonitor& live_changes_;
   const Duration horizon_;
+  ForecastEnsemble ensemble_{context_, baselines_};
   std::shared_ptr<ScenarioJob> current_;
   std::shared_ptr<ScenarioJob> next_;
   Time next_start_time_ = 0;

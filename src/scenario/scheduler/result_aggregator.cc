@@ -6,9 +6,9 @@
 #include "base/compression.h"
 #include "base/cooperative_yield.h"
 #include "base/record_codec.h"
-#include "rpc/message_codec.h"
 #include "scenario/request.h"
 #include "scenario/run/run_result.h"
+#include "scenario/store/result_reader.h"
 
 namespace twinwarp {
 namespace {
@@ -23,6 +23,20 @@ void append_estimate(const MeanEstimator& estimator, bool has_intervals,
   if (!has_intervals) return;
   estimates.add_half_widths(
       static_cast<float>(estimator.compute_half_width().value_or(NAN)));
+}
+
+// Takes every `stride`th of `samples`.
+void append_percentiles(std::span<const float> samples, std::size_t stride,
+                        pb::Estimates& estimates) {
+  std::vector<double> values;
+  for (std::size_t index = 0; index < samples.size(); index += stride) {
+    if (!std::isnan(samples[index])) values.push_back(samples[index]);
+  }
+  count_work_steps(values.size() / 4);
+  std::ranges::sort(values);
+  for (const int percent : kPercentiles)
+    estimates.add_percentiles(
+        static_cast<float>(compute_percentile(values, percent)));
 }
 
 void append_bottleneck(const std::map<ObjectIndex, std::uint32_t>& counts,
@@ -40,23 +54,46 @@ void append_bottleneck(const std::map<ObjectIndex, std::uint32_t>& counts,
 }  // namespace
 
 ResultAggregator::ResultAggregator(SharedDefinition definition,
-                                   pb::ScenarioRequest request)
+                                   pb::ScenarioRequest request,
+                                   bool is_later_alternative)
     : definition_(std::move(definition)),
       request_(std::move(request)),
+      first_sample_(get_window(request_).begin > request_.fork_time() ? 1 : 0),
+      last_sample_(first_sample_ +
+                   static_cast<int>(list_series_times(request_).size()) - 1),
       scope_count_(definition_->areas.size() + 1),
-      interval_count_(list_sample_times(request_).size() + 1),
-      rows_(scope_count_ * interval_count_) {}
+      period_count_(request_.extension() > 0 ? 3 : 1),
+      interval_count_(period_count_ + (is_later_alternative
+                                           ? 0
+                                           : last_sample_ - first_sample_)),
+      rows_(scope_count_ * interval_count_) {
+  if (is_later_alternative) return;
+  for (int index = 1; index < request_.alternatives_size(); ++index)
+    later_alternatives_.emplace_back(definition_, request_, true);
+}
 
 void ResultAggregator::add_replication(std::uint32_t replication,
                                        std::span<const pb::RunResult> runs) {
+  TWINWARP_CHECK(runs.size() == count_runs_per_replication(request_));
+  std::vector<const pb::RunResult*> views = {runs.data()};
+  if (request_.includes_baseline()) views.push_back(&runs[kBaselineView]);
+  add_runs(replication, views);
+  for (std::size_t index = 0; index < later_alternatives_.size(); ++index) {
+    views[kScenarioView] = &runs[views.size() + index];
+    later_alternatives_[index].add_runs(replication, views);
+  }
+}
+
+void ResultAggregator::add_runs(std::uint32_t replication,
+                                const std::vector<const pb::RunResult*>& runs) {
   auto& replications = *outcomes_.mutable_replications();
   const auto position = std::ranges::lower_bound(replications, replication) -
                         replications.begin();
   replications.Add(replication);
   std::ranges::sort(replications);
   std::vector<std::vector<MetricValues>> values;
-  for (const pb::RunResult& run : runs) {
-    const std::size_t view = values.size();
+  for (std::size_t view = 0; view < runs.size(); ++view) {
+    const pb::RunResult& run = *runs[view];
     values.push_back(derive_rows(run));
     count_bottlenecks(run, view);
     auto& outcomes = view == kScenarioView ? *outcomes_.mutable_scenario_runs()
@@ -64,19 +101,26 @@ void ResultAggregator::add_replication(std::uint32_t replication,
     pb::RunOutcome& outcome = *outcomes.Add();
     outcome = run.outcome();
     outcome.set_meets_target(meets_target(values.back()));
+    if (!request_.rank_kpi().empty()) {
+      const auto value =
+          values
+              .back()[period_count_ - 1][get_metric_index(request_.rank_kpi())];
+      if (value) outcome.set_rank_value(*value);
+    }
     std::rotate(outcomes.pointer_begin() + position, outcomes.pointer_end() - 1,
                 outcomes.pointer_end());
   }
+  values.resize(2, std::vector<MetricValues>(rows_.size()));
   for (std::size_t row = 0; row < rows_.size(); ++row) {
     for (std::size_t metric = 0; metric < kMetricNames.size(); ++metric) {
-      auto& views = rows_[row].metrics;
-      const auto& scenario = values[kScenarioView][row][metric];
-      if (scenario) views[kScenarioView][metric].add_sample(*scenario);
-      if (!request_.includes_baseline()) continue;
-      const auto& baseline = values[kBaselineView][row][metric];
-      if (baseline) views[kBaselineView][metric].add_sample(*baseline);
-      if (scenario && baseline) {
-        views[kDifferenceView][metric].add_sample(*scenario - *baseline);
+      const double scenario = values[kScenarioView][row][metric].value_or(NAN);
+      const double baseline = values[kBaselineView][row][metric].value_or(NAN);
+      const std::array samples = {scenario, baseline, scenario - baseline};
+      for (std::size_t view = 0; view < samples.size(); ++view) {
+        if (!std::isnan(samples[view]))
+          rows_[row].metrics[view][metric].add_sample(samples[view]);
+        if (row % interval_count_ < period_count_)
+          rows_[row].samples.push_back(static_cast<float>(samples[view]));
       }
     }
   }
@@ -96,20 +140,31 @@ std::vector<MetricValues> ResultAggregator::derive_rows(
           plant::derive_kpis(from.areas.at(area), counters, length));
     }
   };
-  const plant::KpiTotals first = get_sample_totals(run, 0);
-  plant::KpiTotals previous = first;
-  for (int sample = 1; sample < run.samples_size(); ++sample) {
-    plant::KpiTotals current = get_sample_totals(run, sample);
-    derive_interval(sample, previous, current);
+  plant::KpiTotals previous = get_sample_totals(run, first_sample_);
+  const plant::KpiTotals start =
+      request_.window_start_totals().empty()
+          ? previous
+          : plant::decode_kpi_totals(request_.window_start_totals()).value();
+  int sample = first_sample_;
+  for (auto interval = period_count_; interval < interval_count_; ++interval) {
+    plant::KpiTotals current = get_sample_totals(run, ++sample);
+    derive_interval(interval, previous, current);
     previous = std::move(current);
   }
-  derive_interval(0, first, previous);
+  const plant::KpiTotals window_end = get_sample_totals(run, last_sample_);
+  derive_interval(kWindowPeriod, start, window_end);
+  if (period_count_ > 1) {
+    const plant::KpiTotals end = get_sample_totals(run, run.samples_size() - 1);
+    derive_interval(kBeyondPeriod, window_end, end);
+    derive_interval(kOverallPeriod, start, end);
+  }
   return rows;
 }
 
 void ResultAggregator::count_bottlenecks(const pb::RunResult& run,
                                          std::size_t view) {
-  for (int interval = 0; interval < run.intervals_size(); ++interval) {
+  const auto count_interval = [&](std::size_t interval,
+                                  const pb::RunResult::Interval& bottlenecks) {
     const auto count_bottleneck = [&](std::size_t scope,
                                       const pb::Bottleneck& bottleneck) {
       if (bottleneck.milliseconds() == 0) return;
@@ -117,12 +172,18 @@ void ResultAggregator::count_bottlenecks(const pb::RunResult& run,
             .bottleneck_counts[view][bottleneck.object()];
     };
     pb::Bottleneck longest;
-    for (const auto& entry : run.intervals(interval).area_bottlenecks()) {
+    for (const auto& entry : bottlenecks.area_bottlenecks()) {
       count_bottleneck(entry.first + 1, entry.second);
       update_longest_active(entry.second, longest);
     }
     count_bottleneck(0, longest);
-  }
+  };
+  count_interval(kWindowPeriod, run.cumulative_intervals(last_sample_ - 1));
+  if (period_count_ > 1)
+    count_interval(kOverallPeriod, *run.cumulative_intervals().rbegin());
+  int sample = first_sample_;
+  for (auto interval = period_count_; interval < interval_count_; ++interval)
+    count_interval(interval, run.intervals(sample++));
 }
 
 bool ResultAggregator::meets_target(
@@ -136,10 +197,10 @@ bool ResultAggregator::meets_target(
          !(target.has_at_most() && *value > target.at_most());
 }
 
-std::string ResultAggregator::encode_state() const {
-  std::string state;
+void ResultAggregator::append_state(std::string& state) const {
   for (const Row& row : rows_) {
     append_record(state, row.metrics);
+    append_sized_bytes(state, get_array_bytes(row.samples));
     for (const auto& counts : row.bottleneck_counts) {
       append_record(state, static_cast<std::uint32_t>(counts.size()));
       for (const auto& [object, count] : counts) {
@@ -149,21 +210,26 @@ std::string ResultAggregator::encode_state() const {
       }
     }
   }
-  return state;
+  for (const auto& alternative : later_alternatives_)
+    alternative.append_state(state);
 }
 
 void ResultAggregator::restore_state(const pb::ScenarioRecord& record) {
-  const auto result = parse_message<pb::ScenarioResult>(
-      decompress_bytes(record.result()).value());
+  const pb::AreaSeries area_series = decode_area_series(record);
+  std::string_view state = area_series.aggregator_state();
+  consume_state(decode_result(record), state);
+  TWINWARP_CHECK(state.empty());
+}
+
+void ResultAggregator::consume_state(const pb::ScenarioResult& result,
+                                     std::string_view& state) {
   *outcomes_.mutable_scenario_runs() = result.scenario_runs();
   *outcomes_.mutable_baseline_runs() = result.baseline_runs();
   for (int index = 0; index < result.scenario_runs_size(); ++index)
     outcomes_.add_replications(index);
-  const auto area_series = parse_message<pb::AreaSeries>(
-      decompress_bytes(record.area_series()).value());
-  std::string_view state = area_series.aggregator_state();
   for (Row& row : rows_) {
     row.metrics = consume_record<decltype(row.metrics)>(state);
+    row.samples = decode_array<float>(consume_sized_bytes(state));
     for (auto& counts : row.bottleneck_counts) {
       for (auto size = consume_record<std::uint32_t>(state); size > 0; --size) {
         count_work_steps();
@@ -172,23 +238,39 @@ void ResultAggregator::restore_state(const pb::ScenarioRecord& record) {
       }
     }
   }
-  TWINWARP_CHECK(state.empty());
+  for (int index = 0; index < result.later_alternatives_size(); ++index)
+    later_alternatives_.at(index).consume_state(
+        result.later_alternatives(index), state);
+}
+
+pb::ScenarioResult ResultAggregator::encode_totals() const {
+  pb::ScenarioResult totals = outcomes_;
+  for (std::size_t scope = 0; scope < scope_count_; ++scope) {
+    const Row* const rows = &rows_[get_row_index(scope, 0)];
+    append_row(rows[kWindowPeriod], *totals.mutable_totals());
+    if (period_count_ == 1) continue;
+    append_row(rows[kBeyondPeriod], *totals.mutable_beyond_totals());
+    append_row(rows[kOverallPeriod], *totals.mutable_overall_totals());
+  }
+  for (const auto& alternative : later_alternatives_)
+    *totals.add_later_alternatives() = alternative.encode_totals();
+  return totals;
 }
 
 void ResultAggregator::encode_result(pb::ScenarioRecord& record,
                                      bool includes_state) const {
-  pb::ScenarioResult result = outcomes_;
+  pb::ScenarioResult result = encode_totals();
   pb::AreaSeries area_series;
   for (std::size_t scope = 0; scope < scope_count_; ++scope) {
-    append_row(rows_[get_row_index(scope, 0)], *result.mutable_totals());
     pb::KpiTable& series =
         scope == 0 ? *result.mutable_plant_series() : *area_series.add_areas();
-    for (std::size_t interval = 1; interval < interval_count_; ++interval) {
+    for (std::size_t interval = period_count_; interval < interval_count_;
+         ++interval) {
       append_row(rows_[get_row_index(scope, interval)], series);
     }
     if (request_.includes_baseline()) *result.add_onsets() = find_onset(scope);
   }
-  if (includes_state) area_series.set_aggregator_state(encode_state());
+  if (includes_state) append_state(*area_series.mutable_aggregator_state());
   record.set_result(compress_bytes(result.SerializeAsString()));
   record.set_area_series(compress_bytes(area_series.SerializeAsString()));
 }
@@ -199,6 +281,11 @@ void ResultAggregator::append_row(const Row& row, pb::KpiTable& table) const {
     for (const MeanEstimator& estimator : row.metrics[view]) {
       append_estimate(estimator, replication_count > 1, estimates);
     }
+    const std::size_t stride = row.samples.size() / replication_count;
+    for (std::size_t offset = view; offset < stride;
+         offset += row.metrics.size())
+      append_percentiles(std::span(row.samples).subspan(offset), stride,
+                         estimates);
   };
   append_view(kScenarioView, *table.mutable_scenario());
   append_bottleneck(row.bottleneck_counts[kScenarioView], replication_count,
@@ -213,16 +300,17 @@ void ResultAggregator::append_row(const Row& row, pb::KpiTable& table) const {
 pb::ScenarioResult::Onset ResultAggregator::find_onset(
     std::size_t scope) const {
   pb::ScenarioResult::Onset onset;
-  for (std::size_t interval = interval_count_ - 1; interval > 0; --interval) {
+  for (std::size_t interval = interval_count_ - 1; interval >= period_count_;
+       --interval) {
     const auto exceeds_baseline = [&](std::string_view metric) {
       return rows_[get_row_index(scope, interval)]
                  .metrics[kDifferenceView][get_metric_index(metric)]
                  .get_mean() >= kOnsetShare;
     };
     if (exceeds_baseline("starved_share"))
-      onset.set_starved_interval(interval - 1);
+      onset.set_starved_interval(interval - period_count_);
     if (exceeds_baseline("blocked_share"))
-      onset.set_blocked_interval(interval - 1);
+      onset.set_blocked_interval(interval - period_count_);
   }
   return onset;
 }

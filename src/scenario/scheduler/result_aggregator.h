@@ -18,9 +18,10 @@ namespace twinwarp {
 // their order, so a final result needs the replications in order.
 class ResultAggregator {
  public:
-  ResultAggregator(SharedDefinition definition, pb::ScenarioRequest request);
+  ResultAggregator(SharedDefinition definition, pb::ScenarioRequest request,
+                   bool is_later_alternative = false);
 
-  // `runs` are the scenario's run and, if the request has one, the baseline.
+  // `runs` are in the order of specify_run.
   void add_replication(std::uint32_t replication,
                        std::span<const pb::RunResult> runs);
 
@@ -36,26 +37,40 @@ class ResultAggregator {
   struct Row {
     std::array<std::array<MeanEstimator, kMetricNames.size()>, 3> metrics;
     std::array<std::map<ObjectIndex, std::uint32_t>, 2> bottleneck_counts;
+    // By replication, metric and view, with NaN for an absent value. Empty in a
+    // series.
+    std::vector<float> samples;
   };
+  // The first intervals. Those of the series follow.
+  enum Period : std::uint8_t { kWindowPeriod, kBeyondPeriod, kOverallPeriod };
 
-  // Interval 0 is the whole horizon, and 1 + i is sample interval i.
   std::size_t get_row_index(std::size_t scope, std::size_t interval) const {
     return scope * interval_count_ + interval;
   }
+  // `runs` is indexed by View.
+  void add_runs(std::uint32_t replication,
+                const std::vector<const pb::RunResult*>& runs);
   std::vector<MetricValues> derive_rows(const pb::RunResult& run) const;
   void count_bottlenecks(const pb::RunResult& run, std::size_t view);
   bool meets_target(const std::vector<MetricValues>& rows) const;
   void append_row(const Row& row, pb::KpiTable& table) const;
-  std::string encode_state() const;
+  pb::ScenarioResult encode_totals() const;
+  void append_state(std::string& state) const;
+  void consume_state(const pb::ScenarioResult& result, std::string_view& state);
   pb::ScenarioResult::Onset find_onset(std::size_t scope) const;
 
   SharedDefinition definition_;
   pb::ScenarioRequest request_;
+  // The indexes in RunResult::samples of the first and last time of the series.
+  int first_sample_;
+  int last_sample_;
   std::size_t scope_count_;
+  std::size_t period_count_;
   std::size_t interval_count_;
   std::vector<Row> rows_;
   // Holds only the outcomes and replications of the runs.
   pb::ScenarioResult outcomes_;
+  std::vector<ResultAggregator> later_alternatives_;
 };
 
 }  // namespace twinwarp

@@ -50,7 +50,8 @@ absl::Status RunDispatcher::check_memory(
 void RunDispatcher::tick() {
   calibrator_.tick(/*has_scenarios=*/!entries_.empty());
   if (entries_.empty() && !calibrator_.can_start_run() &&
-      !forecaster_.can_start_run() && !ensemble_.can_start_run())
+      !forecaster_.can_start_run() &&
+      !forecaster_.get_ensemble().can_start_run() && !ensemble_.can_start_run())
     return;
   const Time now = context_.get_monotonic_time();
   if (now >= next_start_time_ || measure_total_load() != last_total_load_) {
@@ -104,7 +105,7 @@ NodePool RunDispatcher::create_pool(bool excludes_suspects) const {
 
 NodePool RunDispatcher::create_loaded_pool(bool includes_background) const {
   NodePool pool = create_pool(/*excludes_suspects=*/true);
-  forecaster_.add_runs_to_pool(pool);
+  forecaster_.add_runs_to_pool(pool, includes_background);
   if (includes_background) baselines_.add_runs_to_pool(pool);
   for (const auto& [id, entry] : entries_)
     entry.job->add_runs_to_pool(pool, includes_background);
@@ -308,7 +309,7 @@ void RunDispatcher::start_forecast(NodePool& pool) {
   for (NodePool candidates : {spare_pool, pool, foreground_pool})
     forecaster_.start_run(candidates, Sharing::kNever);
   forecaster_.start_run(foreground_pool, Sharing::kAlways);
-  forecaster_.add_runs_to_pool(pool);
+  forecaster_.add_runs_to_pool(pool, /*includes_background=*/false);
 }
 
 void RunDispatcher::start_runs() {
@@ -334,6 +335,7 @@ void RunDispatcher::start_runs() {
     return;
   }
   ensemble_.start_runs(pool);
+  forecaster_.get_ensemble().start_runs(pool);
 }
 
 void RunDispatcher::update_baseline_demand() {

@@ -363,8 +363,10 @@ ResultCollector::Replications ScenarioJob::take_complete_replications() {
   ResultCollector::Replications replications;
   for (auto& [index, result] : results_) {
     const std::uint32_t first = index - index % stride;
-    if (results_.contains(first) && results_.contains(first + stride - 1))
+    if (std::distance(results_.lower_bound(first),
+                      results_.lower_bound(first + stride)) == stride) {
       replications[index / stride].push_back(std::move(result));
+    }
   }
   std::erase_if(results_, [&](const auto& result) {
     return replications.contains(result.first / stride);

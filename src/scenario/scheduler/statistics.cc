@@ -1,5 +1,6 @@
 #include "scenario/scheduler/statistics.h"
 
+#include <algorithm>
 #include <boost/math/distributions/binomial.hpp>
 #include <boost/math/distributions/students_t.hpp>
 #include <cmath>
@@ -39,6 +40,17 @@ std::optional<double> MeanEstimator::compute_half_width() const {
   const auto count = static_cast<double>(count_);
   const double variance = squared_deviation_sum_ / (count - 1);
   return get_student_quantile(count_ - 1) * std::sqrt(variance / count);
+}
+
+double compute_percentile(std::span<const double> sorted_samples, int percent) {
+  const std::size_t count = sorted_samples.size();
+  if (count < 2) return NAN;
+  const std::size_t hundredths =
+      std::clamp<std::size_t>(percent * (count + 1), 100, 100 * count);
+  const double lower = sorted_samples[hundredths / 100 - 1];
+  if (hundredths % 100 == 0) return lower;
+  return std::lerp(lower, sorted_samples[hundredths / 100],
+                   static_cast<double>(hundredths % 100) / 100);
 }
 
 ProbabilityEstimate estimate_probability(std::uint32_t success_count,

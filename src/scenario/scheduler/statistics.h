@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 
 namespace twinwarp {
 
@@ -25,6 +26,10 @@ class MeanEstimator {
   double mean_ = 0;
   double squared_deviation_sum_ = 0;
 };
+
+// Interpolates at the rank p (n + 1), below which a further sample falls with
+// probability p. NaN with fewer than two samples.
+double compute_percentile(std::span<const double> sorted_samples, int percent);
 
 struct ProbabilityEstimate {
   double probability = 0;

@@ -32,6 +32,12 @@ pb::AreaSeries decode_area_series(const pb::ScenarioRecord& record) {
       decompress_bytes(record.area_series()).value());
 }
 
+Estimate create_estimate(float mean, float half_width) {
+  return {convert_to_shortest_double(mean),
+          convert_to_shortest_double(mean - half_width),
+          convert_to_shortest_double(mean + half_width)};
+}
+
 Estimate get_estimate(const pb::KpiTable& table, View view, std::size_t row,
                       std::size_t metric) {
   const pb::Estimates& estimates =
@@ -41,9 +47,13 @@ Estimate get_estimate(const pb::KpiTable& table, View view, std::size_t row,
   const float mean = estimates.means(index);
   const float half_width =
       estimates.half_widths().empty() ? NAN : estimates.half_widths(index);
-  return {convert_to_shortest_double(mean),
-          convert_to_shortest_double(mean - half_width),
-          convert_to_shortest_double(mean + half_width)};
+  Estimate estimate = create_estimate(mean, half_width);
+  if (!has_percentiles(table)) return estimate;
+  std::transform(
+      estimates.percentiles().begin() + index * std::ssize(kPercentiles),
+      estimates.percentiles().begin() + (index + 1) * std::ssize(kPercentiles),
+      estimate.percentiles.begin(), convert_to_shortest_double);
+  return estimate;
 }
 
 BottleneckEstimate get_bottleneck(const pb::KpiTable& table, View view,

@@ -16,7 +16,12 @@ struct Estimate {
   std::optional<double> mean;
   std::optional<double> low;
   std::optional<double> high;
+  // Of single replications; see kPercentiles.
+  std::array<std::optional<double>, kPercentiles.size()> percentiles;
 };
+
+// NaN stands for an absent value.
+Estimate create_estimate(float mean, float half_width);
 
 struct BottleneckEstimate {
   // Absent if no station was active.
@@ -27,6 +32,11 @@ struct BottleneckEstimate {
 // Requires: the record has that part of a result.
 pb::ScenarioResult decode_result(const pb::ScenarioRecord& record);
 pb::AreaSeries decode_area_series(const pb::ScenarioRecord& record);
+
+// False for a series, and for the results of format versions 1 and 2.
+inline bool has_percentiles(const pb::KpiTable& table) {
+  return !table.scenario().percentiles().empty();
+}
 
 // Requires: `view` is kScenarioView or the table has a baseline.
 Estimate get_estimate(const pb::KpiTable& table, View view, std::size_t row,

@@ -208,6 +208,10 @@ export interface Interval<T = number | null> {
   mean: T;
   low: T;
   high: T;
+  /** Of single runs; absent in a series. */
+  p10?: T;
+  p50?: T;
+  p90?: T;
 }
 
 export interface Estimate<T = number | null> extends Interval<T> {
@@ -236,6 +240,9 @@ export interface Probability {
 export interface Departure extends Probability {
   id: string;
   time: Interval<string | null> | null;
+  status?: "in_plant" | "not_started" | "left" | "unknown";
+  left_at?: string;
+  fate?: string;
 }
 
 export interface Target {
@@ -245,15 +252,29 @@ export interface Target {
   at_most?: number;
 }
 
-export interface ScenarioResult {
+export interface Totals {
+  plant: Scope;
+  areas: Record<string, Scope>;
+}
+
+interface Outcome extends Totals {
+  target?: Probability & { baseline?: Probability };
+  departures: Departure[];
+  extension?: { to: string; beyond: Totals; overall: Totals };
+}
+
+export interface Alternative extends Outcome {
+  name: string;
+  rank: number;
+  difference_from_best: Interval;
+}
+
+export interface ScenarioResult extends Outcome {
   from: string;
   to: string;
   replication_count: number;
-  plant: Scope;
-  areas: Record<string, Scope>;
   series: Record<string, Estimate<(number | null)[]>> & { times: string[] };
-  target?: Probability & { baseline?: Probability };
-  departures: Departure[];
+  alternatives?: Alternative[];
 }
 
 export interface Change {
@@ -261,6 +282,7 @@ export interface Change {
   area?: string;
   type?: string;
   after?: string;
+  at?: string;
   stop_for?: string;
   set?: Record<string, unknown>;
   watch?: string;
@@ -276,6 +298,7 @@ export interface Scenario {
   request: {
     replications: number;
     target?: Target;
+    rank_by?: string;
   };
   result?: ScenarioResult | null;
 }

@@ -52,7 +52,14 @@ export function ChangeEditor(props: {
             {...bindField("type", "Of type")}
             options={["", ...props.types].map((type) => [type, type || "any"])}
           />
-          <TextField {...bindField("after", "Start after")} placeholder="0s" />
+          <TextField
+            {...bindField("after", "Start")}
+            placeholder="30m or 10:00"
+          />
+          <TextField
+            {...bindField("alternative", "In alternative")}
+            placeholder="all"
+          />
         </>
       )}
       <Button onClick={() => onChange()}>Remove</Button>

@@ -25,6 +25,7 @@ export const EMPTY_CHANGE = {
   kind: "stop_for",
   value: "",
   after: "",
+  alternative: "",
 };
 const DEFAULT_SETTINGS = {
   name: "",

@@ -32,7 +32,7 @@ function formatProbabilityInterval({ low, high }: Probability): string {
   return `chance ${formatPercent(low)} to ${formatPercent(high)}`;
 }
 
-function describeJobs(label: string, { mean, low, high }: Interval): Tile {
+function describeMeanJobs(label: string, { mean, low, high }: Interval): Tile {
   const [value, lowText, highText] = [mean, low, high].map((count) =>
     formatKpi("job_count", count),
   );
@@ -43,11 +43,28 @@ function describeJobs(label: string, { mean, low, high }: Interval): Tile {
   ];
 }
 
+function describeJobRange(label: string, jobs: Interval): Tile {
+  if (jobs.p50 == null) return describeMeanJobs(label, jobs);
+  const [p10, p50, p90] = [jobs.p10, jobs.p50, jobs.p90].map((count) =>
+    formatKpi("job_count", count),
+  );
+  return [label, `${p10} to ${p90}`, `P10 to P90; P50 ${p50}`];
+}
+
 export function describeDeparture(
   departure: Departure,
   runCount: number,
 ): Tile {
-  const { id, time, probability } = departure;
+  const { id, time, probability, status, left_at, fate } = departure;
+  if (status === "left") {
+    const note = left_at
+      ? `${fate} at ${formatDateTime(left_at)}`
+      : "before this what-if started";
+    return [id, "has already left the plant", note];
+  }
+  if (status === "unknown") {
+    return [id, "is unknown", "no body or order has this ID"];
+  }
   const notes = [formatProbabilityInterval(departure)];
   if (time?.mean) {
     const range =
@@ -57,7 +74,7 @@ export function describeDeparture(
     notes.push(`in those runs at about ${formatDateTime(time.mean)}${range}`);
   }
   return [
-    `${id} leaves within the horizon`,
+    `${id} ${status === "not_started" ? "has not started yet, and " : ""}leaves within the horizon`,
     formatRunCount(probability, runCount),
     notes.join("; "),
   ];
@@ -67,9 +84,21 @@ export function describeDeparture(
 export function listAnswers(result: ScenarioResult, target?: Target): Tile[] {
   const { job_count: jobs } = result.plant;
   const runCount = result.replication_count;
-  const answers = [describeJobs("Jobs, whole plant", jobs)];
+  const answers = [describeJobRange("Jobs, whole plant", jobs)];
   if (jobs.difference) {
-    answers.push(describeJobs("Against baseline", jobs.difference));
+    answers.push(describeMeanJobs("Against baseline", jobs.difference));
+  }
+  if (result.extension) {
+    const { to, beyond, overall } = result.extension;
+    const periods = {
+      [`Beyond the window, until ${formatDateTime(to)}`]: beyond,
+      Overall: overall,
+    };
+    for (const [label, { plant }] of Object.entries(periods)) {
+      answers.push(
+        describeMeanJobs(label, plant.job_count.difference ?? plant.job_count),
+      );
+    }
   }
   const addProbabilityTile = (label: string, estimate?: Probability): void => {
     if (!estimate) return;

@@ -21,7 +21,15 @@ function formatTime(time?: string | null): string {
   return time ? formatDateTime(time) : MISSING_VALUE;
 }
 
-function IntervalCell(props: {
+export function formatPercentiles(
+  kpi: string,
+  { p10, p50, p90 }: Interval,
+): string {
+  if (p50 == null) return MISSING_VALUE;
+  return [p10, p50, p90].map((value) => formatKpi(kpi, value)).join(" / ");
+}
+
+export function IntervalCell(props: {
   kpi: string;
   interval?: Interval;
   isDifference?: boolean;
@@ -49,7 +57,7 @@ function IntervalCell(props: {
   );
 }
 
-function BottleneckCell(props: {
+export function BottleneckCell(props: {
   value?: Bottleneck;
   runCount: number;
 }): VNode | null {
@@ -64,21 +72,26 @@ function BottleneckCell(props: {
 
 export function KpiTable(props: { scope: Scope; runCount: number }): VNode {
   const { scope, runCount } = props;
-  const columnCount = scope.job_count.baseline ? 4 : 2;
+  const columnCount = scope.job_count.baseline ? 5 : 3;
   const rows = Object.entries(KPIS).map(([kpi, { label }]) => [
     label,
+    formatPercentiles(kpi, scope[kpi]),
     <IntervalCell kpi={kpi} interval={scope[kpi]} />,
     <IntervalCell kpi={kpi} interval={scope[kpi].baseline} />,
     <IntervalCell kpi={kpi} interval={scope[kpi].difference} isDifference />,
   ]);
   rows.push([
     "Bottleneck",
+    "",
     <BottleneckCell runCount={runCount} value={scope.bottleneck} />,
     <BottleneckCell runCount={runCount} value={scope.bottleneck.baseline} />,
   ]);
   return (
     <Table
-      columns={["", "Scenario", "Baseline", "Difference"].slice(0, columnCount)}
+      columns={["", "P10 / P50 / P90", "Mean", "Baseline", "Difference"].slice(
+        0,
+        columnCount,
+      )}
       rows={rows.map((cells) => cells.slice(0, columnCount))}
     />
   );

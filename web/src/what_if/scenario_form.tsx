@@ -26,11 +26,7 @@ import {
   type Settings,
   serializeFormFields,
 } from "./form_fields";
-import {
-  type FieldErrors,
-  locateServerError,
-  RequestBuilder,
-} from "./scenario_request";
+import { type FieldErrors, RequestBuilder } from "./scenario_request";
 import { resolveWatchedBodies } from "./watched_bodies";
 
 /** Reads the URL, which is newer than the last render after a fast edit. */
@@ -106,13 +102,13 @@ export function ScenarioForm(props: {
     const request = builder.buildRequest(readFields());
     const fieldErrors = {
       ...builder.errors,
-      ...(await resolveWatchedBodies(request.changes)),
+      ...(await resolveWatchedBodies(builder.changes)),
     };
     if (Object.keys(fieldErrors).length > 0) return rejectForm(fieldErrors);
     setErrors({});
     await submitRequest(request).catch((error) => {
       const isInvalid = error instanceof ApiError && error.status === 400;
-      const located = isInvalid && locateServerError(error.message);
+      const located = isInvalid && builder.locateServerError(error.message);
       if (!located) throw error;
       rejectForm(located);
     });
@@ -130,7 +126,10 @@ export function ScenarioForm(props: {
       >
         <div class="field-grid settings">
           <TextField {...bindField("name", "Name")} placeholder="optional" />
-          <TextField {...bindField("horizon", "Horizon")} />
+          <TextField
+            {...bindField("horizon", "Horizon, window or shift")}
+            suggestions={["8h", "06:00-14:00", "current", "next"]}
+          />
           <TextField {...bindField("replications", "Replications")} />
           <TextField
             {...bindField("target", "Target, in jobs")}
@@ -158,6 +157,9 @@ export function ScenarioForm(props: {
             Run
           </Button>
         </div>
+        <p class="note">
+          To compare, name alternatives, or list values or starts: 20; 30; 40.
+        </p>
         <ActionError error={submission.error} />
       </form>
     </Card>

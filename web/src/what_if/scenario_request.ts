@@ -14,6 +14,23 @@ const DURATION_UNITS: [RegExp, string][] = [
 ];
 const DURATION_ADVICE = "a duration such as 45s, 30m or 1h30m";
 const NUMBER = /^\d+(\.\d+)?$/;
+const WINDOW = /^(.*?\d:\d\d)\s*(?:[-–/]|to)\s*(.+)$/;
+const CHANGE_ERROR =
+  /^(?:alternatives\[(\d+)\]\.)?changes\[(\d+)\]\.(\w+)(?:[^=:]*=.*?["\d}])?: (.*)/s;
+const SETTING_ERROR = /^(name|horizon|window|shift|replications|target)\b/;
+const FORM_FIELD_NAMES: Record<string, string> = {
+  object: "target",
+  area: "target",
+  type: "type",
+  after: "after",
+  at: "after",
+  window: "horizon",
+  shift: "horizon",
+};
+
+function isCompared({ value, after, alternative }: ChangeFields): boolean {
+  return (value + after).includes(";") || alternative.trim() !== "";
+}
 
 /** Converts spellings such as "30 min". Returns undefined for other text. */
 function parseDuration(text: string): string | undefined {
@@ -40,21 +57,31 @@ function convertValue(kind: string, text: string): unknown {
 export class RequestBuilder {
   readonly errors: FieldErrors = {};
 
+  /** One for each change of the form. The request refers to these objects. */
+  readonly changes: Change[] = [];
+  private readonly commonChanges: Change[] = [];
+  private readonly alternatives = new Map<string, Change[]>();
+  private readonly formIndexes = new Map<Change | undefined, number>();
+
   constructor(private readonly names: NameIndex) {}
 
-  buildRequest(fields: FormFields): {
-    changes: Change[];
-    [field: string]: unknown;
-  } {
+  buildRequest(fields: FormFields): object {
+    for (const index of fields.changes.keys())
+      this.addChange(fields.changes, index);
+    const alternatives = [...this.alternatives].map(([name, changes]) => ({
+      name,
+      changes,
+    }));
+    if (alternatives.length === 1)
+      alternatives.push({ name: "without it", changes: [] });
     const hasTarget = fields.target.trim() !== "";
     return {
       name: fields.name,
-      horizon: this.readDuration("horizon", fields.horizon),
+      ...this.readPeriod(fields.horizon.trim()),
       replications: this.readCount("replications", fields.replications),
       baseline: fields.changes.length > 0,
-      changes: fields.changes.map((change, index) =>
-        this.buildChange(change, index),
-      ),
+      changes: this.commonChanges,
+      alternatives: alternatives.length > 0 ? alternatives : undefined,
       target: hasTarget
         ? {
             kpi: "job_count",
@@ -62,6 +89,64 @@ export class RequestBuilder {
           }
         : undefined,
     };
+  }
+
+  /** Assigns an error of the server to the field that its message starts with. */
+  locateServerError(message: string): FieldErrors | undefined {
+    const change = CHANGE_ERROR.exec(message);
+    if (change) {
+      const [, alternative, position, field, reason] = change;
+      const changes =
+        [...this.alternatives.values()][Number(alternative)] ??
+        this.commonChanges;
+      const index = this.formIndexes.get(changes[Number(position)]);
+      return { [`${index}.${FORM_FIELD_NAMES[field] ?? "value"}`]: reason };
+    }
+    if (message.includes("changes: after=")) {
+      return { horizon: "Every change must start within the horizon." };
+    }
+    const setting = SETTING_ERROR.exec(message)?.[1];
+    return setting
+      ? { [FORM_FIELD_NAMES[setting] ?? setting]: message.replace("=", " ") }
+      : undefined;
+  }
+
+  private readPeriod(text: string): object {
+    const window = WINDOW.exec(text);
+    if (window) return { window: { from: window[1], to: window[2] } };
+    if (/^[\d+-]|^$/.test(text))
+      return { horizon: this.readDuration("horizon", text) };
+    return { shift: text.replace(/^shift /, "") };
+  }
+
+  /** A list of values or of starts becomes one alternative for each. */
+  private addChange(allFields: ChangeFields[], index: number): void {
+    const fields = allFields[index];
+    const key = fields.value.includes(";") ? "value" : "after";
+    const texts = fields[key].split(";").map((text) => text.trim());
+    if (texts.length > 1 && allFields.filter(isCompared).length > 1) {
+      this.errors[`${index}.${key}`] =
+        "A list excludes other lists and alternatives.";
+    }
+    for (const text of new Set(texts)) {
+      const change = this.buildChange({ ...fields, [key]: text }, index);
+      const name = texts.length > 1 ? text : fields.alternative.trim();
+      if (name && !change.watch) {
+        this.alternatives.set(name, [
+          ...(this.alternatives.get(name) ?? []),
+          change,
+        ]);
+      } else {
+        this.commonChanges.push(change);
+      }
+      this.changes[index] = change;
+      this.formIndexes.set(change, index);
+    }
+  }
+
+  private readStart(field: string, text: string): Change {
+    if (text.includes(":")) return { at: text };
+    return text ? { after: this.readDuration(field, text) } : {};
   }
 
   private buildChange(fields: ChangeFields, index: number): Change {
@@ -72,9 +157,7 @@ export class RequestBuilder {
     return {
       ...this.readTarget(`${index}.target`, fields),
       type: type || undefined,
-      after: after.trim()
-        ? this.readDuration(`${index}.after`, after)
-        : undefined,
+      ...this.readStart(`${index}.after`, after.trim()),
       ...(kind === "stop_for"
         ? { stop_for: this.readDuration(`${index}.value`, value) }
         : { set: { [kind]: convertValue(kind, value) } }),
@@ -108,27 +191,4 @@ export class RequestBuilder {
       this.errors[field] = "Enter a whole number.";
     return Number(text);
   }
-}
-
-const CHANGE_ERROR = /^changes\[(\d+)\]\.(\w+)(?:[^=:]*=.*?["\d}])?: (.*)/s;
-const SETTING_ERROR = /^(name|horizon|replications|target)\b/;
-const FORM_FIELD_NAMES: Record<string, string> = {
-  object: "target",
-  area: "target",
-  type: "type",
-  after: "after",
-};
-
-/** Assigns an error of the server to the field that its message starts with. */
-export function locateServerError(message: string): FieldErrors | undefined {
-  const change = CHANGE_ERROR.exec(message);
-  if (change) {
-    const [, index, field, reason] = change;
-    return { [`${index}.${FORM_FIELD_NAMES[field] ?? "value"}`]: reason };
-  }
-  if (message.startsWith("changes: after=")) {
-    return { horizon: "Every change must start within the horizon." };
-  }
-  const setting = SETTING_ERROR.exec(message);
-  return setting ? { [setting[1]]: message.replace("=", " ") } : undefined;
 }

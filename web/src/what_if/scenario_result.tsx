@@ -11,6 +11,7 @@ import {
   type ResourceOptions,
   useResource,
 } from "../data/use_resource";
+import { ComparisonTable } from "./comparison";
 import { KpiChart } from "./kpi_chart";
 import { listAnswers } from "./result_answers";
 import { AreaTable, KpiTable } from "./result_tables";
@@ -19,8 +20,13 @@ import { DepartureAnswer } from "./watched_bodies";
 /** A scenario, or the rolling forecast, which has no request. */
 type ResultSource = Pick<Scenario, "result"> & Partial<Scenario>;
 
-function ScopeDetails(props: { result: ScenarioResult; area: string }): VNode {
+function ScopeDetails(props: {
+  result: ScenarioResult;
+  area: string;
+  rankKpi?: string;
+}): VNode {
   const { result, area } = props;
+  if (result.alternatives) return <ComparisonTable {...props} />;
   return (
     <>
       <div class="chart-grid">
@@ -78,13 +84,18 @@ export function ResultCards<T extends ResultSource>(props: {
               result={result}
               requestedCount={request?.replications}
             />
-            <Tiles values={listAnswers(result, request?.target)} />
-            {result.departures.map((departure) => (
-              <DepartureAnswer departure={departure} result={result} />
-            ))}
+            {!result.alternatives && (
+              <>
+                <Tiles values={listAnswers(result, request?.target)} />
+                {result.departures.map((departure) => (
+                  <DepartureAnswer departure={departure} result={result} />
+                ))}
+              </>
+            )}
             <p class="note">
-              Ranges, bands and brackets are 95% confidence intervals. A bold
-              difference excludes 0.
+              P10 to P90 is the range of single runs. Other ranges, bands and
+              brackets are 95% confidence intervals of a mean. A bold difference
+              excludes 0.
             </p>
             <SelectField
               name="area"
@@ -100,15 +111,23 @@ export function ResultCards<T extends ResultSource>(props: {
               resource={area ? areaResource : { data: props.resource.data }}
             >
               {(data) =>
-                data.result && <ScopeDetails result={data.result} area={area} />
+                data.result && (
+                  <ScopeDetails
+                    result={data.result}
+                    area={area}
+                    rankKpi={request?.rank_by}
+                  />
+                )
               }
             </ResourceView>
           </>
         )}
       </ResourceCard>
-      <ResourceCard title="Areas" class="speculative" resource={resource}>
-        {() => <AreaTable result={result} />}
-      </ResourceCard>
+      {!result.alternatives && (
+        <ResourceCard title="Areas" class="speculative" resource={resource}>
+          {() => <AreaTable result={result} />}
+        </ResourceCard>
+      )}
     </>
   );
 }

@@ -1,6 +1,5 @@
 import type { VNode } from "preact";
 import { ErrorMessage, Tiles } from "../common/components";
-import { ResourceView } from "../common/resource_card";
 import { ApiError, encodePath, formatQuery, sendRequest } from "../data/api";
 import type {
   Change,
@@ -15,10 +14,10 @@ import type { FieldErrors } from "./scenario_request";
 // Such an ID can belong to a body that a source has yet to release.
 const GENERATED_ID = /^p\d+-\d+$/i;
 
-function formatBodyPath(id: string, at?: string): string {
+function formatBodyPath(id: string): string {
   return (
     encodePath`v1/parts/${id}` +
-    formatQuery({ at, limit: "1", ignore_case: "true" })
+    formatQuery({ limit: "1", ignore_case: "true" })
   );
 }
 
@@ -29,6 +28,11 @@ async function findBody(id: string): Promise<PartAnswer | undefined> {
     if (error instanceof ApiError && error.status === 404) return undefined;
     throw error;
   }
+}
+
+async function hasOrders(): Promise<boolean> {
+  const { orders } = await (await sendRequest("v1/orders?limit=1")).json();
+  return orders.length > 0;
 }
 
 /** Corrects the case of the IDs in `changes`, and returns those that cannot leave. */
@@ -45,45 +49,30 @@ export async function resolveWatchedBodies(
       errors[`${index}.value`] = `${body.id} has already left the plant.`;
     } else if (GENERATED_ID.test(change.watch)) {
       change.watch = change.watch.toUpperCase();
-    } else {
+    } else if (!(await hasOrders())) {
       errors[`${index}.value`] = `No body has the ID "${change.watch}".`;
     }
   }
   return errors;
 }
 
-/** Shows when a body leaves, or that it was not in the plant to begin with. */
+/** Shows when a body leaves, and suggests another case for an unknown ID. */
 export function DepartureAnswer(props: {
   departure: Departure;
   result: ScenarioResult;
 }): VNode {
   const { departure, result } = props;
-  const { id, probability } = departure;
   const body = useResource<PartAnswer>(
-    probability === 0 ? formatBodyPath(id, result.from) : undefined,
-  );
-  const tiles = (
-    <Tiles values={[describeDeparture(departure, result.replication_count)]} />
-  );
-  // After 410, the history that could explain the result has expired.
-  if (probability > 0 || body.error?.status === 410) return tiles;
-  const absence = `No body with the ID "${id}" was in the plant when this what-if started, and none leaves within the horizon.`;
-  if (body.error?.status === 404) return <ErrorMessage message={absence} />;
+    departure.status === "unknown" ? formatBodyPath(departure.id) : undefined,
+  ).data;
   return (
-    <ResourceView resource={body}>
-      {(data) => {
-        if (data.id !== id)
-          return (
-            <ErrorMessage message={`${absence} Did you mean "${data.id}"?`} />
-          );
-        return data.present ? (
-          tiles
-        ) : (
-          <ErrorMessage
-            message={`${id} left the plant before this what-if started.`}
-          />
-        );
-      }}
-    </ResourceView>
+    <>
+      <Tiles
+        values={[describeDeparture(departure, result.replication_count)]}
+      />
+      {body && body.id !== departure.id && (
+        <ErrorMessage message={`Did you mean "${body.id}"?`} />
+      )}
+    </>
   );
 }

@@ -1,0 +1,192 @@
+#include "api/scenario_history.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "api/part_exit.h"
+#include "base/record_codec.h"
+#include "cluster/version_history.h"
+#include "plant/model/orders.h"
+#include "plant/tracking/directory.h"
+#include "scenario/request.h"
+
+namespace twinwarp {
+namespace {
+
+// The argument is an array of PartId, and the result has one
+// pb::WatchedPart::Status byte for each.
+constexpr char kPartStatusFunction[] = "part_statuses";
+
+pb::WatchedPart::Status find_part_status(const PlantVersion& version,
+                                         const Snapshot& snapshot,
+                                         const plant::PartId& id) {
+  if (version.find_part(snapshot, id.format_text()))
+    return pb::WatchedPart::IN_PLANT;
+  if (is_release_pending(version, snapshot, id))
+    return pb::WatchedPart::NOT_STARTED;
+  const plant::PlantDefinition& plant = version.get_definition();
+  auto status = pb::WatchedPart::UNKNOWN;
+  for (const ObjectState& state : snapshot.objects) {
+    if (!version.has_gates() ||
+        plant.objects[state.object].type != plant::ObjectType::kSource)
+      continue;
+    plant::visit_orders(
+        plant::StateView(state.bytes), [&](const plant::Order& order) {
+          if (order.id != id) return;
+          status = plant.has_body_id_sensors ? pb::WatchedPart::STARTED
+                                             : pb::WatchedPart::LEFT;
+          if (order.status != plant::OrderStatus::kStarted)
+            status = pb::WatchedPart::NOT_STARTED;
+        });
+  }
+  if (status != pb::WatchedPart::UNKNOWN) return status;
+  if (plant::has_departure_record(plant, id) ||
+      !std::ranges::binary_search(snapshot.objects, id.get_origin(), {},
+                                  &ObjectState::object)) {
+    return pb::WatchedPart::UNKNOWN;
+  }
+  const plant::ObjectDefinition& origin = plant.objects[id.get_origin()];
+  const bool has_entered = origin.type == plant::ObjectType::kSource ||
+                           id.get_serial_number() < origin.initial_part_count;
+  return has_entered ? pb::WatchedPart::LEFT : pb::WatchedPart::UNKNOWN;
+}
+
+std::string merge_part_statuses(std::span<const std::string> results) {
+  std::string statuses = results.front();
+  for (const std::string& result : results)
+    std::ranges::transform(statuses, result, statuses.begin(),
+                           std::ranges::max);
+  return statuses;
+}
+
+struct ScenarioHistoryReader
+    : std::enable_shared_from_this<ScenarioHistoryReader> {
+  ScenarioHistoryReader(ApiContext& context, Responder responder)
+      : context(context), responder(std::move(responder)) {}
+
+  void send_query(Time time, PlantQuery query,
+                  void (ScenarioHistoryReader::*next)(const PlantAnswer&)) {
+    query_plant(context, responder.get_client(), {.time = time},
+                std::move(query),
+                responder.on_result<PlantAnswer>(
+                    std::bind_front(next, shared_from_this())));
+  }
+
+  void read_window_start() {
+    const Time time = get_window(request).begin;
+    if (time >= request.fork_time()) return read_part_statuses();
+    // The counters of two versions are not comparable.
+    if (!request.plant_delta().empty()) {
+      return responder.send_error(absl::InvalidArgumentError(fmt::format(
+          "window: from={} must not be before at={} if plant is given",
+          format_time(time), format_time(request.fork_time()))));
+    }
+    const std::vector<Time> switch_times = list_switch_times(
+        context.service.get_genesis(), time, request.fork_time());
+    const Time min_time =
+        std::max(get_history_start(context),
+                 switch_times.empty() ? time : switch_times.back() + 1);
+    if (time < min_time) {
+      return responder.send_error(absl::InvalidArgumentError(
+          fmt::format("window: from={} must not be before {}, where the "
+                      "history of this version of the plant begins",
+                      format_time(time), format_time(min_time))));
+    }
+    send_query(time, {.function = "kpis"},
+               &ScenarioHistoryReader::handle_totals);
+  }
+
+  void handle_totals(const PlantAnswer& answer) {
+    plant::KpiTotals totals;
+    for (const std::string& result : answer.results)
+      totals.merge(plant::decode_kpi_totals(result).value());
+    totals.stations.clear();
+    request.set_window_start_totals(plant::encode_kpi_totals(totals));
+    read_part_statuses();
+  }
+
+  void read_part_statuses() {
+    for (const std::string& id : list_watched_parts(request))
+      ids.push_back(plant::PartId::parse_text(id).value());
+    if (ids.empty()) return on_success(std::move(request));
+    send_query(request.fork_time(),
+               {kPartStatusFunction, std::string(get_array_bytes(ids))},
+               &ScenarioHistoryReader::handle_part_statuses);
+  }
+
+  void handle_part_statuses(const PlantAnswer& answer) {
+    definition = answer.plant->share_definition();
+    const std::string statuses = merge_part_statuses(answer.results);
+    auto next_status = statuses.begin();
+    for (const plant::PartId& id : std::exchange(ids, {})) {
+      const auto status = static_cast<pb::WatchedPart::Status>(*next_status++);
+      (*request.mutable_watched_parts())[id.format_text()].set_status(status);
+      if (status < pb::WatchedPart::LEFT && answer.plant->has_gates() &&
+          plant::has_departure_record(*definition, id))
+        ids.push_back(id);
+    }
+    read_next_departure();
+  }
+
+  void read_next_departure() {
+    if (ids.empty()) return on_success(std::move(request));
+    query_departure(context, responder.get_client(), *definition, ids.back(),
+                    request.fork_time(),
+                    std::bind_front(&ScenarioHistoryReader::handle_departure,
+                                    shared_from_this()));
+  }
+
+  void handle_departure(
+      const absl::StatusOr<plant::DepartureLookup>& departure) {
+    // A body that left before the retained history is unknown.
+    if (!departure.ok() && !absl::IsOutOfRange(departure.status()))
+      return responder.send_error(departure.status());
+    if (departure.ok() && departure->time != kMinTime) {
+      pb::WatchedPart& part =
+          request.mutable_watched_parts()->at(ids.back().format_text());
+      part.set_status(pb::WatchedPart::LEFT);
+      part.set_departure_time(departure->time);
+      part.set_fate(std::string(plant::kDepartureReasonNames.at(
+          static_cast<std::size_t>(departure->reason))));
+    }
+    ids.pop_back();
+    read_next_departure();
+  }
+
+  ApiContext& context;
+  const Responder responder;
+  pb::ScenarioRequest request;
+  std::function<void(pb::ScenarioRequest)> on_success;
+  std::shared_ptr<const plant::PlantDefinition> definition;
+  // The watched bodies whose status is not final.
+  std::vector<plant::PartId> ids;
+};
+
+}  // namespace
+
+void register_scenario_history_function(ApiContext& context) {
+  register_snapshot_function(
+      context, kPartStatusFunction,
+      [](const PlantVersion& plant, const Snapshot& snapshot,
+         std::string_view argument) {
+        std::string statuses;
+        for (const plant::PartId& id : decode_array<plant::PartId>(argument))
+          statuses += static_cast<char>(find_part_status(plant, snapshot, id));
+        return statuses;
+      },
+      {merge_part_statuses});
+}
+
+void read_scenario_history(
+    ApiContext& context, const Responder& responder,
+    pb::ScenarioRequest request,
+    std::function<void(pb::ScenarioRequest)> on_success) {
+  const auto reader =
+      std::make_shared<ScenarioHistoryReader>(context, responder);
+  reader->request = std::move(request);
+  reader->on_success = std::move(on_success);
+  reader->read_window_start();
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,98 @@
+import type { ComponentChildren, VNode } from "preact";
+import { Table } from "../common/components";
+import { KPIS } from "../common/format";
+import type { Alternative, ScenarioResult, Totals } from "../data/types";
+import { describeDeparture, formatRunCount } from "./result_answers";
+import {
+  BottleneckCell,
+  formatPercentiles,
+  IntervalCell,
+} from "./result_tables";
+
+type Row = [
+  label: string,
+  renderCell: (entry: Alternative) => ComponentChildren,
+];
+
+/** Shows the alternatives side by side, best first. */
+export function ComparisonTable(props: {
+  result: ScenarioResult;
+  area: string;
+  rankKpi?: string;
+}): VNode {
+  const { result, area, rankKpi = "job_count" } = props;
+  const { alternatives = [], replication_count: runCount } = result;
+  const selectScope = (totals: Totals): Totals["plant"] =>
+    area ? totals.areas[area] : totals.plant;
+  const renderCost = (totals?: Totals): VNode => (
+    <IntervalCell
+      kpi="job_count"
+      interval={totals && selectScope(totals).job_count.difference}
+      isDifference
+    />
+  );
+  const rows: Row[] = [
+    [
+      `Rank: ${KPIS[rankKpi].label}${result.extension ? ", overall" : ""}`,
+      ({ rank }) => rank,
+    ],
+    [
+      "Against the best",
+      (entry) => (
+        <IntervalCell
+          kpi={rankKpi}
+          interval={entry.difference_from_best}
+          isDifference
+        />
+      ),
+    ],
+    [
+      "Jobs, P10 / P50 / P90",
+      (entry) => formatPercentiles("job_count", selectScope(entry).job_count),
+    ],
+    ["Jobs against baseline", renderCost],
+  ];
+  if (result.extension) {
+    rows.push(
+      ["Beyond the window", ({ extension }) => renderCost(extension?.beyond)],
+      ["Overall", ({ extension }) => renderCost(extension?.overall)],
+    );
+  }
+  if (result.target) {
+    rows.push([
+      "Target met",
+      ({ target }) => target && formatRunCount(target.probability, runCount),
+    ]);
+  }
+  for (const [index, departure] of result.departures.entries()) {
+    rows.push([
+      describeDeparture(departure, runCount)[0],
+      ({ departures }) =>
+        describeDeparture(departures[index], runCount).slice(1).join("; "),
+    ]);
+  }
+  for (const [kpi, { label }] of Object.entries(KPIS)) {
+    rows.push([
+      label,
+      (entry) => <IntervalCell kpi={kpi} interval={selectScope(entry)[kpi]} />,
+    ]);
+  }
+  rows.push([
+    "Bottleneck",
+    (entry) => (
+      <BottleneckCell
+        runCount={runCount}
+        value={selectScope(entry).bottleneck}
+      />
+    ),
+  ]);
+  return (
+    <Table
+      columns={["", ...alternatives.map(({ name }) => name)]}
+      rows={rows.map(([label, renderCell]) => [
+        label,
+        ...alternatives.map(renderCell),
+      ])}
+    />
+  );
+}
