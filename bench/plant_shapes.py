@@ -37,7 +37,7 @@ def create_serial_line(plant: dict[str, Any]) -> None:
     """Replaces the objects by as many stations and conveyors in one line."""
     count = len(plant["objects"])
     lp_count = 1 + max(x["lp"] for x in plant["objects"])
-    station = {"type": "station", "cycle_time": "lognormal 40s 3s"}
+    station: dict[str, Any] = {"type": "station", "cycle_time": "lognormal 40s 3s"}
     station |= {"mtbf": "exponential 15h", "mttr": "3m"}
     conveyor = {"type": "conveyor", "capacity": 4, "travel_time": "25s"}
     conveyor["initial_parts"] = 2

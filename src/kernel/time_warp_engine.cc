@@ -338,7 +338,7 @@ bool TimeWarpEngine::has_pending_event(Time horizon) {
 
 double TimeWarpEngine::get_log_usage() const {
   return static_cast<double>(implementation_->log_.get_memory_bytes()) /
-         static_cast<double>(implementation_->get_log_allowance() / 4 * 3 + 1);
+         (0.75 * static_cast<double>(implementation_->get_log_allowance() + 1));
 }
 
 TimeWarpStatistics TimeWarpEngine::get_statistics() const {

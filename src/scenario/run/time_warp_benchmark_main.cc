@@ -100,7 +100,7 @@ void measure_rounds(const plant::PlantModel& model, WorkerIndex worker_count,
 }  // namespace twinwarp
 
 int main(int argument_count, char** arguments) {
-  using namespace twinwarp;
+  namespace plant = twinwarp::plant;
   if (argument_count < 4) {
     fmt::print(stderr,
                "usage: time_warp_benchmark PLANT_FILE WORKER_COUNT WINDOW "
@@ -108,8 +108,9 @@ int main(int argument_count, char** arguments) {
     return 2;
   }
   const plant::PlantModel model(
-      plant::parse_plant(read_file(arguments[1]).value()).value(), 1,
+      plant::parse_plant(twinwarp::read_file(arguments[1]).value()).value(), 1,
       plant::Mode::kForecast);
-  measure_rounds(model, std::stoi(arguments[2]),
-                 parse_duration(arguments[3]).value(), argument_count == 4);
+  twinwarp::measure_rounds(model, std::stoi(arguments[2]),
+                           twinwarp::parse_duration(arguments[3]).value(),
+                           argument_count == 4);
 }

@@ -157,6 +157,12 @@ void RunCostModel::assign_workers(const std::vector<NodeIndex>& nodes, Time now,
     specification.add_nodes(node);
     slowdowns.push_back(get_slowdown(node, now));
   }
+  // The worker with the most events has the largest log, which limits the
+  // window of all.
+  std::vector<double> sorted_slowdowns = slowdowns;
+  std::ranges::sort(sorted_slowdowns);
+  for (double& slowdown : slowdowns)
+    slowdown = std::max(slowdown, sorted_slowdowns[(nodes.size() - 1) / 2]);
   const auto lp_counts = assign_consecutive_lps(lp_cost_shares_, slowdowns);
   specification.mutable_lp_counts()->Add(lp_counts.begin(), lp_counts.end());
 }
