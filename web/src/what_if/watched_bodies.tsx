@@ -31,7 +31,7 @@ async function findBody(id: string): Promise<PartAnswer | undefined> {
 }
 
 async function hasOrders(): Promise<boolean> {
-  const { orders } = await (await sendRequest("v1/orders?limit=1")).json();
+  const { orders } = await (await sendRequest("v1/orders")).json();
   return orders.length > 0;
 }
 
