@@ -143,7 +143,7 @@ def test_list_of_values_is_ranked_side_by_side(browser):
     browser.enter_text(TARGET_FIELD, HOSTILE_NAME)
     enter_fields(browser, horizon="10m", after="9m", value="3m; 1m; 2m\n")
     browser.wait_for_text(STATUS, "done")
-    text = browser.wait_for_text(f"{RESULT} table", "1m 2m 3m Rank: Jobs, overall 1 2 3")
+    text = browser.wait_for_text(RESULT, "1m 2m 3m Rank: Jobs, overall 1 2 3")
     assert "Overall -200 [-200, -200] -400 [-400, -400] -600 [-600, -600]" in text
 
 
