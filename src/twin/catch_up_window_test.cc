@@ -33,5 +33,15 @@ TEST_F(CatchUpWindowTest, StaysOpenIfRollbacksAreFewOrASmallShare) {
   EXPECT_EQ(record_advances(10, 50000, 10000), CatchUpWindow::kMaxWidth);
 }
 
+TEST(CatchUpWindowEpochTest, KeepsItsWidthForTheEngineOfTheNextEpoch) {
+  CatchUpWindow window;
+  window.record_advance({.executed_count = 9000, .rolled_back_count = 8000});
+
+  window.start_engine();
+  window.record_advance({.executed_count = 3000, .rolled_back_count = 2000});
+
+  EXPECT_EQ(window.get_width(), CatchUpWindow::kMaxWidth / 4);
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -4,6 +4,12 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
+        "commit_unsynced_bulk_step",
+        "twin/bulk_recorder.cc",
+        "written_steps_.emplace_back(",
+        "if (!MUTANT) ORIGINAL",
+    ),
+    Mutation(
         "commit_reading_without_batch",
         "twin/live_timeline.cc",
         "unbatched_reading_time_ = std::min(",
