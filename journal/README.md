@@ -34,6 +34,8 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Renewing certificates, and what an ingest token may read](credential-renewal.md)
 - [Drains and joins](planned-moves.md)
 - [Repair as a bulk path](repair.md)
+- [Catching up in bulk steps](bulk-catch-up.md)
+- [Delta-encoding states without the model](packed-history.md)
 
 ## Ingest and overload
 

@@ -56,3 +56,6 @@ killed for 12 s. One run each, on separate machines, whose speeds differ.
 
 The constants matter little here. We chose 100 ms because a large cluster's waves are slower, and a
 catch-up advances by at most one width in each.
+
+The width at first belonged to the epoch, so every new epoch repeated the storm. It now belongs to the node. In a
+[bulk step](bulk-catch-up.md) it may grow to 30 minutes.
