@@ -55,6 +55,9 @@ def measure_drain(client: Client, sampler: CommitSampler, node: int) -> None:
 
 
 def measure_repair(client: Client, sampler: CommitSampler) -> None:
+    def get_stored_megabytes(node: int) -> float:
+        return client.get_metrics(node)["twinwarp_storage_bytes"] / 10**6
+
     # During a recovery, status counts one missing segment for each LP.
     wait_for_status(
         client, lambda status: status["missing_segment_count"] > len(status["lps"])
@@ -64,17 +67,16 @@ def measure_repair(client: Client, sampler: CommitSampler) -> None:
     time.sleep(3)
     copy_start = get_time()
     nodes = range(len(client.get_json("/v1/status")["nodes"]))
-    missing_counts = [
-        client.get_metrics(node)["twinwarp_missing_segments"] for node in nodes
-    ]
-    node = missing_counts.index(max(missing_counts))
+    node = min(nodes, key=get_stored_megabytes)
     wait_for_status(client, lambda status: status["missing_segment_count"] == 0)
     seconds = (get_time() - start) / SECOND
     report_phase(sampler, "repair", copy_start, node=node)
     start = get_time()
+    # The metric can be minutes old. Its next value includes what the feed added.
+    stale_megabytes = get_stored_megabytes(node)
     time.sleep(15)
-    # The metric is a few seconds old, and includes what the feed has added.
-    megabytes = client.get_metrics(node)["twinwarp_storage_bytes"] / 10**6
+    while (megabytes := get_stored_megabytes(node)) == stale_megabytes:
+        time.sleep(1)
     report_phase(
         sampler,
         "after",

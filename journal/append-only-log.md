@@ -83,3 +83,6 @@ Five local nodes at 120,000 readings/s, with `retention` 90 s and `segment_durat
 
 Segments take 1.08 times the retained data. The log adds a constant, here 16 MB for each node: about one and a half
 `segment_duration`s of appends, and its spare files. In a catch-up of 60 hours it stayed under 150 MB.
+
+That made 1.26 times the retained data, against a target of 1.2. A new log file now has an eighth of the log's size, between
+512 KiB and 4 MiB, and the log is truncated after every 128 KiB of appends.

@@ -22,6 +22,23 @@ saturated, much of it by the machine's virtual network and disk. In that run the
 from 317 to 669 ms. Its p99 of 4.8 s includes the failover, a relief of the coordinator and the rejoin. That is why repair is now
 paced. The lag with pacing is not measured, since the disks filled during that run.
 
+## With 4 GB of history
+
+The same machines and feed, after a [catch-up](bulk-catch-up.md) of 60 hours. The source now keeps a file open for all of a
+reply's segments. Rates are over 14 s, one run each.
+
+| Files at a time | Reply, KiB | Pause, as a multiple of the ticks' delay | MB/s |
+|---|---|---|---|
+| 8 | 512 | 32 | 18; 23 |
+| 8 | 512 | None | 32, with no idle time |
+| 2 | 512 | None | 21 |
+| 1 | 512 | None | 12 |
+| 2 | 256 | None | 16 |
+| 4 | 128 | None | 17 |
+
+The segment writer took 18% of the core, mostly for syncs, and 5% once it grouped them for 80 ms. The multiple is now 16.
+The link's 53 MB/s take a whole core, so half of that beside the feed leaves almost no idle time. We kept the pause.
+
 ## Evicted sources
 
 At first only members of the epoch were asked. Seed 13036693 left the last copy of a segment on a node that was evicted for one
