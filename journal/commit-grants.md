@@ -58,6 +58,15 @@ slot do not count, which leaves 1,840 samples each. Two [stalling machines](slow
 Three epochs ended during the run, two of them within one stall of a second. The high values of p98 and p99 are probably theirs, so we judged by p50
 to p95. Grants gain 18 ms at the median and 44 ms at p95. The refused share rose from 0.115 to between 0.13 and 0.14%.
 
+On one idle 32-core server with 20 planners, d49a1b0 and 333e151 ran alternately, three times for 20 s:
+
+| Local nodes | Waves: p50; p99; refused | Grants |
+|---|---|---|
+| 5 | 155; 168, 171, 169; 0.15% | 150; 161, 162, 161; 0.17% |
+| 20 | 165; 180, 179, 179; 0.11% | 153; 165, 164, 163; 0.16% |
+
+That leaves 5 ms above the gateways' share, and little of the budget for refusals.
+
 ## Mistakes that lost readings
 
 The simulator found both once a source wrote to most LPs with each request, so that every primary granted.

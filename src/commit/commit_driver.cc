@@ -183,20 +183,25 @@ void CommitDriver::control_flow(const pb::FlowReport& report) {
 }
 
 void CommitDriver::handle_grants(const pb::GrantBatch& batch) {
-  for (const pb::Grant& grant : batch.grants()) grants_.record_grant(grant);
+  for (const pb::Grant& grant : batch.grants()) record_grant(grant);
   for (const pb::AdmittedWatermark& watermark : batch.watermarks()) {
     sources_.record_admitted_watermark(watermark.source(), watermark.time());
-    if (watermark.has_awaited_time()) {
-      announce_commit(watermark.node(), watermark.awaited_time());
-    }
   }
   advance_round();
 }
 
-pb::RevocationReply CommitDriver::revoke_grant(const pb::Grant& grant) {
+void CommitDriver::record_grant(const pb::Grant& grant) {
+  const Time awaited_time = grants_.get_awaited_time(grant.primary());
   grants_.record_grant(grant);
+  if (grants_.get_awaited_time(grant.primary()) > awaited_time) {
+    announce_commit(grant.primary(), grant.awaited_time());
+  }
+}
+
+pb::RevocationReply CommitDriver::revoke_grant(const pb::Grant& grant) {
+  record_grant(grant);
   // The primary will have to refuse a reading.
-  if (commit_time_ <= grant.time() && grant.time() < final_time_) {
+  if (std::max(commit_time_, grant.time()) < final_time_) {
     announce_commit(grant.primary(), final_time_);
   }
   pb::RevocationReply reply;

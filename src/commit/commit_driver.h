@@ -81,6 +81,7 @@ class CommitDriver {
   // Returns whether bulk steps determine the waves.
   bool advance_bulk_steps();
   void start_wave();
+  void record_grant(const pb::Grant& grant);
   void use_grants(Time target);
   void control_flow(const pb::FlowReport& report);
   // Sends `node` the commit point once that has reached `time`.

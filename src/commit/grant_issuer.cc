@@ -10,9 +10,9 @@ namespace {
 
 // Each primary that grants needs a connection to the coordinator.
 constexpr int kMaxGrantingMemberCount = 128;
-// With more, waves cost the coordinator less.
-constexpr int kMaxRevocationsPerSecond = 400;
-constexpr Duration kMaxRevocationBacklog = 3 * kSecond;
+// Revocations and notices. With more, waves cost the coordinator less.
+constexpr int kMaxDirectCallsPerSecond = 400;
+constexpr Duration kMaxDirectCallBacklog = 3 * kSecond;
 constexpr Duration kGrantSuspension = 30 * kSecond;
 // How far a source's clock may be ahead; less than history is written ahead.
 constexpr Duration kMaxGrantLead = 150 * kMillisecond;
@@ -62,7 +62,7 @@ void GrantIssuer::revoke_grant(Time time) {
   if (revocation_ || time > granted_time_) return;
   grant_.set_time(time - 1);
   grant_.set_sequence(grant_.sequence() + 1);
-  count_revocation();
+  count_direct_call();
   pb::RevocationRequest request;
   request.set_epoch(configuration_.epoch());
   *request.mutable_grant() = grant_;
@@ -81,12 +81,12 @@ void GrantIssuer::revoke_grant(Time time) {
           }));
 }
 
-void GrantIssuer::count_revocation() {
+void GrantIssuer::count_direct_call() {
   const Time now = context_.get_running_time();
   backlog_end_time_ =
       std::max(backlog_end_time_, now) +
-      kSecond * configuration_.members_size() / kMaxRevocationsPerSecond;
-  if (backlog_end_time_ - now > kMaxRevocationBacklog) {
+      kSecond * configuration_.members_size() / kMaxDirectCallsPerSecond;
+  if (backlog_end_time_ - now > kMaxDirectCallBacklog) {
     resume_time_ = now + kGrantSuspension;
   }
 }
@@ -94,6 +94,13 @@ void GrantIssuer::count_revocation() {
 bool GrantIssuer::is_revocation_overdue() const {
   return revocation_ && context_.get_running_time() - revocation_->start_time >
                             context_.get_heartbeat_interval();
+}
+
+void GrantIssuer::await_commit(Time time) {
+  if (!is_granting() || time <= grant_.awaited_time()) return;
+  count_direct_call();
+  grant_.set_awaited_time(time);
+  send_grant();
 }
 
 void GrantIssuer::handle_wave(const pb::Directive::Wave& wave) {

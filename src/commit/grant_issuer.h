@@ -45,6 +45,9 @@ class GrantIssuer {
   void revoke_grant(Time time);
   bool is_revocation_overdue() const;
 
+  // Asks for a notice once `time` is committed, if grants make waves rare.
+  void await_commit(Time time);
+
   // Requires: the wave's final_time is closed.
   void handle_wave(const pb::Directive::Wave& wave);
 
@@ -56,7 +59,7 @@ class GrantIssuer {
     Lifetime lifetime;
   };
 
-  void count_revocation();
+  void count_direct_call();
   void send_grant();
 
   const NodeContext& context_;
@@ -70,7 +73,7 @@ class GrantIssuer {
   Time closed_time_ = kMinTime;
   std::map<std::string, Time> watermarks_;
   std::optional<Revocation> revocation_;
-  // The running time by which this node's share of revocations covers those
+  // The running time by which this node's share of direct calls covers those
   // that it has made.
   Time backlog_end_time_ = kInfinitePast;
   // The running time before which it issues no further grant.

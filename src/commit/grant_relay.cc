@@ -30,15 +30,10 @@ void GrantRelay::add_grant(const pb::Grant& grant) {
   *(older == grants.end() ? grants.Add() : &*older) = grant;
 }
 
-void GrantRelay::add_watermark(const std::string& source, Time time,
-                               Time awaited_time) {
+void GrantRelay::add_watermark(const std::string& source, Time time) {
   pb::AdmittedWatermark& watermark = *get_unsent_batch().add_watermarks();
   watermark.set_source(source);
   watermark.set_time(time);
-  if (awaited_time > view_.commit_point.time()) {
-    watermark.set_node(context_.get_index());
-    watermark.set_awaited_time(awaited_time);
-  }
 }
 
 void GrantRelay::flush_batch() {

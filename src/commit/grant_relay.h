@@ -16,8 +16,7 @@ class GrantRelay {
   void add_grant(const pb::Grant& grant);
   // Requires: the readings of `source` through `time` are durable, or were
   // decided by their primaries in the epoch of the view.
-  void add_watermark(const std::string& source, Time time,
-                     Time awaited_time = kMinTime);
+  void add_watermark(const std::string& source, Time time);
 
   // Call before each Messenger::flush_messages.
   void flush_batch();

@@ -114,6 +114,12 @@ void PrimaryAdmission::decide_request(Request pending) {
   std::vector<std::size_t> positions(reading_count);
   std::iota(positions.begin(), positions.end(), 0);
   decide_readings(id, positions);
+  // The reply to a revocation implies such a notice.
+  if (const auto entry = requests_.find(id);
+      entry != requests_.end() &&
+      entry->second.latest_refused_time > commit_time_) {
+    grants_.await_commit(entry->second.latest_refused_time);
+  }
   writer_.await_durable(
       lifetime_.guard_callback([this, reading_count](const absl::Status&) {
         queue_.release_readings(reading_count);
@@ -171,8 +177,7 @@ void PrimaryAdmission::decide_readings(
   // not be durable.
   if (request.watermark && request.is_whole_batch &&
       request.deferred_positions.empty()) {
-    grant_relay_.add_watermark(request.source, *request.watermark,
-                               request.latest_refused_time);
+    grant_relay_.add_watermark(request.source, *request.watermark);
   }
 
   request.awaited_count += lookups.size();

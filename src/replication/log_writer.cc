@@ -92,8 +92,9 @@ void LogWriter::send_append(const std::vector<NodeIndex>& backups,
                             pb::Append append, Time first_time) {
   if (!status_.ok()) return;
   append.set_epoch(epoch_);
-  Write& write =
-      writes_.emplace_back(Write{first_time, batch_count_, backups.size() + 1});
+  Write& write = writes_.emplace_back(Write{
+      first_time, batch_count_, backups.size() + 1, append.ByteSizeLong()});
+  undurable_bytes_ += write.byte_count;
   for (const NodeIndex node : backups) {
     context_.messenger.call_peer<pb::Empty>(
         node, Lane::kLive, append, kAppendTimeout,
@@ -114,6 +115,7 @@ void LogWriter::finish_copy(Write& write) {
   while (!writes_.empty() && writes_.front().awaited_count == 0) {
     const auto waiters = std::move(writes_.front().waiters);
     durable_batch_count_ = writes_.front().batch_count;
+    undurable_bytes_ -= writes_.front().byte_count;
     writes_.pop_front();
     for (const StatusCallback& done : waiters) done(absl::OkStatus());
   }

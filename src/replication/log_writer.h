@@ -33,6 +33,7 @@ class LogWriter : public TentativeSink {
   std::uint64_t get_durable_batch_count() const { return durable_batch_count_; }
   // The earliest time that an unfinished write changes; kMaxTime without any.
   Time get_undurable_time() const;
+  std::size_t get_undurable_bytes() const { return undurable_bytes_; }
 
   void revoke_history(Time time, ObjectIndex object) override;
   void record_state(Time time, ObjectIndex object,
@@ -62,6 +63,7 @@ class LogWriter : public TentativeSink {
     // The batches that are complete with it.
     std::uint64_t batch_count = 0;
     std::size_t awaited_count = 0;
+    std::size_t byte_count = 0;
     std::vector<StatusCallback> waiters;
   };
 
@@ -82,6 +84,7 @@ class LogWriter : public TentativeSink {
   std::deque<Write> writes_;
   std::uint64_t batch_count_ = 0;
   std::uint64_t durable_batch_count_ = 0;
+  std::size_t undurable_bytes_ = 0;
   absl::Status status_;
   Lifetime lifetime_;
 };

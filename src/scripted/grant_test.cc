@@ -79,6 +79,16 @@ TEST_F(GrantTest, RefusesASealedTimeThatNoWaveHasClosed) {
             Admission::kTooLate);
 }
 
+TEST_F(GrantTest, ARefusalDoesNotWaitForTheNextWave) {
+  for (Time time = held_time_ + 1; time < held_time_ + 50; ++time) {
+    submit_batch(0, {.source = "slow", .watermark = time});
+    get_cluster().run_for(6 * kMillisecond);
+    const auto result = submit_batch(kLeaf, {.readings = {{time, kLeaf}}});
+    get_cluster().run_for(17 * kMillisecond);
+    EXPECT_TRUE(result->has_value());
+  }
+}
+
 TEST_F(GrantTest, ARevokedGrantWaitsForTheNewReading) {
   get_cluster().get_disk(7).is_stalled = true;
   submit_batch(6, {.readings = {{held_time_ + 2, 6}}});

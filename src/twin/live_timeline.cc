@@ -292,6 +292,8 @@ void LiveTimeline::write_needed_history(LogWriter& writer) {
 }
 
 void LiveTimeline::write_history_ahead(LogWriter& writer) {
+  // After deep rollbacks, each batch repeats most of the previous one.
+  if (writer.get_undurable_bytes() > context_.memory_budget_bytes / 256) return;
   write_history_through(get_batch_end_time() - kWriteAhead / 4, writer);
 }
 

@@ -138,14 +138,14 @@ MUTATIONS = [
     Mutation(
         "grant_before_acknowledgement",
         "twin/epoch.cc",
-        "links_.get_unacknowledged_time()",
-        "(MUTANT ? kMaxTime : ORIGINAL)",
+        "links_.get_unacknowledged_time(),",
+        "MUTANT ? kMaxTime : ORIGINAL",
     ),
     Mutation(
         "grant_before_durable",
         "twin/epoch.cc",
-        "writer.get_undurable_time()",
-        "(MUTANT ? kMaxTime : ORIGINAL)",
+        "writer.get_undurable_time(),",
+        "MUTANT ? kMaxTime : ORIGINAL",
     ),
     Mutation(
         "seal_without_closing",
