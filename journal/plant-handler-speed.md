@@ -60,7 +60,8 @@ out: tracking, stops, loans, a second link, a second slot. The compiler makes on
 kind. Events and digests are unchanged, and `ObjectProfileTest` compares every profile with the general handler.
 
 Instructions are Callgrind's count for a 2 h what-if of `generate --objects 3000`, fixed costs included. Times are
-CPU seconds for 4 h of the reference plant. The machines' speed varied by a factor of two within minutes, so all variants
+CPU seconds for 4 h of the reference plant. Both are the full run of `run_benchmark`, edited for that horizon and
+for a start after 20 minutes. The machines' speed varied by a factor of two within minutes, so all variants
 ran at once, pinned to one core; the three figures are three such cores. Each row includes those above it.
 
 | Change | Commit | Instructions for each event | Seconds | Own gain |

@@ -4,7 +4,14 @@ import json
 
 import pytest
 
-from api_contract import MILLISECOND, SECOND, ApiClient, check_error, create_reading
+from api_contract import (
+    LINE_PLANT,
+    MILLISECOND,
+    SECOND,
+    ApiClient,
+    check_error,
+    create_reading,
+)
 from local_cluster import parse_time, run_twinwarp, run_twinwarp_json
 from twinwarp import ApiError, Client
 from what_if_support import run_scenario
@@ -132,6 +139,27 @@ def test_csv_command_and_python_client(api, tmp_path):
         assert [x["id"] for x in client.list_orders()] == ["A", "C"]
         with pytest.raises(ApiError, match="must be one of white, red"):
             client.submit_orders([{"id": "D", "sequence": 1, "color": "pink"}])
+
+
+def test_orders_name_bodies_without_readers_and_survive_a_plant_edit(
+    start_cluster, tmp_path
+):
+    api = ApiClient(start_cluster(plant=LINE_PLANT))
+    orders = [{"id": f"V{x}", "sequence": x} for x in range(3000)]
+    api.cluster.wait_for_commit(commit_orders(api, {"orders": orders}) + 2 * SECOND)
+    shipped = api.get_json("/v1/parts/V0")
+    assert not shipped["present"]
+    assert [x["object"] for x in shipped["locations"]] == ["seal", "queue", "weld"]
+
+    path = tmp_path / "edited.json"
+    path.write_text(json.dumps(LINE_PLANT | {"variants": {"suv": 0, "default": 1}}))
+    run_twinwarp("plant", "apply", path, "--url", api.cluster.url)
+    commit_orders(api, {"orders": [orders[-1] | {"variant": "suv"}]})
+
+    listed = api.get_json("/v1/orders")["orders"]
+    assert [x["id"] for x in listed] == [x["id"] for x in orders]
+    assert (listed[0]["status"], listed[-1]["variant"]) == ("started", "suv")
+    run_twinwarp("verify", "--url", api.cluster.url)
 
 
 def test_request_with_an_invalid_order_stores_nothing(api):

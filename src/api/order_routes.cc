@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "api/order_list.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
 #include "formats/order_csv.h"
 #include "http/request_parsing.h"
-#include "plant/model/orders.h"
 
 namespace twinwarp {
 namespace {
@@ -16,29 +16,10 @@ using nlohmann::json;
 
 constexpr std::size_t kMaxOrderBodyBytes = 4 << 20;
 
-struct SourceOrder {
-  std::uint64_t source = 0;
-  plant::Order order;
-};
-
 std::string collect_orders(const PlantVersion& version,
                            const Snapshot& snapshot,
                            std::string_view /*argument*/) {
-  std::string records;
-  // The states of model version 1 have another layout.
-  if (!version.has_gates()) return records;
-  for (const ObjectState& state : snapshot.objects) {
-    const plant::StateView view(state.bytes);
-    if (version.get_definition().objects[state.object].type !=
-            plant::ObjectType::kSource ||
-        !plant::has_orders(view)) {
-      continue;
-    }
-    plant::visit_orders(view, [&](const plant::Order& order) {
-      append_record(records, SourceOrder{state.object, order});
-    });
-  }
-  return records;
+  return std::string(get_array_bytes(list_orders(version, snapshot)));
 }
 
 json describe_order(const plant::PlantDefinition& plant,

@@ -6,6 +6,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
+#include "api/order_list.h"
 #include "api/part_exit.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
@@ -73,6 +74,22 @@ std::string look_up_departure(const PlantVersion& plant,
   return encode_record(
       plant::find_departure(plant.get_definition(), snapshot,
                             decode_record<plant::PartId>(argument)));
+}
+
+// `argument` is a PartId. Returns the start time of its order; else kMinTime if
+// a source may have evicted that order, or nothing.
+std::string find_order_start(const PlantVersion& plant,
+                             const Snapshot& snapshot,
+                             std::string_view argument) {
+  const auto id = decode_record<plant::PartId>(argument);
+  std::size_t started_count = 0;
+  for (const auto& [source, order] : list_body_orders(plant, snapshot)) {
+    if (order.status != plant::OrderStatus::kStarted) continue;
+    if (order.id == id) return encode_record(order.end_time);
+    ++started_count;
+  }
+  return started_count >= plant::kMaxEndedOrderCount ? encode_record(kMinTime)
+                                                     : "";
 }
 
 // Finds a part in the whole plant, then follows its previous locations, each of
@@ -189,7 +206,10 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   void handle_departure(const absl::StatusOr<plant::DepartureLookup>& lookup) {
     if (!lookup.ok()) return handle_error(lookup.status());
     const plant::DepartureLookup& departure = *lookup;
-    if (departure.time == kMinTime) return search_first_version();
+    if (departure.time == kMinTime) {
+      return plant_->has_body_id_sensors ? search_first_version()
+                                         : search_orders();
+    }
     body_["departure"] = {
         {"time", format_time(departure.time)},
         {"object", context_.get_plant()->get_object_name(
@@ -200,6 +220,22 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     body_["last_seen"] = format_time(departure.time - 1);
     query_location({.time = departure.time - 1}, {},
                    &PartTracer::append_location);
+  }
+
+  // Without readers, orders give parts their IDs, and no directory exists.
+  void search_orders() {
+    query_plant(context_, responder_.get_client(), {.time = time_},
+                {"order_start", encode_record(part_id_)},
+                responder_.on_result<PlantAnswer>(
+                    [self = shared_from_this()](const PlantAnswer& answer) {
+                      const auto times = decode_records<Time>(answer.results);
+                      if (times.empty()) return self->search_first_version();
+                      const Time start_time = std::ranges::max(times);
+                      if (start_time == kMinTime)
+                        return self->continue_search();
+                      self->query_location({.time = start_time}, {},
+                                           &PartTracer::handle_entry);
+                    }));
   }
 
   void search_first_version() {
@@ -366,6 +402,7 @@ void add_part_routes(ApiContext& context) {
   register_snapshot_function(context, "departure", look_up_departure);
   register_snapshot_function(context, "part_spelling", find_part_spelling,
                              {select_greatest_result});
+  register_snapshot_function(context, "order_start", find_order_start);
   register_exit_function(context);
   context.router.add_route(
       {.method = "GET",

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "api/order_list.h"
 #include "api/part_exit.h"
 #include "base/record_codec.h"
 #include "cluster/version_history.h"
-#include "plant/model/orders.h"
 #include "plant/tracking/directory.h"
 #include "scenario/request.h"
 
@@ -27,18 +27,12 @@ pb::WatchedPart::Status find_part_status(const PlantVersion& version,
     return pb::WatchedPart::NOT_STARTED;
   const plant::PlantDefinition& plant = version.get_definition();
   auto status = pb::WatchedPart::UNKNOWN;
-  for (const ObjectState& state : snapshot.objects) {
-    if (!version.has_gates() ||
-        plant.objects[state.object].type != plant::ObjectType::kSource)
-      continue;
-    plant::visit_orders(
-        plant::StateView(state.bytes), [&](const plant::Order& order) {
-          if (order.id != id) return;
-          status = plant.has_body_id_sensors ? pb::WatchedPart::STARTED
-                                             : pb::WatchedPart::LEFT;
-          if (order.status != plant::OrderStatus::kStarted)
-            status = pb::WatchedPart::NOT_STARTED;
-        });
+  for (const auto& [source, order] : list_body_orders(version, snapshot)) {
+    if (order.id != id) continue;
+    status = plant.has_body_id_sensors ? pb::WatchedPart::STARTED
+                                       : pb::WatchedPart::LEFT;
+    if (order.status != plant::OrderStatus::kStarted)
+      status = pb::WatchedPart::NOT_STARTED;
   }
   if (status != pb::WatchedPart::UNKNOWN) return status;
   if (plant::has_departure_record(plant, id) ||
