@@ -22,6 +22,7 @@ from typing import Any, Iterable, Iterator, Optional
 
 from ground_truth.readings import Sampling, Series, list_readings, write_readings
 from ground_truth.simulation import START, GroundTruth, Sample
+from ground_truth.small_plants import ENDINGS, create_small_plant
 from local_cluster import REPOSITORY, run_twinwarp
 
 EXAMPLE_PLANT = REPOSITORY / "examples/car-plant.json"
@@ -337,8 +338,19 @@ def print_table(results: Results) -> None:
         print("  ".join(map(str.ljust, row, widths)).rstrip())
 
 
+def load_plant(name: str) -> Any:
+    if name in ENDINGS:
+        return create_small_plant(name)
+    return json.loads(Path(name).read_text())
+
+
 def add_run_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--plant", type=Path, default=EXAMPLE_PLANT)
+    parser.add_argument(
+        "--plant",
+        type=load_plant,
+        default=str(EXAMPLE_PLANT),
+        help=f"a plant file, or a small plant: {', '.join(ENDINGS)}",
+    )
     parser.add_argument("--hours", type=int, default=48)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3, 4, 5])
     parser.add_argument("--jobs", type=int, default=4, help="parallel processes")
@@ -357,7 +369,7 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> int:
     options = parse_options()
-    plant = json.loads(options.plant.read_text())
+    plant = options.plant
     results = score_cases(
         plant, options.cases, options.seeds, options.hours, options.jobs, options.output
     )

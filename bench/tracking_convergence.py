@@ -8,7 +8,6 @@ import argparse
 import concurrent.futures
 import functools
 import itertools
-import json
 import statistics
 import sys
 import tempfile
@@ -22,6 +21,7 @@ from ground_truth.simulation import GroundTruth, Sample
 from ground_truth.situations import (
     HOUR,
     OUTAGE,
+    TAG_OUTAGE,
     Situation,
     create_plants,
     distort_series,
@@ -51,13 +51,16 @@ SENSOR_SETS = (
     "readers+line-counters+levels+verdicts+faults+running",
 )
 SITUATIONS = {str(x.name).lower(): x for x in Situation.__members__.values()}
-SITUATIONS["all"] = ~Situation.NONE
+# The plant cannot both run and stand still during its outage.
+SITUATIONS["all"] = ~Situation.TAG_OUTAGE
 
 
 @dataclass(frozen=True)
 class Case(accuracy.Case):
     # A key of SITUATIONS.
     situation: str = "none"
+    # Whether the last counter of the plant counts inspections, not jobs.
+    ends_in_loop: bool = False
 
     def __str__(self) -> str:
         return f"{self.situation}:{self.sensor_set}"
@@ -67,6 +70,8 @@ class Case(accuracy.Case):
         # Counters alone do not determine what lies between them.
         if self.sensor_set != "line-counters":
             targets[WIP_ERROR] = 5
+        elif self.ends_in_loop:
+            del targets[OUTPUT_ERROR]
         return targets
 
 
@@ -74,14 +79,18 @@ def score_samples(
     truth: GroundTruth,
     samples: list[Sample],
     twin_samples: list[Any],
-    has_verdicts: bool,
+    case: Case,
 ) -> Scores:
     """`samples` has one more than `twin_samples`: the first is at the twin's start."""
     pairs = list(zip(samples[1:], twin_samples, strict=True))
     end = len(pairs) - 1 - FORECAST_TIME // SAMPLE_INTERVAL
     jobs_per_sample = (samples[-1].job_count - samples[0].job_count) / len(pairs)
     mean_wip = statistics.mean(len(sample.locations) for sample in samples)
-    begin = round(2 * mean_wip / jobs_per_sample)
+    output_begin = begin = round(2 * mean_wip / jobs_per_sample)
+    if case.situation == "tag_outage":
+        begin += TAG_OUTAGE[1] // SAMPLE_INTERVAL
+        # Counters also determine the jobs of the outage itself.
+        output_begin = 0 if "counters" in case.sensor_set else begin
     if begin >= end:
         raise ValueError(f"--hours must exceed {begin * SAMPLE_INTERVAL / HOUR + 1}")
 
@@ -103,11 +112,11 @@ def score_samples(
     scrap_count = pairs[end][0].scrap_count - samples[0].scrap_count
     units_per_body = 1 + sum(len(x.components) for x in truth.stations)
     false_scrap = pairs[end][1]["parts"]["scrapped"]
-    if has_verdicts:
+    if "verdicts" in case.sensor_set:
         # A body may carry a component of the next one.
         false_scrap = max(round(false_scrap / units_per_body) - scrap_count, 0)
     return {
-        OUTPUT_ERROR: abs(compute_job_error(begin, end)),
+        OUTPUT_ERROR: abs(compute_job_error(output_begin, end)),
         WIP_ERROR: 100 * statistics.mean(wip_errors),
         FALSE_SCRAP: false_scrap,
         AREA_SHARE: 100 * statistics.mean(area_shares),
@@ -150,8 +159,7 @@ def score_situation(
             twin_samples = accuracy.simulate_readings(
                 twin_plant, truth, series, directory, start, SAMPLE_INTERVAL
             )
-            has_verdicts = "verdicts" in case.sensor_set
-            scores.append(score_samples(truth, samples, [*twin_samples], has_verdicts))
+            scores.append(score_samples(truth, samples, [*twin_samples], case))
             accuracy.write_true_samples(directory, samples[1:])
     return scores
 
@@ -183,8 +191,15 @@ def main() -> int:
         "--situations", nargs="+", choices=SITUATIONS, default=list(SITUATIONS)
     )
     options = parser.parse_args()
-    cases = [Case(y, situation=x) for x in options.situations for y in options.sensors]
-    plant = json.loads(options.plant.read_text())
+    plant = options.plant
+    counters = [x["object"] for x in plant["sensors"] if x["kind"] == "counter"]
+    inspections = [x["name"] for x in plant["objects"] if "rework" in x]
+    ends_in_loop = bool(counters) and counters[-1] in inspections
+    cases = [
+        Case(sensor_set, situation=situation, ends_in_loop=ends_in_loop)
+        for situation in options.situations
+        for sensor_set in options.sensors
+    ]
     results = score_cases(
         plant, cases, options.seeds, options.hours, options.jobs, options.output
     )

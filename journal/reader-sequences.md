@@ -1,5 +1,7 @@
 # Readers after outages and bad reads
 
+[outage-recovery.md](outage-recovery.md) replaced the first section's mechanism, and resolved the last section.
+
 ## An outage of a running line
 
 A serial line (load, oven, seal, dryer, check) ships 418 bodies in 8 h, and all tags are bad for 2 h. The

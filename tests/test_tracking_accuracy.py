@@ -189,3 +189,16 @@ def test_twin_converges_on_a_running_plant_with_sensor_faults():
     for case, (scores,) in results.items():
         for metric, target in case.get_targets().items():
             assert scores[metric] <= target, f"{case}: {metric.name}"
+
+    (scores,) = results[
+        convergence.Case("readers+line-counters", situation="running_start")
+    ]
+    assert scores[accuracy.AREA_SHARE] >= 92
+
+
+def test_levels_correct_the_output_behind_a_final_repair_loop():
+    case = convergence.Case("line-counters+levels")
+    plant = accuracy.load_plant("inspection")
+    results = convergence.score_cases(plant, [case], [31, 32], 24, process_count=2)
+    # The sampled rework alone is up to 1.6% off.
+    assert max(x[convergence.OUTPUT_ERROR] for x in results[case]) <= 0.6

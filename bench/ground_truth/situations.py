@@ -14,6 +14,7 @@ MAX_CLOCK_OFFSET = 0.5
 VERDICT_DELAY = 1.0
 # These are in seconds after the start of the twin.
 OUTAGE = (2 * HOUR, 2 * HOUR + 1200)
+TAG_OUTAGE = (2 * HOUR, 4 * HOUR)
 RESTART_TIMES = (5 * HOUR, 21 * HOUR)
 WARM_UP_TIME = 14 * HOUR
 
@@ -41,6 +42,8 @@ class Situation(enum.Flag):
     PLC_OUTAGE = enum.auto()
     # The plant works through the last break of the calendar.
     OVERTIME = enum.auto()
+    # During TAG_OUTAGE the plant runs and all sensors have bad quality.
+    TAG_OUTAGE = enum.auto()
 
 
 def get_start_time(situation: Situation) -> int:
@@ -116,6 +119,9 @@ def distort_series(
     if Situation.PLC_OUTAGE in situation:
         values = [(start + OUTAGE[0] + 1.0, "null")]
         series = replace_interval(series, values, start + OUTAGE[1] - 2)
+    if Situation.TAG_OUTAGE in situation:
+        values = [(start + TAG_OUTAGE[0], "null")]
+        series = replace_interval(series, values, start + TAG_OUTAGE[1])
     if Situation.CLOCK_OFFSETS in situation:
         offset = generator.uniform(-MAX_CLOCK_OFFSET, MAX_CLOCK_OFFSET)
         offset = VERDICT_DELAY if kind == "verdict" else offset

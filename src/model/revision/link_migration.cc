@@ -140,10 +140,11 @@ class LinkMigration {
         });
     map_record_keys<ComponentRecord>(step_, map_component);
     map_record_keys<ComponentDebtRecord>(step_, map_component);
-    map_record_keys<ClosedOutputRecord>(step_,
-                                        [&](std::uint32_t output, const auto&) {
-                                          return outputs_[output].index;
-                                        });
+    const auto map_output = [&](std::uint32_t output, const auto&) {
+      return outputs_[output].index;
+    };
+    map_record_keys<ClosedOutputRecord>(step_, map_output);
+    map_record_keys<WithdrawnJobsRecord>(step_, map_output);
     step_.erase_records<ClosedGateRecord>(
         [&](auto, const ClosedGateRecord& record) {
           return record.output != kNoIndex &&

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "absl/container/flat_hash_set.h"
 #include "plant/file/plant_draft.h"
@@ -142,6 +143,13 @@ bool precedes_gates(const ObjectDefinitions& objects, ObjectIndex start,
   return true;
 }
 
+bool has_sensor_kind(const PlantDefinition& plant,
+                     const ObjectDefinition& object, SensorKind kind) {
+  return std::ranges::any_of(object.sensors, [&](SensorIndex sensor) {
+    return plant.sensors[sensor].kind == kind;
+  });
+}
+
 Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
   const ObjectDefinitions& objects = plant.objects;
   Section section = {.is_between_gates = precedes_gates(objects, end, false),
@@ -171,9 +179,7 @@ Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
       } else if (!has_gate(object)) {
         section.capacity += object.parameters.capacity;
         section.has_level_sensor |=
-            std::ranges::any_of(object.sensors, [&](SensorIndex sensor) {
-              return plant.sensors[sensor].kind == SensorKind::kCount;
-            });
+            has_sensor_kind(plant, object, SensorKind::kCount);
         queue.emplace_back(link.peer, travel_time);
       }
     }
@@ -182,6 +188,117 @@ Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
   section.is_counted &= !has_split;
   section.follows_source_reader &= !has_split;
   return section;
+}
+
+// Returns the links by which bodies change between the main flow and a side
+// branch, or nothing if the flow itself has several.
+std::optional<int> count_side_links(const ObjectDefinitions& objects,
+                                    const Links& links, bool is_side_flow) {
+  int side_count = 0;
+  int count = 0;
+  for (const Link& link : links) {
+    if (link.credit_mode == CreditMode::kComponent) continue;
+    ++(objects[link.peer].is_in_side_branch == is_side_flow ? count
+                                                            : side_count);
+  }
+  return count == 1 ? std::optional(side_count) : std::nullopt;
+}
+
+// Follows the flow from `reader` up to a split or a merge.
+void find_reference_counter(PlantDefinition& plant, ObjectIndex reader,
+                            bool is_upstream) {
+  const ObjectDefinitions& objects = plant.objects;
+  Section& section = plant.objects[reader].section;
+  const bool is_side_flow = objects[reader].is_in_side_branch;
+  std::uint32_t slack = 0;
+  bool has_levels = false;
+  // Within a repair loop, a counter counts some bodies twice.
+  int loop_depth = 0;
+  ObjectIndex index = reader;
+  for (std::size_t length = 0; length < kMaxSectionSize; ++length) {
+    const ObjectDefinition& object = objects[index];
+    if (section.reference_counter != kNoObject &&
+        slack >= section.reference_slack)
+      return;
+    if (loop_depth == 0 &&
+        has_sensor_kind(plant, object, SensorKind::kCounter)) {
+      section.reference_counter = index;
+      section.reference_slack = slack;
+      section.is_reference_upstream = is_upstream;
+      section.has_reference_levels = has_levels;
+      return;
+    }
+    if (index != reader) {
+      const bool has_level = has_sensor_kind(plant, object, SensorKind::kCount);
+      has_levels |= has_level;
+      slack += has_level ? 0 : object.parameters.capacity;
+    }
+    const ObjectIndex previous =
+        std::exchange(index, find_main_neighbor(objects, object, is_upstream));
+    if (index == kNoObject ||
+        find_main_neighbor(objects, objects[index], !is_upstream) != previous)
+      return;
+    const auto exit_count = count_side_links(
+        objects, (is_upstream ? objects[index] : object).outputs, is_side_flow);
+    const auto entry_count = count_side_links(
+        objects, (is_upstream ? object : objects[index]).inputs, is_side_flow);
+    if (!exit_count || !entry_count) return;
+    loop_depth += *entry_count - *exit_count;
+  }
+}
+
+// Sets Section::loop_sink around the repair loop of `inspection`.
+void mark_final_loop(PlantDefinition& plant, ObjectIndex inspection) {
+  ObjectDefinitions& objects = plant.objects;
+  std::vector<ObjectIndex> queue = {inspection};
+  absl::flat_hash_set<ObjectIndex> visited = {inspection};
+  while (objects[queue.back()].type != ObjectType::kSink) {
+    const ObjectIndex next =
+        find_main_neighbor(objects, objects[queue.back()], false);
+    if (next == kNoObject || has_gate(objects[next]) ||
+        queue.size() > kMaxSectionSize || !visited.insert(next).second)
+      return;
+    queue.push_back(next);
+  }
+  const ObjectIndex sink = queue.back();
+  const ObjectIndex repair = objects[inspection].outputs.back().peer;
+  if (!visited.insert(repair).second) return;
+  queue.push_back(repair);
+  bool is_loop = false;
+  bool is_reported =
+      has_sensor_kind(plant, objects[inspection], SensorKind::kVerdict);
+  for (std::size_t next = queue.size() - 1; next < queue.size(); ++next) {
+    if (next > kMaxSectionSize) return;
+    const ObjectDefinition& object = objects[queue[next]];
+    is_reported |= object.is_in_side_branch && has_gate(object);
+    for (const Link& link : object.outputs) {
+      is_loop |= link.peer == inspection;
+      if (visited.insert(link.peer).second) queue.push_back(link.peer);
+    }
+  }
+  if (!is_loop) return;
+  constexpr std::uint64_t kMaxCount = std::numeric_limits<std::uint32_t>::max();
+  std::uint64_t start_count = 0;
+  for (std::size_t next = 0; next < queue.size(); ++next) {
+    if (next > 2 * kMaxSectionSize) return;
+    const ObjectDefinition& object = objects[queue[next]];
+    if (!object.is_in_side_branch && object.type != ObjectType::kSink)
+      start_count += object.parameters.capacity;
+    // No gate counts what enters.
+    if (object.type == ObjectType::kSource) start_count = kMaxCount;
+    for (const Link& link : object.inputs) {
+      if (link.credit_mode != CreditMode::kComponent &&
+          !has_gate(objects[link.peer]) && visited.insert(link.peer).second) {
+        queue.push_back(link.peer);
+      }
+    }
+  }
+  for (const ObjectIndex index : queue) {
+    objects[index].section.loop_sink = sink;
+    objects[index].section.is_rework_sampled = !is_reported;
+    objects[index].section.loop_start_count =
+        std::min(2 * start_count, kMaxCount);
+  }
 }
 
 }  // namespace
@@ -210,6 +327,14 @@ void find_gate_dependents(PlantDefinition& plant) {
       object.follows_slow_station = has_slow_neighbor(objects, index, true);
       object.precedes_slow_station = has_slow_neighbor(objects, index, false);
     }
+    if (object.has_body_id_sensor) {
+      find_reference_counter(plant, index, true);
+      find_reference_counter(plant, index, false);
+      if (object.section.reference_counter != kNoObject) {
+        objects[object.section.reference_counter].gate_dependents.push_back(
+            {.object = index, .is_reader = true});
+      }
+    }
     objects[index].is_unavoidable_reader =
         object.has_body_id_sensor && is_unavoidable(objects, index, false);
     objects[index].is_main_flow_reader =
@@ -218,6 +343,9 @@ void find_gate_dependents(PlantDefinition& plant) {
         (object.has_completion_sensor || object.has_body_id_sensor)) {
       add_branch_starts(objects, index);
     }
+  }
+  for (ObjectIndex index = 0; index < objects.size(); ++index) {
+    if (objects[index].has_rework_output) mark_final_loop(plant, index);
   }
 }
 

@@ -76,6 +76,8 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kTrackingTimer:
     case MessageKind::kSilenceProbe:
     case MessageKind::kWithdrawal:
+    case MessageKind::kReferenceCount:
+    case MessageKind::kLevelProbe:
     case MessageKind::kGateStatus:
     case MessageKind::kUpstreamSearch:
     case MessageKind::kDownstreamSearch:

@@ -65,7 +65,7 @@ ObjectCounters read_counters(const ObjectDefinition& object,
     counters.part_milliseconds = core.part_microseconds / 1000;
   }
   for (std::size_t output = 0; output < object.outputs.size(); ++output) {
-    const std::uint64_t count = state.get_outputs()[output].sent_count;
+    const std::int64_t count = count_departures(state, output);
     result.sent_count += count;
     if (object.outputs[output].crosses_areas) result.area_exit_count += count;
   }

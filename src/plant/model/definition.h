@@ -179,6 +179,8 @@ struct GateDependent {
   ObjectIndex object = 0;
   // The output to the side branch, or kNoIndex for failures.
   std::uint16_t output = kNoIndex;
+  // Whether it is instead a reader with the gate as its reference counter.
+  bool is_reader = false;
 };
 
 // The objects between one with a gate or a count sensor and the gates or
@@ -199,6 +201,22 @@ struct Section {
   bool is_counted = true;
   // Whether every path from the object to a sink passes a reader.
   bool precedes_readers = false;
+
+  // Of a reader: the counter that the same bodies pass, and that has the fewest
+  // slots without a count sensor, `reference_slack`, between the two.
+  bool is_reference_upstream = false;
+  bool has_reference_levels = false;
+  ObjectIndex reference_counter = kNoObject;
+  std::uint32_t reference_slack = 0;
+
+  // In, before or behind a repair loop that no gate separates from this sink.
+  // The model samples what leaves the loop, so an error in the content here is
+  // one in the output.
+  ObjectIndex loop_sink = kNoObject;
+  // That holds from this many arrivals on. Before, the initial content differed.
+  std::uint32_t loop_start_count = 0;
+  // Whether no sensor reports which bodies go to repair.
+  bool is_rework_sampled = false;
 };
 
 // Most objects have one input and one output.

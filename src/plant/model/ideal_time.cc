@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "plant/model/availability.h"
-#include "plant/model/tracking_records.h"
+#include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -20,8 +20,8 @@ IdealTimeRecord sum_finished_jobs(const ObjectDefinition& object,
                                   const StateView& state) {
   std::uint64_t job_count = state.copy_record<TotalsRecord>().scrapped_count -
                             state.copy_record<UnaccountedRecord>().count;
-  for (const OutputState& output : state.get_outputs()) {
-    job_count += output.sent_count;
+  for (std::size_t output = 0; output < state.get_outputs().size(); ++output) {
+    job_count += count_departures(state, output);
   }
   if (state.get_core().part_count > 0 &&
       state.get_slot(0).stage == Stage::kFinished) {

@@ -77,8 +77,8 @@ enum class MessageKind : std::uint8_t {
   kSearchReply,
   // See PacingMessage.
   kPacing,
-  // To a sink; see RecallRecord. With `flag`, `part` counts as shipped in place
-  // of the recalled body, or with `number` units as one more job.
+  // To a sink; see RecallRecord. With `flag`, `part` has shipped, if it has an
+  // ID, and `number` jobs are added.
   kRecall,
 
   // See plant/model/orders.cc.
@@ -89,9 +89,12 @@ enum class MessageKind : std::uint8_t {
   kStationActivity,
   // See SilenceProbe.
   kSilenceProbe,
-  // Withdraws `part`. With `flag` it is for the holder, and otherwise for the
-  // home object. `link` counts the attempts.
+  // See plant/tracking/outages.h.
   kWithdrawal,
+  kReferenceCount,
+  // Asks the gates around the level of the object `number` whether they are
+  // settled. `flag` is whether it goes upstream, and `link` limits its hops.
+  kLevelProbe,
 };
 
 struct Message {

@@ -61,6 +61,8 @@ enum TrackingFlag : std::uint16_t {
   kIsLocked = 2,
   // It has had an InTransitRecord.
   kHasAnnouncedParts = 4,
+  // It has a WithdrawnJobsRecord.
+  kHasWithdrawnJobs = 8,
   // It is a source that has received orders.
   kHasOrders = 256,
 };

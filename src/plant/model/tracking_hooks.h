@@ -3,11 +3,23 @@
 // The calls by which the flow of parts informs and consults sensor tracking.
 // plant/tracking builds on plant/model, which knows only this interface of it.
 
+#include <algorithm>
+
 #include "plant/model/availability.h"
 #include "plant/model/step.h"
 #include "plant/model/tracking_records.h"
 
 namespace twinwarp::plant {
+
+// Returns the parts that count as having left by `output`. It never falls.
+inline std::int64_t count_departures(const StateView& state,
+                                     std::size_t output) {
+  const auto count =
+      static_cast<std::int64_t>(state.get_outputs()[output].sent_count);
+  if (!state.get_core().has_tracking_flag(kHasWithdrawnJobs)) return count;
+  const auto jobs = state.copy_record<WithdrawnJobsRecord>(output);
+  return std::max(count - jobs.count, jobs.departure_count);
+}
 
 // Defined in plant/tracking/contents.cc.
 

@@ -97,14 +97,20 @@ struct SequenceRecord {
   std::uint32_t absent_id_count = 0;
   // Bodies adopted after an unknown ID that may have been another part's.
   std::uint32_t duplicate_count = 0;
-  // A sink without a gate from which a body has returned here. Conversely, a
-  // body that the model has sent here may have gone there.
-  ObjectIndex sink = kNoObject;
-  std::uint32_t reserved = 0;
 };
 
-// On a sink: bodies that it shipped and that a reader has seen since. As many
-// parts leave as withdrawn, so that each body counts as one job.
+// Initial parts that did not exist, and have been taken out of this gate's
+// section although their queue may have been before the previous counter.
+struct SurplusRecord {
+  static constexpr std::uint16_t kKind = 57;
+
+  std::uint32_t count = 0;
+  // Those that have since been taken out there instead.
+  std::uint32_t moved_count = 0;
+};
+
+// On a sink: shipments that evidence has revoked. As many parts leave as
+// withdrawn, so that each body counts as one job.
 struct RecallRecord {
   static constexpr std::uint16_t kKind = 62;
 
@@ -187,13 +193,45 @@ struct FormerCountRecord {
   std::int64_t debt = 0;
 };
 
-// The parts that a source supplied without reading them, and that passed this
-// object's gate while it was released. The key is the source.
-struct UnreadPartsRecord {
+// What a gate knows about its last outage; see plant/tracking/outages.h. The
+// key is the GateKind. A counter has only `end_count`.
+struct OutageRecord {
   static constexpr std::uint16_t kKind = 49;
 
-  std::uint64_t last_serial_number = 0;
+  // The GateRecord::sensor_count from which the outage explains no discrepancy.
+  std::int64_t end_count = 0;
+  // With `has_debt`: all bodies that have passed this reader unsighted.
+  std::int64_t unread_count = 0;
+  // The parts that this reader has withdrawn, minus those that it has adopted.
+  // Unless a flow is wrong, its section lacks that many.
+  std::int64_t missing_count = 0;
+  // By how many parts the IDs may yet correct the flow through this reader.
+  std::int64_t uncertainty = 0;
+  // With `has_offset`: the bodies that have passed minus the last reference
+  // count, and GateRecord::sensor_count at that time.
+  std::int64_t offset = 0;
+  std::int64_t offset_sighting_count = 0;
+  // Core::work_clock at the first sighting, and when the outage began.
+  Duration first_clock = 0;
+  Duration release_clock = 0;
+  bool has_debt = false;
+  bool has_offset = false;
+  // Whether the next reference count is the first after the outage.
+  bool awaits_estimate = false;
+  // Whether each part that passed in the outage had a real ID.
+  bool has_passed_bodies = false;
+  // The sightings since then whose ID was that of the next part.
+  std::uint32_t sequence_length = 0;
+};
+
+// The parts that left by an output, which is the key, and did not exist. Totals
+// only rise, so later departures make up for them; see count_departures.
+struct WithdrawnJobsRecord {
+  static constexpr std::uint16_t kKind = 58;
+
   std::int64_t count = 0;
+  // The departures that had been counted when `count` last changed.
+  std::int64_t departure_count = 0;
 };
 
 // Exists from when evidence first waits for other sensors until none is left.
@@ -236,6 +274,14 @@ struct OvertakenRecord {
   PartId id;
   // GateRecord::sensor_count when that first happened.
   std::int64_t sighting_count = 0;
+};
+
+// The overtaken bodies that no possible duplicate explains, minus those that
+// one does.
+struct MissedReadRecord {
+  static constexpr std::uint16_t kKind = 59;
+
+  std::int64_t count = 0;
 };
 
 // What is known about a sighted ID.

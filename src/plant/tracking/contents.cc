@@ -7,29 +7,34 @@
 #include "plant/model/orders.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/discrepancies.h"
+#include "plant/tracking/outages.h"
 
 namespace twinwarp::plant {
 namespace {
 
-// A difference of this many parts from a level is one of timing.
-constexpr std::int64_t kLevelTolerance = 1;
 // After the first level, a difference must outlast this many arrivals.
 constexpr std::uint64_t kLevelArrivalCount = 20;
+constexpr std::uint16_t kMaxProbeHopCount = 1024;
 // A smaller section cannot hide a queue.
 constexpr std::int64_t kMinQueueCapacity = 4;
 
-// Adds or withdraws parts without a real ID. Slots for which the sender has
+// Adds or withdraws parts without a real ID, and pushes other ones out. Slots for which the sender has
 // credits are filled once it has returned those.
 void correct_content(Step& step, std::int64_t difference) {
-  for (std::uint32_t position = step.get_core().part_count;
-       position-- > 0 && difference < 0;) {
-    if (is_real_id(step.get_plant(), step.get_slot(position).part.id)) continue;
-    withdraw_part(step, position);
-    ++difference;
-  }
-  if (difference <= 0) return;
-  const std::uint64_t count = step.get_core().part_count + difference;
+  for (; difference < 0 && withdraw_anonymous_parts(step, 1) > 0; ++difference)
+    balance_content(step, 1);
+  if (difference == 0) return;
+  const std::uint64_t count =
+      std::max<std::int64_t>(step.get_core().part_count + difference, 0);
   step.upsert_record<MissingPartsRecord>().count = count;
+}
+
+void forward_level_probe(Step& step, ObjectIndex sender, Message probe) {
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  const ObjectIndex neighbor =
+      find_main_neighbor(objects, objects[sender], probe.flag);
+  if (neighbor != kNoObject && probe.link-- > 0)
+    step.send_message(neighbor, 0, probe);
 }
 
 void apply_level(Step& step, SensorIndex sensor, std::uint32_t count) {
@@ -40,7 +45,6 @@ void apply_level(Step& step, SensorIndex sensor, std::uint32_t count) {
   level.sensor = sensor;
   level.count = std::min(count, step.get_parameters().capacity);
   std::int64_t difference = std::int64_t{level.count} - core.part_count;
-  if (std::abs(difference) <= kLevelTolerance) difference = 0;
   if (is_first) return correct_content(step, difference);
   const bool is_new = difference * level.difference <= 0;
   if (is_new) level.admitted_count = core.admitted_count;
@@ -50,7 +54,12 @@ void apply_level(Step& step, SensorIndex sensor, std::uint32_t count) {
   // Without gates on both sides, the model's flow would undo the correction.
   if (step.get_object().section.is_between_gates &&
       core.admitted_count >= level.admitted_count + kLevelArrivalCount) {
-    correct_content(step, std::exchange(level.difference, 0));
+    level.admitted_count = core.admitted_count;
+    forward_level_probe(step, step.get_index(),
+                        {.kind = MessageKind::kLevelProbe,
+                         .flag = true,
+                         .link = kMaxProbeHopCount,
+                         .number = step.get_index()});
   }
 }
 
@@ -99,9 +108,10 @@ bool is_content_undetermined(const Step& step, GateKind kind) {
   const ObjectDefinition& object = step.get_object();
   const StateView state = step.get_view();
   const auto gate = state.copy_record<GateRecord>(kind);
-  if (object.is_in_side_branch) return false;
+  if (object.is_in_side_branch || is_recovering(step, kind)) return false;
   return state.get_core().admitted_count == 0 ||
          object.section.has_level_sensor ||
+         object.section.loop_sink != kNoObject ||
          gate.passed_count < 2 * object.section.capacity ||
          (object.section.follows_source_reader && gate.written_off_count <= 0);
 }
@@ -113,10 +123,24 @@ Duration get_max_skipped_time(const Step& step) {
                                   ? step.get_parameters().process_time.mean
                                   : 0;
   const Duration travel_time = step.get_object().section.travel_time;
-  return state.copy_record<GateRecord>(kCompletionGate).sampling_interval +
-         (state.copy_record<TotalsRecord>().adopted_units > 0
-              ? cycle_time / 2 + travel_time / 64
-              : cycle_time + travel_time / 3);
+  const Duration sampling_interval =
+      state.copy_record<GateRecord>(kCompletionGate).sampling_interval;
+  if (state.copy_record<TotalsRecord>().adopted_units == 0 &&
+      !can_move_surplus(step))
+    return sampling_interval + cycle_time + travel_time / 3;
+  // The parts that have been moved into the section are still on their way.
+  const Core& core = state.get_core();
+  const std::uint64_t moved_count =
+      can_move_surplus(step) ? state.copy_record<SurplusRecord>().moved_count : 0;
+  return sampling_interval + cycle_time / 2 + travel_time / 64 +
+         static_cast<Duration>(core.work_clock / (core.admitted_count + 1) *
+                               moved_count);
+}
+
+bool can_move_surplus(const Step& step) {
+  const auto surplus = step.get_view().copy_record<SurplusRecord>();
+  return surplus.moved_count < surplus.count &&
+         step.get_object().section.follows_counter;
 }
 
 bool is_counter_ahead_of_ids(const Step& step) {
@@ -124,6 +148,8 @@ bool is_counter_ahead_of_ids(const Step& step) {
   const auto gate = step.get_view().copy_record<GateRecord>(kCompletionGate);
   // The burst of a rare sample overfills a section by itself.
   return gate.sampling_interval == 0 &&
+         step.get_plant().objects[object.outputs[0].peer].section.loop_sink ==
+             object.section.loop_sink &&
          object.section.capacity >= kMinQueueCapacity &&
          object.section.is_counted && object.section.precedes_readers &&
          !object.has_body_id_sensor && gate.get_debt() < 0 &&
@@ -149,18 +175,64 @@ void enter_part(Step& step, PartId id) {
   }
 }
 
-void correct_shipments(Step& step, const Message& message) {
-  if (!message.flag) {
-    // If a gate has counted a sighted body's shipment, only its ID was a guess.
-    if (message.part.id == PartId{} || !step.get_object().section.is_counted)
-      ++step.upsert_record<RecallRecord>().count;
-    return;
+std::int64_t withdraw_anonymous_parts(Step& step, std::int64_t max_count) {
+  std::int64_t count = 0;
+  for (std::uint32_t position = step.get_core().part_count;
+       position-- > 0 && count < max_count;) {
+    if (is_real_id(step.get_plant(), step.get_slot(position).part.id)) continue;
+    withdraw_part(step, position);
+    ++count;
   }
+  return count;
+}
+
+void recall_shipments(Step& step, std::int64_t count) {
+  step.set_tracking_flag(kIsTracked, true);
+  std::uint64_t& recall_count = step.upsert_record<RecallRecord>().count;
+  count += static_cast<std::int64_t>(recall_count);
+  recall_count = std::max<std::int64_t>(count, 0);
+  if (count >= 0) return;
   auto& totals = step.upsert_record<TotalsRecord>();
-  totals.entered_units += message.number;
-  totals.shipped_units += message.number;
-  totals.shipped_count += message.number > 0 ? 1 : 0;
-  report_departure(step, message.part.id, DepartureReason::kShipped);
+  const std::uint64_t unit_count =
+      totals.shipped_count > 0
+          ? -count * totals.shipped_units / totals.shipped_count
+          : -count;
+  totals.entered_units += unit_count;
+  totals.shipped_units += unit_count;
+  totals.shipped_count += -count;
+}
+
+void balance_content(Step& step, int count, const PartId& id) {
+  const Section& section = step.get_object().section;
+  const bool has_id = id != PartId{} && is_real_id(step.get_plant(), id);
+  if (id.is_generated() && !has_id &&
+      id.get_serial_number() <
+          step.get_plant().objects[id.get_origin()].initial_part_count) {
+    ++step.upsert_record<SurplusRecord>().count;
+  } else   if (is_recovering(step, kReaderGate) &&
+      !(has_id && section.loop_sink != kNoObject)) {
+    step.upsert_record<OutageRecord>(kReaderGate).missing_count += count;
+  } else if (section.loop_sink != kNoObject &&
+             (has_id ||
+              step.get_core().admitted_count >= section.loop_start_count)) {
+    step.send_message(section.loop_sink, 0,
+                      {.kind = MessageKind::kRecall,
+                       .flag = count > 0,
+                       .number = 1,
+                       .part = {.id = has_id ? id : PartId{}}});
+  }
+}
+
+void correct_shipments(Step& step, const Message& message) {
+  const bool has_id = message.part.id != PartId{};
+  if (message.flag) {
+    recall_shipments(step, -std::int64_t{message.number});
+    if (has_id)
+      report_departure(step, message.part.id, DepartureReason::kShipped);
+  } else if (!has_id || !step.get_object().section.is_counted) {
+    // If a gate has counted a sighted body's shipment, only its ID was a guess.
+    recall_shipments(step, 1);
+  }
 }
 
 void apply_occupancy(Step& step, SensorIndex sensor, const Value& value) {
@@ -181,6 +253,24 @@ void handle_debounce_timer(Step& step, SensorIndex sensor) {
   debounce_occupancy(step, sensor);
 }
 
+void handle_level_probe(Step& step, Message probe) {
+  const ObjectDefinition& object = step.get_object();
+  if (probe.number == step.get_index()) {
+    correct_content(
+        step, std::exchange(step.upsert_record<LevelRecord>().difference, 0));
+  } else if (!object.has_completion_sensor && !object.has_body_id_sensor) {
+    // A surplus upstream is pushed on first.
+    if (!probe.flag || step.get_view().copy_record<LevelRecord>().difference >= -1)
+      forward_level_probe(step, step.get_index(), probe);
+  } else if (!has_settled_gate(step)) {
+    // Settling its debt will change the content.
+  } else if (std::exchange(probe.flag, false)) {
+    forward_level_probe(step, probe.number, probe);
+  } else {
+    step.send_message(probe.number, 0, probe);
+  }
+}
+
 bool enter_missing_parts(Step& step) {
   if (step.get_core().granted_count > 0) return false;
   const auto* const record = step.get_view().find_record<MissingPartsRecord>();
@@ -189,6 +279,7 @@ bool enter_missing_parts(Step& step) {
   step.erase_record(record);
   while (step.get_core().part_count < count) {
     enter_part(step, create_next_id(step));
+    balance_content(step, -1);
   }
   // Spreads the parts evenly over the travel time.
   const Duration spacing =

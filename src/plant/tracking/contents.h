@@ -16,6 +16,9 @@ bool is_content_undetermined(const Step& step, GateKind kind);
 // this gate.
 Duration get_max_skipped_time(const Step& step);
 
+// Whether a section that turns out too empty has given up another one's surplus.
+bool can_move_surplus(const Step& step);
+
 // Whether this counter, whose finished part finds no space before the next
 // gate, has more likely let it pass early than that part has vanished.
 bool is_counter_ahead_of_ids(const Step& step);
@@ -23,12 +26,23 @@ bool is_counter_ahead_of_ids(const Step& step);
 // Appends a new part, which is adopted unless this object is a source.
 void enter_part(Step& step, PartId id);
 
+// Withdraws up to `max_count` parts without a real ID, newest first. Returns
+// their number.
+std::int64_t withdraw_anonymous_parts(Step& step, std::int64_t max_count);
+
+// Called when evidence withdraws a part from the section here (`count` is 1), or
+// adds one (-1). If a guessed flow is the cause, corrects that flow.
+void balance_content(Step& step, int count, const PartId& id = {});
+
+// Revokes `count` shipments of this sink, or adds jobs if it is negative.
+void recall_shipments(Step& step, std::int64_t count);
 // Handles kRecall.
 void correct_shipments(Step& step, const Message& message);
 
 // Handles the reading of a presence or count sensor.
 void apply_occupancy(Step& step, SensorIndex sensor, const Value& value);
 void handle_debounce_timer(Step& step, SensorIndex sensor);
+void handle_level_probe(Step& step, Message probe);
 
 // Serves the MissingPartsRecord. Returns false while a sender has a credit.
 bool enter_missing_parts(Step& step);

@@ -223,10 +223,23 @@ TEST(ContentsTest, CountersCorrectTheOutputAfterAnOutageOfARunningLine) {
         create_gates({"in", "check"}, {"load", "seal", "check"}),
         create_gates({"in", "seal", "check"}, {"seal"}),
         create_gates({"in", "check"}, {"load"}),
-        create_gates({"in", "check"}, {"check"})}) {
+        create_gates({"in", "check"}, {"check"}),
+        create_gates({"in", "check"}, {"seal"}),
+        create_gates({"in", "seal", "check"}, {"load"}),
+        create_gates({"in", "seal", "check"}, {})}) {
     SCOPED_TRACE(Json(sensors).dump());
     truth.expect_convergence(*truth.create_twin(sensors));
   }
+}
+
+TEST(ContentsTest, ForecastAfterAnOutageOwesNoJobs) {
+  PaintLine truth(0);
+  truth.set_outage(3 * kHour, 5 * kHour);
+  const auto twin = truth.create_twin(list_gate_sets().back());
+  constexpr Duration kForkTime = 5 * kHour + 3 * kMinute;
+  TestPlant fork(twin->run_until(kForkTime), 2);
+  EXPECT_EQ(twin->measure_until(kForkTime + 5 * kMinute).plant.job_count, 0);
+  EXPECT_GE(fork.measure_until(kForkTime + 5 * kMinute).plant.job_count, 5);
 }
 
 // The source supplies a part without a real ID 20 bodies after each error. That

@@ -13,7 +13,6 @@ constexpr std::uint64_t kHomeSpread = 256;
 // A home object erases a departure beyond either limit.
 constexpr std::size_t kMaxDepartureCount = 256;
 constexpr Duration kMaxDepartureAge = 7 * kDay;
-constexpr std::uint16_t kMaxWithdrawalAttemptCount = 64;
 
 const ObjectDefinition* find_origin(const PlantDefinition& plant,
                                     const PartId& id) {
@@ -189,16 +188,6 @@ void replace_id(Step& step, const Slot& slot, PartId id,
   if (reason) report_departure(step, former_id, *reason);
 }
 
-// Totals only rise, so the sink withdraws a later part in its stead.
-void recall_shipped_part(Step& step, const PartId& id) {
-  const auto* const departure =
-      step.get_view().find_record_by_id<DepartureRecord>(id);
-  if (departure == nullptr || departure->reason != DepartureReason::kShipped)
-    return;
-  step.modify_record(departure).reason = DepartureReason::kWithdrawn;
-  step.send_message(departure->object, 0, {.kind = MessageKind::kRecall});
-}
-
 }  // namespace
 
 ObjectIndex get_home_object(const PlantDefinition& plant, const PartId& id) {
@@ -256,33 +245,6 @@ void handle_directory_message(Step& step, const Event& event,
   } else {
     update_location(step, event, message);
   }
-}
-
-void request_withdrawal(Step& step, PartId id) {
-  step.send_message(get_home_object(step.get_plant(), id), 0,
-                    {.kind = MessageKind::kWithdrawal, .part = {.id = id}});
-}
-
-void handle_withdrawal(Step& step, Message message) {
-  const PartId id = message.part.id;
-  const bool is_holder = std::exchange(message.flag, !message.flag);
-  if (!is_holder) {
-    const auto* const entry =
-        step.get_view().find_record_by_id<DirectoryRecord>(id);
-    if (entry == nullptr) return recall_shipped_part(step, id);
-    if (entry->location == kNoObject) return;
-    return step.send_message(entry->location, 0, message);
-  }
-  const auto position = find_position(step.get_view(), id);
-  if (position && !step.get_core().has_tracking_flag(kIsLocked)) {
-    return withdraw_part(step, *position);
-  }
-  if (++message.link == kMaxWithdrawalAttemptCount) return;
-  // The part is in transit, or a search is moving it.
-  const Link* const input = find_only_input(step.get_object());
-  step.send_message(get_home_object(step.get_plant(), id),
-                    kMicrosecond + (input != nullptr ? input->delay / 32 : 0),
-                    message);
 }
 
 bool holds_part(const StateView& state, const PartId& id) {

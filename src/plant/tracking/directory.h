@@ -25,11 +25,6 @@ void cancel_reservation(Step& step, const SightingRecord& sighting);
 void handle_directory_message(Step& step, const Event& event,
                               const Message& message);
 
-// Withdraws the part `id` wherever it is, also if it has shipped.
-void request_withdrawal(Step& step, PartId id);
-// Handles kWithdrawal.
-void handle_withdrawal(Step& step, Message message);
-
 // Whether the part `id` is in a slot or awaits assembly.
 bool holds_part(const StateView& state, const PartId& id);
 

@@ -1,26 +1,25 @@
 #include "plant/tracking/gates.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "plant/model/availability.h"
 #include "plant/model/jobs.h"
 #include "plant/model/sensor_values.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/discrepancies.h"
+#include "plant/tracking/outages.h"
 #include "plant/tracking/pacing.h"
 #include "plant/tracking/signals.h"
 
 namespace twinwarp::plant {
 namespace {
 
-// Beyond this many, the oldest passage without a real ID is written off.
-constexpr std::size_t kMaxPassageCount = 32;
-// The line may stand still while the model moves its bodies past a released
-// reader.
-constexpr std::size_t kMaxRealPassageCount = 1024;
+// Beyond this many, a passage is written off. The line may stand still while
+// the model moves its bodies past a released reader.
+constexpr std::size_t kMaxPassageCount = 1024;
+constexpr std::size_t kMaxInitialPassageCount = 32;
 constexpr std::int64_t kMaxBaselineError = 6;
-// Bounds the events of one reading.
-constexpr std::int64_t kMaxWithdrawalCount = 4096;
 constexpr std::array kGateKinds = {kCompletionGate, kReaderGate};
 
 GateKind get_gate_kind(const SensorDefinition& sensor) {
@@ -61,6 +60,10 @@ void set_gate_status(Step& step, GateKind kind, GateStatus status) {
       std::exchange(modify_gate(step, kind).status, status);
   if ((previous == GateStatus::kClosed) != (status == GateStatus::kClosed)) {
     apply_gate_status(step, kind);
+    if (kind == kReaderGate && previous == GateStatus::kClosed &&
+        status != GateStatus::kContradicted) {
+      begin_reader_outage(step);
+    }
   }
 }
 
@@ -185,71 +188,16 @@ void update_former_count(Step& step, const CounterChange& change,
                         std::max<std::int64_t>(gate.get_debt(), 0)});
 }
 
-// Withdraws up to `max_count` parts of the UnreadPartsRecords, newest first,
-// and returns their number. Without `sends_requests`, a gate upstream does so.
-std::int64_t withdraw_unread_parts(Step& step, std::int64_t max_count,
-                                   bool sends_requests) {
-  std::int64_t total = 0;
-  while (total < max_count) {
-    ObjectIndex source = kNoObject;
-    const auto* const found = step.get_view().search_records<UnreadPartsRecord>(
-        [&](ObjectIndex key, const UnreadPartsRecord& record) {
-          source = key;
-          return record.count > 0;
-        });
-    if (found == nullptr) break;
-    const UnreadPartsRecord record = *found;
-    const std::int64_t count = std::min(max_count - total, record.count);
-    step.modify_record(found) = {record.last_serial_number - count,
-                                 record.count - count};
-    total += count;
-    for (std::int64_t index = 0;
-         sends_requests && index < std::min(count, kMaxWithdrawalCount);
-         ++index) {
-      request_withdrawal(
-          step, PartId::generate_id(source, record.last_serial_number - index));
-    }
-  }
-  return total;
-}
-
-void record_unread_part(Step& step, GateKind kind, PartId id) {
-  const GateStatus status =
-      step.get_view().copy_record<GateRecord>(kind).status;
-  // Other gates have confirmed the parts that pass a contradicted one.
-  if (status == GateStatus::kClosed || status == GateStatus::kContradicted ||
-      !id.is_generated() || id.get_serial_number() < kUnreadSerialOffset) {
-    return;
-  }
-  auto& record = step.upsert_record<UnreadPartsRecord>(id.get_origin());
-  record = {std::max(record.last_serial_number, id.get_serial_number()),
-            record.count + 1};
-}
-
-// The debt that a counter leaves on its return is first of all the parts that
-// only a released source had supplied. A later counter settles its debt by
-// holding parts back, unless its object's reader admits one for each sighting.
-void write_off_unread_parts(Step& step, std::int64_t increase) {
-  if (step.get_view().find_record<FormerCountRecord>() != nullptr) return;
-  const bool sends_requests =
-      step.get_object().section.follows_source_reader ||
-      (step.get_object().has_body_id_sensor && increase > 0);
-  const std::int64_t debt =
-      modify_gate(step, kCompletionGate).get_debt() - increase;
-  const std::int64_t count = withdraw_unread_parts(
-      step, sends_requests || increase == 0 ? debt : 0, sends_requests);
-  modify_gate(step, kCompletionGate).written_off_count += count;
-  step.erase_all_records<UnreadPartsRecord>();
-}
-
 // Returns whether the reading reports a part.
 bool apply_completions(Step& step, const SensorDefinition& sensor,
                        double value) {
   const CounterChange change = interpret_completions(step, sensor, value);
   const auto [increase, is_discontinuous, is_restored] = change;
   const bool is_counter = sensor.kind == SensorKind::kCounter;
+  const bool was_reset =
+      step.get_view().find_record<FormerCountRecord>() != nullptr &&
+      !is_restored;
   if (is_counter) update_former_count(step, change, value);
-  if (!is_discontinuous) write_off_unread_parts(step, increase);
   GateRecord& gate = modify_gate(step, kCompletionGate);
   const bool is_edge = !is_counter && value != 0 && gate.value == 0;
   // A pull into a repair branch forces an inspection, until the body returns.
@@ -269,15 +217,24 @@ bool apply_completions(Step& step, const SensorDefinition& sensor,
       step.get_object().initial_part_count > 0 && has_ended_first_job(step)) {
     ++gate.passed_count;
   }
-  if (increase > 0) {
+  if (increase > 0 && gate.status != GateStatus::kBadQuality && !is_restored) {
     gate.sampling_interval =
         increase > 1 ? step.get_time() - gate.increase_time : 0;
   }
   gate.value = value;
   gate.has_value = true;
   gate.is_level |= value == 0;
-  if (is_counter)
+  if (is_counter) {
     gate.surplus_count = std::max<std::int64_t>(gate.get_debt(), 0);
+    // The first value after an outage is at another phase of the cycle.
+    if (increase > 0 && (gate.is_closed() || was_reset))
+      send_reference_counts(step, !was_reset && !is_discontinuous);
+    if ((!gate.is_closed() || is_restored) && gate.get_debt() < -1) {
+      const std::int64_t end_count =
+          gate.sensor_count + 1 + step.get_object().section.capacity;
+      step.upsert_record<OutageRecord>(kCompletionGate).end_count = end_count;
+    }
+  }
   if (offset > 0) record_discrepancy(step, Discrepancy::kUnconfirmedPassage);
   if (increase > 0 && is_awaiting_reading(step)) await_completion(step);
   return increase > 0 || is_edge;
@@ -311,6 +268,10 @@ bool apply_sighting(Step& step, const SensorDefinition& sensor,
       .id = *id,
       .stage = has_failed ? SightingStage::kUnusable : SightingStage::kNew,
       .is_first = is_first});
+  if (is_first) {
+    const Duration clock = step.get_core().work_clock;
+    step.upsert_record<OutageRecord>(kReaderGate).first_clock = clock;
+  }
   // A source's sightings count once they turn out to be new bodies.
   return step.get_object().type != ObjectType::kSource;
 }
@@ -326,17 +287,16 @@ void erase_passage(Step& step, const PassageRecord* found) {
 }
 
 // Called before a passage is appended, because a sighting needs the newest one.
-void limit_passages(Step& step, std::size_t max_real_count) {
+void limit_passages(Step& step, std::size_t max_count) {
   const StateView state = step.get_view();
-  const std::size_t count = state.count_records<PassageRecord>();
-  if (count < kMaxPassageCount) return;
-  if (const auto* const oldest = state.search_records<PassageRecord>(
-          [&](std::uint32_t, const PassageRecord& passage) {
-            return count >= max_real_count ||
-                   !is_real_id(step.get_plant(), passage.id);
-          })) {
-    erase_passage(step, oldest);
-  }
+  if (state.count_records<PassageRecord>() < max_count) return;
+  const auto* const anonymous = state.search_records<PassageRecord>(
+      [&](std::uint32_t, const PassageRecord& passage) {
+        return !is_real_id(step.get_plant(), passage.id);
+      });
+  erase_passage(step, anonymous != nullptr
+                          ? anonymous
+                          : state.find_record<PassageRecord>());
 }
 
 // The sensor of the gate has reported a part.
@@ -413,13 +373,7 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
   if (reading.value.get_type() == Value::Type::kBadQuality) {
     return set_gate_status(step, kind, GateStatus::kBadQuality);
   }
-  if (step.get_object().type == ObjectType::kSource) {
-    // A register that returns with the same ID proves that no body has entered.
-    const GateRecord gate = modify_gate(step, kind);
-    const bool is_unchanged = parse_body_id(reading.value) == gate.last_id;
-    withdraw_unread_parts(step, is_unchanged ? gate.passed_count : 0, true);
-    step.erase_all_records<UnreadPartsRecord>();
-  }
+  const PartId last_id = modify_gate(step, kind).last_id;
   const bool reports_part =
       kind == kReaderGate
           ? apply_sighting(step, sensor, reading.value)
@@ -435,6 +389,10 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
     count_increase(step, kind);
   } else if (gate.status != GateStatus::kContradicted) {
     set_gate_status(step, kind, GateStatus::kClosed);
+  }
+  if (kind == kReaderGate) {
+    end_reader_outage(step, last_id != kFailedReadId &&
+                                parse_body_id(reading.value) == last_id);
   }
   schedule_timeout(step, kind);
 }
@@ -455,7 +413,6 @@ bool accept_completion(Step& step) {
 
 void count_completion(Step& step, bool is_pulled) {
   if (!step.get_core().has_tracking_flag(kIsTracked)) return;
-  record_unread_part(step, kCompletionGate, step.get_slot(0).part.id);
   const auto* const found =
       step.get_view().find_record<GateRecord>(kCompletionGate);
   if (found == nullptr) return;
@@ -467,19 +424,13 @@ void count_completion(Step& step, bool is_pulled) {
 }
 
 void count_passage(Step& step, PartId id) {
-  const ObjectDefinition& object = step.get_object();
-  if (object.type == ObjectType::kSource ||
-      (object.section.follows_counter && object.section.is_counted &&
-       !object.has_completion_sensor)) {
-    record_unread_part(step, kReaderGate, id);
-  }
   const StateView state = step.get_view();
   const bool is_forced = find_closed_gate(state, kReaderGate) != nullptr &&
-                         state.find_record<SightingRecord>() == nullptr;
+                         state.find_record<SightingRecord>() == nullptr && !may_lack_passages(step);
   const auto* const gate = state.find_record<GateRecord>(kReaderGate);
   if (gate != nullptr) ++step.modify_record(gate).passed_count;
   limit_passages(step,
-                 gate != nullptr ? kMaxRealPassageCount : kMaxPassageCount);
+                 gate != nullptr ? kMaxPassageCount : kMaxInitialPassageCount);
   step.append_record(PassageRecord{id, is_forced});
   if (is_forced) count_contradiction(step, kReaderGate);
 }
@@ -505,9 +456,38 @@ void write_off_passage(Step& step, PartId id) {
   record_discrepancy(step, Discrepancy::kUnconfirmedPassage, id);
 }
 
-void withdraw_early_part(Step& step) {
-  if (step.get_object().has_completion_sensor) return;
-  withdraw_unread_parts(step, 1, true);
+void uncount_passages(Step& step, std::int64_t count) {
+  if (step.get_view().find_record<GateRecord>(kReaderGate) == nullptr) return;
+  std::vector<PartId> ids;
+  step.get_view().visit_records<PassageRecord>(
+      [&](std::uint32_t, const PassageRecord& passage) {
+        if (!is_real_id(step.get_plant(), passage.id))
+          ids.push_back(passage.id);
+      });
+  modify_gate(step, kReaderGate).passed_count -= count;
+  for (; count > 0 && !ids.empty(); --count, ids.pop_back()) {
+    step.erase_record(
+        step.get_view().find_record_by_id<PassageRecord>(ids.back()));
+  }
+  modify_gate(step, kReaderGate).written_off_count -= count;
+}
+
+void uncount_completions(Step& step, std::int64_t count) {
+  const auto* const found =
+      step.get_view().find_record<GateRecord>(kCompletionGate);
+  if (found == nullptr || count == 0) return;
+  GateRecord& gate = step.modify_record(found);
+  gate.passed_count -= count;
+  // A completion bit, or a counter that was reset, has written them off.
+  const std::int64_t written_off_count = std::max<std::int64_t>(
+      std::min({count, gate.written_off_count, -gate.get_debt()}), 0);
+  gate.written_off_count -= written_off_count;
+  gate.surplus_count =
+      std::clamp<std::int64_t>(gate.get_debt(), 0, gate.surplus_count);
+  if (const auto* former = step.get_view().find_record<FormerCountRecord>()) {
+    step.modify_record(former).debt -=
+        std::min(former->debt, written_off_count);
+  }
 }
 
 void discard_evidence(Step& step, GateKind kind) {
@@ -546,6 +526,7 @@ void notify_gate_dependents(Step& step) {
   const bool has_completions = find_closed_gate(state, kCompletionGate);
   const bool has_sightings = find_closed_gate(state, kReaderGate);
   for (const GateDependent& dependent : step.get_object().gate_dependents) {
+    if (dependent.is_reader) continue;
     step.send_message(dependent.object, 0,
                       {.kind = MessageKind::kGateStatus,
                        .flag = has_completions ||
@@ -599,6 +580,19 @@ void end_tracking(Step& step) {
       begin_failure(step);
     }
   }
+  // A forecast counts the jobs of the plant, not those that the twin still owes.
+  for (std::size_t output = 0; output < step.get_core().output_count;
+       ++output) {
+    if (const auto* jobs =
+            step.get_view().find_record<WithdrawnJobsRecord>(output)) {
+      const std::int64_t departed = count_departures(step.get_view(), output);
+      step.modify_record(jobs).count =
+          static_cast<std::int64_t>(step.get_output(output).sent_count) -
+          departed;
+    }
+  }
+  step.erase_all_records<RecallRecord>();
+  step.erase_all_records<OutageRecord>();
   step.erase_all_records<GateRecord>();
   step.erase_all_records<SightingRecord>();
   step.erase_all_records<PassageRecord>();

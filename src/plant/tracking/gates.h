@@ -27,10 +27,9 @@ void write_off_earlier_passages(Step& step, PartId id);
 void confirm_passage(Step& step, PartId id);
 // The part `id`, which has passed, is not expected to be sighted.
 void write_off_passage(Step& step, PartId id);
-// Called when this reader adopts a body. If a counter has counted every part
-// into its section, that body is one of the parts that passed too early while
-// the reader was released. Withdraws the newest of those, if there is one.
-void withdraw_early_part(Step& step);
+// `count` of the parts that have passed the gate did not exist.
+void uncount_passages(Step& step, std::int64_t count);
+void uncount_completions(Step& step, std::int64_t count);
 // Gives up one part's evidence.
 void discard_evidence(Step& step, GateKind kind);
 // Counts a part that a gate's sensor should have reported and did not.

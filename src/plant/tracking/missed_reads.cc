@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
+#include "plant/tracking/contents.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/gates.h"
 
@@ -16,8 +17,6 @@ constexpr std::int64_t kMinAgeInOrder = 5;
 // scrap that no sensor has reported.
 constexpr std::int64_t kMinAgeOutOfOrder = 30;
 constexpr std::size_t kMaxUnreportedScrapCount = 8;
-// Time for another reader to claim a body that rework has taken there.
-constexpr std::int64_t kMinAgeWithReworkExit = 120;
 constexpr std::int64_t kMaxAge = 400;
 constexpr std::size_t kMaxRecordCount = 32;
 constexpr std::size_t kMaxSectionLength = 1000;
@@ -25,17 +24,14 @@ constexpr std::size_t kMaxSectionLength = 1000;
 // Above this MissedReadRecord::count, no overtaken body is a duplicate.
 constexpr std::int64_t kMaxIncidentalMissCount = 8;
 
-// The overtaken bodies that no possible duplicate explains, minus those that
-// one does. It stays between 0 and kMaxRecordCount.
-struct MissedReadRecord {
-  static constexpr std::uint16_t kKind = 59;
-
-  std::int64_t count = 0;
-};
-
 void add_missed_reads(Step& step, std::int64_t increment) {
   std::int64_t& count = step.upsert_record<MissedReadRecord>().count;
   count = std::clamp<std::int64_t>(count + increment, 0, kMaxRecordCount);
+}
+
+bool loses_reads(const Step& step) {
+  return step.get_view().copy_record<MissedReadRecord>().count >
+         kMaxIncidentalMissCount;
 }
 
 // Attributes an overtaken body to a possible duplicate, if there is one.
@@ -74,6 +70,16 @@ bool is_order_fixed(const Step& step) {
   return is_serial_section(step, kNoObject);
 }
 
+bool is_order_restored(const Step& step) {
+  const StateView state = step.get_view();
+  const auto* const sequence = state.find_record<SequenceRecord>();
+  return sequence != nullptr && sequence->absent_id_count == 0 &&
+         state.search_records<OvertakenRecord>(
+             [&](std::uint32_t, const OvertakenRecord& record) {
+               return !is_real_id(step.get_plant(), record.id);
+             }) == nullptr;
+}
+
 bool has_passed_early(const Step& step, ObjectIndex holder) {
   // A counter here would count the returning body twice.
   if (step.get_object().has_completion_sensor ||
@@ -95,22 +101,18 @@ bool has_passed_early(const Step& step, ObjectIndex holder) {
   return downstream.contains(holder) && !downstream.contains(step.get_index());
 }
 
-void record_overtaking(Step& step, PartId id, std::uint32_t withdrawn_units) {
-  if (withdrawn_units > 0) {
-    const SequenceRecord sequence = step.upsert_record<SequenceRecord>();
-    if (!consume_duplicate(step) && sequence.sink != kNoObject &&
-        is_real_id(step.get_plant(), id)) {
-      step.send_message(sequence.sink, 0,
-                        {.kind = MessageKind::kRecall,
-                         .flag = true,
-                         .number = withdrawn_units,
-                         .part = {.id = id}});
-    }
-
+void record_overtaking(Step& step, PartId id, bool is_withdrawn) {
+  if (is_withdrawn) {
+    consume_duplicate(step);
+    balance_content(step, 1, id);
     erase_overtaken_record(step, id);
     return;
   }
 
+  // An unknown ID says nothing about the bodies that its part has overtaken.
+  if (step.get_view().copy_record<SequenceRecord>().absent_id_count > 0 &&
+      is_order_fixed(step))
+    return;
   const std::int64_t sighting_count = count_sightings(step);
   if (step.get_view().find_record_by_id<OvertakenRecord>(id) == nullptr) {
     step.append_record(OvertakenRecord{id, sighting_count});
@@ -149,21 +151,21 @@ bool is_surplus_part(const Step& step, const PartId& id) {
       !is_real_id(step.get_plant(), state.copy_record<SightingRecord>().id)) {
     return false;
   }
-  const bool is_anonymous = !is_real_id(step.get_plant(), id);
-  if (is_anonymous &&
-      (is_order_fixed(step) ||
-       state.count_records<OvertakenRecord>() >= kMaxRecordCount / 2)) {
+  // If it was in repair after all, its next sighting recalls it.
+  if (step.get_object().section.is_rework_sampled &&
+      state.get_slot(state.get_core().part_count - 1).part.is_reworked) {
     return true;
   }
+  const bool is_anonymous = !is_real_id(step.get_plant(), id);
+  if (is_anonymous && is_order_fixed(step)) return true;
   const auto* const record = state.find_record_by_id<OvertakenRecord>(id);
   const GateRecord* const counter = find_closed_gate(state, kCompletionGate);
   const auto sequence = state.copy_record<SequenceRecord>();
   const bool has_not_passed =
       (counter != nullptr && counter->sampling_interval == 0) ||
       (sequence.duplicate_count > 0 &&
-       state.copy_record<MissedReadRecord>().count <=
-           kMaxIncidentalMissCount) ||
-      sequence.sink != kNoObject;
+       !loses_reads(step)) ||
+      step.get_object().section.loop_sink != kNoObject;
   return record != nullptr && (is_anonymous || has_not_passed) &&
          count_sightings(step) - record->sighting_count >=
              (is_order_fixed(step) ? kMinAgeInOrder : kMinAgeOutOfOrder);
@@ -181,8 +183,7 @@ bool is_presumed_missed(const Step& step, const PartId& id) {
   }
   const std::int64_t sighting_count = count_sightings(step);
   const std::int64_t age = sighting_count - record->sighting_count;
-  if (age < (step.get_object().is_unavoidable_reader ? kMinAgeOutOfOrder
-                                                     : kMinAgeWithReworkExit))
+  if (age < kMinAgeOutOfOrder)
     return age >= kMinAgeInOrder && is_order_fixed(step);
   std::size_t old_count = 0;
   state.visit_records<OvertakenRecord>(
@@ -191,10 +192,7 @@ bool is_presumed_missed(const Step& step, const PartId& id) {
           ++old_count;
       });
   // A reader that is known to lose reads makes scrap the less likely cause.
-  const bool loses_reads = std::cmp_greater(
-      state.copy_record<GateRecord>(kReaderGate).written_off_count,
-      kMaxUnreportedScrapCount);
-  return old_count > kMaxUnreportedScrapCount / (loses_reads ? 4 : 1) ||
+  return old_count > kMaxUnreportedScrapCount / (loses_reads(step) ? 4 : 1) ||
          is_order_fixed(step);
 }
 

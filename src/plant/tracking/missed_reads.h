@@ -11,13 +11,16 @@ namespace twinwarp::plant {
 // Whether all bodies come here from the previous reader, and in its order.
 bool is_order_fixed(const Step& step);
 
+// Whether the last sighted ID was known, and has overtaken no part without one.
+bool is_order_restored(const Step& step);
+
 // Whether a sighted body that the model has at `holder` has passed this reader
 // too early: the order is fixed, and only the main flow leads there.
 bool has_passed_early(const Step& step, ObjectIndex holder);
 
 // This reader has given `id` to another part in exchange for a sighted one.
-// `withdrawn_units` is not 0 if its holder has withdrawn that part.
-void record_overtaking(Step& step, PartId id, std::uint32_t withdrawn_units);
+// `is_withdrawn` is whether its holder has withdrawn that part.
+void record_overtaking(Step& step, PartId id, bool is_withdrawn);
 // Returns whether `id` had been overtaken.
 bool erase_overtaken_record(Step& step, PartId id);
 

@@ -102,25 +102,31 @@ class ShipmentRecorder final : public PlantModel {
         static_cast<SightingStage>(message.link) == SightingStage::kRecalled) {
       EXPECT_EQ(shipment_counts.erase(message.part.id.format_text()), 1);
     }
-    if (!event.is_reading() && message.kind == MessageKind::kRecall &&
-        !message.flag && message.part.id != PartId{}) {
-      unidentified_count +=
-          get_definition().objects[event.receiver].section.is_counted;
+    if (!event.is_reading() && message.kind == MessageKind::kRecall) {
+      if (message.part.id == PartId{}) {
+        unidentified_count += message.flag ? 1 : -1;
+      } else if (!message.flag) {
+        unidentified_count +=
+            get_definition().objects[event.receiver].section.is_counted;
+      }
     }
     PlantModel::handle_event(event, context);
   }
 
   mutable std::map<std::string, int> shipment_counts;
-  // Shipments that a gate has counted, and whose ID was revoked.
-  mutable std::size_t unidentified_count = 0;
+  // Shipments that a gate has counted, and whose ID was revoked, plus the
+  // corrections for parts without an ID in a final repair loop.
+  mutable std::int64_t unidentified_count = 0;
 };
 
 // The jobs that have ended, from the hand-offs instead of the gate's account.
 std::int64_t count_jobs(const PlantDefinition& plant, const Snapshot& snapshot,
                         ObjectIndex object) {
   const StateView state(snapshot.objects[object].bytes);
-  const KpiCounters counters = count_object_kpis(plant, snapshot, object);
-  return counters.job_count + counters.scrap_count +
+  std::int64_t count = count_object_kpis(plant, snapshot, object).scrap_count;
+  for (const OutputState& output : state.get_outputs())
+    count += static_cast<std::int64_t>(output.sent_count);
+  return count +
          (state.get_core().part_count > 0 &&
           state.get_slot(0).stage == Stage::kFinished);
 }

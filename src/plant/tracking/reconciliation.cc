@@ -11,6 +11,7 @@
 #include "plant/tracking/discrepancies.h"
 #include "plant/tracking/gates.h"
 #include "plant/tracking/missed_reads.h"
+#include "plant/tracking/outages.h"
 #include "plant/tracking/pacing.h"
 #include "plant/tracking/search.h"
 #include "plant/tracking/statuses.h"
@@ -84,6 +85,16 @@ bool has_sighting(Step& step) {
   return step.get_view().find_record<SightingRecord>() != nullptr;
 }
 
+// Whether the sighted body cannot be a part that has a real ID. One that has
+// shipped is a reused tag, or has returned to a reader that it had passed.
+bool needs_anonymous_part(Step& step) {
+  const SightingStage stage =
+      step.get_view().copy_record<SightingRecord>().stage;
+  return stage == SightingStage::kUnknown || stage == SightingStage::kShipped ||
+         (stage == SightingStage::kRecalled &&
+          step.get_object().is_main_flow_reader);
+}
+
 // Whether this reader has been sighting the IDs that the model has.
 bool is_in_sequence(Step& step) {
   const auto* const record = step.get_view().find_record<SequenceRecord>();
@@ -112,10 +123,27 @@ std::optional<std::uint32_t> find_unsighted_part(Step& step) {
 void confirm_sighting(Step& step, PartId passed_id) {
   erase_overtaken_record(step, modify_sighting(step).id);
   const SightingRecord sighting = modify_sighting(step);
+  // Parts without a real ID before it may not have existed.
+  const bool is_in_order =
+      passed_id == sighting.id && is_real_id(step.get_plant(), passed_id) &&
+      step.get_view()
+              .search_records<PassageRecord>(
+                  [&](std::uint32_t, const PassageRecord& passage) {
+                    return passage.id == passed_id ||
+                           !is_real_id(step.get_plant(), passage.id);
+                  })
+              ->id == passed_id;
   // A failed read or a single unknown ID may be for an earlier passage.
-  if (sighting.stage <= SightingStage::kLocated || !is_in_sequence(step)) {
+  // So may the next ID, if the order changes behind an outage.
+  if ((sighting.stage <= SightingStage::kLocated || !is_in_sequence(step)) &&
+      (find_outage_debt(step).value_or(0) <= 0 || is_order_fixed(step))) {
     write_off_earlier_passages(step, passed_id);
   }
+  if (is_in_order &&
+      (sighting.stage == SightingStage::kNew || is_order_restored(step))) {
+    confirm_sequence(step, sighting.stage == SightingStage::kNew);
+  }
+  end_settled_debt(step);
   confirm_passage(step, passed_id);
   reset_attempt(step);
 }
@@ -129,12 +157,9 @@ void discard_sighting(Step& step) {
 // No modeled part can be the body of the oldest sighting.
 void mark_adoptable(Step& step) {
   if (modify_sighting(step).stage == SightingStage::kRecalled) {
-    const ObjectIndex sink = modify_sighting(step).holder;
-    step.send_message(sink, 0,
+    step.send_message(modify_sighting(step).holder, 0,
                       {.kind = MessageKind::kRecall,
                        .part = {.id = modify_sighting(step).id}});
-    if (!step.get_plant().objects[sink].section.is_counted)
-      step.upsert_record<SequenceRecord>().sink = sink;
   }
   SightingRecord& sighting = modify_sighting(step);
   sighting.stage = sighting.stage == SightingStage::kMisread
@@ -153,6 +178,11 @@ void handle_failed_pull(Step& step) {
     record_discrepancy(step, Discrepancy::kEarlyCompletion);
   } else if (modify_sighting(step).stage == SightingStage::kKnown) {
     modify_sighting(step).needs_relocation = true;
+  } else if (modify_sighting(step).stage == SightingStage::kShipped &&
+             find_closed_gate(step.get_view(), kCompletionGate) != nullptr) {
+    // The counter would pull the next body, which would then be early too.
+    modify_sighting(step) = {.id = kFailedReadId,
+                             .stage = SightingStage::kAdoptable};
   } else {
     discard_sighting(step);
   }
@@ -164,10 +194,12 @@ void handle_failed_search(Step& step, SearchKind kind) {
     handle_failed_pull(step);
   } else if (kind == SearchKind::kName) {
     if (has_sighting(step)) {
-      SightingStage& stage = modify_sighting(step).stage;
-      stage = stage == SightingStage::kUnknown && is_in_sequence(step)
-                  ? SightingStage::kMisread
-                  : SightingStage::kAdoptable;
+      if (modify_sighting(step).stage == SightingStage::kUnknown &&
+          is_in_sequence(step)) {
+        modify_sighting(step).stage = SightingStage::kMisread;
+      } else {
+        mark_adoptable(step);
+      }
     }
   } else if (step.get_core().part_count > 0) {
     remove_unaccounted_part(step);
@@ -211,8 +243,22 @@ void apply_search_result(Step& step, const SearchResult& result) {
                           result.next_level > Level::kGate)) {
     return schedule_retry(step);
   }
+  if (result.kind == SearchKind::kPush &&
+      result.next_level >= Level::kSparseGate &&
+      (step.get_view().find_record<MissingPartsRecord>() != nullptr ||
+       discard_estimate(step))) {
+    // Neither a level nor an estimate outweighs a gate.
+    step.erase_all_records<MissingPartsRecord>();
+    return reset_attempt(step);
+  }
+  if (result.kind == SearchKind::kPull && result.next_level == Level::kGate &&
+      can_move_surplus(step)) {
+    if (!await_other_sensors(step)) move_surplus_upstream(step);
+    return;
+  }
   if (result.kind == SearchKind::kPull && result.next_level >= Level::kGate &&
-      can_enter_part(step, attempt.is_for_sighting)) {
+      (can_enter_part(step, attempt.is_for_sighting) ||
+       (attempt.is_for_sighting && needs_anonymous_part(step)))) {
     if (!attempt.is_for_sighting && await_other_sensors(step)) return;
     return handle_failed_search(step, result.kind);
   }
@@ -233,6 +279,7 @@ void apply_search_result(Step& step, const SearchResult& result) {
     return;
   if (result.kind == SearchKind::kPush && result.next_level >= Level::kGate &&
       is_counter_ahead_of_ids(step)) {
+    withdraw_jobs(step, 0, -1);
     discard_evidence(step, kCompletionGate);
     record_discrepancy(step, Discrepancy::kEarlyCompletion);
     return reset_attempt(step);
@@ -258,13 +305,16 @@ void handle_search_result(Step& step, const SearchResult& result) {
 bool run_search(Step& step, SearchKind kind, bool is_for_sighting,
                 SearchArgument argument = {}) {
   if (is_retry_pending(step)) return false;
-  if (kind == SearchKind::kPull && can_enter_part(step, is_for_sighting) &&
-      !(is_for_sighting &&
-        modify_sighting(step).stage == SightingStage::kMisread)) {
+  if (kind == SearchKind::kPull) {
+    const bool is_limited =
+        can_enter_part(step, is_for_sighting) &&
+        !(is_for_sighting &&
+          (modify_sighting(step).stage == SightingStage::kMisread ||
+           is_recovering(step, kReaderGate)));
     argument = std::bit_cast<SearchArgument>(
-        PullLimit{get_max_skipped_time(step), 1,
-                  is_for_sighting &&
-                      modify_sighting(step).stage == SightingStage::kUnknown});
+        PullLimit{get_max_skipped_time(step),
+                  is_limited || can_move_surplus(step),
+                  is_for_sighting && needs_anonymous_part(step)});
   }
   AttemptRecord& attempt = modify_attempt(step);
   attempt.is_for_sighting = is_for_sighting;
@@ -282,7 +332,7 @@ bool request_lookup(Step& step, PartId id) {
   const bool can_recall = step.get_object().type != ObjectType::kSource &&
                           (step.get_object().is_in_side_branch ||
                            !modify_sighting(step).is_first) &&
-                          !is_order_fixed(step);
+                          (!is_order_fixed(step) || step.get_object().section.loop_sink != kNoObject);
   step.send_message(
       get_home_object(step.get_plant(), id), get_search_delay(step),
       {.kind = MessageKind::kLookup, .flag = can_recall, .part = {.id = id}});
@@ -298,12 +348,15 @@ void handle_lookup_reply(Step& step, const Message& reply) {
   if (!has_sighting(step) || modify_sighting(step).id != update.id) {
     return cancel_reservation(step, update);
   }
+  // Another reader has sighted the ID in this instant, and gives it to a part.
+  if (update.stage == SightingStage::kUnusable &&
+      is_real_id(step.get_plant(), update.id) &&
+      modify_attempt(step).failure_count < kQuickAttemptCount) {
+    return schedule_retry(step);
+  }
   if (update.stage == SightingStage::kLocated &&
       modify_sighting(step).stage == SightingStage::kNew) {
     step.upsert_record<SequenceRecord>().absent_id_count = 0;
-    // The ID sequence now determines the content of the section.
-    if (!step.get_object().has_completion_sensor)
-      step.erase_all_records<UnreadPartsRecord>();
   }
   SightingRecord& sighting = modify_sighting(step);
   sighting.holder = update.holder;
@@ -355,9 +408,7 @@ void handle_claim_reply(Step& step, const Message& reply) {
                       .previous_object = reply.number});
   } else if (passed_id) {
     record_discrepancy(step, Discrepancy::kExchanged, reply.part.id);
-    record_overtaking(
-        step, *passed_id,
-        reply.link == kExchangedAndWithdrawn ? reply.part.unit_count : 0);
+    record_overtaking(step, *passed_id, reply.link == kExchangedAndWithdrawn);
     if (has_sighting(step) &&
         step.get_view().find_record_by_id<PassageRecord>(*passed_id)) {
       confirm_sighting(step, *passed_id);
@@ -397,7 +448,7 @@ bool identify_part(Step& step, const SightingRecord& sighting,
   }
   // That this part, which others have overtaken, is the body is only a guess.
   if (erase_overtaken_record(step, passed_id) &&
-      step.get_view().copy_record<SequenceRecord>().sink == kNoObject) {
+      step.get_object().section.loop_sink == kNoObject) {
     count_possible_duplicate(step);
   }
   confirm_sighting(step, passed_id);
@@ -413,11 +464,13 @@ bool fetch_part(Step& step, const SightingRecord& sighting) {
       if (sighting.id == kFailedReadId)
         modify_sighting(step).id = create_next_id(step);
       enter_part(step, modify_sighting(step).id);
-      withdraw_early_part(step);
-      if (sighting.holder == kNoObject ||
-          sighting.holder !=
-              step.get_view().copy_record<SequenceRecord>().sink) {
+      const bool is_recalled =
+          sighting.holder != kNoObject &&
+          step.get_plant().objects[sighting.holder].type == ObjectType::kSink &&
+          !step.get_plant().objects[sighting.holder].section.is_counted;
+      if (!is_recalled && step.get_object().type != ObjectType::kSource) {
         count_possible_duplicate(step);
+        balance_content(step, -1);
       }
       return true;
     }
@@ -447,6 +500,10 @@ bool serve_source_sighting(Step& step, SightingRecord sighting) {
     return true;
   }
   discard_source_part(step);
+  if (find_outage_debt(step).value_or(0) < -1 && has_free_slot(step)) {
+    enter_part(step, create_next_id(step));
+    return true;
+  }
   sighting.stage = SightingStage::kAdoptable;
   return fetch_part(step, sighting);
 }
@@ -460,7 +517,7 @@ bool is_additional_part(Step& step, SightingStage stage) {
            step.get_object().is_unavoidable_reader;
   }
   return stage == SightingStage::kRecalled &&
-         (step.get_object().is_in_side_branch || is_in_sequence(step));
+         (step.get_object().is_in_side_branch || (is_in_sequence(step)));
 }
 
 // Whether this reader has adopted a body, and is so close to a source that its
@@ -472,12 +529,6 @@ bool may_precede_source_reading(const Step& step) {
          step.get_view().copy_record<TotalsRecord>().adopted_units > 0;
 }
 
-// Whether the next part is the body of an unknown ID. In a fixed order, a part
-// without a real ID further upstream cannot have overtaken it.
-bool is_next_part_sighted(Step& step) {
-  return is_in_sequence(step) && is_order_fixed(step);
-}
-
 // Finds the part for `sighting`, whose ID has not passed this reader.
 bool match_sighting(Step& step, const SightingRecord& sighting) {
   const std::optional<std::uint32_t> position = find_unsighted_part(step);
@@ -485,16 +536,12 @@ bool match_sighting(Step& step, const SightingRecord& sighting) {
     mark_adoptable(step);
     return true;
   }
-  if (sighting.stage == SightingStage::kUnknown && is_next_part_sighted(step)) {
+  // In a fixed order, a part without a real ID cannot have overtaken the next.
+  if (sighting.stage == SightingStage::kUnknown && is_in_sequence(step) && is_order_fixed(step)) {
     modify_sighting(step).stage = SightingStage::kMisread;
     return true;
   }
   const bool is_unread = sighting.stage == SightingStage::kUnread;
-  if (is_unread && !step.get_object().section.follows_counter &&
-      is_next_part_sighted(step)) {
-    mark_adoptable(step);
-    return true;
-  }
   // After a start, a part far upstream must not get the ID.
   if ((is_unread || sighting.stage == SightingStage::kUnknown) &&
       (!position ||
@@ -510,6 +557,10 @@ bool match_sighting(Step& step, const SightingRecord& sighting) {
   }
   if (position && sighting.stage != SightingStage::kAdoptable) {
     const PartId id = step.get_slot(*position).part.id;
+    if (find_outage_debt(step).value_or(0) < 0) {
+      write_off_passage(step, id);
+      return true;
+    }
     if (is_presumed_missed(step, id)) {
       erase_overtaken_record(step, id);
       write_off_passage(step, id);
@@ -519,6 +570,38 @@ bool match_sighting(Step& step, const SightingRecord& sighting) {
     return identify_part(step, sighting, *position);
   }
   return fetch_part(step, sighting);
+}
+
+// Like match_sighting, for an ID that the model does not have.
+bool match_after_outage(Step& step, const SightingRecord& sighting) {
+  const StateView state = step.get_view();
+  const std::optional<std::uint32_t> position = find_unsighted_part(step);
+  const std::optional<std::int64_t> debt = find_outage_debt(step);
+  // Behind another reader, the IDs set the content instead.
+  const std::int64_t missing_count =
+      state.find_record<SequenceRecord>() == nullptr
+          ? state.copy_record<OutageRecord>(kReaderGate).missing_count
+          : 0;
+  const auto* const oldest = state.find_record<PassageRecord>();
+  if (debt && *debt < (position ? 0 : -1)) {
+    if (!position) return fetch_part(step, sighting);
+    write_off_passage(step, step.get_slot(*position).part.id);
+  } else if (debt && *debt >= 0 && oldest != nullptr &&
+             is_real_id(step.get_plant(), oldest->id)) {
+    // The line is catching up with the bodies that have passed.
+    const PartId id = oldest->id;
+    cancel_reservation(step, sighting);
+    confirm_sighting(step, id);
+  } else if (missing_count < 0) {
+    if (!position) return fetch_part(step, sighting);
+    balance_content(step, 1);
+    uncount_passages(step, withdraw_anonymous_parts(step, 1));
+  } else if (!position && missing_count > 0) {
+    mark_adoptable(step);
+  } else {
+    return match_sighting(step, sighting);
+  }
+  return true;
 }
 
 bool serve_sighting(Step& step) {
@@ -543,20 +626,20 @@ bool serve_sighting(Step& step) {
   if (step.get_object().type == ObjectType::kSource) {
     return serve_source_sighting(step, sighting);
   }
-  // The line is catching up with the bodies that passed the released reader.
-  if (const auto* const oldest = state.find_record<PassageRecord>();
-      oldest != nullptr && oldest->was_forced == 0 &&
-      sighting.id == kFailedReadId && is_in_sequence(step) &&
-      is_real_id(step.get_plant(), oldest->id)) {
-    confirm_sighting(step, oldest->id);
-    return true;
+  if (is_recovering(step, kReaderGate) &&
+      (sighting.stage == SightingStage::kUnknown ||
+       (sighting.stage == SightingStage::kUnusable &&
+        sighting.id == kFailedReadId))) {
+    return match_after_outage(step, sighting);
   }
   return match_sighting(step, sighting);
 }
 
 bool serve_evidence(Step& step) {
-  if (step.get_view().find_record<MissingPartsRecord>() != nullptr) {
-    return enter_missing_parts(step);
+  if (const auto* target = step.get_view().find_record<MissingPartsRecord>()) {
+    return step.get_core().part_count > target->count
+               ? run_search(step, SearchKind::kPush, false)
+               : enter_missing_parts(step);
   }
   const bool has_backlog = count_backlog(step) > 0;
   if (!has_backlog && !has_sighting(step))
@@ -625,7 +708,12 @@ void handle_tracking_message(Step& step, const Event& event,
     case MessageKind::kSilenceProbe:
       return handle_silence_probe(step, event.payload.decode<SilenceProbe>());
     case MessageKind::kWithdrawal:
-      return handle_withdrawal(step, message);
+      return handle_withdrawal(step, event);
+    case MessageKind::kLevelProbe:
+      return handle_level_probe(step, message);
+    case MessageKind::kReferenceCount:
+      return handle_reference_count(step,
+                                    event.payload.decode<ReferenceMessage>());
     case MessageKind::kRecall:
       return correct_shipments(step, message);
     case MessageKind::kGateStatus:

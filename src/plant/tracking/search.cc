@@ -10,6 +10,7 @@
 #include "plant/tracking/corrections.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/gates.h"
+#include "plant/tracking/outages.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -63,6 +64,7 @@ Level get_entry_level(Step& step) {
       step.get_object().is_avoidable) {
     return Level::kNone;
   }
+  if (may_lack_passages(step)) return Level::kStoppage;
   if (is_gated_source(step)) return Level::kPartCount;
   return find_closed_gate(step.get_view(), kReaderGate) != nullptr
              ? Level::kGate
@@ -98,10 +100,14 @@ PullLimit compute_remaining_limit(Step& step, const SearchRecord& search) {
 
 // Whether the next part, which is here, cannot be the one that `search` is for.
 bool exceeds_limit(Step& step, const SearchRecord& search) {
-  if (std::bit_cast<PullLimit>(search.argument).needs_anonymous_part != 0 &&
-      step.get_core().part_count > 0 &&
-      is_real_id(step.get_plant(), step.get_slot(0).part.id)) {
-    return true;
+  if (step.get_core().part_count > 0) {
+    const PartId& id = step.get_slot(0).part.id;
+    // When an unread part left its source is only a guess.
+    if (id.is_generated() && id.get_serial_number() >= kUnreadSerialOffset)
+      return false;
+    if (std::bit_cast<PullLimit>(search.argument).needs_anonymous_part != 0 &&
+        is_real_id(step.get_plant(), id))
+      return true;
   }
   const PullLimit limit = compute_remaining_limit(step, search);
   return limit.is_limited != 0 && limit.max_skipped_time < 0;
@@ -215,6 +221,7 @@ std::optional<Outcome> evict_part(Step& step, SearchRecord& search) {
         gate->get_debt() > 0 && !has_finished_part(step)) {
       if (!check_level(search, Level::kPartCount)) return Outcome::kNotFound;
       --step.modify_record(gate).surplus_count;
+      balance_content(step, 1, PartId(step.get_slot(0).part.id));
       remove_unaccounted_part(step);
       count_contradiction(step, kCompletionGate);
       return Outcome::kFound;

@@ -1,0 +1,65 @@
+#pragma once
+
+// What passes a released gate is a guess. A counter returns with the true
+// number, and settles its debt by holding or pulling parts. A reader has to
+// infer its debt, and cannot hold back a body that it sights, so it withdraws
+// the parts that passed too early. See journal/outage-recovery.md.
+
+#include <optional>
+
+#include "plant/model/step.h"
+#include "plant/model/tracking_records.h"
+
+namespace twinwarp::plant {
+
+// From a counter to a reader whose Section::reference_counter it is.
+struct ReferenceMessage {
+  MessageKind kind = MessageKind::kReferenceCount;
+  // Whether `count` can be compared with that of the previous message.
+  bool is_continuous = false;
+  std::uint16_t reserved = 0;
+  ObjectIndex reader = 0;
+  // The bodies that have passed the reader, plus a constant.
+  std::int64_t count = 0;
+};
+
+void send_reference_counts(Step& step, bool is_continuous);
+void handle_reference_count(Step& step, ReferenceMessage message);
+
+// Called when this object's reader is released, and after its next reading.
+// `is_unchanged` is whether its register still has the same ID.
+void begin_reader_outage(Step& step);
+void end_reader_outage(Step& step, bool is_unchanged);
+
+// Whether the content before this gate is still affected by its last outage.
+bool is_recovering(const Step& step, GateKind kind);
+
+// Returns the parts that have passed this reader, minus the bodies up to that
+// of its oldest sighting. Returns nothing unless an outage has left such a debt.
+std::optional<std::int64_t> find_outage_debt(const Step& step);
+
+// Called when a sighting has been matched with a part that already had its ID.
+// `has_passed_early` is whether that part had passed before the sighting.
+void confirm_sequence(Step& step, bool has_passed_early);
+// Called after each match.
+void end_settled_debt(Step& step);
+
+// Whether this object has a closed gate, and no debt beyond one part.
+bool has_settled_gate(const Step& step);
+
+// Whether bodies may have passed this reader unsighted that the model has yet
+// to pass.
+bool may_lack_passages(const Step& step);
+// Gives up such bodies if they are only an estimate. Returns whether it has.
+bool discard_estimate(Step& step);
+
+// `count` of the parts that have left by `output` are no jobs.
+void withdraw_jobs(Step& step, std::size_t output, std::int64_t count);
+
+// Lets the previous counter pass one more part; see SurplusRecord.
+void move_surplus_upstream(Step& step);
+
+// Handles kWithdrawal.
+void handle_withdrawal(Step& step, const Event& event);
+
+}  // namespace twinwarp::plant
