@@ -166,6 +166,7 @@ def simulate_readings(
     directory: Path,
     start_time: int = 0,
     sample_interval: int = SAMPLE_INTERVAL,
+    options: Iterable[str] = (),
 ) -> Iterator[Any]:
     """Yields the twin's samples. Its seed is unrelated to the ground truth's."""
     (directory / "plant.json").write_text(json.dumps(plant))
@@ -179,6 +180,7 @@ def simulate_readings(
         f"--seed={truth.seed}",
         f"--samples={directory / 'samples.jsonl'}",
         f"--sample-interval={sample_interval}s",
+        *options,
     )
     with (directory / "samples.jsonl").open() as file:
         yield from map(json.loads, file)

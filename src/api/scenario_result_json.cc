@@ -298,7 +298,8 @@ class ResultDescriber {
     const plant::PartTotals parts = get_part_totals(run);
     json totals = plant::convert_to_json(parts);
     // A result that model version 1 or 2 computed keeps its members.
-    if (run.parts().size() < sizeof(parts)) totals.erase("withdrawn");
+    if (run.parts().size() <= offsetof(plant::PartTotals, withdrawn))
+      totals.erase("withdrawn");
     return {{"digest", format_digest(run.digest())},
             {"event_count", run.event_count()},
             {"parts", std::move(totals)},

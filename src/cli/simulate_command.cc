@@ -17,6 +17,7 @@
 #include "plant/kpi/deadlock.h"
 #include "plant/kpi/kpi.h"
 #include "plant/kpi/parts.h"
+#include "plant/kpi/state_json.h"
 #include "plant/model/changes.h"
 #include "plant/model/sensors.h"
 #include "plant/model/simulation.h"
@@ -39,6 +40,9 @@ struct SimulateArguments {
   std::string orders_path;
   std::string samples_path;
   Duration sample_interval = kHour;
+  // Of the forecast from each sample.
+  std::uint32_t replication_count = 0;
+  std::string parameters = "estimated";
   bool prints_json = false;
 };
 
@@ -155,6 +159,30 @@ Json describe_sample(const plant::PlantDefinition& definition,
   return sample;
 }
 
+// Returns the jobs of each replication of a what-if without changes.
+Json forecast_job_counts(const plant::PlantModel& live,
+                         const Snapshot& snapshot,
+                         const SimulateArguments& arguments) {
+  const plant::PlantDefinition& definition = live.get_definition();
+  const std::vector<Reading> readings = plant::create_fork_readings(
+      definition, snapshot, arguments.parameters == "estimated");
+  const std::int64_t start_count =
+      plant::count_kpis(definition, snapshot).plant.job_count;
+  Json counts = Json::array();
+  for (std::uint32_t index = 0; index < arguments.replication_count; ++index) {
+    const plant::PlantModel model(live.share_definition(),
+                                  live.get_seed() + index,
+                                  plant::Mode::kForecast);
+    const plant::SimulationResult result =
+        plant::simulate_plant(model, snapshot, readings,
+                              snapshot.time + arguments.sample_interval, 0);
+    counts.push_back(
+        plant::count_kpis(definition, result.snapshot).plant.job_count -
+        start_count);
+  }
+  return counts;
+}
+
 // Continues `result` through `end_time`, and consumes the `inputs` until then.
 void advance_simulation(const plant::PlantModel& model, Time end_time,
                         std::size_t thread_count,
@@ -190,7 +218,12 @@ void sample_simulation(const plant::PlantModel& model, Time end_time,
     advance_simulation(
         model, time + std::min(arguments.sample_interval, end_time - time),
         arguments.thread_count, inputs, result);
-    file << describe_sample(definition, initial_kpis, result) << '\n';
+    Json sample = describe_sample(definition, initial_kpis, result);
+    if (arguments.replication_count > 0) {
+      sample["forecast_job_counts"] =
+          forecast_job_counts(model, result.snapshot, arguments);
+    }
+    file << sample << '\n';
   }
   if (!file.flush()) {
     throw_if_error(get_file_error("write --samples", arguments.samples_path));
@@ -253,6 +286,14 @@ void run_simulate(const SimulateArguments& arguments) {
   Json report = describe_result(*definition, initial_kpis, result);
   report["wall_seconds"] = wall_time.count();
   if (!reading_counts.is_null()) report["readings"] = reading_counts;
+  for (const ObjectState& state : result.snapshot.objects) {
+    if (Json estimates =
+            plant::list_estimates(*definition, state.object, state.bytes);
+        !estimates.empty()) {
+      report["estimates"][definition->objects[state.object].name] =
+          std::move(estimates);
+    }
+  }
   if (arguments.prints_json) {
     std::cout << report << '\n';
     return;
@@ -305,6 +346,17 @@ void add_simulate_command(CLI::App& app) {
   add_duration_option(command, "--sample-interval", arguments->sample_interval,
                       "Simulated time between those lines")
       ->needs(samples);
+  CLI::Option* const forecast =
+      command
+          .add_option("--forecast-replications", arguments->replication_count,
+                      "From each sample, forecast the jobs until the next")
+          ->check(CLI::Range(1, 200))
+          ->needs(samples, readings);
+  command
+      .add_option("--parameters", arguments->parameters, "Of those forecasts")
+      ->check(CLI::IsMember({"estimated", "modeled"}))
+      ->capture_default_str()
+      ->needs(forecast);
   command.add_flag("--json", arguments->prints_json, "Print one JSON object");
   command.callback([arguments] { run_simulate(*arguments); });
 }

@@ -69,6 +69,10 @@ void add_line(ObjectDefinitions& objects, ObjectIndex gate) {
     if (input == nullptr) return;
     index = input->peer;
     const ObjectDefinition& object = objects[index];
+    const bool is_unlimited = object.type == ObjectType::kSource &&
+                              object.parameters.process_time.mean == 0;
+    if (is_station(objects[object.outputs[input->peer_link].peer].type))
+      objects[gate].section.supplier = is_unlimited ? kNoObject : index;
     if (!is_in_line(object, object.parameters) || object.has_completion_sensor)
       return;
     if (can_fail(object.type)) dependents.push_back({index});

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "kernel/event_loop.h"
+#include "plant/estimation/observations.h"
 #include "plant/kpi/disagreement.h"
 #include "plant/model/availability.h"
 #include "plant/model/flow.h"
@@ -87,6 +88,10 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       return handle_tracking_message(step, event, message);
     case MessageKind::kOrder:
       return handle_order_message(step, event.sender, message);
+    case MessageKind::kSupplyQuery:
+    case MessageKind::kSurvey:
+    case MessageKind::kSurveyReply:
+      return handle_estimation_message(step, event);
     case MessageKind::kResumption:
       return resume_tracking(step, event.payload.decode<ResumptionMessage>());
     case MessageKind::kOutputStatus:

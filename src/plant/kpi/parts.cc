@@ -18,6 +18,7 @@ PartTotals& PartTotals::operator+=(const PartTotals& other) {
   handoff_count += other.handoff_count;
   discrepancy_count += other.discrepancy_count;
   failed_object_count += other.failed_object_count;
+  estimated_object_count += other.estimated_object_count;
   return *this;
 }
 
@@ -36,6 +37,8 @@ PartTotals count_parts(const PlantDefinition& definition,
     totals.handoff_count += count_sent_parts(state);
     totals.discrepancy_count += state.copy_record<DiscrepancyRecord>().count;
     if (get_failure_code(object.bytes) != 0) ++totals.failed_object_count;
+    if (state.get_core().has_condition(kHasOverrides))
+      totals.estimated_object_count += state.count_records<EstimatedRecord>();
   }
   visit_parts(snapshot, [&](ObjectIndex, const Slot& slot, Holding) {
     totals.present += slot.part.unit_count;

@@ -32,9 +32,11 @@ struct PartTotals {
   std::uint64_t handoff_count = 0;
   std::uint64_t discrepancy_count = 0;
   std::uint64_t failed_object_count = 0;
-  // Parts that only the model had supplied. Last, because the stored what-if
+  // Parts that only the model had supplied. The stored what-if
   // results of model versions 1 and 2 end before it.
   std::uint64_t withdrawn = 0;
+  // The objects of a forecast that have estimated parameters.
+  std::uint64_t estimated_object_count = 0;
 };
 
 PartTotals count_parts(const PlantDefinition& definition,

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "plant/estimation/estimates.h"
 #include "plant/kpi/kpi.h"
 #include "plant/model/current_object.h"
 #include "plant/model/held_parts.h"
@@ -65,6 +66,22 @@ Json list_parameters(const PlantDefinition& plant,
     Json value = convert_parameter(plant, get_current_parameters(object, state),
                                    parameter);
     if (!value.is_null()) result[std::string(kParameterNames[index])] = value;
+  }
+  return result;
+}
+
+Json convert_estimates(const PlantDefinition& plant,
+                       const ObjectDefinition& object, const StateView& state) {
+  Json result = Json::object();
+  const ParameterEstimates estimates = estimate_parameters(object, state);
+  for (const auto& [parameter, sample_count] : estimates.entries) {
+    result[std::string(kParameterNames[static_cast<std::size_t>(parameter)])] =
+        {{"modeled",
+          convert_parameter(plant, get_current_parameters(object, state),
+                            parameter)},
+         {"estimated",
+          convert_parameter(plant, estimates.parameters, parameter)},
+         {"sample_count", sample_count}};
   }
   return result;
 }
@@ -214,6 +231,11 @@ Json convert_state_to_json(const PlantDefinition& definition,
   const CurrentObject current(definition, object, view);
   result["parameters"] =
       list_parameters(definition, current.get_definition(), view);
+  if (Json estimates =
+          convert_estimates(definition, current.get_definition(), view);
+      !estimates.empty()) {
+    result["estimates"] = std::move(estimates);
+  }
   if (view.get_core().has_condition(kIsRevised)) {
     add_structure(definition, current, view, result);
   }
@@ -224,6 +246,14 @@ Json list_alarms(const PlantDefinition& definition, std::string_view state) {
   if (!has_core(state)) return Json::array();
   const std::string aligned_state(state);
   return convert_alarms(definition, StateView(aligned_state));
+}
+
+Json list_estimates(const PlantDefinition& definition, ObjectIndex object,
+                    std::string_view state) {
+  if (!has_core(state)) return Json::object();
+  const std::string aligned_state(state);
+  return convert_estimates(definition, definition.objects[object],
+                           StateView(aligned_state));
 }
 
 std::string_view get_status_name(std::string_view state) {

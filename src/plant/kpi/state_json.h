@@ -27,6 +27,11 @@ nlohmann::json convert_state_to_json(const PlantDefinition& definition,
 nlohmann::json list_alarms(const PlantDefinition& definition,
                            std::string_view state);
 
+// Likewise for its "estimates": {PARAMETER: {"modeled", "estimated",
+// "sample_count"}}, which may be empty.
+nlohmann::json list_estimates(const PlantDefinition& definition,
+                              ObjectIndex object, std::string_view state);
+
 // Returns "working", "starved", "blocked", "down", "setup", "off_shift" or,
 // after a handler error, "failed".
 std::string_view get_status_name(std::string_view state);

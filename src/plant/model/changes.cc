@@ -315,19 +315,21 @@ absl::StatusOr<std::vector<Reading>> convert_changes(
 }
 
 std::vector<Reading> create_fork_readings(const PlantDefinition& definition,
-                                          const Snapshot& snapshot) {
+                                          const Snapshot& snapshot,
+                                          bool uses_estimates) {
   std::vector<Reading> readings;
   for (const ObjectState& state : snapshot.objects) {
     const ObjectDefinition& object = definition.objects[state.object];
     const StateView view(state.bytes);
     if (object.parameters.mtbf.mean > 0 || object.has_body_id_sensor ||
+        object.has_fault_sensor ||
         view.get_core().has_tracking_flag(kIsTracked) ||
         view.get_core().has_tracking_flag(kHasOrders) ||
         view.get_core().has_condition(kHasActiveSensor | kHasOverrides |
                                       kIsRevised)) {
-      readings.push_back(
-          {snapshot.time + 1,
-           get_parameter_sensor(state.object, Parameter::kFork)});
+      readings.push_back({snapshot.time + 1,
+                          get_parameter_sensor(state.object, Parameter::kFork),
+                          0, Value::from_number(uses_estimates ? 0 : 1)});
     }
   }
   return readings;

@@ -24,7 +24,9 @@ absl::StatusOr<std::vector<Reading>> convert_changes(
 // from a live `snapshot` needs, a baseline too: they sample the next failures
 // and the end of current faults. `snapshot` may hold any subset of the objects.
 // The identities differ from those of convert_changes.
+// Without `uses_estimates`, the forecast keeps the modeled parameters.
 std::vector<Reading> create_fork_readings(const PlantDefinition& definition,
-                                          const Snapshot& snapshot);
+                                          const Snapshot& snapshot,
+                                          bool uses_estimates = true);
 
 }  // namespace twinwarp::plant

@@ -202,6 +202,10 @@ struct Section {
   // Whether every path from the object to a sink passes a reader.
   bool precedes_readers = false;
 
+  // Of a counter: the object before the first station of its line, unless the
+  // supply is unlimited.
+  ObjectIndex supplier = kNoObject;
+
   // Of a reader: the counter that the same bodies pass, and that has the fewest
   // slots without a count sensor, `reference_slack`, between the two.
   bool is_reference_upstream = false;
@@ -213,7 +217,8 @@ struct Section {
   // The model samples what leaves the loop, so an error in the content here is
   // one in the output.
   ObjectIndex loop_sink = kNoObject;
-  // That holds from this many arrivals on. Before, the initial content differed.
+  // That holds from this many arrivals on. Before, the initial content
+  // differed.
   std::uint32_t loop_start_count = 0;
   // Whether no sensor reports which bodies go to repair.
   bool is_rework_sampled = false;

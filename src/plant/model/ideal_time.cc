@@ -1,6 +1,7 @@
 #include "plant/model/ideal_time.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "plant/model/availability.h"
 #include "plant/model/tracking_hooks.h"
@@ -10,9 +11,12 @@ namespace {
 
 Duration get_ideal_cycle_time(const ObjectDefinition& object,
                               const StateView& state) {
-  return state.get_core().has_condition(kIsRemoved)
-             ? 0
-             : get_current_parameters(object, state).process_time.mean;
+  if (state.get_core().has_condition(kIsRemoved)) return 0;
+  const Duration cycle_time =
+      get_current_parameters(object, state).process_time.mean;
+  if (!state.get_core().has_condition(kHasOverrides)) return cycle_time;
+  return std::llround(static_cast<double>(cycle_time) *
+                      state.copy_record<EstimatedRecord>().ideal_share);
 }
 
 // Returns the totals of the jobs that have ended.

@@ -12,7 +12,8 @@ namespace twinwarp::plant {
 namespace {
 
 // Replaces with samples what the live plant would learn from readings.
-void begin_forecast(Step& step) {
+void begin_forecast(Step& step, bool uses_estimates) {
+  end_estimation(step, uses_estimates);
   end_tracking(step);
   schedule_failure(step);
   schedule_sensors_clear(step);
@@ -61,7 +62,8 @@ void apply_change(Step& step, const OrderChange& change) {
 
 void apply_parameter_reading(Step& step, const Reading& reading) {
   const Parameter parameter = get_parameter(reading.sensor);
-  if (parameter == Parameter::kFork) return begin_forecast(step);
+  if (parameter == Parameter::kFork)
+    return begin_forecast(step, reading.value.get_number() == 0);
   // A change by area sent these to every spare, used or not.
   if (parameter == Parameter::kSelection ||
       parameter == Parameter::kSelectedValue) {

@@ -22,6 +22,7 @@ enum class Purpose : std::uint32_t {
   kColor,
   kInitialProgress,
   kRetryDelay,
+  kMoment,
 };
 
 // Returns element `counter` of a stream.

@@ -284,6 +284,14 @@ struct PitchRecord {
   Duration release_clock = 0;
 };
 
+// In a forecast whose OverrideRecord has plant/estimation's values.
+struct EstimatedRecord {
+  static constexpr std::uint16_t kKind = 73;
+
+  // The modeled cycle time, which stays the ideal one, over the estimated one.
+  double ideal_share = 1;
+};
+
 // Returns the parameters of `object`, which comes from CurrentObject, with the
 // changes recorded in `state`.
 inline const Parameters& get_current_parameters(const ObjectDefinition& object,

@@ -56,10 +56,12 @@ class TestPlant {
         engine_(model_, create_initial_snapshot(model_, kTestStartTime)) {}
 
   // Forks a forecast from the current state of `live`.
-  TestPlant(const TestPlant& live, std::uint64_t seed)
+  TestPlant(const TestPlant& live, std::uint64_t seed,
+            bool uses_estimates = true)
       : model_(live.model_.share_definition(), seed, Mode::kForecast),
         engine_(model_, live.take_snapshot()) {
-    add_readings(create_fork_readings(get_definition(), take_snapshot()));
+    add_readings(create_fork_readings(get_definition(), take_snapshot(),
+                                      uses_estimates));
   }
 
   const PlantDefinition& get_definition() const {

@@ -21,6 +21,12 @@ inline std::int64_t count_departures(const StateView& state,
   return std::max(count - jobs.count, jobs.departure_count);
 }
 
+// Defined in plant/estimation/estimates.cc.
+
+// Called when a forecast begins. With `uses_estimates`, they replace the
+// modeled parameters.
+void end_estimation(Step& step, bool uses_estimates);
+
 // Defined in plant/tracking/contents.cc.
 
 // Whether a count sensor reports more parts than this object has. Only a search
@@ -125,6 +131,10 @@ bool has_served_push(const Step& step);
 
 // Defined in plant/tracking/statuses.cc.
 
+bool has_sensor_kind(const Step& step, SensorKind kind);
+// Whether a part could leave. Merges and readers grant no credit in advance, so
+// they count as free.
+bool has_space(const Step& step);
 // Corrects the model's `outlook` for a tracked object.
 Outlook revise_outlook(Step& step, Outlook outlook);
 // Whether the object is stopped, and only by `running` sensors.

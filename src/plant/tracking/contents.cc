@@ -18,8 +18,8 @@ constexpr std::uint16_t kMaxProbeHopCount = 1024;
 // A smaller section cannot hide a queue.
 constexpr std::int64_t kMinQueueCapacity = 4;
 
-// Adds or withdraws parts without a real ID, and pushes other ones out. Slots for which the sender has
-// credits are filled once it has returned those.
+// Adds or withdraws parts without a real ID, and pushes other ones out. Slots
+// for which the sender has credits are filled once it has returned those.
 void correct_content(Step& step, std::int64_t difference) {
   for (; difference < 0 && withdraw_anonymous_parts(step, 1) > 0; ++difference)
     balance_content(step, 1);
@@ -131,7 +131,8 @@ Duration get_max_skipped_time(const Step& step) {
   // The parts that have been moved into the section are still on their way.
   const Core& core = state.get_core();
   const std::uint64_t moved_count =
-      can_move_surplus(step) ? state.copy_record<SurplusRecord>().moved_count : 0;
+      can_move_surplus(step) ? state.copy_record<SurplusRecord>().moved_count
+                             : 0;
   return sampling_interval + cycle_time / 2 + travel_time / 64 +
          static_cast<Duration>(core.work_clock / (core.admitted_count + 1) *
                                moved_count);
@@ -209,8 +210,8 @@ void balance_content(Step& step, int count, const PartId& id) {
       id.get_serial_number() <
           step.get_plant().objects[id.get_origin()].initial_part_count) {
     ++step.upsert_record<SurplusRecord>().count;
-  } else   if (is_recovering(step, kReaderGate) &&
-      !(has_id && section.loop_sink != kNoObject)) {
+  } else if (is_recovering(step, kReaderGate) &&
+             !(has_id && section.loop_sink != kNoObject)) {
     step.upsert_record<OutageRecord>(kReaderGate).missing_count += count;
   } else if (section.loop_sink != kNoObject &&
              (has_id ||
@@ -260,7 +261,8 @@ void handle_level_probe(Step& step, Message probe) {
         step, std::exchange(step.upsert_record<LevelRecord>().difference, 0));
   } else if (!object.has_completion_sensor && !object.has_body_id_sensor) {
     // A surplus upstream is pushed on first.
-    if (!probe.flag || step.get_view().copy_record<LevelRecord>().difference >= -1)
+    if (!probe.flag ||
+        step.get_view().copy_record<LevelRecord>().difference >= -1)
       forward_level_probe(step, step.get_index(), probe);
   } else if (!has_settled_gate(step)) {
     // Settling its debt will change the content.

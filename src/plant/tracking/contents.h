@@ -16,7 +16,8 @@ bool is_content_undetermined(const Step& step, GateKind kind);
 // this gate.
 Duration get_max_skipped_time(const Step& step);
 
-// Whether a section that turns out too empty has given up another one's surplus.
+// Whether a section that turns out too empty has given up another one's
+// surplus.
 bool can_move_surplus(const Step& step);
 
 // Whether this counter, whose finished part finds no space before the next
@@ -30,8 +31,8 @@ void enter_part(Step& step, PartId id);
 // their number.
 std::int64_t withdraw_anonymous_parts(Step& step, std::int64_t max_count);
 
-// Called when evidence withdraws a part from the section here (`count` is 1), or
-// adds one (-1). If a guessed flow is the cause, corrects that flow.
+// Called when evidence withdraws a part from the section here (`count` is 1),
+// or adds one (-1). If a guessed flow is the cause, corrects that flow.
 void balance_content(Step& step, int count, const PartId& id = {});
 
 // Revokes `count` shipments of this sink, or adds jobs if it is negative.

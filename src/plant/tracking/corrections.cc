@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plant/estimation/observations.h"
 #include "plant/model/availability.h"
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
@@ -110,6 +111,8 @@ bool apply_reading(Step& step, const Reading& reading) {
     case SensorKind::kRunning:
       set_sensor_active(step, reading.sensor,
                         sensor.is_active_value(value.get_number()));
+      if (sensor.kind == SensorKind::kFault && step.is_live())
+        observe_fault(step, value.get_number() != 0);
       break;
     case SensorKind::kCycleComplete:
     case SensorKind::kCounter:
@@ -134,6 +137,8 @@ bool apply_reading(Step& step, const Reading& reading) {
 }
 
 void await_verdict(Step& step) {
+  if (!step.get_core().has_tracking_flag(kIsTracked)) return;
+  observe_inspection(step);
   const StateView state = step.get_view();
   // Without a gate, the wait would lower the output.
   if (find_closed_gate(state, kCompletionGate) == nullptr &&

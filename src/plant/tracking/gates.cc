@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "plant/estimation/observations.h"
 #include "plant/model/availability.h"
 #include "plant/model/jobs.h"
 #include "plant/model/sensor_values.h"
@@ -198,6 +199,10 @@ bool apply_completions(Step& step, const SensorDefinition& sensor,
       step.get_view().find_record<FormerCountRecord>() != nullptr &&
       !is_restored;
   if (is_counter) update_former_count(step, change, value);
+  if (increase > 0) {
+    observe_count(step, increase == 1 && !is_discontinuous &&
+                            modify_gate(step, kCompletionGate).is_closed());
+  }
   GateRecord& gate = modify_gate(step, kCompletionGate);
   const bool is_edge = !is_counter && value != 0 && gate.value == 0;
   // A pull into a repair branch forces an inspection, until the body returns.
@@ -426,7 +431,8 @@ void count_completion(Step& step, bool is_pulled) {
 void count_passage(Step& step, PartId id) {
   const StateView state = step.get_view();
   const bool is_forced = find_closed_gate(state, kReaderGate) != nullptr &&
-                         state.find_record<SightingRecord>() == nullptr && !may_lack_passages(step);
+                         state.find_record<SightingRecord>() == nullptr &&
+                         !may_lack_passages(step);
   const auto* const gate = state.find_record<GateRecord>(kReaderGate);
   if (gate != nullptr) ++step.modify_record(gate).passed_count;
   limit_passages(step,
@@ -580,7 +586,8 @@ void end_tracking(Step& step) {
       begin_failure(step);
     }
   }
-  // A forecast counts the jobs of the plant, not those that the twin still owes.
+  // A forecast counts the jobs of the plant, not those that the twin still
+  // owes.
   for (std::size_t output = 0; output < step.get_core().output_count;
        ++output) {
     if (const auto* jobs =

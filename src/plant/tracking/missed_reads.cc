@@ -163,8 +163,7 @@ bool is_surplus_part(const Step& step, const PartId& id) {
   const auto sequence = state.copy_record<SequenceRecord>();
   const bool has_not_passed =
       (counter != nullptr && counter->sampling_interval == 0) ||
-      (sequence.duplicate_count > 0 &&
-       !loses_reads(step)) ||
+      (sequence.duplicate_count > 0 && !loses_reads(step)) ||
       step.get_object().section.loop_sink != kNoObject;
   return record != nullptr && (is_anonymous || has_not_passed) &&
          count_sightings(step) - record->sighting_count >=

@@ -76,7 +76,8 @@ std::int64_t count_passages(const Step& step, bool has_real_id) {
   std::int64_t count = 0;
   step.get_view().visit_records<PassageRecord>(
       [&](std::uint32_t, const PassageRecord& passage) {
-        count += is_real_id(step.get_plant(), passage.id) == has_real_id ? 1 : 0;
+        count +=
+            is_real_id(step.get_plant(), passage.id) == has_real_id ? 1 : 0;
       });
   return count;
 }
@@ -116,7 +117,8 @@ void handle_upstream_withdrawal(Step& step, const WithdrawalMessage& message) {
   if (message.link >= object.outputs.size() ||
       (object.has_body_id_sensor && (gate != nullptr || message.is_surplus)))
     return;
-  if (gate != nullptr) step.modify_record(gate).written_off_count += message.count;
+  if (gate != nullptr)
+    step.modify_record(gate).written_off_count += message.count;
   withdraw_jobs(step, message.link, message.count);
   if (gate != nullptr && message.is_surplus) {
     ++step.upsert_record<SurplusRecord>().count;
@@ -183,7 +185,8 @@ void set_unread_count(Step& step, std::int64_t count,
   outage.end_count = gate.sensor_count + std::abs(debt) + kMaxRecoveryCount;
   // Bodies with a real ID are the oldest passages. They wait to be sighted.
   const std::int64_t surplus =
-      std::max(debt - count_passages(step, true), std::min(debt, count_passages(step, false)));
+      std::max(debt - count_passages(step, true),
+               std::min(debt, count_passages(step, false)));
   if (surplus <= 0) return;
   if (step.get_object().type != ObjectType::kSource)
     outage.missing_count += surplus;
@@ -295,7 +298,8 @@ bool is_recovering(const Step& step, GateKind kind) {
   const StateView state = step.get_view();
   const auto outage = state.copy_record<OutageRecord>(kind);
   return state.copy_record<GateRecord>(kind).sensor_count < outage.end_count &&
-         outage.sequence_length < kMaxSequenceLength + count_section_slots(step);
+         outage.sequence_length <
+             kMaxSequenceLength + count_section_slots(step);
 }
 
 std::optional<std::int64_t> find_outage_debt(const Step& step) {
@@ -354,7 +358,8 @@ bool has_settled_gate(const Step& step) {
   const StateView state = step.get_view();
   const bool has_reader = find_closed_gate(state, kReaderGate) != nullptr;
   if (has_reader && is_recovering(step, kReaderGate) &&
-      (awaits_estimate(step) || state.find_record<SequenceRecord>() != nullptr ||
+      (awaits_estimate(step) ||
+       state.find_record<SequenceRecord>() != nullptr ||
        std::abs(get_outage(step).missing_count +
                 find_outage_debt(step).value_or(0)) > 1)) {
     return false;
@@ -387,7 +392,8 @@ void withdraw_jobs(Step& step, std::size_t output, std::int64_t count) {
 void move_surplus_upstream(Step& step) {
   const std::uint8_t turn = step.upsert_record<SurplusRecord>().moved_count++;
   forward_upstream(
-      step, {.is_upstream = true, .is_surplus = true, .turn = turn, .count = 1});
+      step,
+      {.is_upstream = true, .is_surplus = true, .turn = turn, .count = 1});
 }
 
 void handle_withdrawal(Step& step, const Event& event) {
@@ -409,8 +415,9 @@ void handle_withdrawal(Step& step, const Event& event) {
     OutageRecord& outage = modify_outage(step);
     const std::int64_t withdrawn_count = std::max<std::int64_t>(
         std::min(message.count, outage.missing_count), 0);
-    const std::int64_t count = std::clamp(
-        message.count - withdrawn_count, -outage.uncertainty, outage.uncertainty);
+    const std::int64_t count =
+        std::clamp(message.count - withdrawn_count, -outage.uncertainty,
+                   outage.uncertainty);
     outage.missing_count -= std::exchange(message.count, count) - count;
     outage.sequence_length = std::min(outage.sequence_length, 1U);
   }

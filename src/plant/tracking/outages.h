@@ -35,7 +35,8 @@ void end_reader_outage(Step& step, bool is_unchanged);
 bool is_recovering(const Step& step, GateKind kind);
 
 // Returns the parts that have passed this reader, minus the bodies up to that
-// of its oldest sighting. Returns nothing unless an outage has left such a debt.
+// of its oldest sighting. Returns nothing unless an outage has left such a
+// debt.
 std::optional<std::int64_t> find_outage_debt(const Step& step);
 
 // Called when a sighting has been matched with a part that already had its ID.

@@ -126,9 +126,8 @@ std::int64_t count_jobs(const PlantDefinition& plant, const Snapshot& snapshot,
   std::int64_t count = count_object_kpis(plant, snapshot, object).scrap_count;
   for (const OutputState& output : state.get_outputs())
     count += static_cast<std::int64_t>(output.sent_count);
-  return count +
-         (state.get_core().part_count > 0 &&
-          state.get_slot(0).stage == Stage::kFinished);
+  return count + (state.get_core().part_count > 0 &&
+                  state.get_slot(0).stage == Stage::kFinished);
 }
 
 struct EvidenceTotals {

@@ -311,10 +311,9 @@ bool run_search(Step& step, SearchKind kind, bool is_for_sighting,
         !(is_for_sighting &&
           (modify_sighting(step).stage == SightingStage::kMisread ||
            is_recovering(step, kReaderGate)));
-    argument = std::bit_cast<SearchArgument>(
-        PullLimit{get_max_skipped_time(step),
-                  is_limited || can_move_surplus(step),
-                  is_for_sighting && needs_anonymous_part(step)});
+    argument = std::bit_cast<SearchArgument>(PullLimit{
+        get_max_skipped_time(step), is_limited || can_move_surplus(step),
+        is_for_sighting && needs_anonymous_part(step)});
   }
   AttemptRecord& attempt = modify_attempt(step);
   attempt.is_for_sighting = is_for_sighting;
@@ -332,7 +331,8 @@ bool request_lookup(Step& step, PartId id) {
   const bool can_recall = step.get_object().type != ObjectType::kSource &&
                           (step.get_object().is_in_side_branch ||
                            !modify_sighting(step).is_first) &&
-                          (!is_order_fixed(step) || step.get_object().section.loop_sink != kNoObject);
+                          (!is_order_fixed(step) ||
+                           step.get_object().section.loop_sink != kNoObject);
   step.send_message(
       get_home_object(step.get_plant(), id), get_search_delay(step),
       {.kind = MessageKind::kLookup, .flag = can_recall, .part = {.id = id}});
@@ -537,7 +537,8 @@ bool match_sighting(Step& step, const SightingRecord& sighting) {
     return true;
   }
   // In a fixed order, a part without a real ID cannot have overtaken the next.
-  if (sighting.stage == SightingStage::kUnknown && is_in_sequence(step) && is_order_fixed(step)) {
+  if (sighting.stage == SightingStage::kUnknown && is_in_sequence(step) &&
+      is_order_fixed(step)) {
     modify_sighting(step).stage = SightingStage::kMisread;
     return true;
   }

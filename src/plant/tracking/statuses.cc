@@ -10,34 +10,12 @@ namespace {
 // Overtime outlasts its last job by this, or by two cycles.
 constexpr Duration kMinOvertimeGap = 2 * kMinute;
 
-bool has_sensor_kind(const Step& step, SensorKind kind) {
-  return std::ranges::any_of(step.get_object().sensors,
-                             [&](SensorIndex sensor) {
-                               return step.find_sensor(sensor)->kind == kind;
-                             });
-}
-
 bool reports_occupancy(const Step& step, std::uint32_t count) {
   return step.get_view().search_records<OccupancyRecord>(
              [&](SensorIndex sensor, const OccupancyRecord& record) {
                return record.count == count &&
                       step.find_sensor(sensor) != nullptr;
              }) != nullptr;
-}
-
-// Merges and readers grant no credit in advance, so they count as free.
-bool has_space(const Step& step) {
-  const ObjectDefinition& object = step.get_object();
-  for (std::size_t output = 0; output < object.count_regular_outputs();
-       ++output) {
-    const Link& link = object.outputs[output];
-    if (step.get_view().get_outputs()[output].credit_count > 0 ||
-        link.credit_mode == CreditMode::kOnRequest ||
-        step.get_plant().objects[link.peer].has_body_id_sensor) {
-      return true;
-    }
-  }
-  return false;
 }
 
 void forward_probe(Step& step, SilenceProbe probe) {
@@ -127,6 +105,27 @@ Activity classify_unexplained_silence(Step& step) {
 }
 
 }  // namespace
+
+bool has_sensor_kind(const Step& step, SensorKind kind) {
+  return std::ranges::any_of(step.get_object().sensors,
+                             [&](SensorIndex sensor) {
+                               return step.find_sensor(sensor)->kind == kind;
+                             });
+}
+
+bool has_space(const Step& step) {
+  const ObjectDefinition& object = step.get_object();
+  for (std::size_t output = 0; output < object.count_regular_outputs();
+       ++output) {
+    const Link& link = object.outputs[output];
+    if (step.get_view().get_outputs()[output].credit_count > 0 ||
+        link.credit_mode == CreditMode::kOnRequest ||
+        step.get_plant().objects[link.peer].has_body_id_sensor) {
+      return true;
+    }
+  }
+  return false;
+}
 
 void handle_silence_probe(Step& step, SilenceProbe probe) {
   if (probe.origin == step.get_index()) {

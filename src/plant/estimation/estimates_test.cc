@@ -1,0 +1,150 @@
+#include <gtest/gtest.h>
+
+#include "plant/tracking/test_line.h"
+
+namespace twinwarp::plant {
+namespace {
+
+Json get_estimates(const TestPlant& plant, std::string_view object) {
+  return plant.get_state(object).value("estimates", Json::object());
+}
+
+double get_estimated_minutes(const TestPlant& plant, std::string_view object,
+                             const char* parameter) {
+  const std::string text =
+      get_estimates(plant, object).at(parameter)["estimated"];
+  return static_cast<double>(unwrap_result(parse_duration(text))) / kMinute;
+}
+
+// The line is modeled at 50 s, and takes 60 s.
+std::unique_ptr<TestPlant> create_slow_line() {
+  auto plant = std::make_unique<TestPlant>(
+      format_series({create_station("weld", 50 * kSecond),
+                     create_station("mark", 25 * kSecond)},
+                    {create_sensor("mark", "counter")}));
+  add_counter_samples(*plant, "mark.counter", {kMinute, kMinute}, 2 * kShift);
+  return plant;
+}
+
+TEST(EstimatesTest, CounterScalesTheCycleTimesOfItsLineOnceThereIsEnoughData) {
+  const auto live = create_slow_line();
+  EXPECT_TRUE(get_estimates(live->run_until(kHour), "weld").empty());
+  const Json estimate =
+      get_estimates(live->run_until(kShift), "weld")["cycle_time"];
+  EXPECT_EQ(estimate["modeled"], "50s");
+  EXPECT_EQ(estimate["estimated"], "1m");
+  EXPECT_NEAR(estimate["sample_count"], 440, 10);
+  EXPECT_EQ(get_estimated_minutes(*live, "mark", "cycle_time"), 0.5);
+}
+
+TEST(EstimatesTest, ForecastUsesEstimatesAndKeepsTheModeledIdealTime) {
+  const auto live = create_slow_line();
+  TestPlant estimated(live->run_until(kShift), 2);
+  const Kpis kpis = estimated.measure_until(2 * kShift).plant;
+  EXPECT_NEAR(kpis.job_count, 480, 1);
+  EXPECT_NEAR(*kpis.oee, (50 + 25) / 120.0, 0.005);
+  EXPECT_EQ(estimated.get_totals().estimated_object_count, 2);
+
+  TestPlant modeled(*live, 2, /*uses_estimates=*/false);
+  EXPECT_NEAR(modeled.measure_until(2 * kShift).plant.job_count, 576, 1);
+  EXPECT_EQ(modeled.get_totals().estimated_object_count, 0);
+}
+
+TEST(EstimatesTest, RelativeChangeOfAWhatIfStartsFromTheEstimate) {
+  const auto live = create_slow_line();
+  TestPlant fork(live->run_until(kShift), 2);
+  fork.add_changes(R"({"object":"weld","set":{"cycle_time":"+4s"}})");
+  EXPECT_NEAR(fork.measure_until(2 * kShift).plant.job_count, 450, 1);
+}
+
+TEST(EstimatesTest, CorrectedModelIsNotScaledAgain) {
+  const auto live = create_slow_line();
+  live->run_until(kShift).add_changes(
+      R"({"object":"weld","set":{"cycle_time":"60s"}})");
+  for (const Duration time : {kMinute, kHour, 2 * kHour})
+    EXPECT_TRUE(get_estimates(live->run_until(kShift + time), "weld").empty());
+  EXPECT_EQ(
+      get_estimated_minutes(live->run_until(2 * kShift), "weld", "cycle_time"),
+      1);
+}
+
+TEST(EstimatesTest, StarvedAndBlockedLinesKeepTheirModeledCycleTimes) {
+  TestPlant live(format_series(
+      {create_station("cut", 30 * kSecond), create_buffer("full", 5),
+       create_station("weld", 50 * kSecond), create_buffer("empty", 5),
+       create_station("mark", 30 * kSecond)},
+      {create_sensor("cut", "counter"), create_sensor("weld", "counter"),
+       create_sensor("mark", "counter")}));
+  for (const char* sensor : {"cut.counter", "weld.counter", "mark.counter"})
+    live.add_reading(1, sensor, 0);
+  for (int job = 1; job <= 480; ++job) {
+    live.add_reading(std::max(30 * job, 60 * (job - 6)) * kSecond,
+                     "cut.counter", job);
+    live.add_reading((30 + 60 * job) * kSecond, "weld.counter", job);
+    live.add_reading((60 + 60 * job) * kSecond, "mark.counter", job);
+  }
+  EXPECT_EQ(get_estimated_minutes(live.run_until(kShift), "weld", "cycle_time"),
+            1);
+  EXPECT_TRUE(get_estimates(live, "cut").empty());
+  EXPECT_TRUE(get_estimates(live, "mark").empty());
+}
+
+Json create_failing_station() {
+  Json station = create_station("weld", kMinute);
+  station.update({{"mtbf", "exponential 4h"}, {"mttr", "5m"}});
+  return station;
+}
+
+// In these two, the station stops for the last 10 minutes of each hour.
+TEST(EstimatesTest, FaultSensorGivesFailuresAndRepairs) {
+  for (const Json& station :
+       {create_failing_station(), create_station("weld", kMinute)}) {
+    TestPlant live(format_series({station}, {create_sensor("weld", "fault")}));
+    for (int hour = 1; hour <= 300; ++hour) {
+      live.add_reading(hour * kHour - 10 * kMinute, "weld.fault", 1);
+      live.add_reading(hour * kHour, "weld.fault", 0);
+    }
+    EXPECT_TRUE(get_estimates(live.run_until(4 * kHour), "weld").empty());
+    live.run_until(300 * kHour);
+    EXPECT_NEAR(get_estimated_minutes(live, "weld", "mtbf"), 50, 5);
+    EXPECT_NEAR(get_estimated_minutes(live, "weld", "mttr"), 10, 0.2);
+    EXPECT_NEAR(
+        TestPlant(live, 2).measure_until(700 * kHour).plant.jobs_per_hour, 50,
+        2);
+  }
+}
+
+TEST(EstimatesTest, CounterAloneGivesFailuresAndRepairs) {
+  TestPlant live(format_series({create_failing_station()},
+                               {create_sensor("weld", "counter")}));
+  for (int job = 0; job <= 15000; ++job)
+    live.add_reading(1 + (job + job / 50 * 10) * kMinute, "weld.counter", job);
+  live.run_until(300 * kHour);
+  EXPECT_EQ(get_estimated_minutes(live, "weld", "cycle_time"), 1);
+  EXPECT_NEAR(get_estimated_minutes(live, "weld", "mtbf"), 50, 3);
+  EXPECT_NEAR(get_estimated_minutes(live, "weld", "mttr"), 10, 0.2);
+}
+
+TEST(EstimatesTest, VerdictsGiveReworkAndScrapRates) {
+  Json check = create_station("check", kMinute);
+  check.update({{"type", "inspection"},
+                {"rework", "repair"},
+                {"rework_rate", 0.05},
+                {"next", "out"}});
+  TestPlant live(format_series({check, create_station("repair", kSecond)},
+                               {create_sensor("check", "verdict")}));
+  // The model samples the outcomes of the first shift.
+  for (int job = 0; job < 960; ++job) {
+    live.add_reading(kShift + job * kMinute + 50 * kSecond, "check.verdict",
+                     job % 50 == 1  ? "scrap"
+                     : job % 5 == 0 ? "rework"
+                                    : "pass");
+  }
+  EXPECT_TRUE(get_estimates(live.run_until(kShift + kHour), "check").empty());
+  const Json estimates = get_estimates(live.run_until(3 * kShift), "check");
+  EXPECT_NEAR(estimates["rework_rate"]["estimated"], 0.2, 0.003);
+  EXPECT_NEAR(estimates["scrap_rate"]["estimated"], 0.02, 0.002);
+}
+
+}  // namespace
+}  // namespace twinwarp::plant
