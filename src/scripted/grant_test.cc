@@ -119,6 +119,38 @@ TEST_F(GrantTest, AWaveVoidsAGrantThatCannotBeRevoked) {
   EXPECT_EQ(read_status(0).configuration().epoch(), epoch);
 }
 
+TEST_F(GrantTest, RefusesATimeWhoseCommitIsStillBeingWritten) {
+  for (const NodeIndex voter : {0, 1, 3}) {
+    get_cluster().get_disk(voter).is_stalled = true;
+  }
+  advance_slow_source(granted_time_);
+  const auto result = submit_batch(6, {.readings = {{held_time_ + 2, 6}}});
+  get_cluster().run_for(kStep);
+  EXPECT_FALSE(result->has_value());
+  for (const NodeIndex voter : {0, 1, 3}) {
+    get_cluster().get_disk(voter).is_stalled = false;
+  }
+  EXPECT_EQ(wait_for_admission(result), Admission::kTooLate);
+}
+
+// The parameter is the time in ms from a lost revocation to the grant's use.
+class VoidedGrantTest : public GrantTest,
+                        public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Delays, VoidedGrantTest,
+                         ::testing::Range(60, 240, 30));
+
+TEST_P(VoidedGrantTest, AReadingIsInHistoryOnlyIfItIsAccepted) {
+  get_cluster().get_network().cut_links(kLeaf, {0});
+  const auto result =
+      submit_batch(kLeaf, {.readings = {{held_time_ + 2, kLeaf}}});
+  get_cluster().run_for(GetParam() * kMillisecond);
+  advance_slow_source(granted_time_);
+  const bool is_accepted = wait_for_admission(result) == Admission::kAccepted;
+  get_cluster().get_network().heal_links();
+  get_cluster().run_for(4 * kStep);
+  EXPECT_EQ(count_readings(0, kLeaf), is_accepted ? 2 : 1);
+}
+
 TEST_F(GrantTest, AResendIsStoredAfterTheGrant) {
   const IngestResult result =
       write_batch(
