@@ -120,8 +120,8 @@ on no pause or cut of 1.5 s evicted its nodes, and commit waited for them instea
 it: a reply within twice the *current* timeout counted as a healthy delay, so the pause raised the timeout to its maximum of 2.4 s,
 and each later fault kept it there. A scripted test reproduces this. The limit is now twice the *setting*, which has not run on 80 machines.
 
-One healthy delay of 600 ms still raises the timeout above such faults, which then keep it there for as long as they recur. A
-maximum of 5/3 of the setting, exceeded only after repeated false suspicions, would end that. We did not try it on an overloaded machine.
+One healthy delay of 600 ms could still raise the timeout above such faults, whose delays the waves then reported, which kept it there.
+The coordinator now ignores delays over three times the setting, so the timeout decays.
 
 ## A large plant on few machines
 

@@ -147,11 +147,15 @@ void Coordinator::declare_lost(NodeIndex node, Callback<pb::Empty> reply) {
 void Coordinator::handle_report(const pb::Report& report) {
   if (report.epoch() != configuration_.epoch() || has_ended()) return;
   pb::Delay delay = report.max_delay();
-  delay.set_duration(std::min(
-      delay.duration(), std::max(context_.get_failure_timeout(delay.observer()),
-                                 context_.get_failure_timeout(delay.peer()))));
-  context_.backoff.get_delays().record_delay(delay,
-                                             context_.get_running_time());
+  // A longer one is a failure, which would keep the timeout above its length.
+  if (delay.duration() <= 3 * context_.get_settings().failure_timeout()) {
+    delay.set_duration(
+        std::min(delay.duration(),
+                 std::max(context_.get_failure_timeout(delay.observer()),
+                          context_.get_failure_timeout(delay.peer()))));
+    context_.backoff.get_delays().record_delay(delay,
+                                               context_.get_running_time());
+  }
   if (driver_) return driver_->handle_report(report);
   TWINWARP_CHECK(report.wave() == 0);
   if (report.problems().empty()) return activate_epoch();

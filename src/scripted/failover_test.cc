@@ -140,5 +140,43 @@ TEST_F(FailoverTest, AFailureDoesNotLengthenARaisedTimeout) {
   EXPECT_EQ(read_status(7).eviction_count(), 2);
 }
 
+TEST_F(FailoverTest, FailuresDoNotKeepARaisedTimeoutAboveTheirLength) {
+  start_cluster({.node_count = 8}).run_for(10 * kSecond);
+  for (const Duration delay : {230, 400, 700})
+    delay_node(5, delay * kMillisecond);
+  for (int index = 0; index < 4; ++index) {
+    delay_node(5, 1500 * kMillisecond);
+    get_cluster().run_for(4 * kSecond);
+  }
+  EXPECT_GT(read_status(7).eviction_count(), 0);
+}
+
+TEST_F(FailoverTest, ACoordinatorWithoutAQuorumConfirmsNoCommitPoint) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  cluster.stop_nodes({7});
+  cluster.run_for(kSecond);
+  Stub& reader = cluster.start_stub(7);
+  const auto is_confirmed = [&] {
+    return cluster
+        .wait_for_result(
+            reader.call_node<pb::CommitPoint>(0, pb::CommitPointRequest()))
+        .ok();
+  };
+  ASSERT_TRUE(is_confirmed());
+  cluster.get_network().cut_links(0, {1, 2, 3, 4});
+  EXPECT_FALSE(is_confirmed());
+}
+
+TEST_F(FailoverTest, TheRoundIntervalDoesNotSlowACatchUp) {
+  ClusterOptions options;
+  options.settings.set_round_interval(500 * kMillisecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.run_for(50 * kSecond);
+  cluster.start_nodes(cluster.list_nodes());
+  cluster.run_for(2 * kSecond);
+  EXPECT_GT(read_commit_point(0).value(), cluster.get_time() - 3 * kSecond);
+}
+
 }  // namespace
 }  // namespace twinwarp::scripted
