@@ -35,6 +35,12 @@ class GrantTest : public ClusterFixture {
         write_batch(0, {.source = "slow", .watermark = watermark}).ok());
   }
 
+  void set_register_stalled(bool is_stalled) {
+    for (const NodeIndex voter : {0, 1, 3}) {
+      get_cluster().get_disk(voter).is_stalled = is_stalled;
+    }
+  }
+
   Admission wait_for_admission(const Future<IngestResult>& result) {
     return get_cluster().wait_for_result(result).value().admissions.at(0);
   }
@@ -120,16 +126,12 @@ TEST_F(GrantTest, AWaveVoidsAGrantThatCannotBeRevoked) {
 }
 
 TEST_F(GrantTest, RefusesATimeWhoseCommitIsStillBeingWritten) {
-  for (const NodeIndex voter : {0, 1, 3}) {
-    get_cluster().get_disk(voter).is_stalled = true;
-  }
+  set_register_stalled(true);
   advance_slow_source(granted_time_);
   const auto result = submit_batch(6, {.readings = {{held_time_ + 2, 6}}});
   get_cluster().run_for(kStep);
   EXPECT_FALSE(result->has_value());
-  for (const NodeIndex voter : {0, 1, 3}) {
-    get_cluster().get_disk(voter).is_stalled = false;
-  }
+  set_register_stalled(false);
   EXPECT_EQ(wait_for_admission(result), Admission::kTooLate);
 }
 
@@ -144,7 +146,10 @@ TEST_P(VoidedGrantTest, AReadingIsInHistoryOnlyIfItIsAccepted) {
   const auto result =
       submit_batch(kLeaf, {.readings = {{held_time_ + 2, kLeaf}}});
   get_cluster().run_for(GetParam() * kMillisecond);
+  set_register_stalled(true);
   advance_slow_source(granted_time_);
+  get_cluster().run_for(2 * kStep);
+  set_register_stalled(false);
   const bool is_accepted = wait_for_admission(result) == Admission::kAccepted;
   get_cluster().get_network().heal_links();
   get_cluster().run_for(4 * kStep);
