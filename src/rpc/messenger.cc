@@ -88,6 +88,12 @@ void Messenger::flush_messages() {
   outbox_.clear();
 }
 
+void Messenger::flush_peer(NodeIndex peer) {
+  if (auto entry = outbox_.extract({peer, Lane::kLive})) {
+    send_envelope(entry.key(), entry.mapped());
+  }
+}
+
 void Messenger::add_frame(Link link, std::uint32_t type, std::uint64_t call_id,
                           std::string body, absl::StatusCode code) {
   const bool is_large = body.size() >= kLargeFrameSize;

@@ -106,6 +106,8 @@ class Messenger : public NetworkHandler {
   // Closes the connections with `peer`, and handles that as a link failure.
   void reset_link(NodeIndex peer);
   void flush_messages();
+  // Sends only the envelope for `peer` on Lane::kLive.
+  void flush_peer(NodeIndex peer);
 
   // Returns Frame::type for a Protobuf type name.
   static std::uint32_t hash_type_name(const std::string& name);

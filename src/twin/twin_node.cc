@@ -94,7 +94,7 @@ class TwinNode::Implementation {
 
   bool run_pending_work() {
     bool has_events = twin_ && twin_->run_slice();
-    flush_buffers();
+    flush_buffers(has_events);
     if (!tasks_.has_tasks()) return has_events;
     const Time end_time = clock_.get_monotonic_time() + kTaskSliceDuration;
     for (int count = 0; count < kMaxSliceTaskCount && tasks_.has_tasks() &&
@@ -104,12 +104,20 @@ class TwinNode::Implementation {
     }
     // The effects of admitted readings so share their packets and their sync.
     has_events = has_events || (twin_ && twin_->run_slice());
-    flush_buffers();
+    flush_buffers(has_events);
     return has_events || tasks_.has_tasks();
   }
 
  private:
-  void flush_buffers() {
+  void flush_buffers(bool has_events) {
+    constexpr Duration kMaxFlushDelay = 8 * kMillisecond;
+    // A node that ingest saturates saves packets and syncs until it is idle.
+    const Time now = clock_.get_monotonic_time();
+    if ((has_events || tasks_.has_tasks()) && storage_.is_pacing()) {
+      flush_deadline_ = std::min(flush_deadline_, now + kMaxFlushDelay);
+      if (now < flush_deadline_) return messenger_.flush_peer(options_.index);
+    }
+    flush_deadline_ = kMaxTime;
     if (twin_) twin_->flush_buffers();
     messenger_.flush_messages();
   }
@@ -174,6 +182,7 @@ class TwinNode::Implementation {
   ModelStore models_;
   VersionRecorder versions_;
   std::uint64_t disk_id_ = 0;
+  Time flush_deadline_ = kMaxTime;
   std::optional<NodeContext> context_;
   std::optional<LiveTwin> twin_;
 };
