@@ -4,8 +4,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "absl/strings/ascii.h"
-#include "absl/strings/str_split.h"
 #include "api/routes.h"
 #include "base/compression.h"
 #include "client/reading_json.h"
@@ -201,16 +199,6 @@ HttpResponse create_compressed_response(const CompressedDocument& compressed) {
         rest->remove_prefix(chunk.size());
         done(std::string(chunk));
       }};
-}
-
-// A coding with a quality value counts as absent, which is always allowed.
-bool accepts_zstd(const HttpRequest& request) {
-  const std::string codings(
-      request.find_header("accept-encoding").value_or(""));
-  const std::vector<std::string> names = absl::StrSplit(codings, ',');
-  return std::ranges::any_of(names, [](const std::string& name) {
-    return absl::StripAsciiWhitespace(name) == "zstd";
-  });
 }
 
 // Calls `done` with the revision that the query parameter "at" or "revision"

@@ -1,6 +1,7 @@
 #include <numeric>
 
 #include "api/routes.h"
+#include "base/compression.h"
 #include "history/codec.h"
 #include "http/request_parsing.h"
 
@@ -9,17 +10,24 @@ namespace {
 
 constexpr std::uint64_t kMaxSnapshotLpCount = 64;
 
-HttpResponse create_snapshot_response(const PlantAnswer& answer) {
+HttpResponse create_snapshot_response(const PlantAnswer& answer,
+                                      bool is_compressed) {
   std::vector<Snapshot> parts;
   for (const std::string& result : answer.results) {
     pb::Snapshot packed;
-    TWINWARP_CHECK(packed.ParseFromString(result));
+    TWINWARP_CHECK(packed.ParseFromString(decompress_bytes(result).value()));
     parts.push_back(unpack_snapshot(packed));
   }
-  return {
+  HttpResponse response{
       .content_type = "application/x-protobuf",
       .body =
-          pack_snapshot(merge_snapshots(std::move(parts))).SerializeAsString()};
+          pack_snapshot(merge_snapshots(std::move(parts))).SerializeAsString(),
+      .headers = {{"Vary", "Accept-Encoding"}}};
+  if (is_compressed) {
+    response.body = compress_bytes(response.body, kFastCompressionLevel);
+    response.headers.emplace_back("Content-Encoding", "zstd");
+  }
+  return response;
 }
 
 absl::Status get_snapshot(ApiContext& context, HttpRequest& request,
@@ -41,10 +49,12 @@ absl::Status get_snapshot(ApiContext& context, HttpRequest& request,
   query_plant(context, responder.get_client(), selection,
               {.function = "snapshot", .lps = std::move(lps)},
               responder.on_result<PlantAnswer>(
-                  [&context, responder](PlantAnswer answer) {
+                  [&context, responder,
+                   is_compressed = accepts_zstd(request)](PlantAnswer answer) {
                     context.query_worker.respond_from_worker(
-                        responder, std::bind_front(create_snapshot_response,
-                                                   std::move(answer)));
+                        responder,
+                        std::bind_front(create_snapshot_response,
+                                        std::move(answer), is_compressed));
                   }));
   return absl::OkStatus();
 }
@@ -56,7 +66,8 @@ void add_snapshot_routes(ApiContext& context) {
       context, "snapshot",
       [](const PlantVersion& /*plant*/, const Snapshot& snapshot,
          std::string_view /*argument*/) {
-        return pack_snapshot(snapshot).SerializeAsString();
+        return compress_bytes(pack_snapshot(snapshot).SerializeAsString(),
+                              kFastCompressionLevel);
       },
       {.has_reading_digest = true});
   context.router.add_route({.method = "GET",

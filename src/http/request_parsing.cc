@@ -6,6 +6,7 @@
 #include <boost/url/pct_string_view.hpp>
 #include <charconv>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
 #include "http/limits.h"
 
@@ -146,6 +147,16 @@ absl::StatusOr<bool> parse_boolean_parameter(const HttpRequest& request,
   if (*text == "true" || *text == "false") return *text == "true";
   return absl::InvalidArgumentError(
       fmt::format("{}={} must be true or false", name, quote_text(*text)));
+}
+
+// A coding with a quality value counts as absent, which is always allowed.
+bool accepts_zstd(const HttpRequest& request) {
+  const std::string codings(
+      request.find_header("accept-encoding").value_or(""));
+  const std::vector<std::string> names = absl::StrSplit(codings, ',');
+  return std::ranges::any_of(names, [](const std::string& name) {
+    return absl::StripAsciiWhitespace(name) == "zstd";
+  });
 }
 
 }  // namespace twinwarp

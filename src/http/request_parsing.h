@@ -58,4 +58,6 @@ absl::StatusOr<bool> parse_boolean_parameter(const HttpRequest& request,
                                              std::string_view name,
                                              bool default_value = false);
 
+bool accepts_zstd(const HttpRequest& request);
+
 }  // namespace twinwarp
