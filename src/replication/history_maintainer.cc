@@ -94,11 +94,12 @@ void HistoryMaintainer::seal_next_lp(int unsynced_count) {
 // A hot LP's segment takes hundreds of steps, which would saturate a busy node.
 void HistoryMaintainer::continue_sealing(const pb::CommitPoint& commit,
                                          int unsynced_count) {
-  constexpr int kUnpacedStepCount = 24;
+  constexpr std::size_t kMinPacedReadingCount = 50'000;
   constexpr int kStepsPerTick = 2;
-  if (++sealing_step_count_ < kUnpacedStepCount ||
-      sealing_step_count_ % kStepsPerTick != 0 ||
-      !context_.storage.is_pacing() || view_.flow) {
+  if (++sealing_step_count_ % kStepsPerTick != 0 ||
+      !context_.storage.is_pacing() || view_.flow ||
+      replicas_.find_replica(lps_[seal_position_])->tail.readings.size() <
+          kMinPacedReadingCount) {
     return post_sealing_step(commit, unsynced_count);
   }
   context_.tasks.schedule_timer(

@@ -72,11 +72,15 @@ bool ReplicaStore::advance_sealing(LpIndex lp, const pb::CommitPoint& commit) {
   migrate_checkpoint(replica);
   if (has_complete_segment(lp, commit)) {
     if (!replica.sealer) {
-      replica.sealer.emplace(replica.tail, get_sealing_time(replica),
-                             context_.storage.is_pacing()
-                                 ? kFastCompressionLevel
-                                 : kDefaultCompressionLevel,
-                             find_first_span(replica));
+      // A catch-up also keeps a node busy, and its history must stay small.
+      constexpr std::size_t kMinFastReadingCount = 4000;
+      replica.sealer.emplace(
+          replica.tail, get_sealing_time(replica),
+          context_.storage.is_pacing() &&
+                  replica.tail.readings.size() >= kMinFastReadingCount
+              ? kFastCompressionLevel
+              : kDefaultCompressionLevel,
+          find_first_span(replica));
     }
     if (!replica.sealer->seal_part(replica.tail)) store_first_segment(replica);
     return true;
