@@ -92,7 +92,8 @@ void CommitDriver::advance_round() {
   // round_interval would limit how fast it catches up. Overlapping waves would
   // always find messages in flight.
   const bool is_catching_up =
-      target - final_time_ > kSlowBacklog + get_round_interval();
+      target - final_time_ >
+      kSlowBacklog + context_.get_settings().round_interval();
   if (!is_catching_up) use_grants(target);
   if (is_catching_up
           ? may_repeat
@@ -101,18 +102,9 @@ void CommitDriver::advance_round() {
     close_time_ = std::max(close_time_, target);
     round_start_time_ = now;
     start_wave();
-  } else if (may_repeat && final_time_ < close_time_ && !is_busy()) {
+  } else if (may_repeat && final_time_ < close_time_) {
     start_wave();
   }
-}
-
-// A coordinator that also holds LPs is the first node that ingest saturates.
-bool CommitDriver::is_busy() const { return context_.storage.is_pacing(); }
-
-Duration CommitDriver::get_round_interval() const {
-  constexpr Duration kBusyRoundInterval = 30 * kMillisecond;
-  return std::max(context_.get_settings().round_interval(),
-                  is_busy() ? kBusyRoundInterval : 0);
 }
 
 Duration CommitDriver::get_wave_interval(Time target) const {
@@ -124,20 +116,21 @@ Duration CommitDriver::get_wave_interval(Time target) const {
       target - final_time_ > kSlowBacklog) {
     interval = 0;
   } else if (grants_.get_expected_time() >= target - kWaveDuration) {
-    interval = std::min(kGrantedRoundsPerWave * get_round_interval(), interval);
+    interval =
+        std::min(kGrantedRoundsPerWave * settings.round_interval(), interval);
   } else if (target > final_time_) {
     // Frequent waves gain little if the lag is mostly `lateness`.
     interval = std::min(settings.lateness() / 20, interval);
   } else if (announced_time_ < commit_time_) {
-    interval = get_round_interval();
+    interval = settings.round_interval();
   }
   if (context_.get_running_time() < confirmation_end_time_) {
-    interval = std::min(interval, 2 * get_round_interval());
+    interval = std::min(interval, 2 * settings.round_interval());
   }
   // Spreads kMaxWaveCount waves over the time that a slow one takes.
   const Duration backoff =
       waves_.empty() ? 0 : (round_start_time_ - waves_.front().start_time) / 3;
-  return std::max({interval, backoff, get_round_interval()});
+  return std::max({interval, backoff, settings.round_interval()});
 }
 
 void CommitDriver::handle_report(const pb::Report& report) {
@@ -220,7 +213,8 @@ pb::RevocationReply CommitDriver::revoke_grant(const pb::Grant& grant) {
 void CommitDriver::use_grants(Time target) {
   // Only a wave makes the primaries record the loss of a hold.
   if (!sources_.get_unlogged_losses().empty() ||
-      context_.get_running_time() - advance_time_ < get_round_interval() / 2) {
+      context_.get_running_time() - advance_time_ <
+          context_.get_settings().round_interval() / 2) {
     return;
   }
   const Time time = std::min(target, grants_.get_granted_time());

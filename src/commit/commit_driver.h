@@ -77,8 +77,6 @@ class CommitDriver {
   Time get_clock_limit() const;
   // The time to which ingest could be closed now.
   Time get_target_time() const;
-  bool is_busy() const;
-  Duration get_round_interval() const;
   Duration get_wave_interval(Time target) const;
   // Returns whether bulk steps determine the waves.
   bool advance_bulk_steps();

@@ -8,7 +8,6 @@ namespace {
 // The coordinator's machine spends most of its time on packets, so a node
 // limits those to its parent. See journal/commit-grants.md.
 constexpr Duration kMinBatchInterval = 3500 * kMicrosecond;
-constexpr Duration kBusyBatchInterval = 20 * kMillisecond;
 constexpr Duration kMeanPacketInterval = 8 * kMillisecond;
 constexpr Duration kMaxPacketBacklog = 8 * kMeanPacketInterval;
 
@@ -48,9 +47,7 @@ void GrantRelay::flush_batch() {
   }
   const Time now = context_.get_running_time();
   if (!context_.messenger.has_buffered_messages(view_.parent) &&
-      (is_empty ||
-       now - send_time_ < (context_.storage.is_pacing() ? kBusyBatchInterval
-                                                        : kMinBatchInterval) ||
+      (is_empty || now - send_time_ < kMinBatchInterval ||
        backlog_end_time_ + kMeanPacketInterval - now > kMaxPacketBacklog)) {
     return;
   }
