@@ -24,6 +24,9 @@ class ForecastEnsemble {
   bool can_start_run() const {
     return is_size_due_ || (next_ != nullptr && next_->can_start_run());
   }
+  std::size_t count_incomplete_runs() const {
+    return next_ != nullptr ? next_->count_incomplete_runs() : 0;
+  }
   void start_runs(NodePool& pool);
   void add_runs_to_pool(NodePool& pool) const;
 

@@ -62,7 +62,7 @@ void RunDispatcher::tick() {
 }
 
 RunDispatcher::TotalLoad RunDispatcher::measure_total_load() const {
-  TotalLoad load;
+  TotalLoad load = {forecaster_.get_ensemble().count_incomplete_runs()};
   for (const auto& [id, entry] : entries_) {
     load.run_count += entry.job->count_incomplete_runs();
     load.worker_count += entry.job->count_busy_workers();
