@@ -75,6 +75,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Which nodes a what-if gets](scenario-scheduling.md)
 - [Where what-if requests and results are stored](scenario-store.md)
 - [Reading the forecast at any future time](rolling-forecast.md)
+- [Answering the question that a planner asked](what-if-questions.md)
 
 ## Kernel
 
