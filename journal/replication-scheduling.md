@@ -37,7 +37,7 @@ Since 42d0c52 they took 3.9, 1.2 and 2.8 s. The slowest run accounts for all but
 | Thread-seconds of a shift change | 42d0c52 | e99eb6d |
 |---|---|---|
 | Four area stops | 1,920 | 1,470 |
-| Sixteen station stops | 1,240 | 1,050 |
+| Sixteen station stops | 1,260 | 1,050 |
 | Recordings | 460 | 560 |
 | Five single runs | 440 | 230 |
 | Sum, divided by 68 | 60 s | 49 s |
@@ -71,11 +71,11 @@ We expected the bytes to matter, but both ways move the same number. A second al
 the TLS handshakes of 4,000 new connections.
 
 **Preemption spares awaited recordings.** In an uncached, coupled shift change, five single runs in a row each took the fastest nodes.
-Those ran the recordings, which took 51 s instead of 32 s while all 20 planners waited. The forecast also shared nodes with a single run, which then took 18 s instead of 4 s.
+Those ran the recordings, which took 51 s instead of 32 s while all 20 planners waited. The forecast now also avoids single runs: one that started together with it took 18 s instead of 4 s.
 
 **Backups start early, and gain little.** A recording is compared with the projected durations of the others, so a backup
 starts after 2 s. Of 23 such backups, about three won: the spare nodes are the ones believed slowest, and a node's durations 40 s apart correlated by only 0.4 to 0.6.
-They remain as a guard against a very slow node. A differential backup of a full run, once its recording is done, won 11 of 13 times on the coupled plant and once in 14 on the reference plant.
+They remain as a guard against a very slow node. A differential backup of a full run, once its recording is done, won 14 of 27 times on the coupled plant and once in 14 on the reference plant.
 
 **The scheduler's own node.** Its ticks came up to 112 ms late, with lags of 292 to 521 ms. Each poll had copied the whole record, and each request all
 shared results. A job now also waits eight times as long as an aggregation took, which is 10 to 160 ms, before its next. In three later shift changes that node had one such delay.
