@@ -82,6 +82,7 @@ shared results. A job now also waits eight times as long as an aggregation took,
 
 **The ensemble still follows demand.** 68 busy nodes left the lag p99 unchanged (186 ms, and 186 ms before), which argues for keeping baselines at all times.
 But that would occupy 10 of 68 threads for the reference plant and 21 for the coupled one, and busy machines slow single runs on their neighbors. Each request instead extends the renewals by 3 minutes, up to 30.
+While someone reads the forecast, its replications are recorded too, which costs 15% more than running them.
 For the coupled plant the ensemble hardly helps on these machines: the last recording ends after 42 to 53 s, and at 60 s the baselines are too old.
 
 **Five nodes.** A recording waits rather than evict a baseline for which a run waits. `SmallCacheTest` passes without this rule, since turns of

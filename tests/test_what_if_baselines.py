@@ -159,6 +159,21 @@ def test_ensemble_serves_single_runs_of_the_default_seed(api):
     check_against_full_runs(api, wait_until(run_differential_scenario))
 
 
+def test_replications_of_the_forecast_serve_as_baselines(api):
+    def get_replicated_forecast():
+        result = api.cluster.get_json("/v1/forecast")["result"]
+        return result["replication_count"] >= REPLICATION_COUNT and result
+
+    fork_time = wait_until(get_replicated_forecast)["from"]
+    api.cluster.wait_for_commit(parse_time(fork_time) + 1)
+    request = create_request(api, horizon="10m")
+    del request["seed"]
+    scenario = run_scenario(api, **request)
+    assert scenario["request"]["at"] == fork_time
+    assert scenario["execution"]["differential_run_count"] == REPLICATION_COUNT
+    check_against_full_runs(api, scenario)
+
+
 def test_lost_node_costs_only_its_baselines(api):
     fork_time = run_scenario(api, **create_request(api))["request"]["at"]
     api.cluster.kill_node(2)

@@ -40,6 +40,12 @@ Duration estimate_run_duration(const ScenarioContext& context, Duration horizon,
                                    std::vector<double>(worker_count, 1)));
 }
 
+bool is_worth_sharing(const ScenarioContext& context,
+                      const BaselineDirectory& directory, Duration horizon) {
+  return estimate_run_duration(context, horizon) > context.baseline_threshold &&
+         directory.fits_cache(horizon);
+}
+
 BaselineMode choose_baseline_mode(const ScenarioContext& context,
                                   const BaselineDirectory& directory,
                                   const pb::ScenarioRequest& request,

@@ -21,6 +21,10 @@ enum class BaselineMode : std::uint8_t {
 Duration estimate_run_duration(const ScenarioContext& context, Duration horizon,
                                std::size_t worker_count = 1);
 
+// Whether baselines with `horizon` fit the caches and save noticeable time.
+bool is_worth_sharing(const ScenarioContext& context,
+                      const BaselineDirectory& directory, Duration horizon);
+
 // `thread_count` is the share of the cluster that `request` can expect.
 BaselineMode choose_baseline_mode(const ScenarioContext& context,
                                   const BaselineDirectory& directory,

@@ -39,9 +39,7 @@ void Ensemble::record_demand(const pb::ScenarioRequest& request,
   if (!request.allows_earlier_fork() ||
       request.seed() != context_.twin.get_genesis().seed() ||
       request.engine() != pb::ScenarioRequest::AUTOMATIC ||
-      estimate_run_duration(context_, request.horizon()) <=
-          context_.baseline_threshold ||
-      !directory_.fits_cache(request.horizon())) {
+      !is_worth_sharing(context_, directory_, request.horizon())) {
     next_refresh_time_ = std::max(next_refresh_time_, now + kRefreshDeferral);
     return;
   }
@@ -79,6 +77,7 @@ Duration Ensemble::get_refresh_period() const {
 }
 
 void Ensemble::tick(Time min_fork_time) {
+  min_fork_time_ = min_fork_time;
   if (entries_.empty() || (context_.get_monotonic_time() < demand_end_time_ &&
                            entries_.front()->id.fork_time() >= min_fork_time)) {
     return;
@@ -101,8 +100,18 @@ bool Ensemble::can_start_run() const {
 }
 
 void Ensemble::replace_entries(std::size_t thread_count) {
+  const Time commit_point = context_.twin.get_statistics().commit_point;
+  // The forecast or a request may have started baselines lately.
+  const Time fork_time =
+      directory_
+          .find_best_fork_time(
+              demand_,
+              std::max(min_fork_time_, commit_point - get_refresh_period() / 2),
+              /*counts_unrecorded=*/true)
+          .value_or(commit_point);
   last_refresh_time_ = context_.get_monotonic_time();
-  next_refresh_time_ = last_refresh_time_ + get_refresh_period();
+  next_refresh_time_ =
+      last_refresh_time_ + get_refresh_period() - (commit_point - fork_time);
   horizon_ = demand_.horizon();
   Duration run_duration = directory_.get_recording_duration(horizon_);
   if (run_duration == 0)
@@ -116,7 +125,7 @@ void Ensemble::replace_entries(std::size_t thread_count) {
                      ? kSmallClusterThreadDivisor
                      : kMeanThreadDivisor);
   pb::ScenarioRequest request = demand_;
-  request.set_fork_time(context_.twin.get_statistics().commit_point);
+  request.set_fork_time(fork_time);
   // A request waits as long for a few missing baselines as for all.
   if (3 * affordable_count < 2 * std::size_t{request.replication_count()})
     request.set_replication_count(affordable_count);

@@ -34,6 +34,7 @@ class Ensemble {
   // The shape of the next baselines.
   pb::ScenarioRequest demand_;
   Time demand_end_time_ = kMinTime;
+  Time min_fork_time_ = kMinTime;
   Time last_refresh_time_ = 0;
   Time next_refresh_time_ = 0;
   Duration horizon_ = 0;

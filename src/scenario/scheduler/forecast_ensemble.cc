@@ -65,14 +65,25 @@ void ForecastEnsemble::start_runs(NodePool& pool) {
     const std::uint32_t count = choose_replication_count(pool);
     if (count > request_.replication_count()) {
       request_.set_replication_count(count);
-      next_ = std::make_unique<ScenarioJob>(context_, baselines_, request_,
-                                            BaselineMode::kUnused);
+      next_ = std::make_unique<ScenarioJob>(
+          context_, baselines_, request_,
+          is_worth_sharing(context_, baselines_, request_.horizon())
+              ? BaselineMode::kRecorded
+              : BaselineMode::kUnused);
     }
   }
+  if (!can_start_run()) return;
+  next_->add_baseline_demand();
   while (can_start_run() &&
-         2 * next_->count_busy_workers() < pool.count_threads() &&
-         next_->start_planned_run(pool, /*has_spare_nodes=*/false) ==
-             ScenarioJob::StartOutcome::kNeedsNodes) {
+         2 * pool.list_idle_nodes().size() *
+                 context_.executor.get_thread_count() >
+             pool.count_threads() &&
+         2 * next_->count_busy_workers() < pool.count_threads()) {
+    using Outcome = ScenarioJob::StartOutcome;
+    const Outcome outcome =
+        next_->start_planned_run(pool, /*has_spare_nodes=*/false);
+    if (outcome == Outcome::kStarted) continue;
+    if (outcome == Outcome::kWaiting) return;
     const std::vector<NodeIndex> nodes =
         pool.allocate_nodes({1, 1}, 1, Sharing::kNever);
     if (nodes.empty()) return;
