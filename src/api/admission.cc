@@ -10,13 +10,13 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
-#include "api/plant_query.h"
 #include "client/reading_json.h"
 #include "flow/overload_error.h"
 #include "http/limits.h"
 #include "http/request_parsing.h"
 #include "ingest/disorder_watermark.h"
 #include "plant/model/sensors.h"
+#include "twin/known_switches.h"
 
 namespace twinwarp {
 namespace {
@@ -110,8 +110,6 @@ struct ReadingAdmission::Submission {
   Callback<IngestOutcome> done;
   IngestResult result;
   std::size_t decided_count = 0;
-  // The calls of finish_submission that have yet to come.
-  int awaited_count = 1;
   Quota::Reservation reservation;
 };
 
@@ -184,25 +182,12 @@ void ReadingAdmission::submit_request(IngestRequest request,
   submission->result.commit_point = start_time_;
   submission->request = std::move(request);
   submission->done = std::move(done);
-  if (!submission->request.refusals.empty()) confirm_revision(submission);
-  submit_slice(submission, 0);
-}
-
-// A revision that this node has missed may accept what the parser has refused.
-// The primaries check the other readings.
-void ReadingAdmission::confirm_revision(
-    const std::shared_ptr<Submission>& submission) {
-  ++submission->awaited_count;
-  confirm_switches(service_, [this, submission](absl::Status status) {
-    if (!submission->done) return;
-    if (submission->request.plant->revision !=
-        get_newest_switch(service_.get_genesis()).revision()) {
-      status =
-          absl::UnavailableError("the plant has changed during the request");
-    }
-    if (!status.ok()) return std::exchange(submission->done, nullptr)(status);
-    finish_submission(submission);
-  });
+  if (submission->request.refusals.empty()) return submit_slice(submission, 0);
+  confirm_newest_revision(service_, submission->request.plant->revision,
+                          [this, submission](const absl::Status& status) {
+                            if (!status.ok()) return submission->done(status);
+                            submit_slice(submission, 0);
+                          });
 }
 
 void ReadingAdmission::handle_request(IngestRequest request,
@@ -279,7 +264,6 @@ void ReadingAdmission::handle_slice_result(
 
 void ReadingAdmission::finish_submission(
     const std::shared_ptr<Submission>& submission) {
-  if (--submission->awaited_count > 0) return;
   const auto& admissions = submission->result.admissions;
   const std::size_t refusal_count =
       std::count_if(admissions.begin(), admissions.end(), is_refusal);

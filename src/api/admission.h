@@ -101,7 +101,6 @@ class ReadingAdmission {
                     std::size_t offset);
   void handle_slice_result(const std::shared_ptr<Submission>& submission,
                            std::size_t offset, const IngestResult& result);
-  void confirm_revision(const std::shared_ptr<Submission>& submission);
   void finish_submission(const std::shared_ptr<Submission>& submission);
   IngestOutcome create_outcome(Submission& submission) const;
   Refusal describe_refusal(const Submission& submission,

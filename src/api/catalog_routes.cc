@@ -9,6 +9,7 @@
 #include "client/reading_json.h"
 #include "http/request_parsing.h"
 #include "model/revision/plant_source.h"
+#include "twin/known_switches.h"
 
 // The descriptions of a revision of the plant. They are streamed, since
 // for 750,000 objects a few whole documents would exceed the memory budget.

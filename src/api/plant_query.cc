@@ -11,6 +11,7 @@
 #include "cluster/version_history.h"
 #include "http/request_parsing.h"
 #include "plant/model/names.h"
+#include "twin/known_switches.h"
 
 namespace twinwarp {
 namespace {
@@ -94,21 +95,6 @@ void complete_answer(const ApiContext& context, Time time, PlantAnswer answer,
                        answer.plant = *std::move(plant);
                        done(std::move(answer));
                      });
-}
-
-absl::Status check_switches(const TwinService& service) {
-  if (service.has_current_switches()) return absl::OkStatus();
-  return absl::UnavailableError(
-      fmt::format("node {} is not in the current epoch, and may lack a "
-                  "revision of the plant",
-                  service.get_node_index()));
-}
-
-void confirm_switches(TwinService& service, StatusCallback done) {
-  service.get_commit_point(
-      [&service, done = std::move(done)](const absl::StatusOr<Time>& time) {
-        done(time.ok() ? check_switches(service) : time.status());
-      });
 }
 
 void register_snapshot_function(ApiContext& context, const std::string& name,

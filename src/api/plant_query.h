@@ -33,11 +33,6 @@ const PlantVersion& get_plant_version(const ApiContext& context,
 void load_plant_version(const ApiContext& context, Time time,
                         Callback<SharedPlantVersion> done);
 
-// Fails with kUnavailable unless TwinService::has_current_switches.
-absl::Status check_switches(const TwinService& service);
-// Succeeds if this node has every switch that was reported before the call.
-void confirm_switches(TwinService& service, StatusCallback done);
-
 // Thread-safe. `snapshot` is one LP, or several in a forecast, and `plant`
 // reads its states.
 using SnapshotFunction = std::function<std::string(const PlantVersion& plant,

@@ -7,6 +7,7 @@
 #include "http/request_parsing.h"
 #include "model/revision/plant_edit.h"
 #include "plant/model/event_rate.h"
+#include "twin/known_switches.h"
 
 namespace twinwarp {
 namespace {

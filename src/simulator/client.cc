@@ -2,6 +2,8 @@
 
 #include <memory>
 
+#include "twin/known_switches.h"
+
 namespace twinwarp::simulator {
 namespace {
 
@@ -53,16 +55,26 @@ void Client::submit_batch(NodeIndex node, const IngestBatch& batch,
           TwinService& service, Callback<IngestResult> reply) {
         // The API layer refuses these as unknown_sensor.
         const pb::Genesis& genesis = service.get_genesis();
-        std::erase_if(validated->readings, [&](const Reading& reading) {
-          return !cluster_.get_model().has_sensor(genesis.switches(), reading);
-        });
+        const std::size_t refused_count =
+            std::erase_if(validated->readings, [&](const Reading& reading) {
+              return !cluster_.get_model().has_sensor(genesis.switches(),
+                                                      reading);
+            });
         validated->revision = get_newest_switch(genesis).revision();
         IngestBatch completed = *validated;
         if (complete_batch) {
           const absl::Status status = complete_batch(service, completed);
           if (!status.ok()) return reply(status);
         }
-        service.submit_readings(std::move(completed), std::move(reply));
+        if (refused_count == 0)
+          return service.submit_readings(std::move(completed),
+                                         std::move(reply));
+        confirm_newest_revision(
+            service, completed.revision,
+            [&service, completed, reply](const absl::Status& status) {
+              if (!status.ok()) return reply(status);
+              service.submit_readings(completed, reply);
+            });
       },
       [this, validated, &batch = *validated,
        invocation = checker_.begin_invocation(node),
