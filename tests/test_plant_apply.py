@@ -1,8 +1,10 @@
 """`twinwarp plant apply` edits the plant of a running cluster."""
 
 import copy
+import http.client
 import json
 import shutil
+import signal
 import subprocess
 import time
 
@@ -281,6 +283,25 @@ def test_backup_restores_each_revision(start_cluster, tmp_path):
     assert cluster.get_json("/v1/status")["revision"] == 0
     cluster.wait_for_commit(apply_plant(ApiClient(cluster), create_edited_plant()) + 1)
     run_twinwarp("verify", "--url", cluster.url)
+
+
+def test_node_that_missed_a_switch_gives_a_backup_no_genesis(start_cluster):
+    cluster = start_cluster(*OPTIONS, plant=LINE_PLANT)
+    connection = http.client.HTTPConnection(cluster.urls[4].removeprefix("http://"))
+    connection.request("GET", "/v1/commit")
+    connection.getresponse().read()
+    cluster.signal_node(4, signal.SIGSTOP)
+    wait_until(lambda: cluster.get_json("/v1/status")["nodes"][4]["state"] == "evicted")
+    cluster.wait_for_commit(apply_plant(ApiClient(cluster), create_edited_plant()) + 1)
+    expected = cluster.send_until_decided("GET", "/v1/cluster").body
+
+    connection.request("GET", "/v1/cluster")
+    cluster.signal_node(4, signal.SIGCONT)
+
+    response = connection.getresponse()
+    assert response.status == 503 or response.read() == expected
+    connection.close()
+    assert cluster.send_until_decided("GET", "/v1/cluster", node=4).body == expected
 
 
 def test_switch_expires_with_the_history(start_cluster):

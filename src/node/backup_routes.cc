@@ -32,13 +32,14 @@ class BackupMapper : public SegmentMapper {
 
 absl::Status get_genesis(ApiContext& context, HttpRequest& /*request*/,
                          const Responder& responder) {
-  // The node may lack the newest version switch.
-  if (context.service.get_configuration().epoch() == 0) {
-    return absl::UnavailableError("this node has not joined an epoch");
-  }
-  responder.send_response(
-      {.content_type = "application/x-protobuf",
-       .body = context.service.get_genesis().SerializeAsString()});
+  // A backup that lacks a switch would store segments under the wrong index.
+  confirm_switches(
+      context.service, [&context, responder](const absl::Status& status) {
+        if (!status.ok()) return responder.send_error(status);
+        responder.send_response(
+            {.content_type = "application/x-protobuf",
+             .body = context.service.get_genesis().SerializeAsString()});
+      });
   return absl::OkStatus();
 }
 
