@@ -3,7 +3,7 @@
 ## Problem
 
 After 60 hours of downtime, five one-core nodes should be current within 5 minutes, which is 720 times real time. They ran at
-44 times on a busy server. The profile showed zstd, copies and allocations: every state change was exported, encoded, sent,
+44 times on a busy server, and at 14 on the test machines. The profile showed zstd, copies and allocations: every state change was exported, encoded, sent,
 decoded by each replica, logged, and compressed again when its segment was sealed.
 
 ## Roofline
@@ -53,6 +53,9 @@ nothing beyond the noise, and were removed:
 | Unchanged; 724 when the host was quieter | 342, 339 |
 | Cache blocking: a few LPs at a time run far ahead | 359, 320 |
 | Transparent huge pages | 422, 353 |
+
+More machines help little. On 79, the median node used a fifth of its core, and four sampled nodes undid 24 to 43% of their
+events. We suspect that the chains of rollbacks between nodes set the speed, but have not traced it.
 
 ## Bugs
 
