@@ -28,6 +28,7 @@ def parse_options() -> argparse.Namespace:
         "--rate", type=int, default=30000, help="readings/s; 0 starts no feed"
     )
     parser.add_argument("--horizon", default="8h")
+    parser.add_argument("--warm-up", type=float, default=10, help="in seconds")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument(
         "--workers",
@@ -99,6 +100,7 @@ def main() -> None:
         if options.rate:
             stack.enter_context(run_feed(deployment.endpoints, options.rate))
         sampler = stack.enter_context(CommitSampler(deployment.endpoints))
+        time.sleep(options.warm_up)
         report = measure_runs(Client(deployment.endpoints), sampler, options)
     print(json.dumps(report))
     sys.exit(0 if report["is_correct"] else 1)

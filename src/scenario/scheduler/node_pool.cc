@@ -193,9 +193,9 @@ double NodePool::estimate_slowdown(NodeIndex node) const {
 
 std::size_t NodePool::choose_worker_count(std::span<const double> slowdowns,
                                           std::size_t minimum) const {
-  // Twice the workers must save 7% of the time, since the next request may need
+  // Twice the workers must save 3% of the time, since the next request may need
   // them.
-  constexpr double kWorkerCostExponent = 0.1;
+  constexpr double kWorkerCostExponent = 0.05;
   std::size_t best_count = minimum;
   double best_duration = INFINITY;
   for (std::size_t count = minimum; count <= slowdowns.size(); ++count) {
