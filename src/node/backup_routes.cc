@@ -3,6 +3,7 @@
 #include "api/routes.h"
 #include "history/segment_codec.h"
 #include "http/request_parsing.h"
+#include "twin/known_switches.h"
 
 namespace twinwarp {
 namespace {
