@@ -57,8 +57,13 @@ In a simulated cluster, the second of five equal requests ended at 96% of the la
 a baseline when the expected wait for it exceeds a copy's duration, and runs take whichever node is free first.
 
 **Wrong guess 2 (e99eb6d): copy only to idle nodes**, since 65 copies had cost about 5% of a shift change. But area stops kept the other
-38 nodes busy, and all station stops then ended in a chain on the slowest node with a baseline, after 35 to 41 s. Since b321ca2, any node with a much shorter
-backlog is a target. A copy takes 4 to 5 s, with pauses of a quarter of that time. During 23 copies, the highest lag of 2 s was 194 to 211 ms, as without them.
+38 nodes busy, and all station stops then ended in a chain on the slowest node with a baseline, after 35 to 41 s.
+
+**Wrong guess 3 (b321ca2): copy to any node with a much shorter backlog.** That made 152 copies, and seven baselines were recorded again. We presume that nodes with
+two awaited baselines evicted one when a second run started. We stopped that shift change after 59 s, with five requests unfinished after up to 45 s.
+A target may now be busy, but must have no awaited baseline. That rule has not been measured.
+
+A copy takes 4 to 5 s, with pauses of a quarter of that time. During 23 copies, the highest lag of 2 s was 194 to 211 ms, as without them.
 
 **Forks are relayed** over a binary tree of the nodes that need them, page by page, and cached for a minute.
 

@@ -328,7 +328,6 @@ BaselineDirectory::measure_cache_loads() const {
     for (const NodeIndex node : nodes) {
       CacheLoad& load = loads[node];
       load.penalty += kUsedBaselinePenalty / static_cast<double>(nodes.size());
-      load.backlog += entry->demand / std::ssize(nodes);
       if (entry->demand > 0) load.awaited_bytes += size_bytes;
       if (entry->demand > 0 || node == *nodes.begin())
         load.current_bytes += size_bytes;
@@ -394,15 +393,16 @@ void BaselineDirectory::start_transfers(
   std::map<NodeIndex, CacheLoad> loads = measure_cache_loads();
   std::vector<NodeIndex> targets = idle_nodes;
   targets.insert(targets.end(), eligible_nodes_.begin(), eligible_nodes_.end());
-  std::ranges::stable_sort(targets, {},
-                           [&](NodeIndex node) { return loads[node].backlog; });
+  // With two awaited baselines, a node evicts one when a second run starts.
+  std::erase_if(targets,
+                [&](NodeIndex node) { return loads[node].awaited_bytes > 0; });
   for (const auto& [wait, entry] : entries) {
-    if (receivers.size() * kTransferNodeDivisor >= eligible_nodes_.size())
+    if (wait <= transfer_duration ||
+        receivers.size() * kTransferNodeDivisor >= eligible_nodes_.size())
       return;
     const Duration horizon = entry->get_cached_horizon();
     for (const NodeIndex target : targets) {
       const CacheLoad& load = loads[target];
-      if (wait <= transfer_duration + 2 * load.backlog) break;
       if (receivers.contains(target) || entry->copies.contains(target) ||
           !fits_cache(horizon, load.current_bytes)) {
         continue;

@@ -95,8 +95,8 @@ class BaselineDirectory {
       BaselineEntry& entry, Duration horizon,
       const std::vector<NodeIndex>& idle_nodes);
 
-  // Copies the baselines with the longest waits to the nodes with the shortest,
-  // `idle_nodes` first, as far as a copy takes less time than it saves.
+  // Copies the baselines with the longest waits to nodes that have no awaited
+  // one, `idle_nodes` first, as far as a copy takes less time than it saves.
   void start_transfers(const std::vector<NodeIndex>& idle_nodes);
   bool has_awaited_transfers() const;
 
@@ -121,8 +121,6 @@ class BaselineDirectory {
   // The baselines that one node has, records or receives.
   struct CacheLoad {
     double penalty = 1;
-    // Its share of their demand.
-    Duration backlog = 0;
     // Of those for which runs wait, and with one copy of each current one.
     std::size_t awaited_bytes = 0;
     std::size_t current_bytes = 0;
