@@ -148,7 +148,17 @@ def test_new_fault_concerns_only_requests_that_select_its_object(api):
     assert get_fork_time(repeated) == get_fork_time(affected)
 
 
+def wait_for_replicated_forecast(api):
+    def get_replicated_forecast():
+        result = api.cluster.get_json("/v1/forecast")["result"]
+        return result["replication_count"] >= REPLICATION_COUNT and result
+
+    return wait_until(get_replicated_forecast)
+
+
 def test_ensemble_serves_single_runs_of_the_default_seed(api):
+    # Its baselines are too short for the request.
+    wait_for_replicated_forecast(api)
     request = create_request(api, replications=1, baseline=False)
     del request["seed"]
 
@@ -160,11 +170,7 @@ def test_ensemble_serves_single_runs_of_the_default_seed(api):
 
 
 def test_replications_of_the_forecast_serve_as_baselines(api):
-    def get_replicated_forecast():
-        result = api.cluster.get_json("/v1/forecast")["result"]
-        return result["replication_count"] >= REPLICATION_COUNT and result
-
-    fork_time = wait_until(get_replicated_forecast)["from"]
+    fork_time = wait_for_replicated_forecast(api)["from"]
     api.cluster.wait_for_commit(parse_time(fork_time) + 1)
     request = create_request(api, horizon="10m")
     del request["seed"]

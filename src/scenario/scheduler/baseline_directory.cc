@@ -248,9 +248,9 @@ std::optional<Time> BaselineDirectory::find_best_fork_time(
          ++index) {
       const BaselineReference entry = find_entry(request, fork_time, index);
       if (entry == nullptr) continue;
-      if (entry->get_cached_horizon() > 0) {
+      if (entry->get_cached_horizon() >= request.horizon()) {
         score += 2;
-      } else if (counts_unrecorded) {
+      } else if (counts_unrecorded || entry->get_cached_horizon() > 0) {
         ++score;
       }
     }

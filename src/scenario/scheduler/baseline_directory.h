@@ -74,7 +74,8 @@ class BaselineDirectory {
       const pb::ScenarioRequest& request, bool creates_entries);
 
   // Returns the fork time from `min_time` on that has the most baselines for
-  // `request`. With `counts_unrecorded`, one that is yet to come counts half.
+  // `request`. A shorter one counts half, and so does, with
+  // `counts_unrecorded`, one that is yet to come.
   std::optional<Time> find_best_fork_time(const pb::ScenarioRequest& request,
                                           Time min_time,
                                           bool counts_unrecorded) const;

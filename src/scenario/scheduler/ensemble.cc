@@ -26,11 +26,6 @@ constexpr std::size_t kMeanThreadDivisor = 3;
 constexpr std::size_t kSmallClusterThreadDivisor = 8;
 constexpr std::size_t kPeakThreadDivisor = 2;
 
-bool is_unstarted(const BaselineReference& entry) {
-  return entry->recording == nullptr && entry->completed_recording_count == 0 &&
-         entry->failed_recording_count == 0;
-}
-
 }  // namespace
 
 void Ensemble::record_demand(const pb::ScenarioRequest& request,
@@ -86,6 +81,13 @@ void Ensemble::tick(Time min_fork_time) {
   next_refresh_time_ = last_refresh_time_ + kMinEnsembleRefreshPeriod;
 }
 
+// The forecast may have recorded `entry` with a shorter horizon.
+bool Ensemble::needs_recording(const BaselineReference& entry) const {
+  return entry->recording == nullptr && entry->failed_recording_count == 0 &&
+         !entry->results.contains(horizon_) &&
+         entry->get_cached_horizon() < horizon_;
+}
+
 bool Ensemble::is_refresh_due() const {
   const Time now = context_.get_monotonic_time();
   return now < demand_end_time_ && now >= next_refresh_time_;
@@ -96,7 +98,8 @@ bool Ensemble::can_start_run() const {
   return is_refresh_due() ||
          (context_.get_monotonic_time() <
               last_refresh_time_ + get_refresh_period() / 2 &&
-          std::ranges::any_of(entries_, is_unstarted));
+          std::ranges::any_of(
+              entries_, std::bind_front(&Ensemble::needs_recording, this)));
 }
 
 void Ensemble::replace_entries(std::size_t thread_count) {
@@ -138,7 +141,7 @@ void Ensemble::start_runs(NodePool& pool) {
   auto recording_count = static_cast<std::size_t>(std::ranges::count_if(
       entries_, [](const auto& entry) { return entry->recording != nullptr; }));
   for (const BaselineReference& entry : entries_) {
-    if (!is_unstarted(entry)) continue;
+    if (!needs_recording(entry)) continue;
     const std::vector<NodeIndex> idle_nodes = pool.list_idle_nodes();
     if (idle_nodes.empty() ||
         ++recording_count >

@@ -26,6 +26,7 @@ class Ensemble {
 
  private:
   Duration get_refresh_period() const;
+  bool needs_recording(const BaselineReference& entry) const;
   bool is_refresh_due() const;
   void replace_entries(std::size_t thread_count);
 
