@@ -21,10 +21,10 @@ from ground_truth.readings import Sampling, list_readings
 from ground_truth.simulation import GroundTruth
 from ground_truth.situations import (
     HOUR,
-    WARM_UP_TIME,
     Situation,
     create_plants,
     distort_series,
+    get_start_time,
 )
 
 SHIFT = 8 * HOUR
@@ -49,15 +49,16 @@ def forecast_shifts(
     options: argparse.Namespace, seed: int
 ) -> dict[tuple[str, str], list[Shift]]:
     """Returns the shifts for each set of sensors and of parameters."""
-    situation = Situation.EMPTY_START
+    situation = Situation.NONE if options.known_start else Situation.EMPTY_START
+    start = get_start_time(situation)
     actual, modeled = create_plants(options.plant, situation)
     deviations = Deviations(options.time_factor, options.failure_factor)
-    duration = WARM_UP_TIME + options.hours * HOUR // SHIFT * SHIFT
+    duration = start + options.hours * HOUR // SHIFT * SHIFT
     truth = GroundTruth(actual, seed, duration, deviations)
     totals = [
         sample.job_count
-        for sample in truth.sample_run(math.gcd(WARM_UP_TIME, SHIFT))
-        if sample.time > WARM_UP_TIME and (sample.time - WARM_UP_TIME) % SHIFT == 0
+        for sample in truth.sample_run(math.gcd(start, SHIFT))
+        if sample.time > start and (sample.time - start) % SHIFT == 0
     ]
     shifts = {}
     for sensor_set, parameters in itertools.product(
@@ -76,7 +77,7 @@ def forecast_shifts(
                 truth,
                 series,
                 Path(directory),
-                WARM_UP_TIME,
+                start,
                 SHIFT,
                 [
                     f"--forecast-replications={options.replications}",
@@ -102,6 +103,9 @@ def create_parser() -> argparse.ArgumentParser:
     parser.set_defaults(hours=240, seeds=list(range(101, 117)))
     parser.add_argument("--sensors", nargs="+", default=SENSOR_SETS)
     parser.add_argument("--parameters", nargs="+", default=["modeled", "estimated"])
+    parser.add_argument(
+        "--known-start", action="store_true", help="both start with `initial_parts`"
+    )
     parser.add_argument("--sampling", type=Sampling, default=Sampling.EDGES)
     parser.add_argument("--replications", type=int, default=30)
     parser.add_argument("--time-factor", type=float, default=Deviations.time_factor)

@@ -89,7 +89,7 @@ def create_line(cycle_times: Iterable[str], prefix: str = "", **failures: str) -
     for name, cycle_time in zip(STATIONS, cycle_times):
         fields[name] = {"type": "station", "cycle_time": cycle_time, **failures}
     conveyor = {"type": "conveyor", "capacity": 40, "travel_time": f"{TRAVEL_MINUTES}m"}
-    objects = [
+    objects: list[dict[str, Any]] = [
         {"name": prefix + name, "area": prefix + area, **fields.get(name, conveyor)}
         for name, area in AREAS.items()
     ]

@@ -3,6 +3,7 @@
 from api_contract import ApiClient
 from dashboard_support import SEARCH_FIELD, commit_readings, select_card
 from stored_cluster import KILLED_CLUSTER, open_cluster, start_nodes
+from test_estimates import commit_counts
 
 PLANT = {
     "format": 1,
@@ -57,3 +58,15 @@ def test_unlocated_body_in_stored_history_is_flagged(browser, tmp_path):
         assert text.startswith("unlocated")
         browser.click_control(part["object"])
         browser.wait_for_text(select_card(part["object"]), "unlocated")
+
+
+def test_estimates_and_earlier_forecasts_are_shown(start_cluster, browser):
+    plant = PLANT | {"sensors": PLANT["sensors"][2:]}
+    api = ApiClient(start_cluster("--forecast-horizon=2s", plant=plant, node_count=1))
+    commit_counts(api, "seal.count")
+    browser.open_page(api.cluster.url)
+    browser.enter_text(SEARCH_FIELD, "weld\n")
+    browser.wait_for_text(select_card("weld"), "100ms; estimated 20ms from")
+
+    browser.open_page(f"{api.cluster.url}/#what-if")
+    browser.wait_for_text(select_card("Earlier forecasts"), "P10 to P90 covered")

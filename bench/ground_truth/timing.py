@@ -59,11 +59,11 @@ class Breaks:
         self.edges.sort()
 
     def _add_edges(self, calendar: Any, start: datetime, duration: float) -> None:
-        shift = calendar["shifts"][0]
-        if "holidays" in calendar or shift != dict.fromkeys(
-            ("start", "end"), shift["start"]
-        ):
-            raise ValueError(f"calendar={calendar['name']!r} must have a 24 h shift")
+        shifts = calendar["shifts"]
+        starts, ends = ({x[key] for x in shifts} for key in ("start", "end"))
+        has_days = any("days" in shift for shift in shifts)
+        if "holidays" in calendar or has_days or starts != ends:
+            raise ValueError(f"calendar={calendar['name']!r} must cover all 24 h")
         zone = ZoneInfo(calendar["time_zone"])
         for day in range(-1, int(duration / 86400) + 3):
             date = start.date() + timedelta(days=day)

@@ -46,6 +46,11 @@ void parse_experiment(FieldParser& fields, pb::ScenarioRequest& request) {
   request.set_replication_count(
       fields.parse_integer("replications", 1, kMaxReplicationCount)
           .value_or(1));
+  const std::string parameters =
+      fields.parse_string("parameters").value_or("estimated");
+  if (parameters != "estimated" && parameters != "modeled")
+    fields.refuse_field("parameters", "estimated or modeled");
+  request.set_uses_modeled_parameters(parameters == "modeled");
   const bool is_comparison = !request.alternatives().empty();
   const json* const flag =
       fields.find_field("baseline", &json::is_boolean, "true or false");
@@ -95,6 +100,7 @@ json describe_request(const pb::ScenarioRequest& request) {
         {{"name", alternative.name()},
          {"changes", json::parse(alternative.changes())}});
   }
+  if (request.uses_modeled_parameters()) description["parameters"] = "modeled";
   if (!request.rank_kpi().empty()) description["rank_by"] = request.rank_kpi();
   if (request.worker_count() != 0)
     description["workers"] = request.worker_count();
@@ -187,11 +193,12 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
     const plant::PlantDefinition& plant, const ModelSource& source,
     Time fork_time, const ScenarioBody& body) {
   TWINWARP_ASSIGN_OR_RETURN(const json object, parse_json_object(body.request));
-  FieldParser fields(
-      object, "",
-      {"horizon", "at", "seed", "replications", "baseline", "changes", "target",
-       "sample_interval", "name", "planner", "engine", "workers", "plant",
-       "window", "shift", "extension", "alternatives", "sweep", "rank_by"});
+  FieldParser fields(object, "",
+                     {"horizon",      "at",      "seed",    "replications",
+                      "baseline",     "changes", "target",  "sample_interval",
+                      "name",         "planner", "engine",  "workers",
+                      "plant",        "window",  "shift",   "extension",
+                      "alternatives", "sweep",   "rank_by", "parameters"});
   if (object.value("plant", json()) != nullptr)
     fields.refuse_field("plant", "the object of a plant file");
   pb::ScenarioRequest request;

@@ -96,6 +96,12 @@ class ResultDescriber {
       if (!plant_.area_profiles[index].has_objects) continue;
       description["areas"][plant_.areas[index]] = describe_scope(index + 1);
     }
+    // The results of model versions 1 and 2 keep their members.
+    if (const pb::RunOutcome& run = result_.scenario_runs(0);
+        run.parts().size() == sizeof(plant::PartTotals)) {
+      description["estimated_object_count"] =
+          get_part_totals(run).estimated_object_count;
+    }
     add_target_and_extension(result_, area, description);
     if (!request_.alternatives().empty())
       description["alternatives"] = describe_alternatives(area);

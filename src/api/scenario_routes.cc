@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "api/forecast_record_json.h"
 #include "api/scenario_csv.h"
 #include "api/scenario_history.h"
 #include "api/scenario_json.h"
@@ -231,6 +232,24 @@ absl::Status get_forecast(const ScenarioApi& api, HttpRequest& request,
   return absl::OkStatus();
 }
 
+absl::Status get_forecast_record(const ScenarioApi& api, HttpRequest& request,
+                                 const Responder& responder) {
+  constexpr std::uint64_t kDefaultLength = 22;
+  constexpr std::uint64_t kMaxLength = 100;
+  TWINWARP_ASSIGN_OR_RETURN(
+      const auto limit,
+      parse_integer_parameter(request, "limit", 1, kMaxLength));
+  api.scenarios.list_forecasts(
+      limit.value_or(kDefaultLength),
+      responder.on_result<pb::ScenarioRecords>([=](pb::ScenarioRecords list) {
+        api.context.workers.respond_from_worker(
+            responder, [list = std::move(list)] {
+              return create_json_response(describe_forecast_record(list));
+            });
+      }));
+  return absl::OkStatus();
+}
+
 void query_forecast(const ScenarioApi& api, Time time, const PlantQuery& query,
                     Callback<PlantAnswer> done) {
   pb::ForecastQuery message;
@@ -309,6 +328,8 @@ void add_scenario_routes(ApiContext& context, ScenarioService& scenarios) {
   add_route("DELETE", "/v1/scenarios/{id}", Role::kPlan, {}, delete_scenario);
   add_route("GET", "/v1/scenarios/{id}/csv", Role::kRead, {}, get_scenario_csv);
   add_route("GET", "/v1/forecast", Role::kRead, {"area"}, get_forecast);
+  add_route("GET", "/v1/forecast/record", Role::kRead, {"limit"},
+            get_forecast_record);
 
   for (const auto& entry : context.snapshot_functions) {
     const bool reads_statuses = entry.first == "map" || entry.first == "object";

@@ -24,6 +24,7 @@ std::string create_path(QueryOptions& options) {
   if (!options.part.empty()) {
     return "/v1/parts/" + encode_url_component(options.part);
   }
+  if (options.report == "forecast-record") return "/v1/forecast/record";
   if (!options.report.empty() && options.report != "history") {
     return "/v1/" + options.report;
   }
@@ -80,6 +81,8 @@ void add_query_command(CLI::App& app) {
                 "With --kpis: also report each interval of this length");
   add_parameter("sensor", "With --readings: only this sensor");
   add_parameter("source", "With --refusals: only this source");
+  add_parameter("area", "With --estimates: only this area");
+  add_parameter("after", "With --estimates: only objects with later names");
   add_parameter("limit", "The most states, locations or refusals to list");
 
   CLI::App& reports =
@@ -93,6 +96,8 @@ void add_query_command(CLI::App& app) {
   add_report("kpis", "KPIs of a committed interval");
   add_report("readings", "Committed readings as JSON Lines");
   add_report("diagnostics", "Deadlocks, discrepancies and failed objects");
+  add_report("estimates", "Estimated parameters beside the modeled ones");
+  add_report("forecast-record", "Earlier forecasts against the actual jobs");
   add_report("refusals", "Refused readings");
   command.add_flag("--json", options->prints_json, "Print one line of JSON");
   command.callback([options] { run_query(*options); });

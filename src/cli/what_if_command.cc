@@ -364,6 +364,9 @@ void add_request_options(CLI::App& group, WhatIfOptions& options) {
   add_field_option<std::string>(group, options, "name", "A label");
   add_field_option<std::string>(group, options, "planner",
                                 "Planners get equal shares of the cluster");
+  add_field_option<std::string>(
+      group, options, "parameters",
+      "estimated from the readings (default), or modeled");
   add_field_option<std::string>(group, options, "engine",
                                 "auto (default), sequential or time_warp");
   add_field_option<std::int64_t>(

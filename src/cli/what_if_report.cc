@@ -245,6 +245,9 @@ std::string format_what_if(const json& scenario) {
   text += fmt::format("; replications: {} of {}\n",
                       result["replication_count"].dump(),
                       request["replications"].dump());
+  if (const int count = result.value("estimated_object_count", 0); count > 0)
+    text += fmt::format("objects with parameters estimated from readings: {}\n",
+                        count);
   text += result.contains("alternatives")
               ? format_comparison(result, area, request["rank_by"])
               : format_kpi_table(result, area) + format_findings(result);

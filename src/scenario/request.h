@@ -64,6 +64,9 @@ absl::StatusOr<std::vector<Reading>> convert_request_changes(
     const plant::PlantDefinition& definition,
     const pb::ScenarioRequest& request);
 
+// IDs sort by `time`.
+std::string format_scenario_id(Time time, std::uint64_t number);
+
 bool has_changes(const pb::ScenarioRequest& request);
 
 // Returns `request` with another fork time, and with "after" extended so that

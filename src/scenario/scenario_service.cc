@@ -122,8 +122,7 @@ void ScenarioService::submit_scenario(pb::ScenarioRequest request,
   // Ids sort by the commit point, which a wrong clock does not affect.
   const Time order_time =
       std::max(context.twin.get_statistics().commit_point, request.fork_time());
-  request.set_id(fmt::format("{:011x}-{:016x}", order_time / kMillisecond,
-                             context.generate_id()));
+  request.set_id(format_scenario_id(order_time, context.generate_id()));
   apply_request_defaults(*context.definition, context.twin.get_genesis().seed(),
                          request);
   request.set_selected_object_count(request.selected_objects_size());
@@ -167,6 +166,14 @@ void ScenarioService::list_scenarios(std::uint32_t limit,
   pb::ScenarioListRequest request;
   request.set_limit(limit);
   request.set_before_id(before_id);
+  implementation_->call_scheduler(request, std::move(done));
+}
+
+void ScenarioService::list_forecasts(std::uint32_t limit,
+                                     Callback<pb::ScenarioRecords> done) {
+  pb::ScenarioListRequest request;
+  request.set_limit(limit);
+  request.set_lists_forecasts(true);
   implementation_->call_scheduler(request, std::move(done));
 }
 

@@ -64,6 +64,8 @@ class ScenarioService {
   void list_scenarios(std::uint32_t limit, const std::string& before_id,
                       Callback<pb::ScenarioRecords> done);
 
+  // As ForecastRecord::list_forecasts.
+  void list_forecasts(std::uint32_t limit, Callback<pb::ScenarioRecords> done);
   void read_forecast(pb::ScenarioRead::Detail detail,
                      Callback<pb::ScenarioRecord> done);
   // Every node must register the same functions before it handles messages.

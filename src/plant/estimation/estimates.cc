@@ -22,6 +22,10 @@ void set_mean(Distribution& distribution, double nanoseconds) {
   distribution.mean = (mean + unit / 2) / unit * unit;
 }
 
+double compute_rate(double count, double sample_count) {
+  return std::round(1e5 * count / sample_count) / 1e5;
+}
+
 void add_entry(Parameter parameter, double sample_count,
                ParameterEstimates& estimates) {
   estimates.entries.push_back(
@@ -76,11 +80,12 @@ ParameterEstimates estimate_parameters(const ObjectDefinition& object,
   const auto outcomes = state.copy_record<OutcomesRecord>();
   if (outcomes.rework_sample_count >= kMinInspectionCount) {
     parameters.rework_rate =
-        outcomes.rework_count / outcomes.rework_sample_count;
+        compute_rate(outcomes.rework_count, outcomes.rework_sample_count);
     add_entry(Parameter::kReworkRate, outcomes.rework_sample_count, estimates);
   }
   if (outcomes.scrap_sample_count >= kMinInspectionCount) {
-    parameters.scrap_rate = outcomes.scrap_count / outcomes.scrap_sample_count;
+    parameters.scrap_rate =
+        compute_rate(outcomes.scrap_count, outcomes.scrap_sample_count);
     add_entry(Parameter::kScrapRate, outcomes.scrap_sample_count, estimates);
   }
   return estimates;

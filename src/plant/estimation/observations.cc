@@ -110,20 +110,24 @@ double compute_variant_factor(const Step& step) {
          std::accumulate(weights.begin(), weights.end(), 0.0);
 }
 
+// Returns the mean for each job.
+double compute_setup_time(const Step& step) {
+  const Core& core = step.get_view().get_core();
+  return static_cast<double>(
+             core.activity_times[static_cast<std::size_t>(Activity::kSetup)]) /
+         static_cast<double>(core.admitted_count + 1);
+}
+
 LineSurvey describe_object(const Step& step, const ObservationRecord& record,
                            int slot_count) {
   const ObjectDefinition& object = step.get_object();
   const Parameters& model = step.get_parameters();
-  const Core& core = step.get_view().get_core();
   LineSurvey survey;
   if (is_station(object.type) && !object.is_device()) {
     const auto mean = static_cast<double>(model.process_time.mean);
     survey.station_count = 1;
-    survey.cycle_time = static_cast<float>(
-        mean * compute_variant_factor(step) +
-        static_cast<double>(
-            core.activity_times[static_cast<std::size_t>(Activity::kSetup)]) /
-            static_cast<double>(core.admitted_count + 1));
+    survey.cycle_time = static_cast<float>(mean * compute_variant_factor(step) +
+                                           compute_setup_time(step));
     survey.has_variable_cycle =
         compute_moment(step, model.process_time, [&](double time) {
           return (time - mean) * (time - mean);
@@ -164,6 +168,10 @@ void answer_survey(Step& step, ObjectIndex counter, SurveyMessage message) {
   if (record.has_new_cycle_model) message.factors.job_count = 0;
   if (record.has_new_failure_model) message.factors.failure_count = 0;
   record.line = message.factors;
+  // Changeovers keep their modeled time, so the cycle makes up for them.
+  record.line.cycle_time += static_cast<float>(
+      (record.line.cycle_time - 1) * compute_setup_time(step) /
+      static_cast<double>(std::max(record.cycle_time, kSecond)));
   step.send_message(
       counter, 0,
       SurveyReply{.has_new_cycle_model =
@@ -178,7 +186,7 @@ void add_survey_reply(Step& step, const SurveyReply& reply) {
   if (reply.has_new_cycle_model ||
       (reply.has_new_failure_model && reply.survey.expected_stop_count > 0)) {
     line.interval_count = line.interval_time = 0;
-    line.job_count = line.stop_count = line.stop_time = 0;
+    line.stop_count = line.stop_time = 0;
   }
   LineSurvey& sum = line.survey;
   sum.cycle_time = std::max(sum.cycle_time, reply.survey.cycle_time);
@@ -217,7 +225,8 @@ LineFactors compute_factors(const LineRecord& line) {
                         survey.repair_count, factors);
   } else if (!survey.has_variable_cycle && survey.expected_stop_time > 0) {
     set_failure_factors(
-        line.stop_count, line.job_count * survey.expected_stop_count,
+        line.stop_count,
+        (line.interval_count + line.stop_count) * survey.expected_stop_count,
         line.stop_time * survey.expected_stop_count / survey.expected_stop_time,
         factors);
   }
@@ -237,7 +246,7 @@ void start_survey(Step& step) {
   }
   const double weight = advance_memory(step, line.time);
   for (double* sum : {&line.interval_count, &line.interval_time,
-                      &line.job_count, &line.stop_count, &line.stop_time}) {
+                      &line.stop_count, &line.stop_time}) {
     *sum *= weight;
   }
   line.survey = {};
@@ -263,18 +272,22 @@ void observe_count(Step& step, bool is_single) {
   const double max_cycle_count = !survey.has_variable_cycle  ? 2
                                  : survey.station_count == 1 ? 8
                                                              : 0;
-  const bool is_long = interval >= max_cycle_count * survey.cycle_time;
+  // The line may be far slower than its model.
+  line.typical_interval = std::max<double>(
+      line.typical_interval * (interval > line.typical_interval ? 1.05 : 0.95),
+      survey.cycle_time);
+  const bool is_long =
+      interval >=
+      max_cycle_count *
+          std::max<double>(survey.cycle_time, 0.75 * line.typical_interval);
   line.was_blocked |= is_blocked;
   // A feeder is usually blocked. If the model's never is, it lacks its queue.
-  if (is_single && survey.cycle_time > 0 &&
+  if (is_single && survey.cycle_time > 0 && line.uneven_count == 0 &&
       (line.was_blocked || !step.get_object().is_feeder)) {
-    const bool is_even = line.uneven_count == 0;
-    line.job_count += 1;
-    if (is_even && !is_long) {
+    if (!is_long) {
       line.interval_count += 1;
       line.interval_time += interval;
-    } else if (is_long && (is_even ? core.activity != Activity::kBlocked
-                                   : core.activity == Activity::kDown)) {
+    } else if (core.activity != Activity::kBlocked) {
       line.stop_count += 1;
       line.stop_time += interval - survey.cycle_time;
     }

@@ -96,11 +96,12 @@ struct LineRecord {
   Time time = kMinTime;
   // Core::work_clock at the last count.
   Duration clock = 0;
+  // Follows the median of all intervals between counts.
+  double typical_interval = 0;
   // The intervals between counts in which the line had supply and space.
   double interval_count = 0;
   double interval_time = 0;
-  // The jobs, and the long intervals for which this line was the cause.
-  double job_count = 0;
+  // The long ones among them, which the sums above leave out.
   double stop_count = 0;
   double stop_time = 0;
   LineSurvey survey;

@@ -194,7 +194,8 @@ struct FormerCountRecord {
 };
 
 // What a gate knows about its last outage; see plant/tracking/outages.h. The
-// key is the GateKind. A counter has only `end_count`.
+// key is the GateKind. A counter has only `end_count`, and in `missing_count`
+// the counts that it has skipped until `offset_sighting_count`.
 struct OutageRecord {
   static constexpr std::uint16_t kKind = 49;
 
@@ -218,7 +219,8 @@ struct OutageRecord {
   bool has_offset = false;
   // Whether the next reference count is the first after the outage.
   bool awaits_estimate = false;
-  // Whether each part that passed in the outage had a real ID.
+  // Whether each part that passed in the outage had a real ID, and each sighted
+  // ID has been known since.
   bool has_passed_bodies = false;
   // The sightings since then whose ID was that of the next part.
   std::uint32_t sequence_length = 0;

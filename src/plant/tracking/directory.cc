@@ -166,6 +166,16 @@ std::optional<Slot> replace_identity(Step& step, const PartId& id,
   return former;
 }
 
+// If the claimant sent `id` into this transfer again in the same instant, no
+// InTransitRecord could tell the two parts apart.
+bool was_just_sent(const Step& step, const PartId& id) {
+  return step.get_view().search_records<InTransitRecord>(
+             [&](std::uint32_t, const InTransitRecord& record) {
+               return record.sent_id == id &&
+                      record.send_time == step.get_time();
+             }) != nullptr;
+}
+
 // Cancels the job: the timer finds nothing to do when it fires.
 std::optional<Slot> take_part(Step& step, const PartId& id) {
   const auto position = find_position(step.get_view(), id);
@@ -324,7 +334,7 @@ void handle_claim_message(Step& step, const Event& event,
   if (!step.get_core().has_tracking_flag(kIsLocked)) {
     if (message.flag) {
       slot = take_part(step, message.part.id);
-    } else if (offer) {
+    } else if (offer && !was_just_sent(step, message.part.id)) {
       slot = replace_identity(step, message.part.id, *offer);
       const auto position = find_position(step.get_view(), offer->id);
       if (slot && slot->part.unit_count > 0 && position && message.link != 0) {

@@ -288,6 +288,7 @@ void erase_passage(Step& step, const PassageRecord* found) {
   ++modify_gate(step, kReaderGate).written_off_count;
   if (passage.was_forced != 0) {
     record_discrepancy(step, Discrepancy::kUnconfirmedPassage, passage.id);
+    if (!is_real_id(step.get_plant(), passage.id)) withdraw_forced_part(step);
   }
 }
 

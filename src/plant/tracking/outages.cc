@@ -25,18 +25,24 @@ constexpr std::size_t kMaxReaderDistance = 256;
 constexpr std::int64_t kMaxUnreadCount = 4096;
 constexpr std::int64_t kUnlimitedCount = std::int64_t{1} << 40;
 
+enum class Direction : std::uint8_t {
+  kDownstream,
+  kUpstream,
+  // These two go upstream, and end at the first gate.
+  kToCounter,
+  kToReader,
+};
+
 // Of the parts that have crossed `link`, `count` did not exist. If it is
 // negative, that many more did.
 struct WithdrawalMessage {
   MessageKind kind = MessageKind::kWithdrawal;
-  bool is_upstream = false;
+  Direction direction = Direction::kDownstream;
   std::uint16_t link = 0;
   // The objects that it may still pass.
   std::uint16_t remaining_count = 4096;
-  // Whether it ends at the first counter.
-  bool is_surplus = false;
   // Selects the input of a merge.
-  std::uint8_t turn = 0;
+  std::uint16_t turn = 0;
   std::int64_t count = 0;
 };
 
@@ -91,6 +97,13 @@ std::int64_t count_unread_bodies(const Step& step) {
              step.get_view().count_records<PassageRecord>());
 }
 
+void withdraw_jobs(Step& step, std::size_t output, std::int64_t count) {
+  const std::int64_t departed = count_departures(step.get_view(), output);
+  step.set_tracking_flag(kHasWithdrawnJobs, true);
+  auto& jobs = step.upsert_record<WithdrawnJobsRecord>(output);
+  jobs = {jobs.count + count, departed};
+}
+
 void forward_upstream(Step& step, WithdrawalMessage message) {
   Links links;
   for (const Link& link : step.get_object().inputs) {
@@ -115,12 +128,32 @@ void handle_upstream_withdrawal(Step& step, const WithdrawalMessage& message) {
   const ObjectDefinition& object = step.get_object();
   const auto* const gate = find_closed_gate(step.get_view(), kCompletionGate);
   if (message.link >= object.outputs.size() ||
-      (object.has_body_id_sensor && (gate != nullptr || message.is_surplus)))
+      (object.has_body_id_sensor &&
+       (gate != nullptr || message.direction == Direction::kToCounter)))
     return;
-  if (gate != nullptr)
-    step.modify_record(gate).written_off_count += message.count;
-  withdraw_jobs(step, message.link, message.count);
-  if (gate != nullptr && message.is_surplus) {
+  if (message.direction == Direction::kToReader) {
+    if (!object.has_body_id_sensor) {
+      if (gate == nullptr) forward_upstream(step, message);
+    } else if (is_recovering(step, kReaderGate) &&
+               get_outage(step).uncertainty > 0) {
+      withdraw_jobs(step, message.link, 1);
+      ++modify_outage(step).missing_count;
+    }
+    return;
+  }
+  std::int64_t skipped_count = 0;
+  if (gate != nullptr) {
+    const std::int64_t sensor_count = gate->sensor_count;
+    auto& outage = step.upsert_record<OutageRecord>(kCompletionGate);
+    if (sensor_count - outage.offset_sighting_count < kMaxRecoveryCount)
+      skipped_count =
+          std::clamp<std::int64_t>(-message.count, 0, outage.missing_count);
+    outage.missing_count -= skipped_count;
+    step.upsert_record<GateRecord>(kCompletionGate).written_off_count +=
+        message.count + skipped_count;
+  }
+  withdraw_jobs(step, message.link, message.count + skipped_count);
+  if (gate != nullptr && message.direction == Direction::kToCounter) {
     ++step.upsert_record<SurplusRecord>().count;
   } else if (object.has_body_id_sensor && object.section.follows_counter &&
              step.get_view().find_record<SequenceRecord>() == nullptr) {
@@ -187,7 +220,9 @@ void set_unread_count(Step& step, std::int64_t count,
   const std::int64_t surplus =
       std::max(debt - count_passages(step, true),
                std::min(debt, count_passages(step, false)));
-  if (surplus <= 0) return;
+  if (surplus <= 0 ||
+      (outage.has_passed_bodies && count_passages(step, false) == 0))
+    return;
   if (step.get_object().type != ObjectType::kSource)
     outage.missing_count += surplus;
   withdraw_arrivals(step, {.count = surplus});
@@ -320,18 +355,18 @@ void confirm_sequence(Step& step, bool has_passed_early) {
   OutageRecord& outage = modify_outage(step);
   if (!is_order_fixed(step)) {
     // One ID does not tell how many bodies have passed.
-    outage.sequence_length = has_passed_early ? 0 : outage.sequence_length + 1;
-    if (outage.sequence_length < kMaxSequenceLength) return;
-  } else if (has_passed_early && outage.sequence_length == 0) {
+    if (has_passed_early) outage.sequence_length = 0;
+  } else if (outage.sequence_length == 0 &&
+             (has_passed_early || outage.has_passed_bodies)) {
     outage.awaits_estimate = false;
-    return set_unread_count(step, get_reader(step).written_off_count, 0);
-  } else if (outage.sequence_length++ == 0 && outage.has_passed_bodies &&
-             outage.missing_count == 0) {
     outage.uncertainty = 0;
+    if (has_passed_early)
+      return set_unread_count(step, get_reader(step).written_off_count, 0);
+    outage.has_debt = false;
   }
-  // The previous reader may be about to pass the bodies that it has missed.
-  outage.has_debt &= outage.sequence_length < 3;
-  outage.awaits_estimate = false;
+  // Until then, the previous reader may still make its own correction.
+  if (++outage.sequence_length < kMaxSequenceLength) return;
+  outage.has_debt = outage.awaits_estimate = false;
   // The IDs have set the content of the section. What remains of the balance is
   // an error in the flow through this reader, or else through the previous one.
   const std::int64_t error = -std::exchange(outage.missing_count, 0);
@@ -345,7 +380,8 @@ void confirm_sequence(Step& step, bool has_passed_early) {
     step.send_message(section.loop_sink, 0,
                       WithdrawalMessage{.count = error - own_error});
   } else {
-    forward_upstream(step, {.is_upstream = true, .count = own_error - error});
+    forward_upstream(
+        step, {.direction = Direction::kUpstream, .count = own_error - error});
   }
 }
 
@@ -382,25 +418,43 @@ bool discard_estimate(Step& step) {
   return true;
 }
 
-void withdraw_jobs(Step& step, std::size_t output, std::int64_t count) {
-  const std::int64_t departed = count_departures(step.get_view(), output);
-  step.set_tracking_flag(kHasWithdrawnJobs, true);
-  auto& jobs = step.upsert_record<WithdrawnJobsRecord>(output);
-  jobs = {jobs.count + count, departed};
+void skip_count(Step& step) {
+  discard_evidence(step, kCompletionGate);
+  withdraw_jobs(step, 0, -1);
+  const std::int64_t count =
+      step.get_view().copy_record<GateRecord>(kCompletionGate).sensor_count;
+  auto& outage = step.upsert_record<OutageRecord>(kCompletionGate);
+  if (count - std::exchange(outage.offset_sighting_count, count) >=
+      kMaxRecoveryCount)
+    outage.missing_count = 0;
+  ++outage.missing_count;
+}
+
+void withdraw_forced_part(Step& step) {
+  if (!is_recovering(step, kReaderGate) || !is_order_fixed(step) ||
+      step.get_object().has_completion_sensor)
+    return;
+  ++modify_outage(step).missing_count;
+  forward_withdrawal(step, {.count = 1});
+}
+
+void return_unaccounted_part(Step& step) {
+  if (has_directory(step))
+    forward_upstream(step, {.direction = Direction::kToReader, .count = 1});
 }
 
 void move_surplus_upstream(Step& step) {
-  const std::uint8_t turn = step.upsert_record<SurplusRecord>().moved_count++;
+  const std::uint16_t turn = step.upsert_record<SurplusRecord>().moved_count++;
   forward_upstream(
-      step,
-      {.is_upstream = true, .is_surplus = true, .turn = turn, .count = 1});
+      step, {.direction = Direction::kToCounter, .turn = turn, .count = 1});
 }
 
 void handle_withdrawal(Step& step, const Event& event) {
   auto message = event.payload.decode<WithdrawalMessage>();
   const ObjectDefinition& object = step.get_object();
   step.set_tracking_flag(kIsTracked, true);
-  if (message.is_upstream) return handle_upstream_withdrawal(step, message);
+  if (message.direction != Direction::kDownstream)
+    return handle_upstream_withdrawal(step, message);
   if (message.link >= object.inputs.size()) return;
   if (step.get_core().has_tracking_flag(kIsLocked))
     return step.send_message(step.get_index(), kMicrosecond, message);

@@ -54,9 +54,14 @@ bool may_lack_passages(const Step& step);
 // Gives up such bodies if they are only an estimate. Returns whether it has.
 bool discard_estimate(Step& step);
 
-// `count` of the parts that have left by `output` are no jobs.
-void withdraw_jobs(Step& step, std::size_t output, std::int64_t count);
+// This counter's job passes no part, because its section downstream is full.
+void skip_count(Step& step);
+// A part without a real ID has been pushed past this reader, and not sighted.
+void withdraw_forced_part(Step& step);
 
+// A part overflows this counter's section. The reader before it may have
+// overestimated its outage.
+void return_unaccounted_part(Step& step);
 // Lets the previous counter pass one more part; see SurplusRecord.
 void move_surplus_upstream(Step& step);
 

@@ -276,5 +276,10 @@ TEST(TrackingPropertyTest, GatesCapacitiesAndIdsStayConsistent) {
   EXPECT_LT(totals.written_off_count, totals.counter_count / 100);
 }
 
+// In one instant, a body enters a transfer, is claimed back, and enters again.
+TEST(TrackingPropertyTest, BodyThatEntersATransferTwiceIsListedOnce) {
+  PropertyRun(3025).check_invariants(kTestStartTime + 4 * kMinute);
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

@@ -279,8 +279,7 @@ void apply_search_result(Step& step, const SearchResult& result) {
     return;
   if (result.kind == SearchKind::kPush && result.next_level >= Level::kGate &&
       is_counter_ahead_of_ids(step)) {
-    withdraw_jobs(step, 0, -1);
-    discard_evidence(step, kCompletionGate);
+    skip_count(step);
     record_discrepancy(step, Discrepancy::kEarlyCompletion);
     return reset_attempt(step);
   }
@@ -575,6 +574,7 @@ bool match_sighting(Step& step, const SightingRecord& sighting) {
 
 // Like match_sighting, for an ID that the model does not have.
 bool match_after_outage(Step& step, const SightingRecord& sighting) {
+  step.upsert_record<OutageRecord>(kReaderGate).has_passed_bodies = false;
   const StateView state = step.get_view();
   const std::optional<std::uint32_t> position = find_unsighted_part(step);
   const std::optional<std::int64_t> debt = find_outage_debt(step);

@@ -222,6 +222,7 @@ std::optional<Outcome> evict_part(Step& step, SearchRecord& search) {
       if (!check_level(search, Level::kPartCount)) return Outcome::kNotFound;
       --step.modify_record(gate).surplus_count;
       balance_content(step, 1, PartId(step.get_slot(0).part.id));
+      return_unaccounted_part(step);
       remove_unaccounted_part(step);
       count_contradiction(step, kCompletionGate);
       return Outcome::kFound;

@@ -56,8 +56,8 @@ std::vector<Reading> RunInputs::list_readings(const Snapshot& start) const {
   std::vector<bool> is_local(definition.objects.size());
   for (const ObjectState& state : start.objects) is_local[state.object] = true;
 
-  std::vector<Reading> readings =
-      plant::create_fork_readings(definition, start);
+  std::vector<Reading> readings = plant::create_fork_readings(
+      definition, start, !request.uses_modeled_parameters());
   for (const Reading& change : list_changes()) {
     if (is_local[model.get_reading_receiver(change.sensor)]) {
       readings.push_back(change);

@@ -51,7 +51,8 @@ BaselineMode choose_baseline_mode(const ScenarioContext& context,
                                   const pb::ScenarioRequest& request,
                                   WorkerRange range, std::size_t thread_count) {
   if (request.engine() != pb::ScenarioRequest::AUTOMATIC || range.minimum > 1 ||
-      !request.plant_delta().empty() || !has_regular_samples(request))
+      request.uses_modeled_parameters() || !request.plant_delta().empty() ||
+      !has_regular_samples(request))
     return BaselineMode::kUnused;
   thread_count = std::max<std::size_t>(thread_count, 1);
   const auto estimate_duration = [&](std::size_t run_count,

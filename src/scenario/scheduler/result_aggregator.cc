@@ -100,6 +100,7 @@ void ResultAggregator::add_runs(std::uint32_t replication,
                                            : *outcomes_.mutable_baseline_runs();
     pb::RunOutcome& outcome = *outcomes.Add();
     outcome = run.outcome();
+    outcome.set_start_job_count(get_sample_totals(run, 0).plant.job_count);
     outcome.set_meets_target(meets_target(values.back()));
     if (!request_.rank_kpi().empty()) {
       const auto value =

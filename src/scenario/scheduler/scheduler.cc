@@ -24,6 +24,7 @@ Scheduler::Scheduler(ScenarioContext& context, ReplicatedStore& store,
       fork_time_selector_(context, baselines_, live_changes_),
       ensemble_(context, baselines_),
       forecaster_(context, baselines_, live_changes_, forecast_horizon),
+      forecast_record_(context, store, forecast_horizon),
       dispatcher_(context, baselines_, ensemble_, forecaster_) {}
 
 void Scheduler::tick() {
@@ -31,6 +32,11 @@ void Scheduler::tick() {
   drop_superseded_entries();
   if (is_synchronized()) {
     adopt_stored_scenarios();
+    // A forecast that is refused, as by a full queue, leaves a gap in the
+    // record.
+    if (const auto request = forecast_record_.take_due_request())
+      submit_scenario(*request,
+                      [](const absl::StatusOr<pb::ScenarioRecord>&) {});
   } else {
     synchronize_store();
   }
@@ -75,6 +81,8 @@ void Scheduler::handle_request(const pb::ScenarioCommand& command,
 
 void Scheduler::handle_request(const pb::ScenarioListRequest& request,
                                const Callback<pb::ScenarioRecords>& reply) {
+  if (request.lists_forecasts())
+    return reply(forecast_record_.list_forecasts(request.limit()));
   reply(list_scenarios(request.limit(), request.before_id()));
 }
 

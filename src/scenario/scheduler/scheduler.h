@@ -8,6 +8,7 @@
 
 #include "base/lifetime.h"
 #include "scenario/scheduler/ensemble.h"
+#include "scenario/scheduler/forecast_record.h"
 #include "scenario/scheduler/forecaster.h"
 #include "scenario/scheduler/fork_time_selector.h"
 #include "scenario/scheduler/run_dispatcher.h"
@@ -84,6 +85,7 @@ class Scheduler {
   ForkTimeSelector fork_time_selector_;
   Ensemble ensemble_;
   Forecaster forecaster_;
+  ForecastRecord forecast_record_;
   RunDispatcher dispatcher_;
   std::map<std::string, Entry> entries_;
   // When the last successful synchronization started.

@@ -28,6 +28,11 @@ class ReplicatedStore {
   void read_record(const pb::ScenarioRead& read,
                    Callback<pb::ScenarioRecord> done);
 
+  std::optional<pb::ScenarioRecord> find_local_record(
+      const pb::ScenarioRead& read) {
+    return store_.read_record(read);
+  }
+
   // Fetches the indexes of all control nodes that respond, which must be a
   // majority. Afterwards read_record observes every write that succeeded before
   // this call. Waiting for all matters: a node may answer from an empty disk.

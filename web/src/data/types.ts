@@ -118,6 +118,10 @@ export interface ObjectState {
   departed_count?: number;
   failure_count?: number;
   parameters?: Record<string, string | number>;
+  estimates?: Record<
+    string,
+    { estimated: string | number; sample_count: number }
+  >;
   sensors: Record<
     string,
     { time: string; value: SensorValue | null; bad_quality_at?: string }
@@ -273,8 +277,21 @@ export interface ScenarioResult extends Outcome {
   from: string;
   to: string;
   replication_count: number;
+  estimated_object_count?: number;
   series: Record<string, Estimate<(number | null)[]>> & { times: string[] };
   alternatives?: Alternative[];
+}
+
+export interface ForecastRecord {
+  forecasts: {
+    id: string;
+    from: string;
+    job_count: { p10: number; p50: number; p90: number };
+    actual_job_count: number | null;
+  }[];
+  compared_count: number;
+  bias: number | null;
+  coverage: number | null;
 }
 
 export interface Change {

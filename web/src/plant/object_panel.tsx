@@ -28,7 +28,9 @@ function ObjectFacts({ state }: { state: ObjectState }): VNode {
     ],
     ...Object.entries(state.parameters ?? {}).map(([name, value]) => [
       formatIdentifier(name),
-      value,
+      state.estimates?.[name]
+        ? `${value}; estimated ${state.estimates[name].estimated} from ${state.estimates[name].sample_count} observations`
+        : value,
     ]),
   ];
   return <Table rows={rows.filter(([, value]) => value !== undefined)} />;

@@ -31,6 +31,7 @@ const DEFAULT_SETTINGS = {
   name: "",
   horizon: "8h",
   replications: "10",
+  parameters: "estimated",
   target: "",
 };
 

@@ -5,6 +5,7 @@ import {
   ActionError,
   Button,
   type FieldProps,
+  SelectField,
   TextField,
 } from "../common/controls";
 import {
@@ -136,6 +137,13 @@ export function ScenarioForm(props: {
             placeholder="optional"
           />
         </div>
+        <SelectField
+          {...bindField("parameters", "Cycle times, failures and rework")}
+          options={[
+            ["estimated", "Estimated from readings, where available"],
+            ["modeled", "As modeled"],
+          ]}
+        />
         {fields.changes.map((change, index) => (
           <ChangeEditor
             names={props.names}

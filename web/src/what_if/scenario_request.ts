@@ -79,6 +79,7 @@ export class RequestBuilder {
       name: fields.name,
       ...this.readPeriod(fields.horizon.trim()),
       replications: this.readCount("replications", fields.replications),
+      parameters: fields.parameters === "modeled" ? "modeled" : undefined,
       baseline: fields.changes.length > 0,
       changes: this.commonChanges,
       alternatives: alternatives.length > 0 ? alternatives : undefined,

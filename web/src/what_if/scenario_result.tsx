@@ -51,11 +51,14 @@ function ResultLabel(props: {
 }): VNode {
   const { from, to, replication_count: count } = props.result;
   const { requestedCount = count } = props;
+  const { estimated_object_count: estimatedCount = 0 } = props.result;
   return (
     <p class="consistency">
       <b class="badge speculative">speculative</b>
       {count < requestedCount && <b class="badge warning">partial</b>}
       {formatTimeRange(from, to)}; {count} of {requestedCount} replications
+      {estimatedCount > 0 &&
+        `; objects with estimated parameters: ${estimatedCount}`}
     </p>
   );
 }

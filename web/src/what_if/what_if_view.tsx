@@ -6,6 +6,7 @@ import type { Forecast } from "../data/types";
 import { useResource } from "../data/use_resource";
 import type { NameIndex } from "../plant/names";
 import type { PlantGeometry } from "../plant/plant_geometry";
+import { ForecastRecordCard } from "./forecast_record";
 import { ScenarioDetails } from "./scenario_details";
 import { ScenarioForm } from "./scenario_form";
 import { ScenarioList } from "./scenario_list";
@@ -30,6 +31,7 @@ function ForecastDetails(): VNode {
         options={FORECAST_OPTIONS}
         resource={forecast}
       />
+      <ForecastRecordCard />
     </>
   );
 }
