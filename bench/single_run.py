@@ -20,6 +20,7 @@ from harness.feed import run_feed
 from percentiles import compute_percentiles
 from what_if import time_scenario
 
+MIN_IDLE_SECONDS = 2
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -60,7 +61,7 @@ def measure_runs(
 
     def sample_lags(period: str) -> None:
         start_time = get_time()
-        time.sleep(options.lag_seconds)
+        time.sleep(options.lag_seconds or MIN_IDLE_SECONDS)
         lags[period] += sampler.list_lags(start_time, get_time())
 
     for _ in range(options.repeats):
@@ -80,8 +81,8 @@ def measure_runs(
             print(name, runs[name][-1], file=sys.stderr)
             results.append(scenario.document["result"])
         is_correct &= all(result == results[0] for result in results)
+        sample_lags("idle")
         if options.lag_seconds:
-            sample_lags("idle")
             request |= {"horizon": "24h", "replications": 100, "engine": "sequential"}
             reply = client.send_until_decided("POST", "/v1/scenarios", request)
             sample_lags("busy")

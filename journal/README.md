@@ -70,6 +70,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [The baseline cache of a node](baseline-cache.md)
 - [How one what-if runs on many machines](distributed-what-if.md)
 - [How far a round of a distributed what-if runs](round-pacing.md)
+- [The CPU time and memory of a distributed what-if](time-warp-blocks.md)
 - [Choosing the engine and the workers of a what-if](engine-choice.md)
 - [Keeping what-ifs out of the commit lag](what-if-duty.md)
 - [Which nodes a what-if gets](scenario-scheduling.md)

@@ -47,5 +47,22 @@ TEST(RoundPacerTest, WindowShrinksOnlyIfRollbacksTakeLong) {
   EXPECT_LT(measure_final_window(100'000), kSecond);
 }
 
+TEST(RoundPacerTest, WindowKeepsTheLogWithinItsBudget) {
+  constexpr Duration kFittingWindow = kMinute;
+  for (const Duration initial_window : {kSecond, kHour}) {
+    RoundPacer pacer({.initial_window = initial_window}, 0, 1000 * kHour);
+    double usage = 0;
+    for (int round = 0; round < 200; ++round) {
+      usage = static_cast<double>(pacer.get_horizon() - pacer.get_gvt()) /
+              kFittingWindow;
+      pacer.record_round({.gvt = pacer.get_horizon() + 1,
+                          .max_executed_count = 1,
+                          .max_log_usage = usage});
+    }
+    EXPECT_GT(usage, 0.5);
+    EXPECT_LT(usage, 1);
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp

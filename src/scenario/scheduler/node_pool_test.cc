@@ -121,6 +121,23 @@ TEST_F(NodePoolTest, AssignsLpsByMeasuredCostAndSpeed) {
   EXPECT_THAT(assign_after_runs(), ElementsAre(8, 2));
 }
 
+TEST_F(NodePoolTest, FastNodeGetsNoMoreLpsThanTheMedianOne) {
+  create_pool(3, 1800);
+  pb::RunProfile profile;
+  profile.set_event_count(kRunEventCount);
+  for (NodeIndex node = 0; node < 3; ++node) {
+    pb::RunProfile::Worker& worker = *profile.add_workers();
+    worker.set_node(node);
+    worker.set_cost(1e6);
+    worker.set_busy_duration(node == 0 ? kSecond : 4 * kSecond);
+  }
+  costs_->record_run(profile, 0);
+  ASSERT_LT(costs_->get_slowdown(0, 0), 0.3);
+  pb::RunSpecification specification;
+  costs_->assign_workers({0, 1, 2}, 0, specification);
+  EXPECT_THAT(specification.lp_counts(), ElementsAre(4, 4, 4));
+}
+
 TEST_F(NodePoolTest, SparesControlAndInnerNodesUnlessRequestNeedsThem) {
   pb::Configuration configuration;
   for (NodeIndex node = 0; node < 40; ++node) {
