@@ -118,7 +118,8 @@ void ClusterMonitor::write_cluster_metrics(MetricWriter& writer) const {
         "For how long the object has disagreed with its sensors; 16 objects at "
         "most.",
         get_lag_seconds(status_->now(), entry.since()),
-        {{"object", context_.get_plant()->objects[entry.object()].name},
+        {{"object",
+          std::string(context_.get_plant()->objects[entry.object()].name)},
          {"kind", std::string(plant::kDiscrepancyNames.at(entry.code()))}});
   }
   writer.add_counter("cluster_evictions_total",

@@ -33,7 +33,8 @@ json create_empty_lists() {
 void list_problems(const PlantVersion& plant, const Snapshot& snapshot,
                    json& lists) {
   for (const ObjectState& state : snapshot.objects) {
-    const std::string& name = plant.get_definition().objects[state.object].name;
+    const std::string_view name =
+        plant.get_definition().objects[state.object].name;
     if (const std::uint32_t code = get_failure_code(state.bytes)) {
       append_entry(lists["failed_objects"], {{"name", name}, {"code", code}});
     }

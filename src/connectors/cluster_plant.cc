@@ -29,28 +29,29 @@ std::uint32_t read_revision(simdjson::simdjson_result<element> field) {
 ObjectIndex find_or_add_object(element entry, plant::PlantDefinition& catalog) {
   if (const auto index = catalog.find_object(entry["object"])) return *index;
   plant::ObjectDefinition& object = catalog.objects.emplace_back();
-  object.name = std::string_view(entry["object"]);
   object.lp = entry["lp"].get_uint64();
-  catalog.object_names.append_name(object.name);
+  catalog.object_names.append_name(entry["object"]);
+  object.name = catalog.object_names.get_last_name();
   catalog.lp_count = std::max(catalog.lp_count, object.lp + 1);
   return catalog.objects.size() - 1;
 }
 
 void add_sensor(element entry, plant::PlantDefinition& catalog) {
-  plant::SensorDefinition sensor;
-  sensor.name = std::string_view(entry["name"]);
+  plant::NameTable& names = catalog.sensor_names;
+  const SensorIndex index =
+      names.find_index(entry["name"]).value_or(catalog.sensors.size());
+  if (index == catalog.sensors.size()) {
+    names.append_name(entry["name"]);
+    catalog.sensors.emplace_back();
+  }
+  plant::SensorDefinition& sensor =
+      catalog.sensors[index] = {.name = names.get_name(index)};
   sensor.object = find_or_add_object(entry, catalog);
   sensor.kind = plant::find_name<plant::SensorKind>(plant::kSensorKindNames,
                                                     entry["kind"])
                     .value();
   if (!entry["min"].error()) sensor.min = entry["min"].get_double();
   if (!entry["max"].error()) sensor.max = entry["max"].get_double();
-  if (const auto index = catalog.sensor_names.find_index(sensor.name)) {
-    catalog.sensors[*index] = sensor;
-  } else {
-    catalog.sensors.push_back(sensor);
-    catalog.sensor_names.append_name(sensor.name);
-  }
 }
 
 }  // namespace

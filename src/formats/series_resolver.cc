@@ -109,7 +109,7 @@ SeriesResolver::SeriesResolver(const plant::PlantDefinition& plant,
   if (!options_.ignores_case) return;
   for (SensorIndex sensor = 0; sensor < plant.sensors.size(); ++sensor) {
     const auto [entry, is_new] = sensors_by_lower_case_.emplace(
-        absl::AsciiStrToLower(plant.sensors[sensor].name), sensor);
+        absl::AsciiStrToLower(std::string(plant.sensors[sensor].name)), sensor);
     if (!is_new) entry->second.reset();
   }
 }
@@ -179,7 +179,7 @@ SeriesResolution SeriesResolver::bind_series(const SeriesName& name,
   const std::string sensor_name = plant::get_sensor_name(plant_, sensor);
   // A name such as "weld.current" was chosen for this plant, unlike one such as
   // "Temperature". So each form may carry it, once.
-  const std::string& object =
+  const std::string_view object =
       plant_.objects[plant::get_sensor_object(plant_, sensor)].name;
   const bool is_qualified =
       sensor_name.starts_with(object) && sensor_name[object.size()] == '.';

@@ -69,7 +69,9 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
           .url = config_.nodes[index_].url,
           .memory_budget_bytes = config_.memory_budget_bytes,
           .has_unbounded_optimism = config_.has_unbounded_optimism,
-          .model_loader = {std::bind_front(load_node_model, config_.slow_lp),
+          .model_loader = {std::bind_front(load_node_model,
+                                           config_.nodes[index_].data_directory,
+                                           config_.slow_lp),
                            std::bind_front(&NodeIncarnation::run_in_background,
                                            this)},
           .on_service_created =

@@ -14,10 +14,12 @@ void append_spares(plant::PlantDefinition& plant) {
     spare.type = plant::ObjectType::kSpare;
     spare.lp = index * plant.lp_count / plant.spare_count;
     // Skips a name that an object of the file has.
+    std::string name;
     do {
-      spare.name = "spare-" + std::to_string(++number);
-    } while (plant.find_object(spare.name));
-    plant.object_names.append_name(spare.name);
+      name = "spare-" + std::to_string(++number);
+    } while (plant.find_object(name));
+    plant.object_names.append_name(name);
+    spare.name = plant.object_names.get_last_name();
   }
   plant.has_spares = true;
   plant.home_object_count = plant.objects.size();

@@ -30,7 +30,8 @@ struct PlantDraft {
   void add_object_error(ObjectIndex object, std::string_view field,
                         std::string reason) {
     FieldReader(object_section.parse_entry(object),
-                {"objects", object, plant.objects[object].name}, errors)
+                {"objects", object, std::string(plant.objects[object].name)},
+                errors)
         .add_error(field, std::move(reason));
   }
 

@@ -78,7 +78,8 @@ class ObjectReader {
 
   // Returns the name of the area.
   std::string_view read_object(std::uint16_t default_calendar) {
-    object_.name = reader_.read_name();
+    if (!reader_.read_name().empty())
+      object_.name = plant_.object_names.get_name(index_);
     if (!object_.name.empty() && plant_.find_object(object_.name) != index_) {
       reader_.add_error("name", "is already the name of another object");
     }
@@ -432,6 +433,7 @@ void read_objects(FieldReader& file, PlantDraft& draft) {
   for (ObjectIndex index = 0; index < object_count; ++index) {
     if (!plant.objects[index].is_declared()) {
       plant.object_names.append_hidden_name(plant.objects[index].name);
+      plant.objects[index].name = plant.object_names.get_last_name();
       continue;
     }
     std::string_view name;

@@ -94,11 +94,12 @@ void read_kind_fields(FieldReader& reader, SensorDefinition& sensor,
 void read_sensor(FieldReader& reader, SensorIndex index,
                  PlantDefinition& plant) {
   SensorDefinition& sensor = plant.sensors[index];
-  sensor.name = reader.read_name();
-  if (!sensor.name.empty() && find_sensor(plant, sensor.name)) {
+  const auto declared_name = reader.read_name();
+  if (!declared_name.empty() && find_sensor(plant, declared_name)) {
     reader.add_error("name", "is already the name of a sensor or a parameter");
   }
-  plant.sensor_names.append_name(sensor.name);
+  plant.sensor_names.append_name(declared_name);
+  sensor.name = plant.sensor_names.get_last_name();
   if (const auto name = reader.read_string("renamed_from")) {
     plant.sensor_history.declared_renames[index] = *name;
   }
@@ -140,8 +141,9 @@ void read_sensors(FieldReader& file, PlantDraft& draft) {
   FileSection& section = draft.sensor_section;
   draft.plant.sensors.resize(section.entries.size());
   for (std::size_t index = 0; index < section.entries.size(); ++index) {
-    if (const auto& sensor = draft.plant.sensors[index]; sensor.is_removed) {
+    if (auto& sensor = draft.plant.sensors[index]; sensor.is_removed) {
       draft.plant.sensor_names.append_hidden_name(sensor.name);
+      sensor.name = draft.plant.sensor_names.get_last_name();
       continue;
     }
     FieldReader reader(section.parse_entry(index), {"sensors", index},

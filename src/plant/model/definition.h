@@ -285,7 +285,8 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   bool has_component_variants = false;
   Parameters parameters;
 
-  std::string name;
+  // Points into PlantDefinition::object_names.
+  std::string_view name;
   AreaIndex area = 0;
   std::uint32_t lp = 0;
   // Map coordinates in meters, from the file or from an automatic layout.
@@ -440,7 +441,8 @@ struct SensorDefinition {
   Duration debounce_time = 0;
   // The silence after which the model takes over a gate.
   std::optional<Duration> timeout;
-  std::string name;
+  // Points into PlantDefinition::sensor_names.
+  std::string_view name;
   // Only for display.
   std::string unit;
 };

@@ -18,18 +18,32 @@ std::uint32_t hash_name(std::string_view name) {
 }  // namespace
 
 bool NameTable::append_name(std::string_view name) {
-  while (2 * offsets_.size() > slots_.size()) double_slots();
+  while (2 * (names_.size() + 1) > slots_.size()) double_slots();
   const std::uint32_t hash = hash_name(name);
   Slot& slot = slots_[find_slot(name, hash)];
   const bool is_new = slot.index == kEmpty;
-  if (is_new) slot = {hash, static_cast<std::uint32_t>(offsets_.size() - 1)};
+  if (is_new) slot = {hash, static_cast<std::uint32_t>(names_.size())};
   append_hidden_name(name);
   return is_new;
 }
 
 void NameTable::append_hidden_name(std::string_view name) {
-  names_ += name;
-  offsets_.push_back(names_.size());
+  if (blocks_.empty() ||
+      blocks_.back()->capacity() - blocks_.back()->size() < name.size()) {
+    const std::size_t capacity =
+        name.size() + (std::size_t{1024} << blocks_.size());
+    blocks_.emplace_back(std::make_shared<std::string>())->reserve(capacity);
+  }
+  const std::string_view block = *blocks_.back() += name;
+  names_.push_back(block.substr(block.size() - name.size()));
+}
+
+std::vector<std::span<const std::byte>> NameTable::list_arrays() const {
+  std::vector arrays = {std::as_bytes(std::span(slots_)),
+                        std::as_bytes(std::span(names_))};
+  for (const auto& block : blocks_)
+    arrays.push_back(std::as_bytes(std::span(*block)));
+  return arrays;
 }
 
 std::optional<std::uint32_t> NameTable::find_index(
@@ -57,7 +71,7 @@ void NameTable::prefetch_names(
     }
     slot = slots_[position];
     if (slot.index == kEmpty) continue;
-    __builtin_prefetch(&offsets_[slot.index]);
+    __builtin_prefetch(&names_[slot.index]);
     prefetch_entry(slot.index);
   }
   for (const Slot slot : found) {

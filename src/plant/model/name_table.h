@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -30,10 +31,9 @@ class NameTable {
   void append_hidden_name(std::string_view name);
 
   std::optional<std::uint32_t> find_index(std::string_view name) const;
-  std::string_view get_name(std::uint32_t index) const {
-    return {names_.data() + offsets_[index],
-            names_.data() + offsets_[index + 1]};
-  }
+  // The results stay valid while this table or a copy exists.
+  std::string_view get_name(std::uint32_t index) const { return names_[index]; }
+  std::string_view get_last_name() const { return names_.back(); }
 
   // Loads what find_index will read for up to kMaxPrefetchCount names, so that
   // their cache misses overlap. Passes the probable indexes to
@@ -42,6 +42,8 @@ class NameTable {
   void prefetch_names(
       std::span<const std::string_view> names,
       absl::FunctionRef<void(std::uint32_t)> prefetch_entry) const;
+
+  std::vector<std::span<const std::byte>> list_arrays() const;
 
  private:
   static constexpr std::uint32_t kEmpty = 0xffffffff;
@@ -56,9 +58,9 @@ class NameTable {
 
   // Linear probing. The size is a power of 2, and at least half are empty.
   HugePageVector<Slot> slots_{Slot()};
-  std::string names_;
-  // Name i is [offsets_[i], offsets_[i + 1]) of names_.
-  std::vector<std::size_t> offsets_{0};
+  std::vector<std::string_view> names_;
+  // None grows beyond its initial capacity.
+  std::vector<std::shared_ptr<std::string>> blocks_;
 };
 
 }  // namespace twinwarp::plant

@@ -140,7 +140,7 @@ class TestPlant {
          find_deadlocks(plant, list_waits(plant, take_snapshot()))) {
       std::vector<std::string>& names = cycles.emplace_back();
       for (const ObjectIndex object : cycle) {
-        names.push_back(plant.objects[object].name);
+        names.emplace_back(plant.objects[object].name);
       }
     }
     return cycles;

@@ -24,7 +24,8 @@ void add_sighting(TestPlant& plant, double seconds, std::string_view object,
 std::string locate_body(const TestPlant& plant, int index) {
   const auto location = find_part(plant.get_definition(), plant.take_snapshot(),
                                   format_id(index));
-  return location ? plant.get_definition().objects[location->object].name : "";
+  return std::string(
+      location ? plant.get_definition().objects[location->object].name : "");
 }
 
 std::vector<Json> create_two_areas(std::string_view bridge_type) {
