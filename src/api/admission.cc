@@ -183,11 +183,13 @@ void ReadingAdmission::submit_request(IngestRequest request,
   submission->request = std::move(request);
   submission->done = std::move(done);
   if (submission->request.refusals.empty()) return submit_slice(submission, 0);
-  confirm_newest_revision(service_, submission->request.plant->revision,
-                          [this, submission](const absl::Status& status) {
-                            if (!status.ok()) return submission->done(status);
-                            submit_slice(submission, 0);
-                          });
+  submit_if_newest_revision<IngestOutcome>(
+      service_, submission->request.plant->revision,
+      [this, submission](Callback<IngestOutcome> finish) {
+        submission->done = std::move(finish);
+        submit_slice(submission, 0);
+      },
+      std::move(submission->done));
 }
 
 void ReadingAdmission::handle_request(IngestRequest request,

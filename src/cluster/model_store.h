@@ -22,6 +22,8 @@ struct ModelLoader {
   // thread.
   std::function<void(std::function<void()> work, std::function<void()> done)>
       run_in_background;
+  // A genesis with a later one is refused before it is loaded.
+  ModelVersion version = 1;
 };
 
 // The revisions of the model that one node has in memory: the newest, those in
@@ -37,8 +39,6 @@ class ModelStore {
   const PartitionedModel& get_newest_model() const { return newest_copy_; }
   // Follows a change of the genesis. Blocks unless the model is in memory.
   absl::Status update_newest_model();
-  // Follows the rejection of a genesis.
-  void clear_models() { entries_.clear(); }
 
   // Returns null unless the model is in memory.
   SharedModel find_model(RevisionId id);

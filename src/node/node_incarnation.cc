@@ -73,7 +73,8 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
                                            config_.nodes[index_].data_directory,
                                            config_.slow_lp),
                            std::bind_front(&NodeIncarnation::run_in_background,
-                                           this)},
+                                           this),
+                           plant::kModelVersion},
           .on_service_created =
               [this](TwinService& service) { attach_service(service); },
           .on_declared_lost = [this] { is_declared_lost_ = true; }},

@@ -69,12 +69,10 @@ void Client::submit_batch(NodeIndex node, const IngestBatch& batch,
         if (refused_count == 0)
           return service.submit_readings(std::move(completed),
                                          std::move(reply));
-        confirm_newest_revision(
+        submit_if_newest_revision<IngestResult>(
             service, completed.revision,
-            [&service, completed, reply](const absl::Status& status) {
-              if (!status.ok()) return reply(status);
-              service.submit_readings(completed, reply);
-            });
+            std::bind_front(&TwinService::submit_readings, &service, completed),
+            std::move(reply));
       },
       [this, validated, &batch = *validated,
        invocation = checker_.begin_invocation(node),

@@ -129,8 +129,8 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
         .url = fmt::format("http://node{}:2", machine_.index_),
         .memory_budget_bytes = machine_.context_.parameters.memory_budget_bytes,
         .model_loader = {std::bind_front(&Incarnation::load_model, this),
-                         std::bind_front(&Incarnation::run_in_background,
-                                         this)},
+                         std::bind_front(&Incarnation::run_in_background, this),
+                         machine_.context_.installed_version},
         .on_service_created =
             [this](TwinService& service) { attach_service(service); },
         .on_declared_lost =

@@ -123,15 +123,11 @@ class TwinNode::Implementation {
   }
 
   absl::Status adopt_genesis(pb::Genesis genesis) {
+    TWINWARP_RETURN_IF_ERROR(
+        check_model_support(genesis, options_.model_loader.version));
     genesis_ = std::move(genesis);
     absl::Status status = models_.update_newest_model();
-    if (status.ok())
-      status =
-          check_model_support(genesis_, models_.get_newest_model().version);
-    if (!status.ok()) {
-      genesis_.Clear();
-      models_.clear_models();
-    }
+    if (!status.ok()) genesis_.Clear();
     return status;
   }
 
