@@ -92,8 +92,8 @@ def measure_edits(client: Client, sampler: CommitSampler) -> None:
     stations = [entry for entry in plant["objects"] if entry["type"] == "station"]
     for station in stations[:: len(stations) // 5][:5]:
         name = f"buffer-{get_time()}"
-        buffer = {"name": name, "type": "buffer", "capacity": 2}
-        plant["objects"].append(buffer | {key: station[key] for key in ("area", "next")})
+        buffer = {"name": name, "type": "buffer", "next": station["next"]}
+        plant["objects"].append(buffer | {"capacity": 2, "area": station["area"]})
         station["next"] = [name]
         plant["sensors"].pop()
         start = get_time()

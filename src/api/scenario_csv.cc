@@ -74,7 +74,8 @@ void append_rows(const plant::PlantDefinition& plant, const pb::KpiTable& table,
     csv += ",,";
     objects += ',';
     if (estimate.object)
-      objects += format_text_cell(plant.objects[*estimate.object].name);
+      objects +=
+          format_text_cell(std::string(plant.objects[*estimate.object].name));
   }
   csv.append(",,,").append(objects);
   if (has_percentile_columns)

@@ -17,8 +17,6 @@ namespace {
 
 // One huge page. The sync of a log waits for at most one such write.
 constexpr std::size_t kMappedChunkBytes = 2 << 20;
-// History has priority over the file.
-constexpr std::uintmax_t kMinFreeDiskBytes = std::uintmax_t{4} << 30;
 
 class MappedPlant {
  public:

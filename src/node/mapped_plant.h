@@ -7,6 +7,9 @@
 
 namespace twinwarp {
 
+// History has priority over the file.
+inline constexpr std::uintmax_t kMinFreeDiskBytes = std::uintmax_t{4} << 30;
+
 // Returns `definition`, whose arrays a thread moves to an unnamed file in
 // `directory`, mapped at the same addresses. The kernel then keeps only the
 // pages that this node reads. After a failure the rest stays in memory.
