@@ -40,12 +40,14 @@ describes the code of its time. The [docs](../docs) describe the present.
 ## Ingest and overload
 
 - [Flow control for readings](flow-control.md)
+- [The memory of tails under overload](tail-memory.md)
 - [When a hold ends](hold-expiry.md)
 - [Late readings: sources hold the commit point](late-data.md)
 - [Sending a state again after a late refusal](late-state.md)
 - [The feed's watermark allowance](watermark-allowance.md)
 - [How a writer routes and retries](writer-failover.md)
 - [The cost of a reading](ingest-cost.md)
+- [Five machines near saturation](heavy-ingest.md)
 - [Refusing an event rate that the twin cannot sustain](event-rate-limit.md)
 - [Bounding the memory of the HTTP API](http-limits.md)
 

@@ -36,8 +36,7 @@ constexpr Duration kMaxRetryAfter = 5 * kSecond;
 constexpr std::size_t kMaxAttemptCount = 3;
 constexpr std::size_t kMaxIdleConnectionCount = 16;
 
-// Takes about a quarter of the CPU time that the saved bytes cost a network and
-// TLS. See journal/ingest-cost.md.
+// A batch shrinks to about a quarter. See journal/heavy-ingest.md.
 void compress_body(ClientRequest& request) {
   constexpr std::size_t kMinCompressedBytes = 1500;
   // A lower level leaves the digits without entropy coding.

@@ -136,12 +136,17 @@ void NodeIncarnation::schedule_tick() {
                        network_->get_total_queued_bytes());
       memory.set_usage(MemoryConsumer::kHttpBodies,
                        api_server_.get_body_bytes());
+      // Unless the tails need them, the next what-if reuses the free pages.
+      constexpr std::size_t kReleasedBytesPerTick = 256 << 10;
+      const std::size_t budget_bytes = config_.memory_budget_bytes;
+      const bool has_large_tails =
+          memory
+              .get_usages()[static_cast<std::size_t>(MemoryConsumer::kTails)] >
+          budget_bytes / 8;
+      release_free_pages(
+          kReleasedBytesPerTick,
+          budget_bytes / (has_large_tails || storage_->is_pacing() ? 16 : 2));
     }
-    // Without heavy ingest, the next what-if reuses the free pages.
-    constexpr std::size_t kReleasedBytesPerTick = 256 << 10;
-    release_free_pages(
-        kReleasedBytesPerTick,
-        config_.memory_budget_bytes / (storage_->is_pacing() ? 16 : 2));
     twin_->tick();
     if (scenarios_) scenarios_->tick();
   }));

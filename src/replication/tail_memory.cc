@@ -47,10 +47,14 @@ std::size_t TailMemory::get_used_bytes(std::size_t reading_count) const {
 
 void TailMemory::pack_excess(std::size_t reading_count, Time commit_time) {
   limit_caches();
-  // Packing costs CPU time, so only the excess is packed.
+  // Packing costs CPU time, so only the excess is packed. Once most readings
+  // are packed in the end, a lower limit adds little to the cost.
+  const std::size_t fifth_bytes = context_.memory_budget_bytes / 5;
+  const std::size_t limit_bytes =
+      reading_count * kBytesPerReading > 3 * fifth_bytes ? fifth_bytes
+                                                         : 2 * fifth_bytes;
   const bool is_large =
-      get_used_bytes(reading_count) + total_size_.history_bytes >
-      context_.memory_budget_bytes / 5 * 2;
+      get_used_bytes(reading_count) + total_size_.history_bytes > limit_bytes;
   const bool spills =
       is_large && !is_disk_nearly_full(context_.storage.get_space());
   std::size_t chunk_allowance = is_large ? kMaxChunksPerStep : 0;
