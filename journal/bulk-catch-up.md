@@ -3,7 +3,7 @@
 ## Problem
 
 After 60 hours of downtime, five one-core nodes should be current within 5 minutes, which is 720 times real time. They ran at
-44 times on a busy server, and at 14 on the test machines. The profile showed zstd, copies and allocations: every state change was exported, encoded, sent,
+44 times on a busy server, and at 14 (12-17 in eight runs of d49a1b0) on the test machines. The profile showed zstd, copies and allocations: every state change was exported, encoded, sent,
 decoded by each replica, logged, and compressed again when its segment was sealed.
 
 ## Roofline
