@@ -141,7 +141,7 @@ void RevisionSwitcher::handle_report(
 
 void RevisionSwitcher::finish_round() {
   if (!is_round_complete_) {
-    // The next epoch lifts the limits, and announces the switch if it is
+    // The next epoch removes the limits, and announces the switch if it is
     // chosen.
     has_failed_ = step_ != Step::kLoading;
     if (!has_failed_) step_ = Step::kIdle;

@@ -49,7 +49,7 @@ class GrantTest : public ClusterFixture {
   Time granted_time_ = 0;
 };
 
-TEST_F(GrantTest, CommitsWithoutHearingFromAPrimary) {
+TEST_F(GrantTest, CommitsWithoutAReportFromAPrimary) {
   get_cluster().get_network().cut_links(kLeaf, {0, 12});
   advance_slow_source(granted_time_);
   get_cluster().run_for(kStep);

@@ -97,7 +97,7 @@ void RoundPacer::update_window(const RoundReport& report) {
   const double headroom =
       1 - wasted_duration / (options_.target_waste_ratio * exchange_duration);
   if (report.max_log_usage > kMaxLogUsage) {
-    // The horizon does not retreat, so the usage falls only rounds later.
+    // The horizon never decreases, so the usage falls only rounds later.
     if (window_ > gvt_advance_ / 2) window_ *= 0.9;
   } else if (headroom < 0) {
     window_ *= 1 + 0.05 * std::max(headroom, -1.0);

@@ -104,7 +104,7 @@ bool Ensemble::can_start_run() const {
 
 void Ensemble::replace_entries(std::size_t thread_count) {
   const Time commit_point = context_.twin.get_statistics().commit_point;
-  // The forecast or a request may have started baselines lately.
+  // The forecast or a request may have started baselines recently.
   const Time fork_time =
       directory_
           .find_best_fork_time(
