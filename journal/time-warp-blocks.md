@@ -74,3 +74,5 @@ request. At 7% it chose 36 for the reference plant (2.1 s) and 16 for the couple
 It had become 25% slower than at af517d9. We suspected `min_exchange_duration`. The cause was the default waste ratio of 0.5: on
 loopback, workers mostly wait for each other, which a wider window does not shorten. It undid 8 to 10% of the events, against 1% before.
 With 50% remote events, the medians of 11 runs were 0.375 s at 0.5, 0.299 s at 0.2, 0.311 s at 0.1, and 0.273 s at af517d9. The default is now 0.15.
+On an idle eight-core machine, the workload of [performance](../docs/performance.md#kernel) then took 1.25 s (1.12-1.33), against 1.44 s (1.22-1.67)
+at d49a1b0 and 1.24 s (0.94-1.54) at af517d9; 11 alternating runs.

@@ -204,9 +204,10 @@ def test_command_compares_side_by_side(api, shift_start):
     sweep = (f"--window={start}-{end}", f"--sweep=seal:stop_for=3m@{start},{before}")
     assert "jobs against baseline -400.0 -600.0" in run_command(api, *sweep)
     output = run_command(
-        *(api, "--shift=early", "--alternative=long", f"--stop=seal=12m@{start}"),
+        *(api, "--shift=Early", "--alternative=long", f"--stop=seal=12m@{start}"),
         *("--alternative=short", f"--stop=seal=11m@{start}"),
     )
+    assert f"from {shift_start.isoformat()} to" in output
     assert "short long rank by overall job_count 1 2" in output
     assert "-2000.0 -2000.0 beyond -200.0 -400.0 overall -2200.0 -2400.0" in output
 
@@ -270,8 +271,8 @@ SWEEP = {"object": "queue", "parameter": "capacity", "values": [1, 2]}
     [
         ({}, "horizon is missing"),
         (HOUR | {"shift": "next"}, "exclude each other"),
-        ({"shift": "Early"}, "one of current, early, next, rest"),
-        ({"shift": "current"}, "where the history"),
+        ({"shift": "late"}, "one of current, early, next, rest"),
+        ({"shift": "current"}, "+05:30, where the history"),
         ({"window": {"from": "06:00"}}, "window.to=null"),
         ({"window": {"from": "0600", "to": "14:00"}}, 'window.from="0600"'),
         ({"window": {"from": "06:00", "to": "2001-01-01T14:00"}}, "window: to=2001"),
@@ -281,6 +282,8 @@ SWEEP = {"object": "queue", "parameter": "capacity", "values": [1, 2]}
         (HOUR | {"changes": [STOP | {"at": "2001-01-01 06:00"}]}, "must be from"),
         (HOUR | {"changes": [STOP | {"at": "6:00", "after": "1m"}]}, "excludes after"),
         (HOUR | {"alternatives": [{}]}, "2 to 16"),
+        (HOUR | {"alternatives": [{"name": "a"}] * 2}, '[1].name="a": must be unique'),
+        (HOUR | {"sweep": SWEEP | {"values": [2, 2]}}, "must be unique"),
         (HOUR | {"alternatives": [{}, 1]}, "alternatives[1]=1"),
         (HOUR | {"alternatives": [{}, {"changes": [1]}]}, "alternatives[1].changes[0]"),
         (HOUR | {"alternatives": [{}, {"changes": [{"watch": "A"}]}]}, "watch belongs"),

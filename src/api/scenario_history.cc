@@ -8,6 +8,7 @@
 #include "api/part_exit.h"
 #include "base/record_codec.h"
 #include "cluster/version_history.h"
+#include "plant/model/clock_time.h"
 #include "plant/tracking/directory.h"
 #include "scenario/request.h"
 
@@ -70,11 +71,14 @@ struct ScenarioHistoryReader
   void read_window_start() {
     const Time time = get_window(request).begin;
     if (time >= request.fork_time()) return read_part_statuses();
+    const auto current_plant = context.get_plant();
+    const plant::Calendar& calendar = plant::get_main_calendar(*current_plant);
     // The counters of two versions are not comparable.
     if (!request.plant_delta().empty()) {
       return responder.send_error(absl::InvalidArgumentError(fmt::format(
           "window: from={} must not be before at={} if plant is given",
-          format_time(time), format_time(request.fork_time()))));
+          plant::format_clock_time(calendar, time),
+          plant::format_clock_time(calendar, request.fork_time()))));
     }
     const std::vector<Time> switch_times = list_switch_times(
         context.service.get_genesis(), time, request.fork_time());
@@ -82,10 +86,14 @@ struct ScenarioHistoryReader
         std::max(get_history_start(context),
                  switch_times.empty() ? time : switch_times.back() + 1);
     if (time < min_time) {
-      return responder.send_error(absl::InvalidArgumentError(
-          fmt::format("window: from={} must not be before {}, where the "
-                      "history of this version of the plant begins",
-                      format_time(time), format_time(min_time))));
+      return responder.send_error(absl::InvalidArgumentError(fmt::format(
+          "window: from={} must not be before {}, where the "
+          "history of this version of the plant begins; "
+          "request a window from that time, and read the part before it with "
+          "GET /v1/kpis",
+          plant::format_clock_time(calendar, time),
+          plant::format_clock_time(
+              calendar, (min_time + kSecond - 1) / kSecond * kSecond))));
     }
     send_query(time, {.function = "kpis"},
                &ScenarioHistoryReader::handle_totals);

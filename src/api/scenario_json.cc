@@ -235,6 +235,7 @@ json describe_scenario(const pb::ScenarioRecord& record) {
       {"consistency", "speculative"},
       {"progress", record.progress()},
       {"submitted_at", format_time(record.request().submit_time())},
+      {"utc_offset_minutes", record.request().utc_offset_minutes()},
       {"request", describe_request(record.request())},
       {"execution",
        {{"sequential_run_count", execution.sequential_run_count()},

@@ -46,6 +46,12 @@ class QuestionParser {
     return set_window(*interval);
   }
 
+  void set_utc_offset() {
+    const Time time = get_window(request_).begin;
+    request_.set_utc_offset_minutes(
+        static_cast<int>((calendar_.convert_to_local(time) - time) / kMinute));
+  }
+
   absl::Status parse_changes(FieldParser& fields) {
     if (const json* const changes =
             fields.find_field("changes", &json::is_array, "an array")) {
@@ -182,6 +188,12 @@ class QuestionParser {
     const json* const changes =
         fields.find_field("changes", &json::is_array, "an array");
     TWINWARP_RETURN_IF_ERROR(fields.get_status());
+    if (name && !name->empty() &&
+        std::ranges::count(request_.alternatives(), *name,
+                           &pb::ScenarioAlternative::name) > 0) {
+      return add_field_to_error(path + ".name", *name,
+                                absl::InvalidArgumentError("must be unique"));
+    }
     pb::ScenarioAlternative& alternative = *request_.add_alternatives();
     alternative.set_name(name.value_or(""));
     TWINWARP_ASSIGN_OR_RETURN(
@@ -227,6 +239,7 @@ absl::Status parse_question(const plant::PlantDefinition& plant,
                             FieldParser& fields, pb::ScenarioRequest& request) {
   QuestionParser parser(plant, request);
   TWINWARP_RETURN_IF_ERROR(parser.parse_period(fields));
+  parser.set_utc_offset();
   TWINWARP_RETURN_IF_ERROR(parser.parse_changes(fields));
   return parser.parse_comparison(fields);
 }

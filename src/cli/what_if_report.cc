@@ -8,6 +8,7 @@
 #include <functional>
 #include <nlohmann/json.hpp>
 
+#include "absl/time/time.h"
 #include "scenario/metrics.h"
 
 namespace twinwarp {
@@ -22,13 +23,39 @@ std::string format_text(const json& value) {
   return quoted.substr(1, quoted.size() - 2);
 }
 
+// Truncates the times in `value` to seconds and converts them to `zone`.
+void localize_times(json& value, absl::TimeZone zone) {
+  constexpr std::array kTimeFields = {"from",         "to",      "starved_from",
+                                      "blocked_from", "left_at", "mean",
+                                      "p10",          "p90"};
+  for (const auto& field : value.items()) {
+    json& child = field.value();
+    absl::Time time;
+    if (child.is_structured()) {
+      localize_times(child, zone);
+    } else if (child.is_string() &&
+               std::count(kTimeFields.begin(), kTimeFields.end(), field.key()) >
+                   0 &&
+               absl::ParseTime(absl::RFC3339_full, child.get<std::string>(),
+                               &time, nullptr)) {
+      child = absl::FormatTime(absl::RFC3339_sec, time, zone);
+    }
+  }
+}
+
+// Omits the sign of a value that rounds to zero.
+std::string format_number(double value, int precision) {
+  const bool is_zero = std::abs(value) * std::pow(10, precision) <= 0.5;
+  return fmt::format("{:.{}f}", is_zero ? 0 : value, precision);
+}
+
 std::string format_estimate(const json& estimate) {
   if (estimate["mean"].is_null()) return "-";
   const double mean = estimate["mean"];
   const double half_width =
       estimate["high"].is_null() ? 0 : estimate["high"].get<double>() - mean;
   const int precision = std::abs(mean) + half_width >= 10 ? 1 : 3;
-  const std::string text = fmt::format("{:.{}f}", mean, precision);
+  const std::string text = format_number(mean, precision);
   return estimate["high"].is_null()
              ? text
              : fmt::format("{} +/- {:.{}f}", text, half_width, precision);
@@ -40,8 +67,11 @@ std::string format_percentiles(const json& estimate) {
                                         estimate["p90"]};
   const double magnitude = std::max(-values.front(), values.back());
   const int precision = magnitude >= 10 ? 1 : 3;
-  return fmt::format("{:.{}f}", fmt::join(values, " / "),
-                     magnitude >= 100 ? 0 : precision);
+  std::array<std::string, 3> texts;
+  std::ranges::transform(values, texts.begin(), [&](double value) {
+    return format_number(value, magnitude >= 100 ? 0 : precision);
+  });
+  return fmt::to_string(fmt::join(texts, " / "));
 }
 
 std::string format_probability(const json& estimate) {
@@ -59,7 +89,7 @@ std::string format_departure(const json& departure) {
       format_text(departure["object"]), format_probability(departure));
   for (const std::string name : {"p10", "p90"}) {
     if (const json value = time.value(name, json()); !value.is_null())
-      text += fmt::format(", {} {:.19}Z", name, format_text(value));
+      text += fmt::format(", {} {}", name, format_text(value));
   }
   return text;
 }
@@ -233,14 +263,16 @@ std::string format_what_if(const json& scenario) {
   std::string text =
       fmt::format("scenario {}: {} (speculative)\n",
                   format_text(scenario["id"]), format_text(scenario["status"]));
-  const json& result = scenario["result"];
-  if (result.is_null()) return text;
+  if (scenario["result"].is_null()) return text;
+  json result = scenario["result"];
+  localize_times(result, absl::FixedTimeZone(
+                             60 * scenario.value("utc_offset_minutes", 0)));
   const json& area = result["series"]["area"];
   const json& request = scenario["request"];
-  text += fmt::format("from {:.19}Z to {:.19}Z", format_text(result["from"]),
+  text += fmt::format("from {} to {}", format_text(result["from"]),
                       format_text(result["to"]));
   if (result.contains("extension"))
-    text += fmt::format(", and beyond until {:.19}Z",
+    text += fmt::format(", and beyond until {}",
                         format_text(result["extension"]["to"]));
   text += fmt::format("; replications: {} of {}\n",
                       result["replication_count"].dump(),

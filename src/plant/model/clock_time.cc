@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "absl/strings/match.h"
 #include "absl/time/time.h"
 
 namespace twinwarp::plant {
@@ -57,13 +58,21 @@ std::string format_clock_time(const Calendar& calendar, Time time) {
 absl::StatusOr<Interval> find_shift(const Calendar& calendar,
                                     std::string_view name, Time time) {
   std::set<std::string_view> names = {"current", "next"};
-  const bool is_relative = names.contains(name);
   names.insert(calendar.shift_names.begin(), calendar.shift_names.end());
   names.erase("");
   if (!names.contains(name)) {
-    return absl::InvalidArgumentError(
-        fmt::format("must be one of {}", fmt::join(names, ", ")));
+    const auto match =
+        std::ranges::find_if(names, [&](std::string_view candidate) {
+          return absl::EqualsIgnoreCase(std::string(candidate),
+                                        std::string(name));
+        });
+    if (match == names.end()) {
+      return absl::InvalidArgumentError(
+          fmt::format("must be one of {}", fmt::join(names, ", ")));
+    }
+    name = *match;
   }
+  const bool is_relative = name == "current" || name == "next";
   for (const Interval& shift :
        calendar.list_shifts(time, is_relative ? "" : name)) {
     if (!is_relative || (name == "next") == (shift.begin > time)) return shift;
