@@ -95,3 +95,10 @@ The first half is exact, because the response to `DELETE` waits until every node
 Waves now name the released sources, so the others stay registered. That exposed another fault: a node compared only
 the number of releases, and a new coordinator can reuse a number whose write was lost. A node that has missed an epoch
 now forgets all holders.
+
+## Gateways that start together
+
+A feed's gateways all registered at once, and the first ones held the commit point at their first watermark until the last had registered.
+With flushes of 1 s, the lag reached 2.36 s on 80 machines. The feed now staggers the registrations and sends heartbeats meanwhile
+(9a5984d). On five machines the highest lag was then 1.69 s, in one run. This changes the feed, not the cluster: other gateways that
+register and then stay silent still hold the commit point.

@@ -68,7 +68,8 @@ occurred in one run of two.
 
 Two causes are likely, and neither is traced. Every write of closes makes all nodes register their sources again, so all gateways
 wait, and then hedge on new connections at once. And a hedged request that is still in progress can register a source after its
-close. Waves that name the closed sources would avoid the first, and a watermark in each registration the second.
+close. [Both are now prevented](hold-expiry.md#a-closed-source-that-held-again). In one later run, 500 sources closed during a `verify`
+without an epoch change. The lag reached 1.96 s, while other feeds were loading the plant. The run with 1,000 was not repeated.
 
 ## Wrong guesses
 

@@ -98,3 +98,14 @@ On 80 machines, killing a node stalled commit for 185 ms without queries and 201
 summaries. On five, the next epoch was active after 0.73 and 0.59 s without it, and 1.53 and 1.49 s with
 it. Since acb7a10, whole-plant queries pause for up to 1 s while a node is between epochs.
 The same test then gave 0.78 and 0.74 s without the flood, and 0.81 and 0.80 s with it.
+
+## One query and a flood need different shares
+
+With one share for both, a lone summary at a past time took 780 ms on five machines that were mostly idle. A few queries end sooner
+with more time, whereas a flood only gets more answers. So a few get up to 95% of a node that is not saturated, and a flood 5 to 20%.
+That summary then took 108 ms.
+
+The remaining spike was in the first second, when 200 clients connect. Pacing their TLS handshakes to a third of the thread's time
+(3d79d54) was not enough: the p99 was 643 and 810 ms against 216 without clients. These clients begin with a P-384 key, which takes the
+server eight times as long as X25519. It now asks for X25519 if the client supports it (e1d0fd3). Summaries then had 232 ms against 284,
+and exports 400 ms, still from their first second. Each figure is one run.

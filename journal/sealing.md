@@ -49,3 +49,5 @@ so feeds that started together timed out. Clients now get the stored compressed 
 
 A fence still seals its LP in one task, and the rest of a tail is logged again in one task. Both grow with the
 readings that are not committed, so they are long only after a stall.
+
+With the [changes for heavy ingest](heavy-ingest.md), the longest step under that skew took 4.1 ms on five machines; one run with a temporary timer.
