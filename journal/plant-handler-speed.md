@@ -82,9 +82,21 @@ reloaded after each store, and each write tested for an undo log. The second is 
 | `gnu::cold` on the rare calls | None, but kept as documentation |
 | Copying all states into fresh contiguous memory every 40 simulated minutes | 1-3% slower |
 
+## Totals
+
+Full runs of 8 h, in CPU seconds. Alternating runs could not resolve the coupled plant: in the second and third new
+run, the sequential engine was up to 1.6 times slower than in the first too.
+
+| Method | Plant | Before | After |
+|---|---|---|---|
+| At once on one core; three cores; d49a1b0 against the final code | Reference | 9.1, 9.2, 9.4 | 5.0, 5.2, 5.2 |
+| | Coupled | 18.1, 19.8, 22.0 | 15.8, 17.0, 18.6 |
+| Alternating, `run_benchmark PLANT 4`; 9f3dd20 against cc9cb5e | Reference | 8.6, 8.8, 8.3 | 5.2, 7.7, 6.5 |
+| | Coupled | 14.8, 13.6, 12.9 | 13.3, 24.8, 24.2 |
+
 ## What is left
 
-Half the instructions gave 1.65 times the speed, not the three times that we wanted. A hand-off is still 2.56 events
+Half the instructions gave 1.6 to 1.8 times the speed, not the three times that we wanted. A hand-off is still 2.56 events
 and about 1,100 instructions. An event of a plain object takes about 300: 65 to enter and leave it, 55 for a send, 30
 for the clocks, 35 in the queue, and the rest in the rules. The 9% of events with special rules take 500 each. No line
 has more than 3% of the loop.

@@ -59,7 +59,8 @@ absl::StatusOr<std::vector<Reading>> convert_order_request(
     const plant::PlantDefinition& plant, std::string_view text) {
   json body;
   if (const std::size_t start = text.find_first_not_of(" \t\r\n");
-      start != std::string_view::npos && text[start] == '{') {
+      start != std::string_view::npos &&
+      (text[start] == '{' || text[start] == '[')) {
     TWINWARP_ASSIGN_OR_RETURN(body, parse_json_object(text));
     TWINWARP_RETURN_IF_ERROR(check_known_fields(body, {"orders"}));
   } else {

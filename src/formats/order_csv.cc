@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <re2/re2.h>
 
+#include <algorithm>
 #include <map>
 
 #include "absl/strings/numbers.h"
@@ -76,6 +77,15 @@ absl::StatusOr<nlohmann::json> convert_order_cell(const std::string& field,
   return absl::InvalidArgumentError("yes, no, true, false, 1 or 0");
 }
 
+// Spreadsheets put a label and a sum below a table.
+bool is_total_row(const CsvRow& row) {
+  static const RE2 kLabel(
+      R"((?i)((grand|sub)[ -]?)?(totals?|sum|summe|gesamt|ergebnis):?)");
+  const auto first = std::ranges::find_if_not(
+      row.cells, [](const std::string& cell) { return cell.empty(); });
+  return first != row.cells.end() && RE2::FullMatch(*first, kLabel);
+}
+
 }  // namespace
 
 absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text) {
@@ -93,6 +103,7 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text) {
   nlohmann::json orders = nlohmann::json::array();
   absl::Status status;
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(text, header, [&](const CsvRow& row) {
+    if (is_total_row(row)) return;
     nlohmann::json order;
     for (const auto& [field, column] : columns) {
       const std::string cell(row.get_cell(column));
@@ -109,6 +120,11 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text) {
     if (!order.is_null()) orders.push_back(std::move(order));
   }));
   TWINWARP_RETURN_IF_ERROR(status);
+  if (orders.empty()) {
+    return absl::InvalidArgumentError(
+        fmt::format("the table has no order below its header in row {}",
+                    header.row.number));
+  }
   return orders;
 }
 

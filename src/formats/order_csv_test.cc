@@ -11,7 +11,7 @@ TEST(OrderCsvTest, SpreadsheetVariantsGiveTheSameOrders) {
       {"id":"007","sequence":1200,"variant":"suv","color":"red"},
       {"id":"B","sequence":7,"variant":"van"}])");
   for (const char* text :
-       {"id,sequence,variant,color\n007,1200,suv,red\nB,7,van,\n",
+       {"id,sequence,variant,color\n007,1200,suv,red\nB,7,van,\nTotal,1207,,",
         "\xef\xbb\xbfPlan for Monday\r\n\r\nSeq;VIN;Model;Colour;Dealer\r\n"
         "1.200;007;suv;red;X\r\n;;;;\r\n7,0; B ;van;;Y\r\n",
         "Order\tBody ID\tSequence Number\tVariant\tColor\n"
@@ -29,6 +29,7 @@ TEST(OrderCsvTest, ErrorsNameTheCause) {
         {"id,sequence\nA,1\nB,2.5", "row 3, column B"},
         {"id,sequence,variant,paint\nA,1,suv,red", "no column color"},
         {"id,sequence,color\nA,1,gr\xfcn", "UTF-8"},
+        {"id,sequence\n", "no order below its header"},
         {"id,cancel\nA,maybe", "\"maybe\" is not yes"}}) {
     EXPECT_THAT(parse_order_csv(text).status().ToString(),
                 testing::HasSubstr(expected));

@@ -13,6 +13,7 @@
 #include "plant/model/field_error.h"
 #include "plant/model/names.h"
 #include "plant/model/parameters.h"
+#include "plant/model/sensor_values.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -47,6 +48,11 @@ absl::StatusOr<std::string> format_attribute(
   if (index) return fmt::to_string(*index);
   return create_field_error(
       field, value, fmt::format("must be one of {}", fmt::join(names, ", ")));
+}
+
+std::string get_order_id(const Json& order) {
+  const Json value = order.value("id", Json());
+  return value.is_number_integer() ? value.dump() : get_text(value);
 }
 
 class OrderConverter {
@@ -88,14 +94,14 @@ class OrderConverter {
         format_attribute(order, "variant", plant_.variants));
     TWINWARP_ASSIGN_OR_RETURN(const std::string color,
                               format_attribute(order, "color", plant_.colors));
-    const bool is_unique =
-        values_
-            .try_emplace({source, sequence.get<std::uint32_t>()},
-                         fmt::format("{} {} {}", id, variant, color))
-            .second;
-    return is_unique ? absl::OkStatus()
-                     : create_field_error("sequence", sequence,
-                                          "is also that of an earlier order");
+    const auto [entry, is_unique] =
+        values_.try_emplace({source, sequence.get<std::uint32_t>()},
+                            fmt::format("{} {} {}", id, variant, color));
+    if (is_unique) return absl::OkStatus();
+    return create_field_error(
+        "sequence", sequence,
+        fmt::format("is also that of the order \"{}\"",
+                    entry->second.substr(0, entry->second.find(' '))));
   }
 
   std::vector<Reading> take_readings() {
@@ -136,13 +142,18 @@ class OrderConverter {
   absl::StatusOr<std::string> register_id(const Json& order,
                                           ObjectIndex source) {
     const Json value = order.value("id", Json());
-    std::string id = value.is_number_integer() ? value.dump() : get_text(value);
+    std::string id = get_order_id(order);
     const auto change = parse_order_value(plant_, id);
     if (!change.ok() || !change->is_cancelled) {
       return create_field_error(
           "id", value,
           fmt::format("must be {}, and not of the model's own form P0-17",
                       PartId::kSyntax));
+    }
+    if (parse_body_id(Value::from_string(id)) != change->id) {
+      return create_field_error(
+          "id", value,
+          "is what a reader reports for a failed read or an empty register");
     }
     if (!ids_.emplace(plant_.objects[source].is_feeder ? source : kNoObject, id)
              .second) {
@@ -199,9 +210,9 @@ absl::StatusOr<std::vector<Reading>> convert_orders(
     }
     const absl::Status status = converter.add_order(order);
     if (status.ok()) continue;
-    return absl::InvalidArgumentError(fmt::format(
-        "{}.{} (order \"{:.40}\")", field, std::string(status.message()),
-        get_text(order.value("id", Json()))));
+    return absl::InvalidArgumentError(
+        fmt::format("{}.{} (order \"{:.40}\")", field,
+                    std::string(status.message()), get_order_id(order)));
   }
   return converter.take_readings();
 }

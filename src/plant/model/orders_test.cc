@@ -153,6 +153,8 @@ TEST(OrdersTest, ErrorsNameTheOrderAndTheField) {
            {R"({"id":"A","sequence":-1})", "sequence=-1: must be an integer"},
            {R"({"id":"A","sequence":4294967295})", "must be an integer"},
            {R"({"id":"A 0 0","sequence":1})", "orders[0].id="},
+           {R"({"id":"NOREAD","sequence":1})", "failed read"},
+           {R"({"id":0,"sequence":1})", "register (order \"0\")"},
            {R"({"id":"P0-3","sequence":1})", "orders[0].id="},
            {R"({"id":"A","sequence":1,"color":"pink"})", "one of white, red"},
            {R"({"id":"A","sequence":1,"colour":"red"})", "is unknown"},
