@@ -347,6 +347,8 @@ def test_an_edited_plant_replaces_a_spare_and_a_sensor_slot(archive, tmp_path):
         sealer["next"] = ["store"]
         outcome = ApiClient(cluster).send_request("POST", "/v1/plant", plant).json
         assert parse_time(outcome["after"]) > end_time
+        changes = {entry["name"]: entry["change"] for entry in outcome["differences"]}
+        assert (changes["store"], changes["booth:sensor1"]) == ("renamed", "removed")
         layout = cluster.get_json("/v1/layout?revision=1")
         assert layout["objects"][-1]["name"] == "store"
         check_answers(cluster, record["answers"])

@@ -3,14 +3,18 @@
 #include <nlohmann/json.hpp>
 
 #include "api/routes.h"
+#include "base/record_codec.h"
 #include "flow/overload_error.h"
 #include "http/request_parsing.h"
 #include "model/revision/plant_edit.h"
+#include "model/version2/spares.h"
 #include "plant/model/event_rate.h"
 #include "twin/known_switches.h"
 
 namespace twinwarp {
 namespace {
+
+constexpr const char* kSparesFunction = "used_spares";
 
 // One POST /v1/plant.
 class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
@@ -30,6 +34,19 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
 
   void compare_files(const absl::Status& confirmation) {
     if (!confirmation.ok()) return responder_.send_error(confirmation);
+    if (!context_.get_plant()->has_spares || context_.get_plant()->revision > 0)
+      return start_comparison();
+    query_plant(context_, /*client=*/nullptr, {}, {.function = kSparesFunction},
+                responder_.on_result<PlantAnswer>(
+                    [self = shared_from_this()](const PlantAnswer& answer) {
+                      self->used_spares_ =
+                          decode_records<std::uint32_t>(answer.results);
+                      self->start_comparison();
+                    }));
+  }
+
+ private:
+  void start_comparison() {
     const pb::Genesis& genesis = context_.service.get_genesis();
     parent_id_ = get_newest_revision_id(genesis);
     context_.service.get_models().run_in_background(
@@ -42,7 +59,6 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
         std::bind_front(&PlantApplication::apply_edit, shared_from_this()));
   }
 
- private:
   absl::Status create_edit(const ModelSource& source,
                            const plant::PlantDefinition& current,
                            std::size_t node_count) {
@@ -56,6 +72,10 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
           fmt::format("base_revision={} is not the newest revision, {}", *base,
                       current.revision));
     }
+    if (current.revision > 0) used_spares_.clear();
+    for (const std::uint32_t index : used_spares_)
+      version2::add_spare_difference(current, *edit_.definition, index,
+                                     edit_.difference);
     return plant::check_event_rate(*std::exchange(edit_.definition, nullptr),
                                    {}, node_count);
   }
@@ -99,6 +119,7 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
   const Responder responder_;
   Quota::Reservation reservation_;
   RevisionId parent_id_ = 0;
+  std::vector<std::uint32_t> used_spares_;
   absl::Status status_;
   PlantEdit edit_;
 };
@@ -137,6 +158,13 @@ absl::Status get_revisions(ApiContext& context, HttpRequest& /*request*/,
 }  // namespace
 
 void add_revision_routes(ApiContext& context) {
+  register_snapshot_function(
+      context, kSparesFunction,
+      [](const PlantVersion& version, const Snapshot& snapshot,
+         std::string_view) {
+        // The states of model version 1 have another layout.
+        return version.has_gates() ? version2::list_used_spares(snapshot) : "";
+      });
   context.router.add_route(
       {.method = "POST",
        .pattern = "/v1/plant",
