@@ -344,7 +344,7 @@ class StateMigration {
         get_current_parameters(former, StateView(context_));
     const std::string former_bytes(state_.get_bytes());
     if (former_step) {
-      leave_revision(*former_step, to_.get_definition().objects[object.object]);
+      leave_revision(*former_step, to_.get_definition());
     }
     Step step(to_, context_);
     ObjectRevision(from_.get_definition(), former, parameters, step, events)
@@ -367,8 +367,16 @@ class StateMigration {
   }
 
   // Ends what needs the former definition, which `step` has.
-  static void leave_revision(Step& step, const ObjectDefinition& next) {
+  static void leave_revision(Step& step, const PlantDefinition& next_plant) {
     const ObjectDefinition& former = step.get_object();
+    const ObjectDefinition& next = next_plant.objects[step.get_index()];
+    // The directory lacks the ID of a part that has yet to enter, so a reader
+    // could give that ID to a second part.
+    if (former.has_body_id_sensor != next.has_body_id_sensor ||
+        step.get_plant().has_body_id_sensors !=
+            next_plant.has_body_id_sensors) {
+      discard_source_part(step);
+    }
     for (std::uint32_t position = 0;
          former.pool != next.pool && position < step.get_core().part_count;
          ++position) {

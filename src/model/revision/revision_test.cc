@@ -256,6 +256,30 @@ void check_directory(const PlantDefinition& plant, const Snapshot& snapshot) {
   });
 }
 
+TEST(RevisionTest, ANewReaderCannotDuplicateTheNextPartOfASource) {
+  for (const bool has_order : {false, true}) {
+    EditedPlant line = start_line();
+    if (has_order)
+      line.apply_changes(R"([{"orders":[{"id":"VIN1","sequence":1}]}])");
+    const std::string id = StateView(line.snapshot.objects[0].bytes)
+                               .get_slot(0)
+                               .part.id.format_text();
+    for (const std::string object : {has_order ? "out" : "in", "weld"}) {
+      line.file["sensors"].push_back(
+          {{"name", object + ".id"}, {"object", object}, {"kind", "body_id"}});
+    }
+    line.apply_file();
+    line.run_for(kSecond);
+    line.apply_reading("weld.id", Value::from_string(id));
+    EXPECT_EQ(line.get_state("weld")["parts"][0]["id"], id);
+    for (int minute = 0; minute < 5; ++minute) {
+      line.run_for(kMinute);
+      ASSERT_NO_FATAL_FAILURE(check_parts(*line.plant, line.snapshot));
+      ASSERT_NO_FATAL_FAILURE(check_directory(*line.plant, line.snapshot));
+    }
+  }
+}
+
 // Replaces the file by one with some or all entries of another random plant.
 void edit_randomly(RandomPlant& random, json& file) {
   for (json edited;;) {
