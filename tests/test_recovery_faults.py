@@ -189,6 +189,24 @@ def test_dead_machine_and_old_disk_behind_a_cut_link(run_scenario, is_declared_l
 
 
 @requires_virtual_devices
+def test_node_without_a_link_to_the_coordinator_declares_a_loss(run_scenario):
+    def scenario(cluster):
+        cut_power(cluster, {})
+        cluster.start_nodes([0, 1, 2, 3, 4, 5])
+        assert_waiting(cluster, [6])
+        # Only the coordinator of the blocked recovery logs this.
+        logs = {node: cluster.read_node_log(node) for node in range(5)}
+        links = [(5, node) for node, log in logs.items() if "waits for nodes" in log]
+        assert links
+        with cut_links(cluster, *links):
+            command = ("cluster", "declare-lost", "--timeout=1m", "--node=6")
+            run_twinwarp(*command, "--url", cluster.urls[5])
+            cluster.wait_for_commit(time.time_ns())
+
+    run_scenario(scenario, node_count=7, cuts_links=True)
+
+
+@requires_virtual_devices
 def test_late_switch_changes_no_committed_answer(run_scenario):
     def scenario(cluster):
         sensor = find_sensor(cluster, [3, 4, 0])

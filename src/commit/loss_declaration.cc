@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "cluster/control.pb.h"
@@ -21,6 +22,24 @@ void notify_voter(const NodeContext& context, NodeIndex voter, NodeIndex lost) {
             get_generation(reply->voter().crash_vector(), voter);
         notice.set_lost_voter(lost);
         context.messenger.send_message(voter, notice);
+      });
+}
+
+// A coordinator that waits for a lost node keeps its role, even if its link to
+// this node is broken. Only a relay that has just answered gets the request,
+// since a paused one could deliver it after the lost node has been replaced.
+void relay_declaration(const NodeContext& context, NodeIndex voter,
+                       const pb::DeclareLostRequest& request, Duration timeout,
+                       const StatusCallback& on_success) {
+  send_hedged_call<pb::PingReply>(
+      context.messenger, context.list_routes(voter, 0), pb::PingRequest(),
+      timeout, [=, &context](const auto& ping) {
+        if (!ping.ok() || ping->route.first_hop == voter) return;
+        context.messenger.call_peer<pb::Empty>(
+            ping->route, Lane::kLive, request, context.get_call_timeout(),
+            [on_success](const absl::StatusOr<pb::Empty>& reply) {
+              if (reply.ok()) on_success(reply.status());
+            });
       });
 }
 
@@ -44,10 +63,18 @@ void declare_node_lost(const NodeContext& context,
     }
     pb::DeclareLostRequest request;
     request.set_node(node);
+    const auto finish_once = [pending = std::make_shared<StatusCallback>(done)](
+                                 const absl::Status& status) {
+      if (*pending) std::exchange(*pending, nullptr)(status);
+    };
+    for (NodeIndex voter = 0; voter < voter_count; ++voter) {
+      if (voter == node || voter == context.get_index()) continue;
+      relay_declaration(context, voter, request, probe_timeout, finish_once);
+    }
     coordinator.call_coordinator<pb::Empty>(
         request, kRequestTimeout - probe_timeout,
-        [done](const absl::StatusOr<pb::Empty>& reply) {
-          done(reply.status());
+        [finish_once](const absl::StatusOr<pb::Empty>& reply) {
+          finish_once(reply.status());
         });
   };
   send_hedged_call<pb::PingReply>(context.messenger,
