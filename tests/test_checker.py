@@ -276,6 +276,50 @@ def test_counts_feed_readings_of_unsampled_objects_before_a_switch(
     assert list_failed_checks(tmp_path, run, history) == expected
 
 
+def add_revisions(run, *revisions):
+    """Each of `revisions` has its first second, its sensors and its objects."""
+    for second, sensors, objects in ((0, {"s": "a"}, "ab"), *revisions):
+        note = {"after": second * SECOND, "sensors": sensors, "objects": list(objects)}
+        run[f"revision{second}"] = create_exchange(0, "revision", note, 0)
+
+
+@pytest.mark.parametrize(
+    "revision, checks",
+    [
+        ((20, {}, "b"), set()),
+        ((10, {}, "ab"), {"P2 sensors"}),
+        ((10, {"s": "a"}, "a"), {"P3 last readings"}),
+    ],
+)
+def test_rejects_names_that_a_revision_has_removed(tmp_path, revision, checks):
+    run, history = create_valid_run()
+    add_revisions(run, revision)
+    assert list_failed_checks(tmp_path, run, history) == checks
+
+
+@pytest.mark.parametrize("second", [17, 18])
+def test_accepts_unknown_names_only_after_their_removal(tmp_path, second):
+    run, history = create_valid_run()
+    add_revisions(run, (17, {}, "b"))
+    run["refusal"] = create_write(18, create_reading(second, 1.0), "unknown_sensor")
+    run["absent"] = create_exchange(21, f"/v1/objects/a?at={second * SECOND}", {}, 404)
+    expected = set() if second == 18 else {"P2 sensors", "HTTP statuses"}
+    assert list_failed_checks(tmp_path, run, history) == expected
+
+
+@pytest.mark.parametrize(
+    "name, note, check",
+    [
+        ("missing_order", "ORDER1", "P2 orders"),
+        ("interval_replay", {"exit_status": 1}, "P3 replay"),
+    ],
+)
+def test_rejects_failed_audit_step(tmp_path, name, note, check):
+    run, history = create_valid_run()
+    run[name] = create_exchange(31, name, note, 0)
+    assert list_failed_checks(tmp_path, run, history) == {check}
+
+
 def test_rejects_export_that_differs_from_verify(tmp_path):
     run, history = create_valid_run()
     assert list_failed_checks(tmp_path, run, history[:-1]) == {"P3 replay"}

@@ -4,6 +4,7 @@ import json
 import subprocess
 import sys
 
+from checker.workload import ACTIVITIES
 from harness.faults import DEVICE_FAULTS, PROCESS_FAULTS
 from harness.markers import requires_virtual_devices
 from local_cluster import REPOSITORY
@@ -25,6 +26,14 @@ def assert_guarantees_hold(directory, faults, *options):
     assert {"acknowledged", "conflict", "too_late"} <= set(coverage["reading_outcomes"])
     assert coverage["committed_answer_count"] > 0
     assert coverage["what_if_count"] > 0
+    return coverage
+
+
+def test_guarantees_hold_during_plant_edits_and_backups(tmp_path):
+    options = ("--seed=4", "--cluster-options=--segment-duration=2s")
+    options += ("--activities", *ACTIVITIES)
+    coverage = assert_guarantees_hold(tmp_path, ["kill", "pause", "wipe"], *options)
+    assert coverage["revision_count"] > 1
 
 
 def test_guarantees_hold_under_process_faults(tmp_path):

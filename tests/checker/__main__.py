@@ -15,7 +15,7 @@ from typing import Any
 
 from checker.fault_schedule import ALL_FAULTS, inject_faults, upgrade_cluster
 from checker.promises import check_record
-from checker.workload import Workload
+from checker.workload import ACTIVITIES, Workload
 from harness.deployment import Deployment, add_deployment_options, open_deployment
 from harness.faults import PROCESS_FAULTS
 
@@ -37,6 +37,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--upgrade-from", type=Path, help="starts with this program; needs root"
     )
+    parser.add_argument("--activities", nargs="*", choices=ACTIVITIES, default=[])
     parser.add_argument("--rate", type=int, default=1000, help="recorded readings/s")
     parser.add_argument("--feed-rate", type=int, default=0, help="added readings/s")
     parser.add_argument("--ignore-lag", action="store_true", help="for a busy machine")
@@ -69,7 +70,8 @@ def record_and_check(options: argparse.Namespace) -> dict[str, Any]:
         with contextlib.ExitStack() as stack:
             if deployment.cluster:
                 stack.callback(deployment.cluster.check_for_crashes)
-            workload = stack.enter_context(Workload(deployment, options.seed))
+            workload = Workload(deployment, options.seed, options.activities)
+            stack.enter_context(workload)
             record_run(deployment, workload, options)
             print("auditing", file=sys.stderr)
             workload.run_audit(not options.skip_verify, options.upgrade_from)

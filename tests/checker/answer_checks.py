@@ -9,7 +9,9 @@ from urllib.parse import unquote
 
 from checker.commit_reports import list_committed_answers
 from checker.history import History
-from checker.record import Exchange, Record, is_interval_query
+from checker.plant_edits import get_base_name
+from checker.record import Exchange, Record, is_digested_query
+from checker.revisions import Revisions
 from local_cluster import parse_time
 
 
@@ -19,9 +21,9 @@ def _list_differing_answers(record: Record) -> Iterator[tuple[Exchange, Exchange
         for exchange, time in list_committed_answers(record)
     ]
     answers = record.select_exchanges("GET", "/v1/", 200)
-    intervals = [x for x in answers if is_interval_query(x.path)]
+    digested = [x for x in answers if is_digested_query(x.path)]
     first_answers: dict[str, Exchange] = {}
-    for question, exchange in questions + [(x.path, x) for x in intervals]:
+    for question, exchange in questions + [(x.path, x) for x in digested]:
         first = first_answers.setdefault(question, exchange)
         if first.response != exchange.response:
             yield first, exchange
@@ -46,26 +48,32 @@ def list_object_answers(record: Record) -> Iterator[tuple[str, int, Exchange]]:
             yield unquote(resource.removeprefix("/v1/objects/")), time, exchange
 
 
-def map_queried_sensors(record: Record) -> dict[str, list[str]]:
-    """Returns the sensors of each object that has a committed answer."""
-    sensors: dict[str, list[str]] = {x[0]: [] for x in list_object_answers(record)}
+def list_queried_sensors(record: Record) -> set[str]:
+    """Returns the sensors of the objects that have a committed answer."""
+    names = {get_base_name(name) for name, _, _ in list_object_answers(record)}
     (object_names,) = record.get_notes("sensors")
-    for sensor, object_name in object_names.items():
-        sensors.get(object_name, []).append(sensor)
-    return sensors
+    return {sensor for sensor, name in object_names.items() if name in names}
 
 
-def check_last_readings(record: Record, history: History) -> Iterator[str]:
+def check_last_readings(
+    record: Record, history: History, revisions: Revisions
+) -> Iterator[str]:
     """An object's state at T must show each sensor's last reading through T."""
-    object_sensors = map_queried_sensors(record)
     for name, time, exchange in list_object_answers(record):
-        for sensor in object_sensors[name]:
-            series = history.series.get(sensor, [])
+        addition_times = revisions.find_sensors(name, time)
+        if addition_times is None:
+            yield f"{exchange} describes an object that is absent at time={time}"
+            continue
+        for sensor, addition_time in addition_times.items():
+            series = history.series.get(get_base_name(sensor), [])
             index = bisect.bisect_right(series, time, key=lambda entry: entry[0])
             expected = series[index - 1][::2] if index else None
+            # A sensor that is added again may continue an earlier one.
+            if expected and expected[0] <= addition_time:
+                expected = None
             shown = exchange.response["state"]["sensors"].get(sensor)
             actual = (parse_time(shown["time"]), shown["value"]) if shown else None
-            if actual and actual[0] <= history.start_time:
+            if actual and actual[0] <= max(history.start_time, addition_time):
                 actual = None
             if actual != expected:
                 yield f"{exchange} shows {sensor}={actual}, expected {expected}"
@@ -85,6 +93,9 @@ def check_replays(record: Record, history: History) -> Iterator[str]:
     for report in record.get_notes("verify"):
         if not expected.items() <= report.items():
             yield f"verify reported {report}, expected {expected}"
+    for report in record.get_notes("interval_replay"):
+        if report["exit_status"] != 0:
+            yield f"verify of an interval reported {report}"
     for result in record.get_notes("simulate"):
         summary = summaries[result["time"]]
         if any(result[key] != summary[key] for key in ("digest", "parts")):

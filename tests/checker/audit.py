@@ -2,22 +2,24 @@
 
 import gzip
 import heapq
+import itertools
 import json
 import random
-import shutil
 import tempfile
 from pathlib import Path
 from typing import Any, Iterable, Iterator, Optional
 from urllib.parse import quote
 
 from checker.record import Recorder, RecordingClient
-from harness.client import SECOND, Client, get_time
+from harness.client import SECOND, Client, Endpoints, get_time
 from harness.deployment import Deployment
-from local_cluster import BINARY, parse_time, run_twinwarp, wait_until
+from local_cluster import BINARY, LocalCluster, parse_time, run_twinwarp, wait_until
 
 # No admitted reading, the feed's included, is stamped later after it is sent.
 _MAX_LEAD = SECOND
 _EXPORT_INTERVAL = 5 * SECOND
+_MAX_EXPORT_COUNT = 200
+_VERIFIED_INTERVAL_COUNT = 6
 _COMMAND_TIMEOUT = 1800
 
 
@@ -36,10 +38,18 @@ class Audit:
         self._start_time = earliest_time
         if deployment.plant:
             self._start_time = parse_time(self._status["start_time"])
-        switch = self._status["versions"][-1]["after"]
-        self._switch_time = parse_time(switch) if switch else None
         self._end_time = get_time() + _MAX_LEAD
         self._client.wait_for_commit(self._end_time)
+        versions = self._client.get_json("/v1/status")["versions"]
+        # Of the last upgrade of the model.
+        self._switch_time: Optional[int] = None
+        # The time after which each revision of the plant applies.
+        self._revision_times = {0: 0}
+        for earlier, version in itertools.pairwise(versions):
+            if earlier["model_version"] != version["model_version"]:
+                self._switch_time = parse_time(version["after"])
+            else:
+                self._revision_times[version["revision"]] = parse_time(version["after"])
         self._client.get_json(f"/v1/summary?at={self._end_time}")
 
     def repeat_queries(self, paths: list[str]) -> None:
@@ -55,6 +65,29 @@ class Audit:
         for path in paths:
             wait_until(has_ended, 600)
             self.repeat_queries([path])
+
+    def export_revisions(self) -> None:
+        if len(self._revision_times) == 1:
+            return
+        for revision, time in self._revision_times.items():
+            plant = self._unrecorded_client.get_json(f"/v1/plant?revision={revision}")
+            note = {
+                "after": time,
+                "objects": [entry["name"] for entry in plant["objects"]],
+                "sensors": {x["name"]: x["object"] for x in plant["sensors"]},
+            }
+            self._recorder.add_note("revision", note)
+
+    def query_backup(self, directory: Path, paths: list[str]) -> None:
+        """Completes the backup, restores it on one node and repeats `paths` there."""
+        run_backup(self._deployment.endpoints, directory, check=True)
+        with tempfile.TemporaryDirectory() as root, LocalCluster(
+            Path(root), None, f"--backup={directory}", node_count=1
+        ) as cluster:
+            endpoints = Endpoints(cluster.urls)
+            client = RecordingClient("restored", self._recorder, endpoints)
+            for path in dict.fromkeys(paths):
+                client.send_until_decided("GET", path)
 
     def export_history(self, objects: list[str]) -> None:
         """Exports the readings of `objects`, or all readings if it is empty."""
@@ -79,18 +112,33 @@ class Audit:
         report = run_verify(self._deployment, self._get_replay_start(), self._end_time)
         self._recorder.add_note("verify", report)
 
+    def verify_intervals(self) -> None:
+        generator = random.Random(self._end_time)
+        for _ in range(_VERIFIED_INTERVAL_COUNT):
+            start = generator.randrange(self._get_replay_start(), self._end_time)
+            end = generator.randint(start + 1, self._end_time)
+            report = run_verify(self._deployment, start, end)
+            self._recorder.add_note("interval_replay", report)
+
     def simulate_history(self, plant: Path, earlier_binary: Optional[Path]) -> None:
         """Requires: export_history exported all readings.
 
-        After a version switch, `earlier_binary` replays the history before it.
+        It ends with the first revision of the plant, or at a version switch, before
+        which `earlier_binary` replays the history.
         """
         end, binary = self._end_time, BINARY
+        if edit_times := [x for x in self._revision_times.values() if 0 < x < end]:
+            for time in (random.Random(end).choice(edit_times) + 1, end):
+                self._read_all_objects(plant, time)
+            end = edit_times[0]
         if self._switch_time and earlier_binary:
             self._read_all_objects(plant, end)
             end, binary = self._switch_time, earlier_binary
         with tempfile.NamedTemporaryFile(suffix=".jsonl") as readings:
             with gzip.open(self._recorder.history_path) as file:
-                shutil.copyfileobj(file, readings)
+                readings.writelines(
+                    x for x in file if parse_time(json.loads(x)["time"]) <= end
+                )
             readings.flush()
             for time in (random.Random(end).randint(self._earliest_time, end), end):
                 output = run_twinwarp(
@@ -112,14 +160,18 @@ class Audit:
         return max(self._start_time, self._switch_time or 0)
 
     def _read_all_objects(self, plant: Path, time: int) -> None:
-        objects = json.loads(plant.read_text())["objects"]
+        text = plant.read_bytes()
+        if len(self._revision_times) > 1:
+            text = self._unrecorded_client.get_body(f"/v1/plant?at={time}")
+        objects = json.loads(text)["objects"]
         names = (quote(item["name"], safe="") for item in objects)
         paths = [f"/v1/objects/{name}?at={time}" for name in names]
         self.repeat_queries([f"/v1/summary?at={time}", *paths])
 
     def _stream_readings(self, end: int) -> Iterator[bytes]:
-        for after in range(self._start_time, end, _EXPORT_INTERVAL):
-            through = min(after + _EXPORT_INTERVAL, end)
+        length = max(_EXPORT_INTERVAL, (end - self._start_time) // _MAX_EXPORT_COUNT)
+        for after in range(self._start_time, end, length):
+            through = min(after + length, end)
             yield from self._fetch_readings(after, through, None)
 
     def _fetch_readings(
@@ -130,6 +182,17 @@ class Audit:
             path += "&object=" + quote(object_name, safe="")
         self._unrecorded_client.select_next_node()
         return self._unrecorded_client.get_body(path).splitlines(keepends=True)
+
+
+def run_backup(endpoints: Endpoints, directory: Path, check: bool) -> None:
+    run_twinwarp(
+        "backup",
+        f"--url={random.choice(endpoints.urls)}",
+        *endpoints.get_credential_options(),
+        f"--output={directory}",
+        check=check,
+        timeout=_COMMAND_TIMEOUT,
+    )
 
 
 def run_verify(deployment: Deployment, start: int, end: int) -> dict[str, Any]:

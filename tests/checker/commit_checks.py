@@ -2,7 +2,7 @@
 
 import bisect
 from typing import Iterator, Optional
-from urllib.parse import parse_qs, urlsplit
+from urllib.parse import parse_qs, unquote, urlsplit
 
 from checker.commit_reports import (
     CommitReports,
@@ -10,6 +10,7 @@ from checker.commit_reports import (
     list_committed_answers,
 )
 from checker.record import Exchange, Record, is_interval_query
+from checker.revisions import Revisions
 from harness.client import NO_RESPONSE, SECOND
 from local_cluster import parse_time
 
@@ -114,7 +115,23 @@ def _are_healthy(polls: list[Exchange]) -> bool:
     )
 
 
-def check_statuses(record: Record) -> Iterator[str]:
+def _may_lack_object(
+    exchange: Exchange, revisions: Revisions, reports: CommitReports
+) -> bool:
+    url = urlsplit(exchange.path)
+    names = parse_qs(url.query).get("object")
+    if url.path.startswith("/v1/objects/"):
+        names = [unquote(url.path.split("/")[3])]
+    time = _get_requested_time(exchange)
+    is_speculative = "speculative" in url.query
+    first_time = 0 if is_speculative else reports.get_commit_point(exchange.start)
+    interval = (time, time) if time else (first_time, exchange.end + SECOND)
+    return names is not None and not revisions.has_object(names[0], *interval)
+
+
+def check_statuses(
+    record: Record, revisions: Revisions, reports: CommitReports
+) -> Iterator[str]:
     """The checker sends only valid requests, so few statuses are possible."""
     for exchange in record.exchanges:
         expected = {NO_RESPONSE, 200, 202, 204, 503}
@@ -122,5 +139,7 @@ def check_statuses(record: Record) -> Iterator[str]:
             expected.add(422 if exchange.path == "/v1/readings" else 429)
         elif _get_requested_time(exchange) is not None:
             expected.add(409)
+        if exchange.status == 404 and _may_lack_object(exchange, revisions, reports):
+            continue
         if exchange.status not in expected:
             yield f"{exchange} has status={exchange.status}: {exchange.response}"

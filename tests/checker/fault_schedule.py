@@ -59,5 +59,6 @@ def _run_trial(
             stack.enter_context(ALL_FAULTS[name](cluster, nodes))
             time.sleep(generator.choice([0, generator.uniform(0, 1.5)]))
         time.sleep(generator.uniform(0.2, 3))
-    cluster.wait_until_repaired()
+    # Later faults so strike the catch-up of a cluster with an initial_downtime.
+    cluster.wait_until_repaired(min_catch_up_lag=600)
     recorder.add_note("repaired", None)

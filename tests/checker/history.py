@@ -3,6 +3,7 @@
 from collections import defaultdict
 from typing import Any
 
+from checker.plant_edits import get_base_name
 from checker.record import FIRST_SEQUENCE, Identity, Record
 
 _LOST_HOLD_SEQUENCE = 2**32 - 1
@@ -19,18 +20,21 @@ class History:
         # The checker's own readings, after `begin_time`.
         self.values: dict[Identity, Any] = {}
         self.reading_count = 0
+        # Orders, and the records of lost holds.
+        self.generated_count = 0
         # `verify` replays the history after the last version switch.
         self.replay_start_time: int = interval["replay_from"]
         self.replayed_count = 0
         # (time, sequence, value) for each of `watched_sensors`, sorted.
         self.series: dict[str, list[tuple[int, int, Any]]] = defaultdict(list)
         self.errors: list[str] = []
-        # The value and the original time of each resend.
+        # The value and the original time of each resend, by its sensor's base name.
         self.resends: dict[Identity, tuple[Any, int]] = {}
         # The resends that end an instant with an older value than the sensor had.
         self.superseding_resends: dict[tuple[str, int], Identity] = {}
         newest_times: dict[str, int] = defaultdict(int)
 
+        expects_lost_holds = bool(record.get_notes("lapsing_source"))
         previous_time = self.start_time + 1
         instant: set[Identity] = set()
         for identity, value, original_time in record.read_history():
@@ -44,6 +48,7 @@ class History:
             instant.add(identity)
             self.reading_count += 1
             self.replayed_count += time > self.replay_start_time
+            sensor = get_base_name(sensor)
             if sensor in watched_sensors:
                 self.series[sensor].append((time, sequence, value))
             measured_time = time if original_time is None else original_time
@@ -53,7 +58,11 @@ class History:
                 newest_times[sensor] = measured_time
                 self.superseding_resends.pop((sensor, time), None)
             if original_time is not None:
-                self.resends[identity] = (value, original_time)
+                self.resends[sensor, time, sequence] = (value, original_time)
+            elif sensor.endswith(":order") or (
+                sequence == _LOST_HOLD_SEQUENCE and expects_lost_holds
+            ):
+                self.generated_count += 1
             elif time > begin_time and sequence >= FIRST_SEQUENCE:
                 self.values[identity] = value
         for series in self.series.values():

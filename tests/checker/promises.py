@@ -1,6 +1,5 @@
 """Checks a finished record against each promise."""
 
-import itertools
 from collections import Counter
 from pathlib import Path
 from typing import Any
@@ -13,6 +12,7 @@ from checker.commit_reports import (
 )
 from checker.history import History
 from checker.record import Record
+from checker.revisions import Revisions
 
 _MAX_EXAMPLE_COUNT = 3
 
@@ -20,8 +20,8 @@ _MAX_EXAMPLE_COUNT = 3
 def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
     """Returns {"violations": {CHECK: {"count", "examples"}}, "coverage"}."""
     record = Record(directory)
-    queried_sensors = answer_checks.map_queried_sensors(record).values()
-    history = History(record, set(itertools.chain(*queried_sensors)))
+    history = History(record, answer_checks.list_queried_sensors(record))
+    revisions = Revisions(record)
     reports = CommitReports(list_commit_reports(record))
     writes = reading_checks.collect_writes(record)
     checks = {
@@ -33,8 +33,12 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
         "P2 history order": iter(history.errors),
         "P2 feed count": reading_checks.check_feed_count(record, writes, history),
         "P2 resends": reading_checks.check_resends(record, writes, history),
+        "P2 sensors": reading_checks.check_sensor_revisions(writes, revisions, reports),
+        "P2 orders": (f"order={x} is lost" for x in record.get_notes("missing_order")),
         "P3 nodes agree": answer_checks.check_nodes_agree(record),
-        "P3 last readings": answer_checks.check_last_readings(record, history),
+        "P3 last readings": answer_checks.check_last_readings(
+            record, history, revisions
+        ),
         "P3 replay": answer_checks.check_replays(record, history),
         "P3 what-ifs": answer_checks.check_scenarios(record),
         "P4 labels": commit_checks.check_labels(record),
@@ -44,7 +48,7 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
         "P5 part totals": answer_checks.check_part_totals(record),
         "P5 part locations": answer_checks.check_part_locations(record),
         "P5 capacities": answer_checks.check_capacities(record, history),
-        "HTTP statuses": commit_checks.check_statuses(record),
+        "HTTP statuses": commit_checks.check_statuses(record, revisions, reports),
     }
     if checks_lag:
         checks["P4 healthy lag"] = commit_checks.check_healthy_lag(record)
@@ -61,6 +65,7 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
         "resend_count": len(history.resends),
         "committed_answer_count": len(list(list_committed_answers(record))),
         "what_if_count": len(record.select_exchanges("POST", "/v1/scenarios", 202)),
+        "revision_count": len(record.get_notes("revision")),
         "faults": faults,
     }
     return {"violations": violations, "coverage": coverage}

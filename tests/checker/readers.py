@@ -3,9 +3,11 @@
 import random
 from urllib.parse import quote
 
-from checker.record import RecordingClient
+from checker.record import PLANT_QUERY_PATHS, RecordingClient
 from harness.client import MILLISECOND, SECOND
 from local_cluster import parse_time
+
+_MAX_INTERVAL = 600 * SECOND
 
 
 class Reader:
@@ -21,7 +23,10 @@ class Reader:
         objects: list[str],
         asked_paths: list[str],
         earliest_time: int,
+        queries_plant: bool,
     ) -> None:
+        """`queries_plant` adds PLANT_QUERY_PATHS, which earlier releases refuse."""
+        self._plant_query_weight = 2 if queries_plant else 0
         self._client = client
         self._node = client.node
         self._generator = generator
@@ -55,6 +60,7 @@ class Reader:
         name = quote(generator.choice(self._objects), safe="")
         resource = f"/v1/objects/{name}"
         interval_start = max(self._earliest_time, time - 50 * MILLISECOND)
+        interval = f"from={past_time}&to={min(commit_point, past_time + _MAX_INTERVAL)}"
         weighted_paths = [
             (4, resource),
             (8, f"{resource}?at={time}"),
@@ -63,8 +69,10 @@ class Reader:
             (0.5, "/v1/summary"),
             (0.5, f"/v1/summary?at={time}"),
             (1, f"/v1/readings?from={interval_start}&to={time}"),
-            (1, f"{resource}/history?from={past_time}&to={commit_point}"),
-            (1, f"/v1/kpis?from={past_time}&to={commit_point}&object={name}"),
+            (1, f"{resource}/history?{interval}"),
+            (1, f"/v1/kpis?{interval}&object={name}"),
+            (self._plant_query_weight / 8, f"/v1/kpis?{interval}"),
+            (self._plant_query_weight, f"{generator.choice(PLANT_QUERY_PATHS)}{time}"),
             (20, generator.choice(self._asked_paths or [resource])),
         ]
         weights, paths = zip(*weighted_paths)

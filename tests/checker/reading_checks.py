@@ -6,7 +6,9 @@ from typing import Any, Iterator
 
 from checker.commit_reports import CommitReports
 from checker.history import History
+from checker.plant_edits import get_base_name
 from checker.record import HOLDING_PREFIX, Exchange, Identity, Record
+from checker.revisions import Revisions
 from local_cluster import parse_time
 
 ACKNOWLEDGED = "acknowledged"
@@ -55,6 +57,8 @@ def check_outcomes(writes: Writes, history: History) -> Iterator[str]:
         for attempt in attempts:
             is_consistent = {
                 UNKNOWN: True,
+                # See check_sensor_revisions.
+                "unknown_sensor": True,
                 ACKNOWLEDGED: stored == attempt.value,
                 "conflict": stored not in (None, attempt.value),
                 "too_late": stored is None,
@@ -66,6 +70,24 @@ def check_outcomes(writes: Writes, history: History) -> Iterator[str]:
                     f"reading {identity}={attempt.value} was {attempt.outcome} in "
                     f"{attempt.exchange}, but history has value={stored}"
                 )
+
+
+def check_sensor_revisions(
+    writes: Writes, revisions: Revisions, reports: CommitReports
+) -> Iterator[str]:
+    """The revision at a reading's time decides, unless it had yet to be chosen."""
+    for identity, attempts in writes.items():
+        sensor, time, _ = identity
+        for attempt in attempts:
+            exchange = attempt.exchange
+            if attempt.outcome == "unknown_sensor":
+                first_time = min(time, reports.get_commit_point(exchange.start))
+                is_wrong = revisions.has_sensor(sensor, first_time, time)
+                if is_wrong or _is_known_duplicate(exchange, attempts):
+                    yield f"{exchange} refused {identity}, whose sensor exists"
+            elif attempt.outcome == ACKNOWLEDGED:
+                if not revisions.has_sensor(sensor, time, time):
+                    yield f"{exchange} acknowledged {identity}, whose sensor is absent"
 
 
 def check_history_origin(
@@ -126,7 +148,7 @@ def check_late_refusals(writes: Writes) -> Iterator[str]:
 def list_own_resends(writes: Writes, history: History) -> set[Identity]:
     """Returns the resends in history of readings that the checker sent."""
     sent = {
-        (sensor, time, attempt.value)
+        (get_base_name(sensor), time, attempt.value)
         for (sensor, time, _), attempts in writes.items()
         for attempt in attempts
     }
@@ -149,7 +171,8 @@ def check_resends(record: Record, writes: Writes, history: History) -> Iterator[
         for resend in exchange.response.get("resent", []):
             reading = exchange.request["readings"][resend["index"]]
             time = parse_time(resend["time"])
-            stored = history.resends.get((reading["sensor"], time, resend["sequence"]))
+            sensor = get_base_name(reading["sensor"])
+            stored = history.resends.get((sensor, time, resend["sequence"]))
             if stored != (reading["value"], reading["time"]):
                 yield f"{exchange} reported {resend}, but history has {stored}"
 
@@ -161,7 +184,7 @@ def check_feed_count(record: Record, writes: Writes, history: History) -> Iterat
         lowest = feed["acknowledged"]
         highest = lowest + feed["unacknowledged"]
         count = verification.get("reading_count", 0) - len(history.values)
-        count -= len(list_own_resends(writes, history))
+        count -= len(list_own_resends(writes, history)) + history.generated_count
         count += history.unreplayed_count
         if count < lowest or (feed["is_only_feed"] and count > highest):
             yield f"history has {count} feed readings, outside [{lowest}, {highest}]"

@@ -16,6 +16,11 @@ FIRST_SEQUENCE = 1000
 # Starts the name of each client that holds the commit point.
 HOLDING_PREFIX = "checker-holding-"
 
+PLANT_QUERY_PATHS = tuple(
+    f"/v1/{name}?at="
+    for name in ("map", "alarms", "diagnostics", "sensors", "layout", "plant", "orders")
+)
+
 _RECORD_FILE = "record.jsonl.gz"
 _HISTORY_FILE = "history.jsonl.gz"
 
@@ -89,10 +94,15 @@ def is_interval_query(path: str) -> bool:
     return "?from=" in path
 
 
+def is_digested_query(path: str) -> bool:
+    """Returns whether the record has only a digest of the committed answer."""
+    return is_interval_query(path) or path.startswith(PLANT_QUERY_PATHS)
+
+
 def _decode_response(path: str, reply: Reply) -> Any:
     if reply.status in (NO_RESPONSE, 204):
         return reply.body.decode()
-    if reply.status == 200 and is_interval_query(path):
+    if reply.status == 200 and is_digested_query(path):
         return _compute_digest(reply.body)
     response = reply.json
     if reply.status == 200 and path == "/v1/status":

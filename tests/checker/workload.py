@@ -2,15 +2,20 @@
 
 import contextlib
 import random
+import shutil
 from functools import partial
 from pathlib import Path
-from typing import Any, Iterator, Optional, TypeVar
+from typing import Any, Collection, Iterator, Optional, TypeVar
 
-from checker.audit import Audit
+from checker.audit import Audit, run_backup
+from checker.orders import OrderWriter
+from checker.plant_edits import RENAME_SUFFIX, PlantEditor
 from checker.readers import Reader, submit_scenario_pair
 from checker.record import HOLDING_PREFIX, Recorder, RecordingClient
 from checker.writers import (
+    BacklogWriter,
     HoldingWriter,
+    LapsingWriter,
     PlainWriter,
     ReadingFactory,
     RepeatingWriter,
@@ -22,6 +27,8 @@ from harness.deployment import Deployment
 from harness.feed import run_feed
 from harness.workers import Workers
 
+ACTIVITIES = ("gateways", "lost-holds", "backlog", "plant-edits", "orders", "backup")
+
 _HOLDING_WRITER_COUNT = 3
 _MAX_READER_COUNT = 8
 _MAX_OBJECT_COUNT = 2000
@@ -32,7 +39,11 @@ AnyWriter = TypeVar("AnyWriter", bound=Writer)
 class Workload:
     """Writes to and checks all objects, or a sample of _MAX_OBJECT_COUNT."""
 
-    def __init__(self, deployment: Deployment, seed: int) -> None:
+    def __init__(
+        self, deployment: Deployment, seed: int, activities: Collection[str] = ()
+    ) -> None:
+        """`activities` is a subset of ACTIVITIES."""
+        self._activities = activities
         self.recorder = Recorder(deployment.directory)
         self._deployment = deployment
         self._generator = random.Random(seed)
@@ -51,6 +62,10 @@ class Workload:
         self._earliest_time = self._client.get_commit_point()
         self._asked_paths: list[str] = []
         self._scenario_paths: list[str] = []
+        self._order_writer: Optional[OrderWriter] = None
+        self._backup_directory = deployment.directory / "backup"
+        # False for a cluster that has yet to be upgraded.
+        self._is_current = self._client.get_json("/v1/node")["format_version"] >= 3
 
     def __enter__(self) -> "Workload":
         return self
@@ -66,6 +81,7 @@ class Workload:
         """`rate` is the holding writers' total in readings per second."""
         self.recorder.add_note("begin", self._earliest_time)
         with Workers() as workers:
+            self._start_operators(workers)
             sources = self._start_writers(workers, rate)
             self._start_readers(workers, horizon)
             yield
@@ -88,15 +104,42 @@ class Workload:
         """
         audit = Audit(self._deployment, self.recorder, self._earliest_time)
         audit.repeat_queries(self._asked_paths)
+        if self._order_writer:
+            for order_id in self._order_writer.list_missing_orders():
+                self.recorder.add_note("missing_order", order_id)
+        audit.export_revisions()
         audit.collect_scenarios(self._scenario_paths)
         audit.export_history(sorted(self._sampled_objects))
         if verifies:
             audit.verify_history()
         if self._deployment.plant and not self._sampled_objects:
+            audit.verify_intervals()
             audit.simulate_history(self._deployment.plant, earlier_binary)
+        if "backup" in self._activities:
+            audit.query_backup(self._backup_directory, self._asked_paths)
+            shutil.rmtree(self._backup_directory)
 
     def _fork_generator(self) -> random.Random:
         return random.Random(self._generator.getrandbits(64))
+
+    def _start_operators(self, workers: Workers) -> None:
+        endpoints = self._deployment.endpoints
+        fixed_objects = {self._station}
+        if "orders" in self._activities:
+            self._order_writer = OrderWriter(Client(endpoints), self._fork_generator())
+            workers.start_periodic(self._order_writer.submit_orders, 0.5)
+            fixed_objects.add(self._order_writer.source)
+        if "plant-edits" in self._activities:
+            sensors = self.factory.hot_sensors[::2]
+            sensors = [x for x in sensors if x["object"] not in fixed_objects]
+            self.factory.add_renamed_sensors(sensors)
+            self._objects += [sensor["object"] + RENAME_SUFFIX for sensor in sensors]
+            generator = self._fork_generator()
+            editor = PlantEditor(Client(endpoints), generator, sensors)
+            workers.start_periodic(editor.apply_edit, 1.7)
+        if "backup" in self._activities:
+            step = partial(run_backup, endpoints, self._backup_directory, check=False)
+            workers.start_periodic(step, 7)
 
     def _start_writers(self, workers: Workers, rate: float) -> list[str]:
         def create_writer(kind: type[AnyWriter], name: str) -> AnyWriter:
@@ -105,20 +148,34 @@ class Workload:
             generator = self._fork_generator()
             return kind(client, self.factory, generator, workers.stop_event)
 
-        sources = [f"{HOLDING_PREFIX}{i}" for i in range(_HOLDING_WRITER_COUNT)]
-        for source in sources:
+        factories = [self.factory] * _HOLDING_WRITER_COUNT
+        if "gateways" in self._activities:
+            factories = self.factory.split_by_lp()
+        sources = [f"{HOLDING_PREFIX}{index}" for index in range(len(factories))]
+        for source, factory in zip(sources, factories):
             holder = create_writer(HoldingWriter, source)
+            holder.factory = factory
             holder.start_holding()
-            step = partial(holder.send_readings, rate / _HOLDING_WRITER_COUNT)
+            step = partial(holder.send_readings, rate / len(factories))
             workers.start_periodic(step, 0.1)
+        if "lost-holds" in self._activities:
+            settings = {"source_max_holds": {"lapsing": LapsingWriter.MAX_HOLD}}
+            self._client.send_until_decided("PATCH", "/v1/settings", settings)
+            lapsing = create_writer(LapsingWriter, "lapsing")
+            lapsing.start_holding()
+            self.recorder.add_note("lapsing_source", "lapsing")
+            workers.start_periodic(partial(lapsing.send_readings, 50), 0.1, 0.1)
+            sources.append("lapsing")
+        for index in range(3 if "backlog" in self._activities else 0):
+            backlog = create_writer(BacklogWriter, f"backlog-{index}")
+            workers.start_periodic(backlog.send_readings, 0.2)
         for index in range(2):
             plain = create_writer(PlainWriter, f"plain-{index}")
             step = partial(plain.send_readings, self._earliest_time)
             workers.start_periodic(step, 0.07)
         repeater = create_writer(RepeatingWriter, "repeating")
         workers.start_periodic(repeater.send_readings, 0.05)
-        # A cluster that has yet to be upgraded refuses the field resend_late.
-        if self._client.get_json("/v1/node")["format_version"] >= 3:
+        if self._is_current:
             resender = create_writer(ResendingWriter, "resending")
             step = partial(resender.send_readings, self._earliest_time)
             workers.start_periodic(step, 0.1)
@@ -137,6 +194,7 @@ class Workload:
                     self._objects,
                     self._asked_paths,
                     self._earliest_time,
+                    queries_plant=self._is_current and not self._sampled_objects,
                 )
                 delay = self._generator.random() / 10
                 workers.start_periodic(partial(step, reader), 0.1, delay)

@@ -1,11 +1,13 @@
 """Clients that send readings."""
 
+import copy
 import itertools
 import random
 import threading
 import time
 from typing import Any
 
+from checker.plant_edits import RENAME_SUFFIX
 from checker.record import FIRST_SEQUENCE, RecordingClient
 from harness.client import MILLISECOND, SECOND, get_time
 from local_cluster import parse_time, wait_until
@@ -22,6 +24,23 @@ class ReadingFactory:
         self.hot_sensors = generator.sample(self._sensors, min(30, len(self._sensors)))
         self.created_readings: list[Reading] = []
         self._sequences = itertools.count(FIRST_SEQUENCE)
+
+    def add_renamed_sensors(self, sensors: list[Any]) -> None:
+        for sensor in sensors:
+            renamed = {**sensor, "name": sensor["name"] + RENAME_SUFFIX}
+            self._sensors_by_name[renamed["name"]] = renamed
+            self.hot_sensors.append(renamed)
+
+    def split_by_lp(self) -> list["ReadingFactory"]:
+        """The results share the sequence numbers and created_readings."""
+        factories = []
+        for lp in sorted({sensor["lp"] for sensor in self._sensors}):
+            factory = copy.copy(self)
+            factory._sensors = [x for x in self._sensors if x["lp"] == lp]
+            hot_sensors = [x for x in self.hot_sensors if x["lp"] == lp]
+            factory.hot_sensors = hot_sensors or factory._sensors
+            factories.append(factory)
+        return factories
 
     def create_readings(
         self, generator: random.Random, count: int, after: int, through: int
@@ -145,6 +164,38 @@ class HoldingWriter(Writer):
     def _send_with_watermark(self, readings: list[Reading]) -> None:
         source = {"source": self.client.name, "watermark": self.watermark}
         self.send_batch({**source, "readings": readings})
+
+
+class LapsingWriter(HoldingWriter):
+    """A gateway that breaks its watermarks, and falls silent beyond its max_hold."""
+
+    MAX_HOLD = "1s"
+
+    def send_readings(self, rate: float) -> None:
+        if self.generator.random() < 0.015:
+            self.stop_event.wait(self.generator.uniform(0.8, 2))
+        now = get_time()
+        interval = (self.watermark - 50 * MILLISECOND, now + 60 * MILLISECOND)
+        self.watermark = now + self.generator.randrange(60 * MILLISECOND)
+        self._send_with_watermark(
+            self.factory.create_readings(self.generator, round(rate / 10), *interval)
+        )
+
+
+class BacklogWriter(Writer):
+    """Writes anywhere between the commit point and now, as into a catch-up."""
+
+    def send_readings(self) -> None:
+        reply = self.client.send_request("GET", "/v1/commit")
+        if reply.status != 200:
+            return
+        after = parse_time(reply.json["commit_point"])
+        backlog = max(0, get_time() - after)
+        after += int(backlog * self.generator.random() ** 3)
+        through = max(after + 1, min(get_time(), after + 100 * SECOND))
+        readings = self.factory.create_readings(self.generator, 10, after, through)
+        self.client.select_next_node()
+        self.send_batch({"readings": readings}, retries=False)
 
 
 class PlainWriter(Writer):

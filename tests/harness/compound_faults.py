@@ -186,6 +186,24 @@ def start_cold(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def interrupt_catch_up(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    """Cuts the power for some seconds, and again while the twin catches up."""
+    generator = cluster.generator
+    machines, peers = _create_machines(cluster, select_victims(cluster, generator))
+    power_off_nodes(cluster, nodes)
+    time.sleep(generator.uniform(6, 12))
+    for _ in range(generator.randint(1, 3)):
+        cluster.start_nodes(nodes)
+        time.sleep(generator.uniform(0.5, 4))
+        power_off_nodes(cluster, nodes)
+        for machine in machines:
+            machine.apply_disk_fault()
+    cluster.start_nodes(nodes)
+    _wait_for_progress(cluster, peers[0])
+    yield
+
+
+@contextlib.contextmanager
 def replace_machines(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
     """Fails two machines three times, each as soon as `cluster wait` permits."""
     generator = cluster.generator
@@ -245,6 +263,7 @@ def change_link_cuts(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]
 # Each takes all nodes, and requires FaultyCluster.virtualize_devices.
 COMPOUND_FAULTS: dict[str, Fault] = {
     "cold-start": start_cold,
+    "downtime": interrupt_catch_up,
     "replacements": replace_machines,
     "live-damage": damage_running_nodes,
     "changing-cuts": change_link_cuts,

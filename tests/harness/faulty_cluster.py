@@ -1,6 +1,7 @@
 """A loopback cluster into which faults can be injected."""
 
 import contextlib
+import math
 import os
 import random
 import signal
@@ -128,8 +129,13 @@ class FaultyCluster(LocalCluster):
     def get_status(self) -> Any:
         return Client(self.endpoints).get_json("/v1/status", timeout=20)
 
-    def wait_until_repaired(self, timeout: float = 180) -> None:
-        """Waits until no node counts as faulty; a node that exited is an error."""
+    def wait_until_repaired(
+        self, timeout: float = 180, min_catch_up_lag: float = math.inf
+    ) -> None:
+        """Waits until no node counts as faulty; a node that exited is an error.
+
+        With a lag above `min_catch_up_lag` seconds, status need not be healthy.
+        """
 
         def is_repaired() -> bool:
             for node in self.nodes:
@@ -137,8 +143,11 @@ class FaultyCluster(LocalCluster):
                     log = self.read_node_log(node["index"])[-2000:]
                     raise RuntimeError(f"node {node['index']} exited:\n{log}")
             status = self.get_status()
+            is_catching_up = (
+                status["confirmed"] and status["commit_lag_seconds"] > min_catch_up_lag
+            )
             return (
-                status["healthy"]
+                (status["healthy"] or is_catching_up)
                 and status["missing_segment_count"] == 0
                 and len(status["voters"]) == CONTROL_NODE_COUNT
                 and all(node["state"] == "active" for node in status["nodes"])
@@ -148,7 +157,10 @@ class FaultyCluster(LocalCluster):
         client = Client(self.endpoints)
         for index in self.indices:
             wait_until(lambda: _can_confirm_commit(client, index), timeout)
-        wait_until(is_repaired, timeout)
+        try:
+            wait_until(is_repaired, timeout)
+        except TimeoutError as error:
+            raise TimeoutError(f"no repair: status={self.get_status()}") from error
 
 
 def _can_confirm_commit(client: Client, index: int) -> bool:
