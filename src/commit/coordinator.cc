@@ -244,7 +244,7 @@ void Coordinator::start_recovery() {
   for (const pb::LostNode& lost : proposer_.get_state().lost_nodes()) {
     recover.add_lost_nodes(lost.index());
   }
-  directive.set_compressed_recover(compress_bytes(recover.SerializeAsString()));
+  directive.set_compressed_recover(compress_bytes(serialize_message(recover)));
   context_.messenger.send_message(context_.get_index(), directive);
 }
 

@@ -48,14 +48,14 @@ class Messenger : public NetworkHandler {
   void send_message(NodeIndex receiver, const Message& message,
                     Lane lane = Lane::kLive) {
     add_frame({receiver, lane}, get_type<Message>(), 0,
-              message.SerializeAsString());
+              serialize_message(message));
   }
 
   // `done` receives kUnavailable after `timeout` or a link failure.
   template <typename Reply, typename Request>
   void call_peer(PeerRoute route, Lane lane, const Request& request,
                  Duration timeout, Callback<Reply> done) {
-    start_call(route, lane, get_type<Request>(), request.SerializeAsString(),
+    start_call(route, lane, get_type<Request>(), serialize_message(request),
                timeout,
                [done = std::move(done)](absl::StatusOr<std::string_view> body) {
                  if (!body.ok()) return done(body.status());
@@ -84,7 +84,7 @@ class Messenger : public NetworkHandler {
             [this, link = Link(peer.index, lane),
              call_id = frame.call_id()](absl::StatusOr<Reply> reply) {
               if (!reply.ok()) return add_error(link, call_id, reply.status());
-              add_frame(link, kReplyType, call_id, reply->SerializeAsString());
+              add_frame(link, kReplyType, call_id, serialize_message(*reply));
             });
     };
   }
