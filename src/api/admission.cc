@@ -16,7 +16,6 @@
 #include "http/request_parsing.h"
 #include "ingest/disorder_watermark.h"
 #include "plant/model/sensors.h"
-#include "twin/known_switches.h"
 
 namespace twinwarp {
 namespace {
@@ -182,14 +181,7 @@ void ReadingAdmission::submit_request(IngestRequest request,
   submission->result.commit_point = start_time_;
   submission->request = std::move(request);
   submission->done = std::move(done);
-  if (submission->request.refusals.empty()) return submit_slice(submission, 0);
-  submit_if_newest_revision<IngestOutcome>(
-      service_, submission->request.plant->revision,
-      [this, submission](Callback<IngestOutcome> finish) {
-        submission->done = std::move(finish);
-        submit_slice(submission, 0);
-      },
-      std::move(submission->done));
+  submit_slice(submission, 0);
 }
 
 void ReadingAdmission::handle_request(IngestRequest request,
@@ -222,7 +214,8 @@ void ReadingAdmission::submit_slice(
                     .resend_options = request.resend_options,
                     .is_holding = request.is_holding || request.watermark ||
                                   request.max_disorder,
-                    .revision = request.plant->revision};
+                    .revision = request.plant->revision,
+                    .has_refusals = offset == 0 && !request.refusals.empty()};
   if (count <= kSliceReadingCount) {
     batch.watermark = request.watermark;
     batch.derived_watermark = submission->derived_watermark;

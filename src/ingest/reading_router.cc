@@ -28,13 +28,13 @@ void call_once(Callback<IngestResult>& done,
 
 }  // namespace
 
-void ReadingRouter::submit_readings(IngestBatch batch,
+void ReadingRouter::submit_readings(IngestBatch batch, RetrySchedule retries,
                                     Callback<IngestResult> done) {
   const std::size_t reading_count = batch.readings.size();
   const auto submission = std::make_shared<Submission>(
       Submission{.batch = std::move(batch),
                  .done = std::move(done),
-                 .retries = context_.create_request_schedule(),
+                 .retries = retries,
                  .result = {std::vector<Admission>(reading_count)},
                  .undecided_count = reading_count,
                  .is_decided = std::vector<bool>(reading_count)});

@@ -30,7 +30,8 @@ class ReadingRouter {
         relay_(relay),
         grant_relay_(grant_relay) {}
 
-  void submit_readings(IngestBatch batch, Callback<IngestResult> done);
+  void submit_readings(IngestBatch batch, RetrySchedule retries,
+                       Callback<IngestResult> done);
 
   // See TwinService.
   absl::Status check_flow(const std::string& source, Time oldest_time) const;

@@ -88,5 +88,29 @@ TEST_F(RevisionTest, ASwitchCompletesOrNeverHappenedAfterAFailureAtAnyStep) {
   }
 }
 
+TEST_F(RevisionTest, RefusalsCountOnlyByTheNewestRevision) {
+  start_cluster();
+  choose_switch(2);
+  EXPECT_TRUE(
+      absl::IsUnavailable(write_batch(3, {.has_refusals = true}).status()));
+  EXPECT_TRUE(write_batch(3, {.revision = 1, .has_refusals = true}).ok());
+}
+
+TEST_F(RevisionTest, ConfirmingRefusalsDoesNotExtendTheRequestTimeout) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.get_network().cut_links(3, {0, 1, 2, 4});
+  // Without their disks, nodes confirm the commit point but start no epoch.
+  for (const NodeIndex node : cluster.list_nodes()) {
+    cluster.get_disk(node).is_stalled = true;
+  }
+  const auto result = submit_batch(
+      3,
+      {.readings = {{cluster.get_time() + kSecond, 3}}, .has_refusals = true});
+  cluster.run_for(kSecond);
+  cluster.get_network().heal_links();
+  EXPECT_TRUE(absl::IsUnavailable(
+      cluster.wait_for_result(result, 2 * kSecond).status()));
+}
+
 }  // namespace
 }  // namespace twinwarp::scripted

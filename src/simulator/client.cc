@@ -2,8 +2,6 @@
 
 #include <memory>
 
-#include "twin/known_switches.h"
-
 namespace twinwarp::simulator {
 namespace {
 
@@ -61,18 +59,13 @@ void Client::submit_batch(NodeIndex node, const IngestBatch& batch,
                                                       reading);
             });
         validated->revision = get_newest_switch(genesis).revision();
+        validated->has_refusals = refused_count > 0;
         IngestBatch completed = *validated;
         if (complete_batch) {
           const absl::Status status = complete_batch(service, completed);
           if (!status.ok()) return reply(status);
         }
-        if (refused_count == 0)
-          return service.submit_readings(std::move(completed),
-                                         std::move(reply));
-        submit_if_newest_revision<IngestResult>(
-            service, completed.revision,
-            std::bind_front(&TwinService::submit_readings, &service, completed),
-            std::move(reply));
+        service.submit_readings(std::move(completed), std::move(reply));
       },
       [this, validated, &batch = *validated,
        invocation = checker_.begin_invocation(node),

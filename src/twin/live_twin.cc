@@ -8,6 +8,7 @@
 #include "commit/loss_declaration.h"
 #include "history/codec.h"
 #include "rpc/retry.h"
+#include "twin/known_switches.h"
 #include "twin/twin_node.h"
 
 namespace twinwarp {
@@ -67,7 +68,21 @@ absl::StatusOr<Time> LiveTwin::get_cluster_time() const {
 }
 
 void LiveTwin::submit_readings(IngestBatch batch, Callback<IngestResult> done) {
-  router_.submit_readings(std::move(batch), std::move(done));
+  // Both steps share the deadline.
+  const RetrySchedule retries = context_.create_request_schedule();
+  if (!batch.has_refusals) {
+    return router_.submit_readings(std::move(batch), retries, std::move(done));
+  }
+  confirm_switches(
+      *this, [this, batch = std::move(batch), retries,
+              done = std::move(done)](const absl::Status& status) mutable {
+        if (!status.ok()) return done(status);
+        if (batch.revision != get_newest_switch(get_genesis()).revision()) {
+          return done(absl::UnavailableError(
+              "the plant has changed during the request"));
+        }
+        router_.submit_readings(std::move(batch), retries, std::move(done));
+      });
 }
 
 void LiveTwin::close_source(std::string source, StatusCallback done) {
