@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/lifetime.h"
+#include "rpc/message_codec.h"
 #include "scenario/run/local_run.h"
 
 namespace twinwarp {
@@ -18,7 +19,7 @@ struct SequentialCore {
     if (!is_complete) return;
     pb::RunResult completed = run->take_result();
     if (is_profiled) set_profile(completed);
-    result = completed.SerializeAsString();
+    result = serialize_message(completed);
     recorded_baseline = run->take_baseline();
     run.reset();
   }

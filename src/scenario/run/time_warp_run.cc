@@ -81,7 +81,7 @@ class PlantWorker : public WorkerProgram {
       merged.mutable_profile()->set_event_count(merged.outcome().event_count());
       complete_run_result(get_definition(), merged);
     }
-    return merged.SerializeAsString();
+    return serialize_message(merged);
   }
 
  private:

@@ -6,6 +6,7 @@
 #include "base/compression.h"
 #include "base/cooperative_yield.h"
 #include "base/record_codec.h"
+#include "rpc/message_codec.h"
 #include "scenario/request.h"
 #include "scenario/run/run_result.h"
 #include "scenario/store/result_reader.h"
@@ -272,7 +273,7 @@ void ResultAggregator::encode_result(pb::ScenarioRecord& record,
     if (request_.includes_baseline()) *result.add_onsets() = find_onset(scope);
   }
   if (includes_state) append_state(*area_series.mutable_aggregator_state());
-  record.set_result(compress_bytes(result.SerializeAsString()));
+  record.set_result(compress_bytes(serialize_message(result)));
   record.set_area_series(compress_bytes(area_series.SerializeAsString()));
 }
 
