@@ -1,4 +1,5 @@
 #include "scripted/source_fixture.h"
+#include "storage/storage_key.h"
 
 namespace twinwarp::scripted {
 namespace {
@@ -86,6 +87,27 @@ TEST_F(SettingsTest, ALongerRetentionDoesNotClaimDeletedHistory) {
   EXPECT_TRUE(query_instant(retained_time).ok());
   EXPECT_TRUE(absl::IsOutOfRange(query_instant(retained_time - 10 * kSecond)));
   EXPECT_TRUE(read_status(0).healthy());
+}
+
+// No repair copies them, so their damage would last.
+TEST_F(SettingsTest, NoSegmentStaysBelowARetentionFloorThatNoLongerMoves) {
+  ClusterOptions options;
+  options.settings.set_segment_duration(kSecond);
+  options.settings.set_retention(3 * kSecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  cluster.run_for(10 * kSecond);
+  pb::SettingsChange change;
+  change.set_retention(0);
+  change_settings(change);
+  cluster.run_for(2 * kSecond);
+  const pb::Genesis& genesis = cluster.get_service(0).get_genesis();
+  const SegmentId first =
+      SegmentLayout(kSecond, options.node_count, {{kStartTime}})
+          .find_segment(1, genesis.settings().retention_floor());
+  EXPECT_EQ(cluster.get_disk(1)
+                .image.lower_bound(encode_key(kSegmentPrefix, {1}))
+                ->first,
+            encode_key(kSegmentPrefix, {1, first.index}));
 }
 
 }  // namespace
