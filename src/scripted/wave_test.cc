@@ -122,5 +122,30 @@ TEST_F(WaveTest, RecoveryRejectsOldDisksWithRevokedHistory) {
   EXPECT_EQ(read_state(), expected);
 }
 
+TEST_F(WaveTest, DoesNotRewriteSpeculativeHistoryForEachRequestOfABacklog) {
+  ScriptedCluster& cluster = get_cluster();
+  const auto count_stored_bytes = [&] {
+    std::size_t count = 0;
+    for (const auto& [key, value] : cluster.get_disk(5).image)
+      count += value.size();
+    return count;
+  };
+  cluster.run_for(3 * kSecond);
+  const std::size_t initial_bytes = count_stored_bytes();
+  IngestBatch batch;
+  for (int index = 0; index < 1000; ++index) {
+    batch.readings.push_back({held_time_ + kStep + index, 5});
+  }
+  ASSERT_TRUE(write_batch(5, batch).ok());
+  cluster.run_for(kSecond);
+  const std::size_t batch_bytes = count_stored_bytes() - initial_bytes;
+
+  // Each of these rolls the whole batch back.
+  for (int index = 1; index <= 20; ++index) {
+    ASSERT_TRUE(write_batch(5, {.readings = {{held_time_ + index, 5}}}).ok());
+  }
+  EXPECT_LT(count_stored_bytes() - initial_bytes, 10 * batch_bytes);
+}
+
 }  // namespace
 }  // namespace twinwarp::scripted

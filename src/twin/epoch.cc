@@ -181,7 +181,8 @@ void Epoch::update_grant(bool is_engine_idle) {
   links_.acknowledge_batches(grants);
   if (grants.get_granted_time() >= grants.get_expected_time()) return;
   // In a rollback cascade, each slice would rewrite the same history.
-  if (is_engine_idle && writer.get_undurable_time() == kMaxTime &&
+  if (is_engine_idle && !timeline_->has_backlog() &&
+      writer.get_undurable_time() == kMaxTime &&
       links_.get_unacknowledged_time() > grants.get_expected_time()) {
     timeline_->write_history_through(grants.get_expected_time(), writer);
   }

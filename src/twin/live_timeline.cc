@@ -24,6 +24,9 @@ constexpr std::size_t kMaxLongStepReadingCount = 1000;
 // History is written this far past the time that could be closed now, so that a
 // wave finds it durable. See journal/write-ahead-commit.md.
 constexpr Duration kWriteAhead = 200 * kMillisecond;
+// With more lag than this, only waves write history, and only what they need.
+// Late readings and rollbacks would revoke the rest many times.
+constexpr Duration kMaxWriteAheadLag = 2 * kLead;
 
 // A history batch is built in one piece, which must take far less than the
 // failure timeout.
@@ -198,10 +201,18 @@ Time LiveTimeline::get_execution_limit() const {
              : std::min(limit, final_time_ + window_.get_width());
 }
 
+Time LiveTimeline::get_closable_time() const {
+  return clock_.get_time() - context_.get_settings().lateness();
+}
+
+bool LiveTimeline::has_backlog() const {
+  return get_closable_time() > final_time_ + kMaxWriteAheadLag;
+}
+
 Time LiveTimeline::get_batch_end_time() const {
   const Time closable_time =
-      std::clamp(clock_.get_time() - context_.get_settings().lateness(),
-                 closed_time_, closed_time_ + kLead);
+      std::clamp(get_closable_time(), closed_time_,
+                 closed_time_ + (has_backlog() ? 0 : kLead));
   const Time target = std::clamp(closable_time + kWriteAhead, covered_time_,
                                  std::min(horizon_, get_bulk_limit()));
   std::uint64_t event_count = 0;
@@ -292,6 +303,7 @@ void LiveTimeline::write_needed_history(LogWriter& writer) {
 }
 
 void LiveTimeline::write_history_ahead(LogWriter& writer) {
+  if (has_backlog()) return;
   // After deep rollbacks, each batch repeats most of the previous one.
   if (writer.get_undurable_bytes() > context_.memory_budget_bytes / 256) return;
   write_history_through(get_batch_end_time() - kWriteAhead / 4, writer);

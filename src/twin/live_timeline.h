@@ -83,6 +83,9 @@ class LiveTimeline {
     problems_.add_problems(commit_time, report);
   }
 
+  // Whether GVT trails wall-clock too far for history to be written ahead.
+  bool has_backlog() const;
+
  private:
   // Both return whether work remains at the monotonic `end_time`.
   bool pack_history(Time end_time);
@@ -103,6 +106,8 @@ class LiveTimeline {
   Time get_execution_limit() const;
   // The earliest time for which a history batch has yet to be written.
   Time get_unbatched_time() const;
+  // If no source held the commit point.
+  Time get_closable_time() const;
   // The time to which the next history batch extends.
   Time get_batch_end_time() const;
   void write_batch(LogWriter& writer);
