@@ -144,12 +144,20 @@ class Simulation {
     begin_phase("healthy");
     wait_for_commit(environment_.get_time());
     const std::uint64_t epoch = cluster_.find_newest_configuration().epoch();
-    const bool is_lagging = detect_lag(parameters_.fault_phase_duration);
-    if (is_lagging || (cluster_.find_newest_configuration().epoch() != epoch &&
-                       !parameters_.applies_revisions)) {
-      report_stall(
-          "P4: without any fault, the epoch changed or the commit lag "
-          "exceeded 2s");
+    if (detect_lag(parameters_.fault_phase_duration)) {
+      report_stall("P4: without any fault, the commit lag exceeded 2s");
+    }
+    revision_applier_.record_switches();
+    const pb::Configuration& newest = cluster_.find_newest_configuration();
+    const auto is_expected = [&](const pb::CommitPoint& end) {
+      return end.epoch() < epoch ||
+             std::ranges::count(checker_.get_switches(), end.time(),
+                                &pb::VersionSwitch::time) > 0;
+    };
+    if (newest.epoch() != epoch &&
+        (!parameters_.applies_revisions ||
+         !std::ranges::all_of(newest.epoch_ends(), is_expected))) {
+      report_stall("an epoch ended without a fault or a switch");
     }
   }
 
