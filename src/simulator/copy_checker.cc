@@ -17,6 +17,19 @@ auto create_interval(Time begin, Time end) {
   return boost::icl::interval<Time>::left_open(begin, end);
 }
 
+// Omits the readings and the history of appends, which are most of a log.
+pb::LogRecord parse_record_metadata(std::string_view bytes) {
+  auto record = parse_message<pb::LogRecord>(bytes);
+  for (pb::LogRecord::Entry& entry : *record.mutable_entries()) {
+    if (!entry.has_append()) continue;
+    pb::Append& append = *entry.mutable_append();
+    append.clear_readings();
+    append.clear_changes();
+    append.clear_events();
+  }
+  return record;
+}
+
 // Follows the log's entries for one LP.
 struct TailReplay {
   void apply_entry(const pb::LogRecord::Entry& entry) {
@@ -58,8 +71,7 @@ void CopyChecker::record_log_append(const Disk& disk, const WriteBatch& batch) {
   for (const auto& [type, key, argument] : batch.operations) {
     if (type != WriteBatch::Operation::Type::kPut || key[0] != kLogKeyPrefix)
       continue;
-    const auto& record = records_[argument] =
-        parse_message<pb::LogRecord>(*argument);
+    const auto& record = records_[argument] = parse_record_metadata(*argument);
     for (const pb::LogRecord::Entry& entry : record.entries()) {
       for (const LpIndex lp : entry.append().covered_lps()) {
         batch_counts_[{&disk, lp, entry.append().epoch()}] =
@@ -188,7 +200,7 @@ CopyChecker::InstantSet CopyChecker::find_tail_instants(const Disk& disk,
     replay.has_gap |= decode_key(key) != next_sequence;
     next_sequence = decode_key(key) + 1;
     auto [record, is_new] = records_.try_emplace(value);
-    if (is_new) record->second = parse_message<pb::LogRecord>(*value);
+    if (is_new) record->second = parse_record_metadata(*value);
     for (const auto& log_entry : record->second.entries())
       replay.apply_entry(log_entry);
   }

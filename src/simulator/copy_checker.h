@@ -47,7 +47,9 @@ class CopyChecker {
   std::map<std::tuple<const Disk*, LpIndex, std::uint64_t>, std::uint64_t>
       batch_counts_;
   // A cache of parsed values.
-  mutable std::map<StoredValue, pb::LogRecord> records_;
+  mutable std::map<std::weak_ptr<const std::string>, pb::LogRecord,
+                   std::owner_less<>>
+      records_;
 };
 
 }  // namespace twinwarp::simulator

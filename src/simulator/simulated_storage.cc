@@ -105,8 +105,9 @@ void SimulatedStorage::write(WriteBatch batch,
                              std::function<void()> on_durable) {
   if (cached_contents_) apply_batch(batch, *cached_contents_);
   for (const WriteBatch::Operation& operation : batch.operations) {
-    if (!disk_.records_writes) break;
-    disk_.written_values.push_back(*operation.argument);
+    if (disk_.records_writes && is_segment_key(operation.key)) {
+      disk_.written_values.push_back(*operation.argument);
+    }
   }
   const auto position = batch.may_overtake_segments ? find_overtakable_writes()
                                                     : unsynced_writes_.end();

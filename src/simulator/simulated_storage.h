@@ -38,7 +38,7 @@ struct Disk {
 
   DiskContents durable_contents;
   Duration max_sync_duration = kMillisecond;
-  // If records_writes is set, every value ever written, for the checks.
+  // If records_writes is set, every segment ever written, for the checks.
   bool records_writes = false;
   std::vector<std::string> written_values;
   // The Storage contract allows both values.
