@@ -54,4 +54,7 @@ def test_guarantees_hold_under_combined_faults(tmp_path):
 @requires_virtual_devices
 def test_detects_nodes_that_skip_fsync(tmp_path, monkeypatch):
     monkeypatch.setenv("LD_PRELOAD", "libeatmydata.so.1")
-    assert "P2 outcomes" in run_checker(tmp_path, ["power-cut"])["violations"]
+    violations = run_checker(tmp_path, ["power-cut"])["violations"]
+    # If the kernel has written back a commit point but not the history before
+    # it, the cluster detects the loss itself, stops and exports nothing.
+    assert {"P2 outcomes", "P1 stored history"} & violations.keys()

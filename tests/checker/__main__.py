@@ -13,7 +13,12 @@ import time
 from pathlib import Path
 from typing import Any
 
-from checker.fault_schedule import ALL_FAULTS, inject_faults, upgrade_cluster
+from checker.fault_schedule import (
+    ALL_FAULTS,
+    HistoryLostError,
+    inject_faults,
+    upgrade_cluster,
+)
 from checker.promises import check_record
 from checker.workload import ACTIVITIES, Workload
 from harness.deployment import Deployment, add_deployment_options, open_deployment
@@ -83,7 +88,11 @@ def main() -> int:
     if options.check:
         report = check_record(options.check, not options.ignore_lag)
     else:
-        report = record_and_check(options)
+        try:
+            report = record_and_check(options)
+        except HistoryLostError as error:
+            violation = {"count": 1, "examples": [str(error)]}
+            report = {"violations": {"P1 stored history": violation}}
     print(json.dumps(report, indent=2))
     return 1 if report["violations"] else 0
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import time
 
 from checker.record import Recorder
@@ -10,6 +11,10 @@ from harness.faults import FAULTS, WHOLE_CLUSTER_FAULTS, select_victims
 from harness.faulty_cluster import FaultyCluster
 
 ALL_FAULTS = FAULTS | COMPOUND_FAULTS
+
+
+class HistoryLostError(Exception):
+    """The cluster has stopped, because it reports that an LP has no copy."""
 
 
 def inject_faults(
@@ -59,6 +64,12 @@ def _run_trial(
             stack.enter_context(ALL_FAULTS[name](cluster, nodes))
             time.sleep(generator.choice([0, generator.uniform(0, 1.5)]))
         time.sleep(generator.uniform(0.2, 3))
-    # Later faults so strike the catch-up of a cluster with an initial_downtime.
-    cluster.wait_until_repaired(min_catch_up_lag=600)
+    try:
+        # Later faults so strike the catch-up of a cluster with an initial_downtime.
+        cluster.wait_until_repaired(min_catch_up_lag=600)
+    except TimeoutError as error:
+        cause = cluster.get_status()["holding_commit"]
+        if re.search(r"LP \d+ has no (complete )?copy", cause):
+            raise HistoryLostError(cause) from error
+        raise
     recorder.add_note("repaired", None)
