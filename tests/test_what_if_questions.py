@@ -1,6 +1,7 @@
 """The planners' questions in examples/what-ifs, through the API and the CLI."""
 
 import json
+import re
 
 import pytest
 
@@ -157,5 +158,6 @@ def test_options_build_the_request_and_the_report_is_text(api):
         "area": "paint",
         "at_least": 0.1,
     }
-    for text in (newest["id"], "paint is starved from", "leaves at", "100%"):
+    for text in (newest["id"], "paint is starved from", "100%"):
         assert text in output
+    assert re.search("P0-3 (has not started yet, and )?leaves at", output)
