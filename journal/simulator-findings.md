@@ -193,3 +193,20 @@ Simulated connectors now resend late states, and the simulated operator runs `cl
 |---|---|
 | A resend replaces a newer value | A resent reading of bad quality superseded a newer event of its sensor. |
 | Seed 3280: a damaged segment is reported forever | Setting `retention` to 0 stops the retention floor, and segments below it were deleted only when it moved. |
+
+## Grants, bulk steps and revisions together
+
+Each of them had passed a few thousand seeds alone. Together, at 351f0ab, 15 of the first 3,200 fresh seeds failed.
+
+| Seed | Failure | Cause and fix |
+|---|---|---|
+| 20000387, one in 250 | A write is unanswered for 3 s | A request with refusals confirmed its revision and was then admitted, each with the full timeout. `submit_readings` now does both within one deadline. |
+| 21890006, one in 1,000 | The simulator needs 3 to 9 GB | Two causes; see below. |
+| 12 | Two runs send different bytes | Protobuf writes a map in an order that depends on addresses. Messages are now serialized deterministically. |
+
+In 21890006, gateways send 8,000 random readings a second to 19 objects, and replay a backlog of 9 s. Each primary wrote history 1.2 s
+past the closed time after every request, and the next rollback revoked it. We first suspected the engine's memory, but a heap profile showed
+600 MB of logs on the simulated disks. With over 2 s of lag, only waves now write history, and only through the closed time plus 200 ms.
+
+That left several seeds at 3 to 5 GB. The rest was the simulator's: `CopyChecker` kept each log record for ever, encoded and parsed. Without that,
+seeds 20002197 and 20002983 need 0.8 GB. They still write each state 8 to 9 times, which is the price of writing ahead when most readings roll back.

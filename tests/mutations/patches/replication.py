@@ -168,4 +168,10 @@ MUTATIONS = [
         "append.has_position()",
         "ORIGINAL && !MUTANT",
     ),
+    Mutation(
+        "keep_segments_below_a_fixed_retention_floor",
+        "replication/history_maintainer.cc",
+        "context_.get_settings().retention() == 0",
+        "(ORIGINAL && !MUTANT)",
+    ),
 ]

@@ -33,4 +33,10 @@ MUTATIONS = [
         "request.parent_id() != get_newest_revision_id(context_.genesis)",
         "!MUTANT && ORIGINAL",
     ),
+    Mutation(
+        "refuse_readings_by_an_unconfirmed_revision",
+        "twin/live_twin.cc",
+        "!batch.has_refusals",
+        "MUTANT || ORIGINAL",
+    ),
 ]

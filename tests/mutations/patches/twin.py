@@ -46,4 +46,10 @@ MUTATIONS = [
         "reported_time_ = std::max(reported_time_, gvt.minimum_time);",
         "if (!MUTANT) ORIGINAL",
     ),
+    Mutation(
+        "write_history_ahead_in_a_backlog",
+        "twin/live_timeline.cc",
+        "get_closable_time() > final_time_ + kMaxWriteAheadLag",
+        "!MUTANT && ORIGINAL",
+    ),
 ]
