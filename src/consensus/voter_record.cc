@@ -5,6 +5,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "rpc/message_codec.h"
 #include "storage/storage_key.h"
 
 namespace twinwarp {
@@ -23,7 +24,7 @@ void write_voter_record(pb::VoterState& voter,
                         const pb::ControlState* control_state,
                         WriteBatch& batch) {
   if (control_state != nullptr) {
-    std::string bytes = control_state->SerializeAsString();
+    std::string bytes = serialize_message(*control_state);
     voter.set_control_state_checksum(compute_checksum(bytes));
     batch.put(kControlStateKey, std::move(bytes));
   } else if (!voter.has_control_state_checksum()) {

@@ -7,7 +7,7 @@
 namespace twinwarp::simulator {
 namespace {
 
-constexpr std::uint64_t kSeedCount = 20;
+constexpr std::uint64_t kSeedCount = 30;
 
 TEST(SimulationTest, SeedDeterminesEveryMessage) {
   std::set<std::uint64_t> fingerprints;
