@@ -6,6 +6,7 @@
 #include "base/system_clock.h"
 #include "cluster/version_history.h"
 #include "model/live_plant.h"
+#include "model/plant_version.h"
 #include "model/revision/plant_source.h"
 #include "node/allocator.h"
 #include "node/mapped_plant.h"

@@ -6,6 +6,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <condition_variable>
+#include <mutex>
 #include <span>
 #include <system_error>
 #include <thread>
@@ -17,6 +19,7 @@ namespace {
 
 // One huge page. The sync of a log waits for at most one such write.
 constexpr std::size_t kMappedChunkBytes = 2 << 20;
+constexpr std::chrono::seconds kPageReleaseInterval{30};
 
 class MappedPlant {
  public:
@@ -25,6 +28,7 @@ class MappedPlant {
       : definition_(std::move(definition)),
         thread_([this, directory](const std::stop_token& stop) {
           map_arrays(directory, stop);
+          release_pages_periodically(stop);
         }) {}
 
   ~MappedPlant() {
@@ -74,6 +78,19 @@ class MappedPlant {
                    directory.string(), std::generic_category().message(errno));
     }
     if (file >= 0) close(file);
+  }
+
+  // A what-if reads all objects. They stay in the page cache, but no longer
+  // count as this process's memory.
+  void release_pages_periodically(const std::stop_token& stop) const {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stopped;
+    while (!stopped.wait_for(lock, stop, kPageReleaseInterval,
+                             [&] { return stop.stop_requested(); })) {
+      for (void* const chunk : chunks_)
+        madvise(chunk, kMappedChunkBytes, MADV_DONTNEED);
+    }
   }
 
   bool map_chunk(void* chunk, int file) {

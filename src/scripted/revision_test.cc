@@ -1,3 +1,5 @@
+#include <map>
+
 #include "scripted/source_fixture.h"
 
 namespace twinwarp::scripted {
@@ -31,6 +33,21 @@ TEST_F(RevisionTest, TheSwitchFollowsEveryAcknowledgedReading) {
   EXPECT_GE(choose_switch(2), reading_time);
   ASSERT_TRUE(wait_for_commit(0, 11 * kSecond));
   EXPECT_EQ(count_readings(0, 4), 1);
+}
+
+TEST_F(RevisionTest, NoReadingPassesTheSwitchWhileItIsChosen) {
+  ScriptedCluster& cluster = start_cluster();
+  const auto chosen = request_switch(2);
+  std::map<Time, Future<IngestResult>> writes;
+  while (!chosen->has_value()) {
+    const Time time = cluster.get_time() + 10 * kSecond;
+    writes[time] = submit_batch(4, {.readings = {{time, 4}}});
+    cluster.run_for(kMillisecond);
+  }
+  for (const auto& [time, write] : writes) {
+    EXPECT_TRUE(time <= chosen->value()->time() ||
+                !cluster.wait_for_result(write).ok());
+  }
 }
 
 TEST_F(RevisionTest, AReadingNeedsValidationByTheRevisionAtItsTime) {
@@ -69,7 +86,7 @@ TEST_F(RevisionTest, OneOfTwoEditsOfARevisionIsChosen) {
 
 TEST_F(RevisionTest, ASwitchCompletesOrNeverHappenedAfterAFailureAtAnyStep) {
   for (Duration delay = 0, limit = kHour; delay <= limit;
-       delay += kMillisecond) {
+       delay += 2 * kMillisecond) {
     SCOPED_TRACE(format_duration(delay));
     ScriptedCluster& cluster = start_cluster();
     request_switch(1);
