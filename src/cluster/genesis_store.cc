@@ -7,6 +7,7 @@
 #include "absl/strings/numbers.h"
 #include "base/compression.h"
 #include "cluster/settings.h"
+#include "rpc/message_codec.h"
 
 namespace twinwarp {
 namespace {
@@ -39,7 +40,7 @@ void write_genesis(const pb::Genesis& genesis, NodeIndex node,
                    WriteBatch& batch) {
   batch.put(kFormatKey, std::to_string(genesis.format_version()));
   batch.put(kNodeKey, std::to_string(node));
-  batch.put(kGenesisKey, compress_bytes(genesis.SerializeAsString()));
+  batch.put(kGenesisKey, compress_bytes(serialize_message(genesis)));
 }
 
 absl::StatusOr<std::optional<pb::Genesis>> read_genesis(Storage& storage,
