@@ -212,7 +212,8 @@ void set_failure_factors(double count, double expected_count,
                                            (kLinePriorCount + count));
 }
 
-LineFactors compute_factors(const LineRecord& line) {
+// Without `knows_space`, a stop of the line may have been one downstream.
+LineFactors compute_factors(const LineRecord& line, bool knows_space) {
   const LineSurvey& survey = line.survey;
   LineFactors factors;
   if (line.interval_count >= kMinIntervalCount && survey.cycle_time > 0) {
@@ -223,7 +224,8 @@ LineFactors compute_factors(const LineRecord& line) {
   if (survey.expected_failure_count > 0) {
     set_failure_factors(survey.failure_count, survey.expected_failure_count,
                         survey.repair_count, factors);
-  } else if (!survey.has_variable_cycle && survey.expected_stop_time > 0) {
+  } else if (knows_space && !survey.has_variable_cycle &&
+             survey.expected_stop_time > 0) {
     set_failure_factors(
         line.stop_count,
         (line.interval_count + line.stop_count) * survey.expected_stop_count,
@@ -235,7 +237,14 @@ LineFactors compute_factors(const LineRecord& line) {
 
 void start_survey(Step& step) {
   auto& line = step.upsert_record<LineRecord>();
-  SurveyMessage message = {.factors = compute_factors(line)};
+  // After a start without initial parts, the queue behind the line is unknown
+  // until the model's has been full.
+  const ObjectDefinition& station = step.get_object();
+  const bool knows_space =
+      line.was_blocked || station.initial_part_count > 0 ||
+      step.get_plant().objects[station.outputs[0].peer].type ==
+          ObjectType::kSink;
+  SurveyMessage message = {.factors = compute_factors(line, knows_space)};
   step.send_message(step.get_index(), 0, message);
   for (const GateDependent& dependent : step.get_object().gate_dependents) {
     if (dependent.output != kNoIndex || dependent.is_reader) continue;

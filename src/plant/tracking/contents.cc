@@ -212,7 +212,10 @@ void balance_content(Step& step, int count, const PartId& id) {
     ++step.upsert_record<SurplusRecord>().count;
   } else if (is_recovering(step, kReaderGate) &&
              !(has_id && section.loop_sink != kNoObject)) {
-    step.upsert_record<OutageRecord>(kReaderGate).missing_count += count;
+    // A part that a level has adopted in the section was in no flow.
+    if (!id.is_generated() || has_id ||
+        step.get_plant().objects[id.get_origin()].type < ObjectType::kBuffer)
+      step.upsert_record<OutageRecord>(kReaderGate).missing_count += count;
   } else if (section.loop_sink != kNoObject &&
              (has_id ||
               step.get_core().admitted_count >= section.loop_start_count)) {

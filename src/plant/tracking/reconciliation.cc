@@ -141,7 +141,11 @@ void confirm_sighting(Step& step, PartId passed_id) {
   }
   if (is_in_order &&
       (sighting.stage == SightingStage::kNew || is_order_restored(step))) {
-    confirm_sequence(step, sighting.stage == SightingStage::kNew);
+    confirm_sequence(step,
+                     sighting.stage == SightingStage::kNew &&
+                         step.get_view()
+                                 .find_record_by_id<PassageRecord>(passed_id)
+                                 ->was_forced == 0);
   }
   end_settled_debt(step);
   confirm_passage(step, passed_id);
