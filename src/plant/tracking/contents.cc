@@ -264,8 +264,9 @@ void handle_level_probe(Step& step, Message probe) {
         step, std::exchange(step.upsert_record<LevelRecord>().difference, 0));
   } else if (!object.has_completion_sensor && !object.has_body_id_sensor) {
     // A surplus upstream is pushed on first.
-    if (!probe.flag ||
-        step.get_view().copy_record<LevelRecord>().difference >= -1)
+    const auto* const level = step.get_view().find_record<LevelRecord>();
+    if (!probe.flag || level == nullptr ||
+        step.get_core().part_count <= level->count + 2)
       forward_level_probe(step, step.get_index(), probe);
   } else if (!has_settled_gate(step)) {
     // Settling its debt will change the content.

@@ -42,7 +42,9 @@ struct WithdrawalMessage {
   // The objects that it may still pass.
   std::uint16_t remaining_count = 4096;
   // Selects the input of a merge.
-  std::uint16_t turn = 0;
+  std::uint8_t turn = 0;
+  // With kToReader: whether only the model had supplied the part.
+  bool is_unread = false;
   std::int64_t count = 0;
 };
 
@@ -104,6 +106,17 @@ void withdraw_jobs(Step& step, std::size_t output, std::int64_t count) {
   jobs = {jobs.count + count, departed};
 }
 
+// The next reader may yet ask this counter for the same correction.
+void add_skipped_counts(Step& step, int skipped_count) {
+  const std::int64_t count =
+      step.get_view().copy_record<GateRecord>(kCompletionGate).sensor_count;
+  auto& outage = step.upsert_record<OutageRecord>(kCompletionGate);
+  if (count - std::exchange(outage.offset_sighting_count, count) >=
+      kMaxRecoveryCount)
+    outage.missing_count = 0;
+  outage.missing_count += skipped_count;
+}
+
 void forward_upstream(Step& step, WithdrawalMessage message) {
   Links links;
   for (const Link& link : step.get_object().inputs) {
@@ -133,7 +146,9 @@ void handle_upstream_withdrawal(Step& step, const WithdrawalMessage& message) {
     return;
   if (message.direction == Direction::kToReader) {
     if (!object.has_body_id_sensor) {
-      if (gate == nullptr) forward_upstream(step, message);
+      if (gate != nullptr) return;
+      if (message.is_unread) withdraw_jobs(step, message.link, 1);
+      forward_upstream(step, message);
     } else if (is_recovering(step, kReaderGate) &&
                get_outage(step).uncertainty > 0) {
       withdraw_jobs(step, message.link, 1);
@@ -146,8 +161,9 @@ void handle_upstream_withdrawal(Step& step, const WithdrawalMessage& message) {
     const std::int64_t sensor_count = gate->sensor_count;
     auto& outage = step.upsert_record<OutageRecord>(kCompletionGate);
     if (sensor_count - outage.offset_sighting_count < kMaxRecoveryCount)
-      skipped_count =
-          std::clamp<std::int64_t>(-message.count, 0, outage.missing_count);
+      skipped_count = std::clamp<std::int64_t>(
+          -message.count, std::min(outage.missing_count, 0L),
+          std::max(outage.missing_count, 0L));
     outage.missing_count -= skipped_count;
     step.upsert_record<GateRecord>(kCompletionGate).written_off_count +=
         message.count + skipped_count;
@@ -421,13 +437,7 @@ bool discard_estimate(Step& step) {
 void skip_count(Step& step) {
   discard_evidence(step, kCompletionGate);
   withdraw_jobs(step, 0, -1);
-  const std::int64_t count =
-      step.get_view().copy_record<GateRecord>(kCompletionGate).sensor_count;
-  auto& outage = step.upsert_record<OutageRecord>(kCompletionGate);
-  if (count - std::exchange(outage.offset_sighting_count, count) >=
-      kMaxRecoveryCount)
-    outage.missing_count = 0;
-  ++outage.missing_count;
+  add_skipped_counts(step, 1);
 }
 
 void withdraw_forced_part(Step& step) {
@@ -439,12 +449,16 @@ void withdraw_forced_part(Step& step) {
 }
 
 void return_unaccounted_part(Step& step) {
+  if (is_real_id(step.get_plant(), step.get_slot(0).part.id))
+    add_skipped_counts(step, -1);
   if (has_directory(step))
-    forward_upstream(step, {.direction = Direction::kToReader, .count = 1});
+    forward_upstream(step, {.direction = Direction::kToReader,
+                            .is_unread = is_unread_id(step.get_slot(0).part.id),
+                            .count = 1});
 }
 
 void move_surplus_upstream(Step& step) {
-  const std::uint16_t turn = step.upsert_record<SurplusRecord>().moved_count++;
+  const std::uint8_t turn = step.upsert_record<SurplusRecord>().moved_count++;
   forward_upstream(
       step, {.direction = Direction::kToCounter, .turn = turn, .count = 1});
 }

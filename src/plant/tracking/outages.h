@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "plant/model/step.h"
-#include "plant/model/tracking_records.h"
+#include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
 
@@ -22,6 +22,11 @@ struct ReferenceMessage {
   // The bodies that have passed the reader, plus a constant.
   std::int64_t count = 0;
 };
+
+// Whether a source with a reader has supplied `id` without reading it.
+inline bool is_unread_id(const PartId& id) {
+  return id.is_generated() && id.get_serial_number() >= kUnreadSerialOffset;
+}
 
 void send_reference_counts(Step& step, bool is_continuous);
 void handle_reference_count(Step& step, ReferenceMessage message);

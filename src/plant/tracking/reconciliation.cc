@@ -473,7 +473,12 @@ bool fetch_part(Step& step, const SightingRecord& sighting) {
           !step.get_plant().objects[sighting.holder].section.is_counted;
       if (!is_recalled && step.get_object().type != ObjectType::kSource) {
         count_possible_duplicate(step);
-        balance_content(step, -1);
+        // A body that was withdrawn upstream has only changed its section.
+        if (sighting.holder == kNoObject ||
+            sighting.holder == step.get_index() ||
+            !step.get_plant().objects[sighting.holder].has_completion_sensor ||
+            step.get_object().section.loop_sink != kNoObject)
+          balance_content(step, -1);
       }
       return true;
     }

@@ -103,8 +103,7 @@ bool exceeds_limit(Step& step, const SearchRecord& search) {
   if (step.get_core().part_count > 0) {
     const PartId& id = step.get_slot(0).part.id;
     // When an unread part left its source is only a guess.
-    if (id.is_generated() && id.get_serial_number() >= kUnreadSerialOffset)
-      return false;
+    if (is_unread_id(id)) return false;
     if (std::bit_cast<PullLimit>(search.argument).needs_anonymous_part != 0 &&
         is_real_id(step.get_plant(), id))
       return true;
