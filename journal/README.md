@@ -100,6 +100,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Readers after outages and bad reads](reader-sequences.md)
 - [PLC restarts, outages and clock offsets](plc-faults.md)
 - [A wrong content is a wrong flow: outages, final repair loops and guessed queues](outage-recovery.md)
+- [Estimates in the objects' own state](parameter-estimation.md)
 - [Why a counted station is silent](silent-stations.md)
 - [The status of a robot](robot-status.md)
 - [An independent ground truth](ground-truth.md)
