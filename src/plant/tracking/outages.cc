@@ -43,8 +43,8 @@ struct WithdrawalMessage {
   std::uint16_t remaining_count = 4096;
   // Selects the input of a merge.
   std::uint8_t turn = 0;
-  // With kToReader: whether only the model had supplied the part.
-  bool is_unread = false;
+  // With kToReader: the kind of ID that the withdrawn part had.
+  enum IdKind : std::uint8_t { kGenerated, kUnread, kReal } id_kind = {};
   std::int64_t count = 0;
 };
 
@@ -106,10 +106,15 @@ void withdraw_jobs(Step& step, std::size_t output, std::int64_t count) {
   jobs = {jobs.count + count, departed};
 }
 
-// The next reader may yet ask this counter for the same correction.
+std::int64_t count_evidence(const Step& step) {
+  const GateKind kind =
+      step.get_object().has_completion_sensor ? kCompletionGate : kReaderGate;
+  return step.get_view().copy_record<GateRecord>(kind).sensor_count;
+}
+
+// The next reader may yet ask this gate for the same correction.
 void add_skipped_counts(Step& step, int skipped_count) {
-  const std::int64_t count =
-      step.get_view().copy_record<GateRecord>(kCompletionGate).sensor_count;
+  const std::int64_t count = count_evidence(step);
   auto& outage = step.upsert_record<OutageRecord>(kCompletionGate);
   if (count - std::exchange(outage.offset_sighting_count, count) >=
       kMaxRecoveryCount)
@@ -147,24 +152,29 @@ void handle_upstream_withdrawal(Step& step, const WithdrawalMessage& message) {
   if (message.direction == Direction::kToReader) {
     if (!object.has_body_id_sensor) {
       if (gate != nullptr) return;
-      if (message.is_unread) withdraw_jobs(step, message.link, 1);
+      if (message.id_kind == WithdrawalMessage::kUnread)
+        withdraw_jobs(step, message.link, 1);
       forward_upstream(step, message);
     } else if (is_recovering(step, kReaderGate) &&
                get_outage(step).uncertainty > 0) {
       withdraw_jobs(step, message.link, 1);
       ++modify_outage(step).missing_count;
+      if (message.id_kind == WithdrawalMessage::kReal)
+        add_skipped_counts(step, -1);
     }
     return;
   }
   std::int64_t skipped_count = 0;
-  if (gate != nullptr) {
-    const std::int64_t sensor_count = gate->sensor_count;
+  if (gate != nullptr || object.has_body_id_sensor) {
+    const std::int64_t sensor_count = count_evidence(step);
     auto& outage = step.upsert_record<OutageRecord>(kCompletionGate);
     if (sensor_count - outage.offset_sighting_count < kMaxRecoveryCount)
       skipped_count = std::clamp<std::int64_t>(
           -message.count, std::min(outage.missing_count, 0L),
           std::max(outage.missing_count, 0L));
     outage.missing_count -= skipped_count;
+  }
+  if (gate != nullptr) {
     step.upsert_record<GateRecord>(kCompletionGate).written_off_count +=
         message.count + skipped_count;
   }
@@ -449,12 +459,15 @@ void withdraw_forced_part(Step& step) {
 }
 
 void return_unaccounted_part(Step& step) {
-  if (is_real_id(step.get_plant(), step.get_slot(0).part.id))
+  const PartId id = step.get_slot(0).part.id;
+  WithdrawalMessage message = {.direction = Direction::kToReader, .count = 1};
+  if (is_real_id(step.get_plant(), id)) {
+    message.id_kind = WithdrawalMessage::kReal;
     add_skipped_counts(step, -1);
-  if (has_directory(step))
-    forward_upstream(step, {.direction = Direction::kToReader,
-                            .is_unread = is_unread_id(step.get_slot(0).part.id),
-                            .count = 1});
+  } else if (is_unread_id(id)) {
+    message.id_kind = WithdrawalMessage::kUnread;
+  }
+  if (has_directory(step)) forward_upstream(step, message);
 }
 
 void move_surplus_upstream(Step& step) {
