@@ -17,6 +17,8 @@ constexpr std::int64_t kMinAgeInOrder = 5;
 // scrap that no sensor has reported.
 constexpr std::int64_t kMinAgeOutOfOrder = 30;
 constexpr std::size_t kMaxUnreportedScrapCount = 8;
+// Time for another reader to claim a body that rework has taken there.
+constexpr std::int64_t kMinAgeWithReworkExit = 120;
 constexpr std::int64_t kMaxAge = 400;
 constexpr std::size_t kMaxRecordCount = 32;
 constexpr std::size_t kMaxSectionLength = 1000;
@@ -182,7 +184,8 @@ bool is_presumed_missed(const Step& step, const PartId& id) {
   }
   const std::int64_t sighting_count = count_sightings(step);
   const std::int64_t age = sighting_count - record->sighting_count;
-  if (age < kMinAgeOutOfOrder)
+  if (age < (step.get_object().is_unavoidable_reader ? kMinAgeOutOfOrder
+                                                     : kMinAgeWithReworkExit))
     return age >= kMinAgeInOrder && is_order_fixed(step);
   std::size_t old_count = 0;
   state.visit_records<OvertakenRecord>(
