@@ -22,6 +22,7 @@ from what_if import time_scenario
 
 MIN_IDLE_SECONDS = 2
 
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_deployment_options(parser, remote=True)

@@ -50,4 +50,5 @@ cluster's first what-if. `bench/single_run.py` makes this comparison.
 
 The default is 2%, 16% and 6% slower than the best fixed number. On the reference plant that misses the goal of 10%. The
 default ran first in each turn, so it alone loaded an uncached fork, and twice it followed a second after 68 cancelled runs.
-We did not separate these effects from the choice. Shared fleets and the serial line were not timed on separate machines.
+We did not separate these effects from the choice. After [later work](time-warp-blocks.md), the default was 0% slower on the
+reference plant and 7% on the coupled one; [performance](../docs/performance.md#what-ifs) also has shared fleets and the serial line.
