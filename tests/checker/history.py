@@ -49,7 +49,8 @@ class History:
             self.reading_count += 1
             self.replayed_count += time > self.replay_start_time
             sensor = get_base_name(sensor)
-            if sensor in watched_sensors:
+            # After bad quality, a query shows the last good value.
+            if sensor in watched_sensors and value is not None:
                 self.series[sensor].append((time, sequence, value))
             measured_time = time if original_time is None else original_time
             if original_time is not None and original_time < newest_times[sensor]:

@@ -80,8 +80,9 @@ class Workload:
     def run_clients(self, rate: float, horizon: str = "10m") -> Iterator[None]:
         """`rate` is the holding writers' total in readings per second."""
         self.recorder.add_note("begin", self._earliest_time)
-        with Workers() as workers:
-            self._start_operators(workers)
+        # The sources keep holding while a long backup or edit finishes.
+        with Workers() as workers, Workers() as operators:
+            self._start_operators(operators)
             sources = self._start_writers(workers, rate)
             self._start_readers(workers, horizon)
             yield
