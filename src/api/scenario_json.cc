@@ -235,7 +235,6 @@ json describe_scenario(const pb::ScenarioRecord& record) {
       {"consistency", "speculative"},
       {"progress", record.progress()},
       {"submitted_at", format_time(record.request().submit_time())},
-      {"utc_offset_minutes", record.request().utc_offset_minutes()},
       {"request", describe_request(record.request())},
       {"execution",
        {{"sequential_run_count", execution.sequential_run_count()},
@@ -251,6 +250,10 @@ json describe_scenario(const pb::ScenarioRecord& record) {
         {"remote_anti_message_count", execution.remote_anti_message_count()},
         {"wall_seconds",
          static_cast<double>(execution.wall_duration()) / kSecond}}}};
+  // Records of earlier releases have no offset, and keep their description.
+  if (const int offset_minutes = record.request().utc_offset_minutes()) {
+    description["utc_offset_minutes"] = offset_minutes;
+  }
   if (record.state() == pb::ScenarioRecord::FAILED) {
     description["error"] = {{"code", "expired"}, {"message", record.error()}};
   }
