@@ -109,3 +109,4 @@ The remaining spike was in the first second, when 200 clients connect. Pacing th
 (3d79d54) was not enough: the p99 was 643 and 810 ms against 216 without clients. These clients begin with a P-384 key, which takes the
 server eight times as long as X25519. It now asks for X25519 if the client supports it (e1d0fd3). Summaries then had 232 ms against 284,
 and exports 400 ms, still from their first second. Each figure is one run.
+Killing one of the five nodes stalled commit for 714 ms without the flood and 641 ms with it.
