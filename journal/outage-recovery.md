@@ -45,6 +45,7 @@ Cases with a wrong determined value, in random samples of the layouts:
 | It withdraws all at once; levels wait for the gates' debts (2 h outages only, from here on) | 30 | 1,674 |
 | The balance is settled when the sequence returns; an estimate forces no gate | 17 | 2,700 |
 | The correction also goes upstream across counters (random lines) | 1 | 2,016 |
+| Settling waits for 16 sightings in order; an overflow is corrected once (all layouts and outages, fresh seed 21) | 2 | 27,432 |
 
 Withdrawing one part at a time failed because the counter downstream held its whole debt meanwhile, and the section overflowed.
 
@@ -74,4 +75,9 @@ later: the twin had 1 body in a 35-minute oven, and 38 in an empty store.
 Seventeen rules were switched off one at a time, on four plants with bad reads, repainting and rare samples. Four that changed
 the mean errors by about 0.01 points or improved them were deleted: a longer wait behind a rework exit, a withdrawal after 16
 overtaken bodies, the adoption of a skipped body, and the tolerance of a level. The return of a body that has passed early
-looked as useless, and was restored when fresh seeds gave 2.5% instead of 1.0% in output. The directory grew all the same.
+looked as useless, and was restored when fresh seeds gave 2.5% instead of 1.0% in output. So was the wait behind a rework exit:
+without it, one seed of three wrote off repainted bodies as lost reads, which lowered the threshold for the next, and ended 5.7%
+too high. Mean errors on a few seeds do not show such a rule's value.
+
+The directory grew from 3,555 to 4,479 lines. With a counter on every station, sampled every 5 minutes, the share of bodies in the right
+area fell from 93.1 to 90.8% (worst seed: 91.6 to 79.2%); that was not traced.

@@ -27,7 +27,8 @@ The difficulty is to tell a line's own stop from starvation and blocking. The bi
 | Subtract setups; no failure estimate while the queue behind a line is unknown | +0.40% | -2.42% | +0.05% |
 
 Counters alone do not determine the contents after a start without `initial_parts`. The twin then takes blocking for
-failures. That case misses the target.
+failures. That case misses the target. On 16 fresh seeds the first column was +0.57 ± 0.13%, which misses it too; the
+cause was not traced.
 
 ## Cost
 
