@@ -68,13 +68,7 @@ PartitionedModel create_live_plant(const SharedDefinition& definition,
 
 absl::StatusOr<PartitionedModel> load_live_plant(const ModelSource& source) {
   TWINWARP_ASSIGN_OR_RETURN(const auto definition, load_definition(source));
-  return create_stored_plant(definition, source.seed);
-}
-
-PartitionedModel create_stored_plant(
-    const std::shared_ptr<plant::PlantDefinition>& definition,
-    std::uint64_t seed) {
-  PartitionedModel partitioned = create_live_plant(definition, seed);
+  PartitionedModel partitioned = create_live_plant(definition, source.seed);
   partitioned.set_revision_end_times = [definition](std::vector<Time> times) {
     definition->revision_end_times = std::move(times);
   };

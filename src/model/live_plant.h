@@ -18,9 +18,6 @@ PartitionedModel create_live_plant(
 
 // The same for a stored revision; see model/revision/plant_source.h.
 absl::StatusOr<PartitionedModel> load_live_plant(const ModelSource& source);
-PartitionedModel create_stored_plant(
-    const std::shared_ptr<plant::PlantDefinition>& definition,
-    std::uint64_t seed);
 
 // Returns the last release that has the event handler of `version`.
 // Requires: 1 <= version < plant::kModelVersion.

@@ -7,9 +7,7 @@
 #include "cluster/version_history.h"
 #include "model/live_plant.h"
 #include "model/plant_version.h"
-#include "model/revision/plant_source.h"
 #include "node/allocator.h"
-#include "node/mapped_plant.h"
 #include "node/secrets.h"
 #include "node/slow_plant_model.h"
 #include "plant/file/plant_file.h"
@@ -40,15 +38,10 @@ absl::StatusOr<pb::Genesis> create_genesis(const ClusterConfig& config,
   return genesis;
 }
 
-absl::StatusOr<PartitionedModel> load_node_model(
-    const std::filesystem::path& data_directory, SlowLp slow_lp,
-    const ModelSource& source) {
-  // See journal/plant-loading.md.
-  constexpr std::size_t kMinMappedObjectCount = 200'000;
-  TWINWARP_ASSIGN_OR_RETURN(auto definition, load_definition(source));
-  if (definition->objects.size() >= kMinMappedObjectCount)
-    definition = map_to_file(std::move(definition), data_directory);
-  PartitionedModel partitioned = create_stored_plant(definition, source.seed);
+absl::StatusOr<PartitionedModel> load_node_model(SlowLp slow_lp,
+                                                 const ModelSource& source) {
+  TWINWARP_ASSIGN_OR_RETURN(PartitionedModel partitioned,
+                            load_live_plant(source));
   // The text and its parsed form took more than the definition.
   release_free_pages(SIZE_MAX, /*kept_bytes=*/0);
   if (slow_lp.event_time > 0) {

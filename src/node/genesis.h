@@ -13,8 +13,7 @@ absl::StatusOr<pb::Genesis> create_genesis(const ClusterConfig& config,
                                            std::string_view plant_text);
 
 // For ModelLoader.
-absl::StatusOr<PartitionedModel> load_node_model(
-    const std::filesystem::path& data_directory, SlowLp slow_lp,
-    const ModelSource& source);
+absl::StatusOr<PartitionedModel> load_node_model(SlowLp slow_lp,
+                                                 const ModelSource& source);
 
 }  // namespace twinwarp

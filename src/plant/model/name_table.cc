@@ -38,14 +38,6 @@ void NameTable::append_hidden_name(std::string_view name) {
   names_.push_back(block.substr(block.size() - name.size()));
 }
 
-std::vector<std::span<const std::byte>> NameTable::list_arrays() const {
-  std::vector arrays = {std::as_bytes(std::span(slots_)),
-                        std::as_bytes(std::span(names_))};
-  for (const auto& block : blocks_)
-    arrays.push_back(std::as_bytes(std::span(*block)));
-  return arrays;
-}
-
 std::optional<std::uint32_t> NameTable::find_index(
     std::string_view name) const {
   const std::uint32_t index = slots_[find_slot(name, hash_name(name))].index;

@@ -43,8 +43,6 @@ class NameTable {
       std::span<const std::string_view> names,
       absl::FunctionRef<void(std::uint32_t)> prefetch_entry) const;
 
-  std::vector<std::span<const std::byte>> list_arrays() const;
-
  private:
   static constexpr std::uint32_t kEmpty = 0xffffffff;
   struct Slot {
