@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/settings.h"
+#include "membership/placement.h"
 #include "simulator/copy_checker.h"
 #include "simulator/data_loss.h"
 #include "simulator/fault_injector.h"
@@ -76,7 +77,13 @@ class Simulation {
           random_.draw_one_in(5)) {
         run_cold_start();
       }
-      if (random_.draw_one_in(8)) run_downtime();
+      if (random_.draw_one_in(8)) {
+        if (!parameters_.uses_plant && random_.draw_one_in(8)) {
+          run_unbalanced_catch_up();
+        } else {
+          run_downtime(random_.draw_uniform(2 * kSecond, 9 * kSecond));
+        }
+      }
       run_with_faults();
     } else if (parameters_.profile == Profile::kDrains) {
       run_with_drains();
@@ -272,14 +279,36 @@ class Simulation {
   }
 
   // The faults that follow strike during the bulk steps of the catch-up.
-  void run_downtime() {
+  void run_downtime(Duration duration) {
     begin_phase("downtime");
     const FaultEnd restore_power =
         begin_total_power_loss(injector_.get_context(), 0);
     environment_.run_for(2 * parameters_.settings.segment_duration() +
-                         random_.draw_uniform(2 * kSecond, 9 * kSecond));
+                         duration);
     restore_power();
     injector_.wait_for_late_machines();
+  }
+
+  // One slow machine makes the coordinator move primaries to faster replicas.
+  // The faults that follow strike before it has restored the placement.
+  void run_unbalanced_catch_up() {
+    wait_for_commit(environment_.get_time() + kSecond);
+    const auto count_primary_lps = [this](NodeIndex node) {
+      return list_primary_lps(cluster_.find_newest_configuration(), node)
+          .size();
+    };
+    const NodeIndex node = get_primary(cluster_.find_newest_configuration(), 0);
+    const std::size_t lp_count = count_primary_lps(node);
+    Machine& machine = cluster_.get_machine(node);
+    const auto event_count = static_cast<std::int64_t>(
+        machine.get_total_statistics().committed_event_count);
+    machine.set_event_cost(std::min(
+        kMaxEventCost, (checker_.get_commit_point() - kSimulationStart) /
+                           (2 * event_count + 1)));
+    run_downtime(40 * kSecond);
+    environment_.run_until(20 * kSecond,
+                           [&] { return count_primary_lps(node) < lp_count; });
+    machine.set_event_cost(kMicrosecond);
   }
 
   // Machines stay away after a power loss until the status names them.
