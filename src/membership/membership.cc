@@ -18,6 +18,7 @@ constexpr Duration kSilenceQuarantineLimit = 8 * kSecond;
 constexpr Duration kCrashLoopWindow = kSecond;
 constexpr Duration kInitialRelief = 15 * kSecond;
 constexpr Duration kReliefLimit = 4 * kMinute;
+constexpr Duration kLongSuspension = 3 * kSecond;
 constexpr std::size_t kMaxFaultCount = 2;
 // The most nodes that broken links exclude at a time.
 constexpr std::size_t kMaxCoverSize = 4;
@@ -114,9 +115,11 @@ bool Membership::is_health_check_finished() const {
     ++absent_count;
   }
   // More absences than the fault model allows usually mean that nodes are still
-  // starting, or that this node's own connections are stale.
+  // starting, or that this node's own connections are stale. After a long
+  // suspension, each connection that a peer has abandoned can fail a probe.
+  const bool has_resumed = context_.tasks.get_max_input_age() > kLongSuspension;
   const bool waits_for_absent =
-      absent_count > (is_cold_start() ? 0 : kMaxFaultCount);
+      absent_count > (is_cold_start() || has_resumed ? 0 : kMaxFaultCount);
   return !waits_for_absent ||
          context_.get_running_time() - std::max(start_time, arrival_time_) >=
              get_absence_timeout();

@@ -204,6 +204,7 @@ void ScriptedCluster::run_step() {
 
 void ScriptedCluster::run_machine(NodeIndex node) {
   Machine& machine = machines_[node];
+  if (machine.is_paused) return;
   if (std::exchange(machine.is_declared_lost, false)) {
     ++machine.set_aside_count;
     stop_nodes({node});

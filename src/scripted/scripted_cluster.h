@@ -72,6 +72,8 @@ struct Machine : Clock {
   Duration clock_error = 0;
   // The process ends at each write, and starts again.
   bool crashes_on_write = false;
+  // The process runs no ticks and no tasks.
+  bool is_paused = false;
   bool is_declared_lost = false;
   // The databases that it has set aside.
   int set_aside_count = 0;

@@ -21,4 +21,10 @@ MUTATIONS = [
         "decaying_maximum * 5 / 2",
         "MUTANT ? 0 : ORIGINAL",
     ),
+    Mutation(
+        "evict_at_once_after_a_suspension",
+        "membership/membership.cc",
+        "get_max_input_age() > kLongSuspension",
+        "ORIGINAL && !MUTANT",
+    ),
 ]
