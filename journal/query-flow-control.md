@@ -110,3 +110,6 @@ The remaining spike was in the first second, when 200 clients connect. Pacing th
 server eight times as long as X25519. It now asks for X25519 if the client supports it (e1d0fd3). Summaries then had 232 ms against 284,
 and exports 400 ms, still from their first second. Each figure is one run.
 Killing one of the five nodes stalled commit for 714 ms without the flood and 641 ms with it.
+
+On 80 machines, 2,000 object reads seemed not to finish after a flood's script was terminated. The nodes' counters showed that none had
+been sent. The harness waited for a new source name, and the killed feed's sources, with the same names, still held.

@@ -32,17 +32,21 @@ def run_feeds(
     """Starts and stops several feeds together. Yields once the first one holds."""
     client = Client(endpoints)
 
-    def list_holding_sources() -> set[str]:
+    def get_holding_watermarks() -> dict[str, str]:
         sources = client.get_json("/v1/status")["sources"]
-        return {source["name"] for source in sources if source["holding"]}
+        return {row["name"]: row["watermark"] for row in sources if row["holding"]}
 
     def has_started() -> bool:
         for process in processes:
             if process.poll() is not None:
                 raise RuntimeError(f"{process.args!r} exited with {process.returncode}")
-        return bool(list_holding_sources() - other_sources)
+        watermarks = get_holding_watermarks()
+        if any(option.startswith("--source-prefix") for option in option_lists[0]):
+            return bool(watermarks.keys() - other_sources.keys())
+        # The sources of a killed feed have the same names, and may still hold.
+        return bool(watermarks.items() - other_sources.items())
 
-    other_sources = list_holding_sources()
+    other_sources = get_holding_watermarks()
     reports = [{"is_only_feed": not other_sources} for _ in option_lists]
     processes: list[subprocess.Popen[bytes]] = []
     with contextlib.ExitStack() as stack:
