@@ -13,15 +13,13 @@ Every node parses the whole plant. For 750,000 objects the file has 251 MB, and 
 | Keep only a node's own LPs | Not built. Handlers read the definitions of neighbors in other LPs, any node routes any sensor and may run a whole what-if, and a failover gives it new LPs within 0.5 s. |
 | Map a compiled definition, ordered by LP | Not built: a definition has vectors, which every handler reads, so it would need a second layout. |
 | Shared parameter records and compact vectors | Not built. We estimated half the size, still for the whole plant on every node. |
-| Write the parsed arrays to an unnamed file, and map it over them | Built. The addresses stay, so no reader changes, and the kernel keeps the pages in use. A node without LPs went from 0.97 to 0.29 GB, and to 0.22 GB with each name stored once. |
-| Allocate the arrays in that file from the start | Not built. It would lower the peak, but the kernel's writeback would compete with the log's syncs. |
+| Store each name once | Built: a node without LPs has 0.93 GB for 0.97 GB, in one run each. |
+| Write the parsed arrays to an unnamed file, and map it over them | Built in a4931f0, and removed in b05b0e0. |
 
-A thread writes and syncs 2 MiB at a time, so a start does not wait for it. Smaller plants stay in huge pages, which
-what-ifs need. The peak during the parse remains.
-
-On 80 machines, 20 sampled nodes had 1.01 to 1.10 GB before. With the file, 5 had 0.24 to 0.38 GB, but 15 had 0.80 to 0.90 GB,
-probably because a calibration run had read every object. Those pages are reclaimable, and the node now unmaps
-them every 30 s. We checked that only on a local node, after `GET /v1/layout`.
+The mapping kept all addresses, so no reader changed, and a node without LPs needed 0.22 GB. But a page that the kernel
+evicts returns from the disk without a checksum. A damaged block could so change a parameter, and a primary would commit
+a wrong history. We found that by reading, and did not reproduce it. A mapped compiled definition has the same flaw,
+so compact records are the next step.
 
 On-Demand skips a value without checking it, and took `"unit": ...` between two entries for a wrong entry, not for a
 syntax error. We found that by comparing old and new messages for 1,000 mutated files. A file with errors is now
