@@ -84,9 +84,15 @@ TEST_F(RevisionTest, OneOfTwoEditsOfARevisionIsChosen) {
                                             absl::StatusCode::kAlreadyExists));
 }
 
-TEST_F(RevisionTest, ASwitchCompletesOrNeverHappenedAfterAFailureAtAnyStep) {
-  for (Duration delay = 0, limit = kHour; delay <= limit;
-       delay += 2 * kMillisecond) {
+// The parameter selects the even or the odd steps, which halves a test's time.
+class SwitchFailureTest : public RevisionTest,
+                          public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Steps, SwitchFailureTest, testing::Values(0, 1));
+
+TEST_P(SwitchFailureTest, ASwitchCompletesOrNeverHappened) {
+  for (Duration delay = GetParam() * kMillisecond, limit = kHour;
+       delay <= limit; delay += 2 * kMillisecond) {
     SCOPED_TRACE(format_duration(delay));
     ScriptedCluster& cluster = start_cluster();
     request_switch(1);
