@@ -75,12 +75,10 @@ close those gaps. With `gateways`, a temporary counter showed that grants made 4
 | A restored backup gave 25 wrong committed answers, without an error | `plant-edits` with `backup`, in the first run with faults | A node that had missed a switch served the genesis, so the backup stored segments under the indexes of another layout. A switch used to require a restart, and the route only tested for that. |
 | One ID was two parts, or missing from the directory, in about 40 of 5,600 seeds | The property test of revisions, with orders, ten edits for each seed, and edits that remove all readers | A source's prepared part is not in the directory. A new reader made its ID one that readers may adopt. The test's own 150 seeds had passed. |
 | `declare-lost` timed out after 2 minutes, with the cluster stopped | Repeated cold starts with one fixed pair of cut links | The node that took the command had no link to the coordinator, which was blocked and had no reason to resign. The declaration is now relayed. |
+| A node stayed drained after an acknowledged `undrain` | Two long runs that never counted as repaired; only the second recorded the status | The node still retried the request of a killed `drain` command, and that retry came last. It now takes one such command for a node at a time. |
 
 Grants and spans lost and changed nothing. Nor did any answer of releases 0.1.0 and af517d9 change through upgrades, a downtime,
 edits, two empty disks and a restore.
-
-One cold start committed normally but never counted as repaired, and the record could not say why. It did not recur in 55 repetitions.
-Probably the request of the killed `drain` command was applied after the `undrain`. The harness now reports the status on that timeout.
 
 With a reader on 30% of the stations, the checker's random body IDs jump across the plant hundreds of times a second. Each jump is a chain of
 zero-delay messages, so a busy machine caught up at barely real time, before these changes too.

@@ -72,6 +72,32 @@ TEST_F(PlannedMoveTest, ANodeCopiesTheTailBeforeItRejoins) {
   EXPECT_TRUE(has_replica(2));
 }
 
+TEST_F(PlannedMoveTest, TheRetryOfADrainDoesNotUndoALaterUndrain) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 7});
+  const auto start_command = [&](bool is_drained) {
+    return start_future<bool>([&](const Callback<bool>& done) {
+      cluster.get_service(6).set_drained(
+          1, is_drained,
+          [done](const absl::Status& status) { done(status.ok()); });
+    });
+  };
+  for (int delay_ms = 100; delay_ms < 2000; delay_ms += 300) {
+    cluster.get_network().cut_links(6, {0, 1, 2, 3, 4});
+    start_command(true);
+    cluster.run_for(delay_ms * kMillisecond);
+    Future<bool> undrain = start_command(false);
+    cluster.run_for(500 * kMillisecond);
+    cluster.get_network().heal_links();
+    for (int attempt = 0; attempt < 4; ++attempt) {
+      cluster.run_for(4 * kSecond);
+      if (!undrain->value().value()) undrain = start_command(false);
+    }
+    EXPECT_EQ(cluster.get_service(0).get_configuration().members(1).state(),
+              pb::Member::ACTIVE)
+        << "delay_ms=" << delay_ms;
+  }
+}
+
 TEST_F(PlannedMoveTest, OverlappingDrainsDoNotAddUpTheirStalls) {
   ScriptedCluster& cluster = start_cluster({.node_count = 12});
   for (const bool is_drained : {true, false, true}) {

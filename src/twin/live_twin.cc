@@ -161,10 +161,19 @@ void LiveTwin::change_settings(const pb::SettingsChange& change,
 
 void LiveTwin::set_drained(NodeIndex node, bool is_drained,
                            StatusCallback done) {
+  // The retries of the earlier command could otherwise undo this one.
+  if (!pending_drain_nodes_.insert(node).second) {
+    return done(absl::UnavailableError(fmt::format(
+        "an earlier drain or undrain of node {} is in progress", node)));
+  }
   pb::DrainRequest request;
   request.set_node(node);
   request.set_is_drained(is_drained);
-  send_command(request, std::move(done));
+  send_command(request, [this, node,
+                         done = std::move(done)](const absl::Status& status) {
+    pending_drain_nodes_.erase(node);
+    done(status);
+  });
 }
 
 void LiveTwin::declare_lost(NodeIndex node, StatusCallback done) {

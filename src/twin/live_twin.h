@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "commit/commit_reader.h"
@@ -98,6 +99,7 @@ class LiveTwin : public TwinService {
   // For the calls that the coordinator of a stopped cluster still serves. In
   // coordinator_'s queue they would time out behind the calls that it refuses.
   CoordinatorClient operator_client_;
+  std::set<NodeIndex> pending_drain_nodes_;
   CommitReader commit_reader_{context_, state_.view, coordinator_};
   HoldRegistrar registrar_;
   WatermarkRelay relay_;
