@@ -37,6 +37,7 @@ minutes, the coordinator's first probes met stale connections, and it evicted al
 A review that finds more than two nodes absent now keeps probing for `grace_period`. With five nodes, only two are absent
 in that case, and they were still evicted for 3 to 5 s. Their abandoned connections wait in the paused node's accept queue,
 and each one's reset counts as a link failure. For a second after a suspension of over 3 s, a coordinator now waits for any absent node.
+In one run each of `bench/failures.py stall --nodes 5 --disk-mib 0 --stall-seconds 240`, both nodes were evicted for 5 s before, and neither after.
 
 **A side effect.** With one LP at 10 ms per event, its node ran eight events between clock checks, answered
 pings 80 ms late, and diagnosed itself as slow. Relief moved the LP to the next node, which did the same: 20

@@ -210,3 +210,6 @@ past the closed time after every request, and the next rollback revoked it. We f
 
 That left several seeds at 3 to 5 GB. The rest was the simulator's: `CopyChecker` kept each log record for ever, encoded and parsed. Without that,
 seeds 20002197 and 20002983 need 0.8 GB. They still write each state 8 to 9 times, which is the price of writing ahead when most readings roll back.
+
+No seed had a catch-up long enough for `PrimaryBalancer` to move a primary. About one seed in 150 now has a downtime of 40 s and one slow machine.
+With that case forced, primaries moved in 38 of 128 seeds, and none failed.
