@@ -25,6 +25,7 @@ committed rate meanwhile, from the 450,000 readings/s of the run with 886 MiB.
 | Count changes and events too | 613,000 | 869 | The account had 263 MiB of tails |
 | Spill every packed chunk; return free pages to the system | 635,000 | 803 | 317 MiB of tails, and 99 MiB free in the allocator |
 | Larger chunks; changes not charged | 700,000 | 835 | 116 MiB free in the allocator |
+| Half as many unpacked readings, once most are spilled | 679,000 | 779 | |
 
 I had assumed that readings are all of a tail. But 1.1% of this feed's readings change a state, and each change is a copy of the
 whole state. Those copies are what remains, and nothing bounds them yet: every reader of a tail indexes them directly.
