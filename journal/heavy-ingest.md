@@ -40,3 +40,10 @@ I expected compression to free much of the tunnel's time, at an estimated 19 ns 
 
 [Performance](../docs/performance.md#ingest-rate-and-scale) has the final series. While the coordinator's machine lost 13 to 20% of its
 time to its host, nearly the same code missed the target: a p99 of 798 ms for the uniform load, and 819 to 1,932 ms for the skewed one.
+
+The final series alternated with d49a1b0 on the same machines.
+
+| Lag p99 at 300,000 readings/s, ms | d49a1b0 | Final |
+|---|---|---|
+| Uniform load | 485 (471-756) | 341 (329-394) |
+| 80% on 12 sensors | 1,612; 3,100 | 332 (299-409) |
