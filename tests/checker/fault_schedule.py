@@ -66,7 +66,7 @@ def _run_trial(
         time.sleep(generator.uniform(0.2, 3))
     try:
         # Later faults so strike the catch-up of a cluster with an initial_downtime.
-        cluster.wait_until_repaired(min_catch_up_lag=600)
+        cluster.wait_until_repaired(awaits_catch_up=False)
     except TimeoutError as error:
         cause = cluster.get_status()["holding_commit"]
         if re.search(r"LP \d+ has no (complete )?copy", cause):

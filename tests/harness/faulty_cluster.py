@@ -1,7 +1,6 @@
 """A loopback cluster into which faults can be injected."""
 
 import contextlib
-import math
 import os
 import random
 import signal
@@ -23,6 +22,7 @@ from local_cluster import (
 )
 
 CONTROL_NODE_COUNT = 5
+_MIN_CATCH_UP_LAG_SECONDS = 600
 
 
 class FaultyCluster(LocalCluster):
@@ -71,7 +71,7 @@ class FaultyCluster(LocalCluster):
         ]
         self._has_virtual_devices = True
         self.start()
-        self.wait_until_repaired()
+        self.wait_until_repaired(awaits_catch_up=False)
 
     def start(self) -> None:
         if self._has_virtual_devices:
@@ -130,11 +130,11 @@ class FaultyCluster(LocalCluster):
         return Client(self.endpoints).get_json("/v1/status", timeout=20)
 
     def wait_until_repaired(
-        self, timeout: float = 180, min_catch_up_lag: float = math.inf
+        self, timeout: float = 180, awaits_catch_up: bool = True
     ) -> None:
         """Waits until no node counts as faulty; a node that exited is an error.
 
-        With a lag above `min_catch_up_lag` seconds, status need not be healthy.
+        Without `awaits_catch_up`, status need not be healthy in a long catch-up.
         """
 
         def is_repaired() -> bool:
@@ -144,7 +144,9 @@ class FaultyCluster(LocalCluster):
                     raise RuntimeError(f"node {node['index']} exited:\n{log}")
             status = self.get_status()
             is_catching_up = (
-                status["confirmed"] and status["commit_lag_seconds"] > min_catch_up_lag
+                not awaits_catch_up
+                and status["confirmed"]
+                and status["commit_lag_seconds"] > _MIN_CATCH_UP_LAG_SECONDS
             )
             return (
                 (status["healthy"] or is_catching_up)
