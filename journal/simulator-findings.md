@@ -213,3 +213,5 @@ seeds 20002197 and 20002983 need 0.8 GB. They still write each state 8 to 9 time
 
 No seed had a catch-up long enough for `PrimaryBalancer` to move a primary. About one seed in 150 now has a downtime of 40 s and one slow machine.
 With that case forced, primaries moved in 38 of 128 seeds, and none failed.
+
+At faa0b79, all 100,000 seeds from 40,000,000 passed in the first run.
