@@ -47,8 +47,12 @@ On one set of 80 machines, two had 146 and 171 ticks in 80 s that came over 15 m
 one had five. One of the two showed 22% steal time while it was mostly idle. Their round trips were mostly normal, so the rule above ignored them, and they set the lag p99 of the cluster.
 
 `StallMeter` now reports a node as slow if its ticks are late for 4% of the time, averaged over 4 s, while its protocol thread uses
-under a quarter of a core. A relief copies history, so this applies only from 32 nodes on. It pays only with [grants](commit-grants.md): a relieved node still delays every wave.
+under a tenth of a core. A relief copies history, so this applies only from 32 nodes on. It pays only with [grants](commit-grants.md): a relieved node still delays every wave.
 
 The first version kept the relief of 15 s. The stalls come in bouts, so the node returned between two, and once its recovery
 ended two epochs and stalled commit for a second. Keeping a node reported as slow for minutes was no option: three slow nodes stop all
 reliefs. A large cluster now relieves for 10 minutes, and a node that has been well for 15 s gives way to one that is slow now.
+
+The limit on the thread's CPU share was a quarter at faa0b79. With the large plant at 1,000,000 readings/s, three coordinators in turn and one other node were then
+relieved within 10 minutes, for a stall of about 0.7 s each, and the lag p99 was 1.1 s. We did not trace which rule fired, but suspect this one: a coordinator's thread
+uses 18% of a core while packets keep its machine 60% busy, so its stalls follow the role. The two stalling machines above had about 6%. The limit of a tenth has not run with the large plant.

@@ -26,7 +26,7 @@ class StallMeter {
   static constexpr double kSlowDelayShare = 0.04;
   static constexpr double kRecoveredSlowness = 0.5;
   static constexpr double kMaxSample = 3;
-  static constexpr double kMaxCpuShare = 0.25;
+  static constexpr double kMaxCpuShare = 0.1;
   static constexpr int kWindowCount = 16;
 
   double slowness_ = 0;
