@@ -118,10 +118,11 @@ The second row led to the last two changes. **The medians show no clear gain, an
 **The timeout ran away.** In trial 38 a pause stalled for 943 ms, so something had raised the timeout to about 800 ms. From then
 on no pause or cut of 1.5 s evicted its nodes, and commit waited for them instead. We have no logs of that run. The code explains
 it: a reply within twice the *current* timeout counted as a healthy delay, so the pause raised the timeout to its maximum of 2.4 s,
-and each later fault kept it there. A scripted test reproduces this. The limit is now twice the *setting*, which has not run on 80 machines.
+and each later fault kept it there. A scripted test reproduces this. The limit is now twice the *setting*.
 
 One healthy delay of 600 ms could still raise the timeout above such faults, whose delays the waves then reported, which kept it there.
-The coordinator now ignores delays over three times the setting, so the timeout decays.
+The coordinator now ignores delays over three times the setting, so the timeout decays. In 60 trials at 2ac5604, every stall was then shorter than its fault: 254 and 422 ms for kills, 580 and
+1,299 ms for pauses, and 586 and 998 ms for cuts, as median and worst.
 
 ## A large plant on few machines
 

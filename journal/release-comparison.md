@@ -27,6 +27,31 @@ order of the runs, was 214, 498, 368, 278, 297, 254, 228, 248 and 197 ms. From t
 the workload, so we suspect the hosts. Its median wait was 2.1, 2.7 and 3.4 s. We did not separate the machines' share of that from
 the scheduler's changes between the two commits.
 
+### With grants
+
+Another set of 80 machines ran these five in turn, three times, for 45 s each (the floor for 20 s), with 20 planners. `verify` agreed in all 12 runs.
+
+| | Lag p50, ms | Lag p99, ms | Refused, % | Acknowledgement p99, ms | What-if wait p95, s |
+|---|---|---|---|---|---|
+| af517d9 | 248, 233, 239 | 352, 336, 367 | 0.08 | 37, 28, 30 | 5.9, 5.9, 6.7 |
+| d49a1b0 | 180, 175, 183 | 246, 231, 253 | 0.12 | 32, 32, 32 | 10.8, 10.5, 20.7 |
+| faa0b79 | 167, 165, 170 | 211, 196, 242 | 0.13 | 33, 33, 35 | 3.3, 2.7, 2.6 |
+| faa0b79, coupled plant | 166, 166, 166 | 201, 196, 209 | 0.14 | 32, 32, 31 | 8.2, 5.9, 9.9 |
+| The floor | 39, 36, 35 | 189, 188, 138 | | | |
+
+The floor is that of a round through every node, so [grants](commit-grants.md) can be below it. It was much higher than on the first set. The what-ifs of d49a1b0 were
+slower than the release's here, so the late changes that we had suspected did include a regression.
+
+The published rows of d49a1b0 had been:
+
+| Run | Lag p50, ms | Lag p99, ms | Refused | Acknowledgement p99, ms | What-if wait p50, s | p95, s |
+|---|---|---|---|---|---|---|
+| 80 machines, 20 planners | 173 (173-173) | 228 (214-278) | 0.13% | 29 (28-45) | 2.7 (2.1-3.4) | 3.7 (3.1-5.6) |
+| The same, coupled plant | 181 (180-182) | 297 (248-498) | 0.12% | 44 (31-67) | 7.4 (6.2-8.1) | 12.4 (11.9-14.5) |
+| 80 machines, no planners | 178 (170-179) | 254 (197-368) | 0.13% | 37 (24-57) | | |
+| 5 machines, no planners | 182 (181-185) | 256 (240-303) | 0.10% | 51 (45-57) | | |
+| Target | | 250 | 0.2% | 20 | | 5 |
+
 ## Queries
 
 Five machines under the feed, one client, alternately; each run's median in ms.
