@@ -28,14 +28,10 @@ class PlantEditor:
         self._generator = generator
         self._original = client.get_json("/v1/plant?revision=0")
         self._sensor_names = sorted({sensor["name"] for sensor in sensors})
-        object_names = {sensor["object"] for sensor in sensors}
-        types = {entry["name"]: entry["type"] for entry in self._original["objects"]}
-        # A conveyor may be removed. Added under its other name it would be a second
-        # object, and an export by name has the readings of only one.
-        self._object_names = sorted(x for x in object_names if types[x] != "conveyor")
-        names = list(types)
+        self._object_names = sorted({sensor["object"] for sensor in sensors})
+        names = [entry["name"] for entry in self._original["objects"]]
         count = min(len(names), _MAX_EDITED_OBJECT_COUNT)
-        self._edited_names = {*object_names, *generator.sample(names, count)}
+        self._edited_names = {*self._object_names, *generator.sample(names, count)}
 
     def apply_edit(self) -> None:
         """Leaves the outcome unknown if the node does not answer."""
