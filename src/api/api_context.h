@@ -31,6 +31,8 @@ struct ApiContext {
   const Clock& clock;
   Router& router;
   WorkerPool& workers;
+  // For what-ifs, whose validation may take seconds that ingest cannot wait.
+  WorkerPool& scenario_workers;
   QueryWorker& query_worker;
   ReadingAdmission& admission;
   std::vector<MetricSource> metric_sources;

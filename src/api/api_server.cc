@@ -26,10 +26,12 @@ struct Attachment {
   Attachment(TwinService& service, boost::asio::io_context& io_context,
              const Clock& clock, const TagMap& tag_map)
       : workers(std::in_place, io_context, kWorkerThreadCount),
+        scenario_workers(std::in_place, io_context, kWorkerThreadCount),
         query_worker(std::in_place, io_context,
                      service.get_query_service().get_plant_scheduler()),
         admission(service, clock, *workers),
-        context{service, clock, router, *workers, *query_worker, admission} {
+        context{service,           clock,         router,   *workers,
+                *scenario_workers, *query_worker, admission} {
     add_ingest_routes(context);
     add_change_routes(context);
     add_order_routes(context);
@@ -55,11 +57,13 @@ struct Attachment {
   // Running work refers to the other members.
   ~Attachment() {
     workers.reset();
+    scenario_workers.reset();
     query_worker.reset();
   }
 
   Router router;
   std::optional<WorkerPool> workers;
+  std::optional<WorkerPool> scenario_workers;
   std::optional<QueryWorker> query_worker;
   ReadingAdmission admission;
   ApiContext context;

@@ -66,7 +66,7 @@ Callback<pb::ScenarioRecord> render_record(const ScenarioApi& api,
             return responder.send_error(absl::InvalidArgumentError(
                 "area is not an area of that revision of the plant"));
           }
-          api.context.workers.respond_from_worker(responder, [=] {
+          api.context.scenario_workers.respond_from_worker(responder, [=] {
             return render(model->get_plant().get_definition(), *record);
           });
         };
@@ -123,7 +123,7 @@ void parse_scenario(const ScenarioApi& api, const Responder& responder,
       source = create_model_source(genesis, get_newest_revision_id(genesis));
       source.deltas.resize(version->get_definition().revision);
     }
-    api.context.workers.run_task(
+    api.context.scenario_workers.run_task(
         [=, source = std::move(source)] {
           return parse_scenario_request(version->get_definition(), source,
                                         fork_time, *body);
@@ -140,7 +140,7 @@ absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
       api.pending_bytes->reserve_amount(request.body.size());
   if (!reservation)
     return create_overload_error("this node is reading other plant files");
-  api.context.workers.run_task(
+  api.context.scenario_workers.run_task(
       [text = std::move(request.body)] { return split_scenario_body(text); },
       [=](absl::StatusOr<ScenarioBody> parts) {
         if (absl::IsResourceExhausted(parts.status())) {
@@ -162,8 +162,8 @@ absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
 
 absl::Status list_scenarios(const ScenarioApi& api, HttpRequest& request,
                             const Responder& responder) {
-  return send_scenario_list(api.context.workers, api.scenarios, request,
-                            responder);
+  return send_scenario_list(api.context.scenario_workers, api.scenarios,
+                            request, responder);
 }
 
 absl::Status get_scenario(const ScenarioApi& api, HttpRequest& request,
@@ -242,7 +242,7 @@ absl::Status get_forecast_record(const ScenarioApi& api, HttpRequest& request,
   api.scenarios.list_forecasts(
       limit.value_or(kDefaultLength),
       responder.on_result<pb::ScenarioRecords>([=](pb::ScenarioRecords list) {
-        api.context.workers.respond_from_worker(
+        api.context.scenario_workers.respond_from_worker(
             responder, [list = std::move(list)] {
               return create_json_response(describe_forecast_record(list));
             });
