@@ -37,25 +37,27 @@ SECOND = 10**9
 SOURCE = "gateway"
 SPEEDUP = 100
 LP_COUNT = 6
-HISTORY_LENGTH = 12 * SECOND
+HISTORY_LENGTH = 24 * SECOND
 # The instant, in the recorded history, through which the backup extends.
 BACKUP_OFFSET = 7 * SECOND + 321
+# The plant is edited between the backup and this instant.
+EDIT_OFFSET = 12 * SECOND
 KILLED_CLUSTER = REPOSITORY / "tests/data/killed-cluster-0.1.0.tar.xz"
 KILLED_CLUSTER_2 = REPOSITORY / "tests/data/killed-cluster-format-2.tar.xz"
+KILLED_CLUSTER_3 = REPOSITORY / "tests/data/killed-cluster-format-3.tar.xz"
 # Covers the readings that were acknowledged ahead of the commit point.
 CONTINUATION = 60 * SECOND
 CHANGES = [
-    {
-        "object": "spare-1",
-        "insert": {"type": "buffer", "from": "sealer", "capacity": 3},
-    },
-    {"object": "booth", "add_sensor": {"slot": 1, "kind": "analog", "max": 26}},
     {"object": "respot-b", "after": "2s", "remove": True},
     {"sensor": "booth.humidity", "after": "4s", "remove": True},
     {"object": "closures", "after": "1s", "stop_for": "1s"},
     {"object": "body-store", "set": {"capacity": 20}},
     {"object": "floors", "set": {"color_mix": {"red": 50}}},
     {"watch": "P0-3"},
+]
+ORDERS = [
+    {"id": f"VIN{number}", "sequence": number, "color": "red", "source": "floors"}
+    for number in range(100)
 ]
 
 
@@ -204,9 +206,10 @@ def _list_queries(cluster: LocalCluster, plant: Any, begin: int, end: int) -> li
     for instant in [begin, *range(end, begin, -1500 * MILLISECOND)]:
         for name in ("summary", "map", "diagnostics"):
             paths.append(f"/v1/{name}?at={instant}")
+    paths += [f"/v1/{name}?at={end}" for name in ("orders", "estimates")]
     paths.append(f"/v1/snapshot?lp=0&lp_count={LP_COUNT}&at={end}")
     part_ids = {"P0-0", "P0-3", "VIN1", "unknown"}
-    for name in [entry["name"] for entry in plant["objects"]] + ["spare-1"]:
+    for name in (entry["name"] for entry in plant["objects"]):
         paths.append(f"/v1/kpis?{interval}&object={name}")
         paths.append(f"/v1/objects/{name}/history?from={end - 2 * SECOND}&to={end}")
         paths.append(f"/v1/objects/{name}?at={end}")
@@ -216,20 +219,35 @@ def _list_queries(cluster: LocalCluster, plant: Any, begin: int, end: int) -> li
     return paths + [f"/v1/parts/{part_id}?at={end}" for part_id in sorted(part_ids)]
 
 
+def _edit_plant(cluster: LocalCluster) -> None:
+    plant = cluster.get_json("/v1/plant")
+    objects = {entry["name"]: entry for entry in plant["objects"]}
+    store = {"name": "sealer-store", "type": "buffer", "area": "paint", "capacity": 3}
+    plant["objects"].append(store | {"next": objects["sealer"]["next"]})
+    objects["sealer"]["next"] = ["sealer-store"]
+    objects["cooling"]["capacity"] = 45
+    response = cluster.send_until_decided("POST", "/v1/plant", plant)
+    assert response.status == 200, response.body
+
+
 def _record_history(cluster: LocalCluster, plant: Any, root: Path) -> Any:
     status = cluster.get_json("/v1/status")
     start_time = parse_time(status["start_time"])
     begin = parse_time(status["now"]) // SECOND * SECOND + 2 * SECOND
     commit_point = begin + HISTORY_LENGTH
     backup_time = begin + BACKUP_OFFSET
-    readings = _draw_readings(plant, begin, commit_point + 3 * SECOND)
-    write_readings(cluster, readings, backup_time)
+    write_readings(cluster, _draw_readings(plant, begin, backup_time), backup_time)
+    response = cluster.send_until_decided("POST", "/v1/orders", {"orders": ORDERS})
+    assert response.status == 200, response.body
     changes = {"time": begin + SECOND, "changes": CHANGES}
     response = cluster.send_until_decided("POST", "/v1/changes", changes)
     assert response.status == 200, response.body
     cluster.wait_for_commit(backup_time)
     run_twinwarp_json("backup", "--url", cluster.url, "--output", root / "backup")
-    write_readings(cluster, [], commit_point)
+    write_readings(cluster, [], begin + EDIT_OFFSET)
+    _edit_plant(cluster)
+    readings = _draw_readings(plant, begin + EDIT_OFFSET, commit_point + 3 * SECOND)
+    write_readings(cluster, readings, commit_point)
     cluster.wait_for_commit(commit_point)
 
     scenario = run_what_if(

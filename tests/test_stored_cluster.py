@@ -17,6 +17,7 @@ from stored_cluster import (
     CONTINUATION,
     KILLED_CLUSTER,
     KILLED_CLUSTER_2,
+    KILLED_CLUSTER_3,
     SECOND,
     open_cluster,
     read_answer,
@@ -26,8 +27,8 @@ from stored_cluster import (
 )
 
 STOPPED_CLUSTER = REPOSITORY / "tests/data/stored-cluster.tar.xz"
-ARCHIVES = {1: KILLED_CLUSTER, 2: KILLED_CLUSTER_2}
-RELEASES = {1: "0.1.0", 2: "af517d9"}
+ARCHIVES = {1: KILLED_CLUSTER, 2: KILLED_CLUSTER_2, 3: KILLED_CLUSTER_3}
+RELEASES = {1: "0.1.0", 2: "af517d9", 3: "37eeff9"}
 only_version_1 = pytest.mark.parametrize("archive", [1], indirect=True)
 
 
@@ -51,6 +52,9 @@ def check_switch(cluster, record, switch_time):
     cluster.get_json("/v1/summary")
     first, *later = ApiClient(cluster).get_json("/v1/status")["versions"]
     assert first == {"model_version": record["model_version"], "after": None}
+    if record["model_version"] >= 3 and switch_time > record["backup_time"]:
+        edit = later.pop(0)
+        assert (edit["model_version"], edit["revision"]) == (first["model_version"], 1)
     version = cluster.get_json("/v1/node")["model_version"]
     assert [
         (entry["model_version"], parse_time(entry["after"])) for entry in later
@@ -265,7 +269,7 @@ def test_extended_backup_restores_both_versions(upgraded, archive, tmp_path):
     original, record = upgraded
     backup = original.directory.parent / "backup"
     run_twinwarp("backup", "--url", original.url, "--output", backup)
-    assert json.loads((backup / "manifest.json").read_text())["format_version"] == 3
+    assert json.loads((backup / "manifest.json").read_text())["format_version"] == 4
     with open_cluster(archive, tmp_path) as (cluster, _):
         restore_nodes(cluster, backup)
         start_nodes(cluster)
@@ -336,6 +340,7 @@ def test_switch_at_the_start_time(archive, tmp_path):
         assert cluster.get_json(path) == record["answers"][path]
 
 
+@pytest.mark.parametrize("archive", [1, 2], indirect=True)
 def test_an_edited_plant_replaces_a_spare_and_a_sensor_slot(archive, tmp_path):
     with open_cluster(archive, tmp_path) as (cluster, record):
         start_nodes(cluster)

@@ -10,6 +10,8 @@
 #include "model/version1/reader.h"
 #include "model/version2/migration.h"
 #include "model/version2/reader.h"
+#include "model/version3/migration.h"
+#include "model/version3/reader.h"
 #include "plant/model/plant_model.h"
 
 namespace twinwarp {
@@ -30,6 +32,8 @@ constexpr std::array kRetiredVersions = {
                    version1::migrate_snapshot},
     RetiredVersion{"af517d9", version2::create_reader,
                    version2::migrate_snapshot},
+    RetiredVersion{"37eeff9", version3::create_reader,
+                   version3::migrate_snapshot},
 };
 static_assert(kRetiredVersions.size() + 1 == plant::kModelVersion);
 

@@ -6,6 +6,10 @@
 
 namespace twinwarp {
 
+// The `migration_number` of a plant edit, in every model version. The
+// migrations from model versions 1, 2 and 3 have 1, 2 and 4.
+inline constexpr std::uint32_t kRevisionMigrationNumber = 3;
+
 // Makes `message` the first event of `object` after a migration. The migrations
 // at one time differ in `migration_number`, which counts from 1.
 inline void add_resumption_event(Snapshot& snapshot, ObjectIndex object,

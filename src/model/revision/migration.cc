@@ -448,7 +448,8 @@ void migrate_to_revision(const PlantModel& from, const PlantModel& to,
     // A failed object may have no state.
     if (get_model_bytes(state.bytes).size() >= sizeof(Core) &&
         migration.migrate_object(state, own_events)) {
-      add_resumption_event(snapshot, state.object, kModelVersion, {});
+      add_resumption_event(snapshot, state.object, kRevisionMigrationNumber,
+                           {});
     }
     snapshot.pending_events.insert(snapshot.pending_events.end(),
                                    own_events.begin(), own_events.end());

@@ -1,14 +1,14 @@
 #pragma once
 
-#include "model/plant_version.h"
+#include "model/version3/reader.h"
 
 namespace twinwarp::version2 {
 
 // Gives the answers of model version 2. tests/test_stored_cluster.py compares
 // them with those that its release recorded.
-class Reader : public PlantVersion {
+class Reader : public version3::Reader {
  public:
-  using PlantVersion::PlantVersion;
+  using version3::Reader::Reader;
 
   nlohmann::json describe_part_totals(
       const plant::PartTotals& totals) const override;

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+
+#include "kernel/snapshot.h"
+#include "plant/model/definition.h"
+
+namespace twinwarp::version3 {
+
+// Converts some LPs to model version 4.
+void migrate_snapshot(
+    const std::shared_ptr<const plant::PlantDefinition>& definition,
+    Snapshot& snapshot);
+
+}  // namespace twinwarp::version3

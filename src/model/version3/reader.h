@@ -1,0 +1,17 @@
+#pragma once
+
+#include "model/plant_version.h"
+
+namespace twinwarp::version3 {
+
+// Gives the answers of model version 3. tests/test_stored_cluster.py compares
+// them with those that its release recorded.
+class Reader : public PlantVersion {
+ public:
+  using PlantVersion::PlantVersion;
+};
+
+std::shared_ptr<const PlantVersion> create_reader(
+    std::shared_ptr<const plant::PlantDefinition> definition);
+
+}  // namespace twinwarp::version3
