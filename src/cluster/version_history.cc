@@ -111,8 +111,9 @@ SegmentLayout create_segment_layout(const pb::Genesis& genesis,
   SegmentLayout::Versions versions = {
       {genesis.start_time(), genesis.has_spread_segments()}};
   for (const pb::VersionSwitch& version_switch : genesis.switches()) {
-    versions.push_back(
-        {version_switch.time(), version_switch.has_spread_segments()});
+    versions.push_back({version_switch.time(),
+                        version_switch.has_spread_segments(),
+                        version_switch.has_index_offset()});
   }
   return {genesis.settings().segment_duration(), lp_count, std::move(versions)};
 }

@@ -174,6 +174,7 @@ void RevisionSwitcher::write_switch() {
       kMillisecond);
   next.set_model_version(context_.model.version);
   next.set_has_spread_segments(true);
+  next.set_has_index_offset(true);
   next.set_revision(previous.revision() + 1);
   next.set_revision_id(directive_.revision_id());
   TWINWARP_CHECK(next.time() > driver_.get_close_time());

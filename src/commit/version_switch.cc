@@ -40,6 +40,7 @@ void switch_model_version(const NodeContext& context, Proposer& proposer,
         version_switch.set_time(time);
         version_switch.set_model_version(to);
         version_switch.set_has_spread_segments(true);
+        version_switch.set_has_index_offset(true);
         *state.add_switches() = version_switch;
       },
       std::move(done));

@@ -6,10 +6,12 @@ namespace twinwarp {
 
 Time SegmentLayout::get_begin_time(SegmentId id) const {
   const VersionIndex version = get_version(id);
-  if (id.index == get_first_index(id.lp, version)) {
-    return versions_[version].begin_time;
-  }
-  return get_origin(id.lp, version) + static_cast<Time>(id.index) * duration_;
+  const SegmentIndex first_index = get_first_index(id.lp, version);
+  if (id.index == first_index) return versions_[version].begin_time;
+  const SegmentIndex regular_index =
+      id.index - get_index_offset(id.lp, version, first_index);
+  return get_origin(id.lp, version) +
+         static_cast<Time>(regular_index) * duration_;
 }
 
 VersionIndex SegmentLayout::get_version(SegmentId id) const {
@@ -51,15 +53,26 @@ SegmentIndex SegmentLayout::get_first_index(LpIndex lp,
   for (VersionIndex earlier = 0; earlier < version; ++earlier) {
     const Time time = versions_[earlier + 1].begin_time;
     if (earlier > 0 && time == versions_[earlier].begin_time) continue;
-    index = std::max(index, find_regular_index(lp, earlier, time)) + 1;
+    index = std::max(index, find_regular_index(lp, earlier, time) +
+                                get_index_offset(lp, earlier, index)) +
+            1;
   }
   return index;
 }
 
 SegmentIndex SegmentLayout::find_index(LpIndex lp, VersionIndex version,
                                        Time time) const {
-  return std::max(get_first_index(lp, version),
-                  find_regular_index(lp, version, time));
+  const SegmentIndex first_index = get_first_index(lp, version);
+  if (time <= versions_[version].begin_time) return first_index;
+  return std::max(first_index, find_regular_index(lp, version, time) +
+                                   get_index_offset(lp, version, first_index));
+}
+
+SegmentIndex SegmentLayout::get_index_offset(LpIndex lp, VersionIndex version,
+                                             SegmentIndex first_index) const {
+  if (!versions_[version].has_index_offset) return 0;
+  return first_index -
+         find_regular_index(lp, version, versions_[version].begin_time + 1);
 }
 
 SegmentIndex SegmentLayout::find_regular_index(LpIndex lp, VersionIndex version,

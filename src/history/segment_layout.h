@@ -34,6 +34,9 @@ class SegmentLayout {
     // are spread over the whole duration. If not, they are in the order of the
     // LPs, as in formats 1 and 2.
     bool is_spread = true;
+    // Whether its indexes are offset by the segments that switches have added.
+    // If not, as in formats up to 3, its first segment is longer instead.
+    bool has_index_offset = true;
   };
   using Versions = absl::InlinedVector<Version, 4>;
 
@@ -67,6 +70,10 @@ class SegmentLayout {
   SegmentIndex get_first_index(LpIndex lp, VersionIndex version) const;
   // Ignores the switches that follow `version`.
   SegmentIndex find_index(LpIndex lp, VersionIndex version, Time time) const;
+  // What `version`, whose first segment has `first_index`, adds to the result
+  // of find_regular_index. Wraps around if it is negative.
+  SegmentIndex get_index_offset(LpIndex lp, VersionIndex version,
+                                SegmentIndex first_index) const;
   // As if `version` were the only one.
   SegmentIndex find_regular_index(LpIndex lp, VersionIndex version,
                                   Time time) const;
