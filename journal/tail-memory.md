@@ -28,10 +28,10 @@ committed rate meanwhile, from the 450,000 readings/s of the run with 886 MiB.
 | Half as many unpacked readings, once most are spilled | 679,000 | 779 | |
 
 I had assumed that readings are all of a tail. But 1.1% of this feed's readings change a state, and each change is a copy of the
-whole state. Those copies are what remains, and nothing bounds them yet: every reader of a tail indexes them directly.
+whole state. Those copies remained until [states were packed too](tail-states.md).
 
 Charging them to the memory account was a mistake. They caused refusals, which stop the commit that frees them. Three simulator
-seeds in 2,000, with a budget of 1 MiB, exceeded 2 s of lag without a fault. They now only make more readings spill.
+seeds in 2,000, with a budget of 1 MiB, exceeded 2 s of lag without a fault. They were charged again only once they could be spilled.
 
 ## A commit point that advanced by nanoseconds
 

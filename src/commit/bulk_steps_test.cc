@@ -16,8 +16,10 @@ TEST_F(BulkStepsTest, ShortBacklogStartsNoStep) {
 }
 
 TEST_F(BulkStepsTest, NoStepStartsInALongSegmentAfterVersionSwitches) {
-  const SegmentLayout layout(30 * kSecond, 4,
-                             {{0}, {kSecond}, {2 * kSecond}, {3 * kSecond}});
+  SegmentLayout::Versions versions = {{0}};
+  for (const Time time : {kSecond, 2 * kSecond, 3 * kSecond})
+    versions.push_back({.begin_time = time, .has_index_offset = false});
+  const SegmentLayout layout(30 * kSecond, 4, versions);
 
   EXPECT_FALSE(steps.has_boundaries(layout, 4, 10 * kSecond, kHour));
   EXPECT_TRUE(steps.has_boundaries(layout, 4, 60 * kSecond, kHour));

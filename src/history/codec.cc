@@ -1,6 +1,7 @@
 #include "history/codec.h"
 
 #include "base/cooperative_yield.h"
+#include "history/change_codec.h"
 
 namespace twinwarp {
 namespace {
@@ -68,21 +69,11 @@ std::vector<Reading> unpack_readings(const pb::Readings& columns) {
   return readings;
 }
 
-void append_change(const StateChange& change, pb::Changes& columns) {
-  columns.add_time_deltas(change.time - columns.last_time());
-  columns.set_last_time(change.time);
-  columns.add_objects(change.state.object);
-  columns.add_states(change.state.bytes);
-}
-
 std::vector<StateChange> unpack_changes(const pb::Changes& columns) {
   std::vector<StateChange> changes;
   changes.reserve(columns.objects_size());
-  Time time = 0;
-  for (int index = 0; index < columns.objects_size(); ++index) {
-    time += columns.time_deltas(index);
-    changes.push_back({time, {columns.objects(index), columns.states(index)}});
-  }
+  decode_changes(columns,
+                 [&](const StateChange& change) { changes.push_back(change); });
   return changes;
 }
 

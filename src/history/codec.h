@@ -12,7 +12,7 @@ namespace twinwarp {
 void append_reading(const Reading& reading, pb::Readings& columns);
 std::vector<Reading> unpack_readings(const pb::Readings& columns);
 
-void append_change(const StateChange& change, pb::Changes& columns);
+// Decodes all states at once; see change_codec.h.
 std::vector<StateChange> unpack_changes(const pb::Changes& columns);
 
 void append_event(const Event& event, pb::Events& columns);

@@ -48,8 +48,7 @@ void HistoryUnpacker::append_state(Time time, Segment& entries) const {
   for (const packed::Object& object : objects_) {
     entries.changes.push_back({time, object.copy_state()});
   }
-  entries.events.insert(entries.events.end(), pending_events_.begin(),
-                        pending_events_.end());
+  std::ranges::copy(pending_events_, std::back_inserter(entries.events));
 }
 
 inline std::uint8_t HistoryUnpacker::read_byte(packed::Stream stream) {
@@ -238,10 +237,10 @@ void unpack_remainder(Segment& tail) {
   HistoryUnpacker unpacker;
   absl::Status status = unpacker.open_block(
       std::exchange(tail.packed_history, {}), tail.checkpoint.snapshot.objects);
-  std::vector<StateChange> later_changes = std::exchange(tail.changes, {});
+  EntryLog<StateChange> later_changes = std::exchange(tail.changes, {});
   status.Update(unpacker.unpack_entries(kMaxTime, SIZE_MAX, &tail).status());
   TWINWARP_CHECK(status.ok());
-  std::ranges::move(later_changes, std::back_inserter(tail.changes));
+  tail.changes.append_log(std::move(later_changes));
 }
 
 }  // namespace twinwarp

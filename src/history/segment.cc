@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 
 namespace twinwarp {
 namespace {
@@ -15,38 +16,44 @@ bool has_bad_quality(const Reading& reading) {
 }  // namespace
 
 std::vector<ObjectState> restore_objects(const Segment& segment, Time time) {
-  std::vector<const ObjectState*> newest;
-  newest.reserve(segment.checkpoint.snapshot.objects.size());
-  for (const ObjectState& state : segment.checkpoint.snapshot.objects) {
-    newest.push_back(&state);
+  std::vector<ObjectState> objects = segment.checkpoint.snapshot.objects;
+  absl::flat_hash_set<ObjectIndex> restored;
+  const auto is_restored = [&](ObjectIndex object) {
+    return restored.contains(object);
+  };
+  std::vector<StateChange> buffer;
+  const auto& chunks = segment.changes.get_chunks();
+  for (auto chunk = chunks.rbegin(); chunk != chunks.rend(); ++chunk) {
+    if (chunk->is_packed() &&
+        std::ranges::all_of(chunk->get_objects(), is_restored)) {
+      continue;
+    }
+    const auto changes = chunk->read_entries_at(time, buffer);
+    for (auto change = changes.rbegin(); change != changes.rend(); ++change) {
+      const ObjectIndex object = change->state.object;
+      if (change->time > time || !restored.insert(object).second) continue;
+      const auto position =
+          std::ranges::lower_bound(objects, object, {}, &ObjectState::object);
+      TWINWARP_CHECK(position != objects.end() && position->object == object);
+      *position = change->state;
+    }
   }
-  for (const StateChange& change : segment.changes) {
-    if (change.time > time) continue;
-    const auto position =
-        std::lower_bound(newest.begin(), newest.end(), change.state.object,
-                         [](const ObjectState* state, ObjectIndex object) {
-                           return state->object < object;
-                         });
-    TWINWARP_CHECK(position != newest.end() &&
-                   (*position)->object == change.state.object);
-    *position = &change.state;
-  }
-  std::vector<ObjectState> objects;
-  objects.reserve(newest.size());
-  for (const ObjectState* state : newest) objects.push_back(*state);
   return objects;
 }
 
 std::vector<Event> restore_pending_events(const Segment& segment, Time time) {
   std::vector<Event> pending;
-  for (const auto* events :
-       {&segment.checkpoint.snapshot.pending_events, &segment.events}) {
-    for (const Event& event : *events) {
+  const auto add_pending = [&](std::span<const Event> events) {
+    for (const Event& event : events) {
       if (event.send_time <= time && time < event.time) {
         pending.push_back(event);
       }
     }
-  }
+  };
+  add_pending(segment.checkpoint.snapshot.pending_events);
+  std::vector<Event> buffer;
+  for (const auto& chunk : segment.events.get_chunks())
+    add_pending(chunk.read_entries_at(time, buffer));
   std::sort(pending.begin(), pending.end(),
             [](const Event& left, const Event& right) {
               return std::tie(left.receiver, left.time, left.sender,
@@ -139,8 +146,8 @@ LpState restore_lp(const Segment& segment, Time time) {
 void advance_checkpoint(Segment& segment, Time time) {
   if (time <= segment.checkpoint.snapshot.time) return;
   segment.checkpoint = restore_lp(segment, time);
-  erase_batches(segment,
-                [time](Time entry_time) { return entry_time <= time; });
+  segment.changes.erase_through(time);
+  segment.events.erase_through(time);
   segment.readings.erase_prefix(find_reading_after(segment.readings, time));
 }
 

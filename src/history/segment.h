@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "history/entry_log.h"
 #include "history/reading_set.h"
 #include "kernel/snapshot.h"
 
@@ -24,14 +25,6 @@ struct LpState {
   std::vector<Reading> last_readings;
 };
 
-struct StateChange {
-  Time time = 0;
-  ObjectState state;
-};
-
-inline Time get_entry_time(const StateChange& change) { return change.time; }
-inline Time get_entry_time(const Event& event) { return event.send_time; }
-
 // A checkpoint as a span delivered it, which saves compressing it again.
 struct CompressedSnapshot {
   Time time = kMinTime;
@@ -45,9 +38,9 @@ struct Segment {
   LpState checkpoint;
   ReadingSet readings;
   // In time order for each object.
-  std::vector<StateChange> changes;
+  EntryLog<StateChange> changes;
   // Events to the LP that were sent after the checkpoint with a positive delay.
-  std::vector<Event> events;
+  EntryLog<Event> events;
   // Determines the layout of the states and events.
   VersionIndex version = 0;
   // A block of a HistoryPacker that follows `changes` and `events`. Only the
@@ -59,13 +52,11 @@ struct Segment {
 };
 
 // Erases the changes made, and the events sent, at the times that match.
+// Requires: `matches` is monotonic.
 template <typename Predicate>
 void erase_batches(Segment& tail, Predicate matches) {
-  std::erase_if(tail.changes, [&](const StateChange& change) {
-    return matches(change.time);
-  });
-  std::erase_if(tail.events,
-                [&](const Event& event) { return matches(event.send_time); });
+  tail.changes.erase_times(matches);
+  tail.events.erase_times(matches);
 }
 
 // Returns the wrapping sum of hash_reading.

@@ -4,10 +4,10 @@
 #include <iterator>
 #include <utility>
 
-#include "absl/container/flat_hash_set.h"
 #include "base/compression.h"
 #include "base/record_codec.h"
 #include "base/status.h"
+#include "history/change_codec.h"
 #include "history/codec.h"
 
 namespace twinwarp {
@@ -15,64 +15,19 @@ namespace {
 
 // journal/sealing.md has the time and the compression ratio of a part.
 constexpr std::size_t kPartReadingCount = 2048;
-constexpr std::size_t kPartBytes = 64 << 10;
 constexpr std::size_t kReservedBytesPerReading = 24;
 // No zstd frame starts with it.
 constexpr std::string_view kLinkMagic = "link";
 
-std::size_t get_entry_bytes(const StateChange& change) {
-  return sizeof(change) + change.state.bytes.size();
-}
-std::size_t get_entry_bytes(const Event& event) { return sizeof(event); }
-
-void append_entry(const StateChange& change, pb::Segment& part) {
-  append_change(change, *part.mutable_changes());
-}
-void append_entry(const Event& event, pb::Segment& part) {
-  append_event(event, *part.mutable_events());
-}
-
-// Packs the entries through `end_time`, and advances `index` to `end_index`.
+// Packs the entries through `end_time`, and advances the chunk `index` to
+// `end_index`.
 template <typename Entry>
-void pack_entries(const std::vector<Entry>& entries, Time end_time,
+void pack_entries(const EntryLog<Entry>& entries, Time end_time,
                   std::size_t& index, std::size_t end_index,
                   pb::Segment& part) {
-  for (; index < end_index; ++index) {
-    if (get_entry_time(entries[index]) <= end_time) {
-      append_entry(entries[index], part);
-    }
-  }
-}
-
-// Returns false, and does nothing, if fewer than kPartBytes remain.
-template <typename Entry>
-bool pack_full_part(const std::vector<Entry>& entries, Time end_time,
-                    std::size_t& index, pb::Segment& part) {
-  std::size_t end_index = index;
-  for (std::size_t bytes = 0; bytes < kPartBytes; ++end_index) {
-    if (end_index == entries.size()) return false;
-    if (get_entry_time(entries[end_index]) <= end_time) {
-      bytes += get_entry_bytes(entries[end_index]);
-    }
-  }
-  pack_entries(entries, end_time, index, end_index, part);
-  return true;
-}
-
-// Returns the last change of each object at or before `time`.
-std::vector<StateChange> unpack_last_changes(const pb::Changes& columns,
-                                             Time time) {
-  std::vector<StateChange> changes;
-  absl::flat_hash_set<ObjectIndex> objects;
-  Time change_time = columns.last_time();
-  for (int index = columns.objects_size() - 1; index >= 0; --index) {
-    if (change_time <= time && objects.insert(columns.objects(index)).second) {
-      changes.push_back(
-          {change_time, {columns.objects(index), columns.states(index)}});
-    }
-    change_time -= columns.time_deltas(index);
-  }
-  return changes;
+  ChangeEncoder encoder;
+  for (; index < end_index; ++index)
+    entries.get_chunks()[index].encode_entries(end_time, encoder, part);
 }
 
 class SegmentReader {
@@ -110,6 +65,8 @@ class SegmentReader {
   }
   std::size_t get_part_count() const { return frames_.size(); }
 
+  std::string_view get_frame(std::size_t index) const { return frames_[index]; }
+
   // Returns a lower bound for the times of the readings in the part.
   Time get_first_reading_time(std::size_t index) const {
     const auto& times = last_part_.reading_part_end_times();
@@ -145,30 +102,19 @@ class SegmentReader {
   pb::Segment& part_ = *Arena::CreateMessage<pb::Segment>(&arena_);
 };
 
-template <typename Entry>
-void move_entries(std::vector<Entry> source, std::vector<Entry>& target) {
-  target.insert(target.end(), std::make_move_iterator(source.begin()),
-                std::make_move_iterator(source.end()));
+void unpack_part_readings(const pb::Segment& part, Time from, Time to,
+                          ReadingSet& readings) {
+  for (const Reading& reading : unpack_readings(part.readings())) {
+    if (from < reading.time && reading.time <= to) readings.insert(reading);
+  }
 }
 
-void unpack_part(const pb::Segment& part, const SegmentSelection& selection,
-                 Segment& segment) {
-  if (selection.has_readings) {
-    for (const Reading& reading : unpack_readings(part.readings())) {
-      if (selection.from < reading.time && reading.time <= selection.to) {
-        segment.readings.insert(reading);
-      }
-    }
-  }
-  if (selection.changes == SegmentSelection::Changes::kAll) {
-    move_entries(unpack_changes(part.changes()), segment.changes);
-  } else if (selection.changes != SegmentSelection::Changes::kNone) {
-    move_entries(unpack_last_changes(part.changes(), selection.to),
-                 segment.changes);
-  }
-  if (selection.has_events) {
-    move_entries(unpack_events(part.events()), segment.events);
-  }
+std::vector<StateChange> unpack_part_changes(
+    const pb::Segment& part, const SegmentSelection& selection) {
+  if (selection.changes == SegmentSelection::Changes::kNone) return {};
+  return selection.changes == SegmentSelection::Changes::kAll
+             ? unpack_changes(part.changes())
+             : unpack_last_changes(part.changes(), selection.to);
 }
 
 }  // namespace
@@ -182,37 +128,56 @@ ReadingRange SegmentEncoder::get_remaining_readings(
   return remaining;
 }
 
-bool SegmentEncoder::encode_part(const Segment& segment) {
-  pb::Segment part;
-  if (!pack_reading_part(segment, part) &&
-      !pack_full_part(segment.changes, entry_end_time_, change_index_, part) &&
-      !pack_full_part(segment.events, entry_end_time_, event_index_, part)) {
-    return false;
+template <typename Entry>
+std::string SegmentEncoder::encode_entry_part(const EntryLog<Entry>& entries,
+                                              std::size_t& index) const {
+  const auto& chunks = entries.get_chunks();
+  std::size_t end_index = index;
+  for (std::size_t weight = 0; weight < kFullChunkWeight; ++end_index) {
+    if (end_index == chunks.size()) return "";
+    const ChunkSummary& summary = chunks[end_index].get_summary();
+    if (summary.min_time > entry_end_time_) continue;
+    if (chunks[end_index].is_packed() && summary.max_time <= entry_end_time_) {
+      if (weight > 0) break;
+      index = end_index + 1;
+      return chunks[end_index].read_frame();
+    }
+    weight += summary.weight;
   }
+  pb::Segment part;
+  pack_entries(entries, entry_end_time_, index, end_index, part);
+  return compress_bytes(part.SerializeAsString(), compression_level_);
+}
+
+bool SegmentEncoder::encode_part(const Segment& segment) {
+  std::string frame = encode_reading_part(segment);
+  if (frame.empty()) frame = encode_entry_part(segment.changes, change_index_);
+  if (frame.empty()) frame = encode_entry_part(segment.events, event_index_);
+  if (frame.empty()) return false;
   // A reallocation would copy all earlier parts in one step.
   if (part_count_++ == 0) {
     encoded_.reserve(kReservedBytesPerReading *
                      segment.readings.count_before(
                          find_reading_after(segment.readings, end_time_)));
   }
-  encoded_ += compress_bytes(part.SerializeAsString(), compression_level_);
+  encoded_ += frame;
   return true;
 }
 
-bool SegmentEncoder::pack_reading_part(const Segment& segment,
-                                       pb::Segment& part) {
+std::string SegmentEncoder::encode_reading_part(const Segment& segment) {
   const auto [first, last] = get_remaining_readings(segment);
   auto end = first;
   for (std::size_t count = 0; count < kPartReadingCount; ++count, ++end) {
-    if (end == last) return false;
+    if (end == last) return "";
   }
+  pb::Segment part;
   pb::Readings& columns = *part.mutable_readings();
   for (const Reading& reading : ReadingRange{first, end}) {
     append_reading(reading, columns);
     last_encoded_reading_ = reading;
   }
   reading_part_end_times_.push_back(columns.last_time());
-  return true;
+  return compress_bytes(part.SerializeAsString(), compression_level_);
 }
 
 std::string SegmentEncoder::finish_encoding(const Segment& segment) {
@@ -241,9 +206,9 @@ std::string SegmentEncoder::finish_encoding(const Segment& segment) {
     append_reading(reading, *part.mutable_readings());
   }
   pack_entries(segment.changes, entry_end_time_, change_index_,
-               segment.changes.size(), part);
+               segment.changes.get_chunks().size(), part);
   pack_entries(segment.events, entry_end_time_, event_index_,
-               segment.events.size(), part);
+               segment.events.get_chunks().size(), part);
   // The rest is a small share of a span, and a catch-up lacks CPU time.
   return std::move(encoded_) +
          compress_bytes(part.SerializeAsString(),
@@ -266,7 +231,20 @@ absl::StatusOr<Segment> decode_segment(std::string_view encoded) {
                   .version = reader.get_last_part().version()};
   for (std::size_t index = 0; index < reader.get_part_count(); ++index) {
     TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
-    unpack_part(*part, {}, segment);
+    unpack_part_readings(*part, kMinTime, kMaxTime, segment.readings);
+    if (part == &reader.get_last_part()) {
+      decode_changes(part->changes(), [&](const StateChange& change) {
+        segment.changes.push_back(change);
+      });
+      std::ranges::copy(unpack_events(part->events()),
+                        std::back_inserter(segment.events));
+    } else if (part->has_changes()) {
+      segment.changes.append_chunk(
+          {*part, std::string(reader.get_frame(index))});
+    } else if (part->has_events()) {
+      segment.events.append_chunk(
+          {*part, std::string(reader.get_frame(index))});
+    }
   }
   TWINWARP_ASSIGN_OR_RETURN(segment.packed_history,
                             reader.read_packed_history());
@@ -322,16 +300,17 @@ absl::StatusOr<bool> EncodedSegmentScan::scan_part(SegmentVisitor& visitor) {
     index = reader.get_part_count() - 1;
   }
   TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
-  Segment entries;
-  unpack_part(*part, selection, entries);
-  if (!entries.readings.empty()) {
-    visitor.visit_readings({entries.readings.begin(), entries.readings.end()});
-  }
-  visitor.visit_changes(entries.changes);
-  visitor.visit_events(entries.events);
+  ReadingSet readings;
+  if (selection.has_readings)
+    unpack_part_readings(*part, selection.from, selection.to, readings);
+  std::vector<StateChange> changes = unpack_part_changes(*part, selection);
+  if (!readings.empty())
+    visitor.visit_readings({readings.begin(), readings.end()});
+  visitor.visit_changes(changes);
+  if (selection.has_events) visitor.visit_events(unpack_events(part->events()));
   const bool is_last = ++index == reader.get_part_count();
   if (!is_packed) return !is_last;
-  move_entries(std::move(entries.changes), span.changes);
+  std::ranges::move(changes, std::back_inserter(span.changes));
   if (is_last) {
     TWINWARP_ASSIGN_OR_RETURN(span.packed_history,
                               reader.read_packed_history());

@@ -12,8 +12,8 @@
 #include "history/segment_scan.h"
 
 // An encoded segment is a sequence of checksummed zstd frames, each with a
-// pb::Segment. Full parts of readings come first, and then full parts of
-// changes and events. The last frame has the checkpoint and the remainder.
+// pb::Segment. Full parts of readings come first, and then parts of either
+// changes or events. The last frame has the checkpoint and the remainder.
 // Packed history has a frame of its own, before the last.
 //
 // A span is stored as its last segment. Each earlier one is a link to that.
@@ -24,8 +24,7 @@ class Segment;
 }
 
 // Encodes a segment through `end_time` in steps of bounded cost. Between the
-// steps, the readings through `end_time` must stay the same, and the changes
-// and events through `end_time` must also keep their indexes.
+// steps, the entries through `end_time` must stay the same.
 class SegmentEncoder {
  public:
   explicit SegmentEncoder(Time end_time,
@@ -42,7 +41,11 @@ class SegmentEncoder {
   std::string finish_encoding(const Segment& segment);
 
  private:
-  bool pack_reading_part(const Segment& segment, pb::Segment& part);
+  // Both return an empty frame if less than a full part remains.
+  std::string encode_reading_part(const Segment& segment);
+  template <typename Entry>
+  std::string encode_entry_part(const EntryLog<Entry>& entries,
+                                std::size_t& index) const;
 
   Time end_time_;
   // For the changes and events.
@@ -52,6 +55,7 @@ class SegmentEncoder {
   std::size_t part_count_ = 0;
   std::vector<Time> reading_part_end_times_;
   std::optional<Reading> last_encoded_reading_;
+  // Of the next chunks.
   std::size_t change_index_ = 0;
   std::size_t event_index_ = 0;
 };

@@ -17,24 +17,20 @@ auto is_entry_through(Time time) {
   return [time](const auto& entry) { return get_entry_time(entry) <= time; };
 }
 
-// Advances `index` by `remaining_count`, which it reduces accordingly. An entry
-// after `time` may be erased before the next step, which would move its
-// successors, so those are all taken with it. Few of them are selected.
-template <typename Entry>
-std::span<const Entry> take_entries(const std::vector<Entry>& entries,
-                                    Time time, std::size_t& index,
-                                    std::size_t& remaining_count) {
-  const auto remainder =
-      std::span(entries).subspan(std::min(index, entries.size()));
-  const auto taken =
-      remainder.first(std::min(remaining_count, remainder.size()));
-  remaining_count -= taken.size();
-  if (std::ranges::all_of(taken, is_entry_through(time))) {
-    index += taken.size();
-    return taken;
+// Visits the chunks from `index` on, and reduces `remaining_count` by their
+// cost until that is 0.
+template <typename Entry, typename VisitChunk>
+void take_chunks(const EntryLog<Entry>& entries, Time time, std::size_t& index,
+                 std::size_t& remaining_count, VisitChunk visit_chunk) {
+  for (; index < entries.get_chunks().size() && remaining_count > 0; ++index) {
+    const EntryChunk<Entry>& chunk = entries.get_chunks()[index];
+    if (chunk.get_summary().min_time > time) continue;
+    visit_chunk(chunk);
+    remaining_count -=
+        chunk.is_packed()
+            ? remaining_count
+            : std::min(remaining_count, chunk.get_summary().entry_count);
   }
-  index = std::numeric_limits<std::size_t>::max();
-  return remainder;
 }
 
 }  // namespace
@@ -64,8 +60,10 @@ absl::StatusOr<bool> PackedHistoryScan::scan_part(const Segment& segment,
     compacted_time_.reset();
     has_entries = unpacker_->has_entry_through(selection.to);
   }
-  visitor.visit_changes(entries.changes);
-  visitor.visit_events(entries.events);
+  entries.changes.visit_entries(
+      [&](auto changes) { visitor.visit_changes(changes); });
+  entries.events.visit_entries(
+      [&](auto events) { visitor.visit_events(events); });
   return has_entries;
 }
 
@@ -93,12 +91,21 @@ bool SegmentScan::scan_part(const Segment& segment, SegmentVisitor& visitor) {
     }
   }
   if (selection.changes != SegmentSelection::Changes::kNone) {
-    visitor.visit_changes(take_entries(segment.changes, selection.to,
-                                       change_index_, remaining_count));
+    std::vector<StateChange> buffer;
+    take_chunks(segment.changes, selection.to, change_index_, remaining_count,
+                [&](const auto& chunk) {
+                  visitor.visit_changes(
+                      selection.changes == SegmentSelection::Changes::kAll
+                          ? chunk.read_entries(buffer)
+                          : chunk.read_entries_at(selection.to, buffer));
+                });
   }
   if (selection.has_events) {
-    visitor.visit_events(take_entries(segment.events, selection.to,
-                                      event_index_, remaining_count));
+    std::vector<Event> buffer;
+    take_chunks(segment.events, selection.to, event_index_, remaining_count,
+                [&](const auto& chunk) {
+                  visitor.visit_events(chunk.read_entries(buffer));
+                });
   }
   if (remaining_count > 0 && !segment.packed_history.empty() &&
       selection.has_changes_or_events()) {

@@ -88,6 +88,7 @@ class SegmentScan {
  private:
   bool has_started_ = false;
   std::optional<Reading> last_reading_;
+  // Of the next chunks.
   std::size_t change_index_ = 0;
   std::size_t event_index_ = 0;
   // Present once all other entries are visited.

@@ -30,13 +30,6 @@ SegmentSealer::SegmentSealer(Segment& tail, Time end_time,
     return;
   }
   unpack_remainder(tail);
-  // As a prefix, the entries keep their indexes when later ones are erased.
-  std::stable_partition(
-      tail.changes.begin(), tail.changes.end(),
-      [=](const StateChange& change) { return change.time <= end_time; });
-  std::stable_partition(
-      tail.events.begin(), tail.events.end(),
-      [=](const Event& event) { return event.send_time <= end_time; });
 }
 
 bool SegmentSealer::seal_part(const Segment& tail) {
@@ -66,7 +59,8 @@ SegmentSealer::Result SegmentSealer::finish_sealing(Segment& tail,
       span != nullptr
           ? CompressedSnapshot{end_time, tail.version, span->end_snapshot()}
           : CompressedSnapshot();
-  erase_batches(tail, [end_time](Time time) { return time <= end_time; });
+  tail.changes.erase_through(end_time);
+  tail.events.erase_through(end_time);
   if (span != nullptr) tail.packed_history = span->remainder();
   if (!tail.changes.empty() || !tail.events.empty()) unpack_remainder(tail);
   return {std::move(encoded), tail.readings.erase_prefix(remaining.last)};

@@ -60,6 +60,23 @@ Segment draw_segment(std::mt19937_64& random) {
   return segment;
 }
 
+// Lets `modify` change the entries of `log` as a vector.
+template <typename Entry, typename Modify>
+void modify_entries(EntryLog<Entry>& log, Modify modify) {
+  std::vector<Entry> entries;
+  std::exchange(log, {}).visit_entries([&](std::span<const Entry> chunk) {
+    entries.insert(entries.end(), chunk.begin(), chunk.end());
+  });
+  modify(entries);
+  std::ranges::move(entries, std::back_inserter(log));
+}
+
+void sort_by_object(std::vector<StateChange>& changes) {
+  std::ranges::stable_sort(changes, {}, [](const StateChange& change) {
+    return change.state.object;
+  });
+}
+
 void expect_equal_states(const LpState& actual, const LpState& expected) {
   EXPECT_EQ(actual.snapshot.objects, expected.snapshot.objects);
   EXPECT_EQ(actual.snapshot.pending_events, expected.snapshot.pending_events);
@@ -84,9 +101,7 @@ TEST(SegmentTest, DecodingForOneInstantRestoresTheSameState) {
   for (int iteration = 0; iteration < 20; ++iteration) {
     Segment segment = draw_segment(random);
     // Changes are in time order only for each object.
-    std::ranges::stable_sort(
-        segment.changes, {},
-        [](const StateChange& change) { return change.state.object; });
+    modify_entries(segment.changes, sort_by_object);
     const std::string encoded = encode_segment(segment, kEndTime);
     for (Time time = 0; time <= kEndTime; ++time) {
       expect_equal_states(restore_encoded(encoded, time),
@@ -156,14 +171,17 @@ Segment draw_large_segment(std::mt19937_64& random) {
       reading.sequence += 2 * count;
       segment.readings.insert(reading);
     }
-    for (Event event : other.events) {
-      event.sender += 1000 * count;
-      segment.events.push_back(event);
-    }
+    other.events.visit_entries([&](std::span<const Event> events) {
+      for (Event event : events) {
+        event.sender += 1000 * count;
+        segment.events.push_back(event);
+      }
+    });
   }
-  for (StateChange& change : segment.changes) change.state.bytes.resize(5000);
-  std::ranges::stable_sort(segment.changes, {}, [](const StateChange& change) {
-    return change.state.object;
+  modify_entries(segment.changes, [](std::vector<StateChange>& changes) {
+    // Enough for several chunks, of which all but the last are packed.
+    for (StateChange& change : changes) change.state.bytes.resize(200'000);
+    sort_by_object(changes);
   });
   return segment;
 }
@@ -199,9 +217,10 @@ TEST(SegmentTest, ScanInStepsRestoresEveryStateWhileTheTailChanges) {
   std::mt19937_64 random(2);
   Segment original = draw_large_segment(random);
   // A later step passes an uncommitted event, whose erasure moves the others.
-  std::ranges::stable_sort(original.events, {}, &Event::send_time);
-  std::rotate(original.events.begin() + 5000, original.events.end() - 1,
-              original.events.end());
+  modify_entries(original.events, [](std::vector<Event>& events) {
+    std::ranges::stable_sort(events, {}, &Event::send_time);
+    std::rotate(events.begin() + 5000, events.end() - 1, events.end());
+  });
   for (Time time = 3; time <= kCommitTime; time += 11) {
     Segment tail = original;
     SegmentScan scan;
@@ -333,6 +352,9 @@ TEST(SegmentLayoutTest, SwitchesEndSegmentsWithoutGapsOrOverlaps) {
         }
         EXPECT_EQ(layout.find_segment(lp, time), expected);
         EXPECT_EQ(layout.get_version(expected), version);
+        EXPECT_LE(
+            layout.get_end_time(expected) - layout.get_begin_time(expected),
+            12);
         const auto [first, last] = layout.find_index_range(time, time);
         EXPECT_LE(first, expected.index);
         EXPECT_GE(last, expected.index);
@@ -355,9 +377,24 @@ TEST(SegmentLayoutTest, SpreadsTheBoundariesOfConsecutiveLps) {
 }
 
 TEST(SegmentLayoutTest, KeepsTheBoundariesBeforeASpreadVersion) {
-  const SegmentLayout layout(30, 10, {{1000, /*is_spread=*/false}, {1100}});
+  const SegmentLayout layout(30, 10,
+                             {{1000, /*is_spread=*/false},
+                              {.begin_time = 1100, .has_index_offset = false}});
   EXPECT_EQ(layout.get_end_time({1, 2}), 1000 + 3 * 30 - 1 * 3);
   EXPECT_EQ(layout.get_end_time({1, 5}), 1000 + 6 * 30 - 6 * 3);
+}
+
+TEST(SegmentLayoutTest, KeepsTheLongSegmentsOfStoredSwitches) {
+  SegmentLayout::Versions versions = {{0}};
+  for (const Time time : {1, 2, 3})
+    versions.push_back({.begin_time = time, .has_index_offset = false});
+  EXPECT_EQ(SegmentLayout(30, 1, versions).get_end_time({0, 3}), 120);
+
+  versions.push_back({50});
+  const SegmentLayout layout(30, 1, versions);
+  EXPECT_EQ(layout.find_segment(0, 50).index, 3);
+  EXPECT_EQ(layout.get_end_time({0, 4}), 60);
+  EXPECT_EQ(layout.get_end_time({0, 5}), 90);
 }
 
 TEST(SegmentLayoutTest, EachTimeIsInOneSegmentOfEachLp) {

@@ -50,6 +50,7 @@ void LogWriter::write_batch(Time first_time, Time covered_time) {
     group.append.mutable_covered_lps()->Add(group.lps.begin(), group.lps.end());
     group.append.set_covered_time(covered_time);
     *group.append.mutable_position() = position;
+    group.change_encoder = {};
     send_append(backups, std::exchange(group.append, {}), first_time);
   }
 }
@@ -62,9 +63,9 @@ void LogWriter::revoke_history(Time time, ObjectIndex object) {
 
 void LogWriter::record_state(Time time, ObjectIndex object,
                              std::string_view state) {
-  append_change(
-      {time, {object, std::string(state)}},
-      *get_append(context_.model.object_lps[object]).mutable_changes());
+  Group& group = *lp_groups_[context_.model.object_lps[object]];
+  group.change_encoder.append_state(time, object, state,
+                                    *group.append.mutable_changes());
 }
 
 void LogWriter::record_event(const Event& event) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "history/change_codec.h"
 #include "kernel/time_warp_engine.h"
 #include "membership/peer_monitor.h"
 #include "replication/replica_store.h"
@@ -56,6 +57,8 @@ class LogWriter : public TentativeSink {
   struct Group {
     std::vector<LpIndex> lps;
     pb::Append append;
+    // For append.changes.
+    ChangeEncoder change_encoder;
   };
   struct Write {
     // The earliest time that it changes.

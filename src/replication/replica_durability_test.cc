@@ -5,6 +5,7 @@
 #include <deque>
 #include <random>
 
+#include "history/change_codec.h"
 #include "history/codec.h"
 #include "replication/replica_store.h"
 #include "storage/memory_storage.h"
@@ -69,8 +70,8 @@ struct ReplicaNode : Clock, Network {
   void append_step(LpIndex lp) {
     const Time time = replicas->find_replica(lp)->covered_time + kStep;
     pb::Append append;
-    append_change({time, {lp, std::to_string(time)}},
-                  *append.mutable_changes());
+    ChangeEncoder().append_state(time, lp, std::to_string(time),
+                                 *append.mutable_changes());
     append.add_covered_lps(lp);
     append.set_covered_time(time);
     replicas->append_history(std::move(append));

@@ -36,6 +36,7 @@ void ReplicaInstaller::fetch_page(const pb::ReadingKey& first_key,
   ++pending_count_;
   pb::TailRequest request;
   request.set_includes_history(includes_history);
+  if (history_cursor_) *request.mutable_history_cursor() = *history_cursor_;
   *request.mutable_first_key() = first_key;
   *request.mutable_known_runs() = plan_.known_runs;
   request.set_max_reading_count(client_.get_page_size());
@@ -54,7 +55,11 @@ void ReplicaInstaller::fetch_page(const pb::ReadingKey& first_key,
 
 void ReplicaInstaller::install_page(pb::TailReply page) {
   pb::InstallRequest request;
-  request.mutable_tail()->swap(*page.mutable_history());
+  page.mutable_history()->swap(history_cursor_ ? *request.mutable_history_page()
+                                               : *request.mutable_tail());
+  history_cursor_.reset();
+  if (page.has_next_history_cursor())
+    history_cursor_ = page.next_history_cursor();
   if (!request.tail().empty()) {
     request.set_keeps_readings(plan_.keeps_readings);
     *request.mutable_epoch_ends() = client_.get_plan().next().epoch_ends();
@@ -76,7 +81,8 @@ void ReplicaInstaller::install_page(pb::TailReply page) {
 void ReplicaInstaller::advance_transfer() {
   constexpr std::uint32_t kMaxPendingCount = 2;
   if (next_key_ && pending_count_ < kMaxPendingCount) {
-    fetch_page(*std::exchange(next_key_, std::nullopt), false);
+    fetch_page(*std::exchange(next_key_, std::nullopt),
+               history_cursor_.has_value());
   }
   if (pending_count_ > 0) return;
   if (fetch_status_.ok() && ++source_index_ < plan_.sources.size()) {

@@ -50,6 +50,8 @@ class ReplicaInstaller {
   std::uint32_t pending_count_ = 0;
   // Of the source's next page, until that is requested.
   std::optional<pb::ReadingKey> next_key_;
+  // Present from the first page of the history until its last has arrived.
+  std::optional<pb::HistoryCursor> history_cursor_;
   absl::Status fetch_status_;
 };
 

@@ -132,7 +132,6 @@ void ReplicaStore::store_first_segment(Replica& replica) {
   segments_.store_span(first, replica.id.index, std::move(encoded));
   free_in_steps(std::move(erased_chunks), context_.tasks);
   replica.sealer.reset();
-  replica.final_change_count = replica.final_event_count = 0;
   ++replica.id.index;
   TWINWARP_CHECK(tail.checkpoint.snapshot.time ==
                  context_.get_layout().get_begin_time(replica.id));

@@ -137,14 +137,10 @@ void ReplicaServer::serve_tail(pb::TailRequest& request,
   if (request.includes_history()) {
     // The next epoch's replicas copy only the tail.
     replicas_.seal_segments(request.target().lp(), request.target().previous());
-    result.set_history(encode_segment({.checkpoint = tail.checkpoint,
-                                       .changes = tail.changes,
-                                       .events = tail.events,
-                                       .version = tail.version,
-                                       .packed_history = tail.packed_history},
-                                      request.target().previous().time()));
+    read_history_page(tail, request, result);
   }
-  read_page(tail.readings, request, result);
+  if (!result.has_next_history_cursor())
+    read_page(tail.readings, request, result);
   reply(std::move(result));
 }
 
@@ -182,6 +178,7 @@ void ReplicaServer::apply_page(pb::InstallRequest& request) {
   reset.set_lp(target.lp());
   reset.set_covered_time(target.previous().time());
   reset.mutable_tail()->swap(*request.mutable_tail());
+  reset.mutable_history_page()->swap(*request.mutable_history_page());
   reset.mutable_readings()->Swap(request.mutable_readings());
   const Replica* replica = replicas_.find_replica(target.lp());
   TWINWARP_CHECK(replica != nullptr || !reset.tail().empty());

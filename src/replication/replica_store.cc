@@ -6,6 +6,7 @@
 #include <map>
 #include <utility>
 
+#include "history/change_codec.h"
 #include "history/codec.h"
 #include "storage/storage_key.h"
 
@@ -154,6 +155,9 @@ void ReplicaStore::log_all_tails() {
 }
 
 void ReplicaStore::log_tail(LpIndex lp) {
+  // Damage leads here before any peer's message, and a release of format 3
+  // would misread the states.
+  context_.versions.upgrade_format();
   Replica& replica = *replicas_[lp];
   replica.sealed_reading_count = replica.sealed_segment_count = 0;
   replica.base_sequence = sequence_;
@@ -199,12 +203,12 @@ void ReplicaStore::apply_append(const pb::Append& append) {
   insert_readings(append.readings());
   apply_revocations(append);
   const std::vector<LpIndex>& object_lps = context_.model.object_lps;
-  for (StateChange& change : unpack_changes(append.changes())) {
+  decode_changes(append.changes(), [&](const StateChange& change) {
     if (auto& replica = replicas_[object_lps[change.state.object]]) {
       unpack_remainder(replica->tail);
-      replica->tail.changes.push_back(std::move(change));
+      replica->tail.changes.push_back(change);
     }
-  }
+  });
   for (const Event& event : unpack_events(append.events())) {
     if (auto& replica = replicas_[object_lps[event.receiver]]) {
       unpack_remainder(replica->tail);
@@ -247,8 +251,13 @@ void ReplicaStore::apply_reset(const pb::Reset& reset) {
   replica->synced_epoch = reset.epoch();
   replica->covered_time = reset.covered_time();
   replica->position = reset.position();
-  replica->final_change_count = replica->final_event_count = 0;
   unpack_remainder(replica->tail);
+  if (!reset.history_page().empty()) {
+    // The checksums of the log and the network protect the page.
+    Segment page = decode_segment(reset.history_page()).value();
+    replica->tail.changes.append_log(std::move(page.changes));
+    replica->tail.events.append_log(std::move(page.events));
+  }
   erase_batches(replica->tail,
                 [&](Time time) { return time > reset.covered_time(); });
   std::erase_if(replica->spans, [&](const pb::Span& span) {

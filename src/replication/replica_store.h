@@ -35,10 +35,6 @@ struct Replica {
   // The end of the last history batch, which may be uncommitted.
   Time covered_time = 0;
   pb::BatchPosition position;
-  // At least this many of the first changes and events of the tail are
-  // committed.
-  std::size_t final_change_count = 0;
-  std::size_t final_event_count = 0;
   // It was installed after this node started, so it has lost no write.
   bool is_trusted = false;
   // It ends at a lost log record, so it may lack acknowledged readings. Stays

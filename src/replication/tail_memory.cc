@@ -15,17 +15,8 @@ constexpr std::size_t kMaxChunksPerStep = 100;
 constexpr std::size_t kMaxLpsPerStep = 4;
 // About 8 MiB. A query of the whole plant decodes every chunk.
 constexpr std::size_t kMaxCachedReadingCount = 160'000;
-
-std::size_t estimate_history_bytes(const Segment& tail) {
-  constexpr std::size_t kMaxSampleCount = 8;
-  const std::size_t stride = tail.changes.size() / kMaxSampleCount + 1;
-  std::size_t bytes = tail.changes.capacity() * sizeof(StateChange) +
-                      tail.events.capacity() * sizeof(Event);
-  for (std::size_t index = 0; index < tail.changes.size(); index += stride) {
-    bytes += stride * tail.changes[index].state.bytes.size();
-  }
-  return bytes;
-}
+// A chunk of changes or events takes about 200 bytes even when it is spilled.
+constexpr std::size_t kMinPackedChunkBytes = 2 << 10;
 
 }  // namespace
 
@@ -42,7 +33,7 @@ std::size_t TailMemory::get_used_bytes(std::size_t reading_count) const {
   return (reading_count -
           std::min(reading_count, total_size_.packed_reading_count)) *
              kBytesPerReading +
-         total_size_.packed_bytes;
+         total_size_.packed_bytes + total_size_.history_bytes;
 }
 
 void TailMemory::pack_excess(std::size_t reading_count, Time commit_time) {
@@ -53,21 +44,36 @@ void TailMemory::pack_excess(std::size_t reading_count, Time commit_time) {
   const std::size_t limit_bytes =
       reading_count * kBytesPerReading > 3 * fifth_bytes ? fifth_bytes
                                                          : 2 * fifth_bytes;
-  const bool is_large =
-      get_used_bytes(reading_count) + total_size_.history_bytes > limit_bytes;
+  const bool is_large = get_used_bytes(reading_count) > limit_bytes;
   const bool spills =
       is_large && !is_disk_nearly_full(context_.storage.get_space());
   std::size_t chunk_allowance = is_large ? kMaxChunksPerStep : 0;
+  // Admission does not slow the changes down, so packing must keep up with
+  // them.
+  std::size_t weight_allowance =
+      is_large
+          ? kFullChunkWeight *
+                (total_size_.history_bytes > limit_bytes + fifth_bytes / 2 ? 8
+                                                                           : 1)
+          : 0;
+  const std::size_t min_chunk_bytes =
+      std::max(kMinPackedChunkBytes, context_.memory_budget_bytes >> 14);
+  Storage* const storage = spills ? &context_.storage : nullptr;
   std::size_t visited_count = 0;
   for (std::size_t step = 0;
        step < sizes_.size() && visited_count < kMaxLpsPerStep; ++step) {
     TailSize size;
     if (Segment* const tail = find_tail_(next_lp_)) {
       ++visited_count;
-      const auto packed = tail->readings.pack_through(
-          commit_time, chunk_allowance, spills ? &context_.storage : nullptr);
-      size = {packed.reading_count, packed.byte_count,
-              estimate_history_bytes(*tail)};
+      const auto packed =
+          tail->readings.pack_through(commit_time, chunk_allowance, storage);
+      tail->changes.pack_through(commit_time, min_chunk_bytes, weight_allowance,
+                                 storage);
+      tail->events.pack_through(commit_time, min_chunk_bytes, weight_allowance,
+                                storage);
+      size = {
+          packed.reading_count, packed.byte_count,
+          tail->changes.get_memory_bytes() + tail->events.get_memory_bytes()};
     }
     const auto previous = std::exchange(sizes_[next_lp_], size);
     total_size_.packed_reading_count +=

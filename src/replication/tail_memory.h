@@ -21,10 +21,8 @@ class TailMemory {
         find_tail_(std::move(find_tail)),
         sizes_(context.model.lp_count) {}
 
-  // Takes about 0.5 ms at most. The tails have `reading_count` readings.
+  // Does one short step. The tails have `reading_count` readings.
   void pack_excess(std::size_t reading_count, Time commit_time);
-  // Of the readings. Changes and events only make more readings spill: if they
-  // caused refusals, they would stop the commit that frees them.
   std::size_t get_used_bytes(std::size_t reading_count) const;
 
  private:

@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::size_t kMinRunLength = 128;
 constexpr std::size_t kMaxRunCount = 64;
+// Converts TailRequest.max_reading_count to the size of a page of history.
+constexpr std::size_t kPageBytesPerReading = 32;
 
 pb::ReadingKey pack_key(const Reading& reading) {
   pb::ReadingKey key;
@@ -20,6 +22,19 @@ pb::ReadingKey pack_key(const Reading& reading) {
 
 Reading unpack_key(const pb::ReadingKey& key) {
   return {key.time(), key.sensor(), key.sequence()};
+}
+
+// Copies the chunks from `index` on until `byte_allowance` is used up, and
+// returns the next index.
+template <typename Entry>
+std::size_t copy_chunks(const EntryLog<Entry>& source, std::size_t index,
+                        std::size_t& byte_allowance, EntryLog<Entry>& target) {
+  for (; index < source.get_chunks().size() && byte_allowance > 0; ++index) {
+    const EntryChunk<Entry>& chunk = source.get_chunks()[index];
+    byte_allowance -= std::min(byte_allowance, chunk.get_content_bytes());
+    target.append_chunk(chunk);
+  }
+  return index;
 }
 
 }  // namespace
@@ -47,6 +62,28 @@ std::uint64_t summarize_readings(const ReadingSet& tail, Time time,
     readings.first = end;
   }
   return digest + hash_readings(readings);
+}
+
+void read_history_page(const Segment& tail, const pb::TailRequest& request,
+                       pb::TailReply& page) {
+  Segment history{.version = tail.version};
+  if (!request.has_history_cursor()) {
+    history.checkpoint = tail.checkpoint;
+    history.packed_history = tail.packed_history;
+  }
+  std::size_t byte_allowance =
+      kPageBytesPerReading * request.max_reading_count();
+  pb::HistoryCursor cursor = request.history_cursor();
+  cursor.set_change_index(copy_chunks(tail.changes, cursor.change_index(),
+                                      byte_allowance, history.changes));
+  cursor.set_event_index(copy_chunks(tail.events, cursor.event_index(),
+                                     byte_allowance, history.events));
+  page.set_history(encode_segment(history, request.target().previous().time()));
+  if (cursor.change_index() < tail.changes.get_chunks().size() ||
+      cursor.event_index() < tail.events.get_chunks().size()) {
+    *page.mutable_next_history_cursor() = cursor;
+    *page.mutable_next_key() = request.first_key();
+  }
 }
 
 void read_page(const ReadingSet& readings, const pb::TailRequest& request,

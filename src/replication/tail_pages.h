@@ -3,10 +3,10 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "history/reading_set.h"
+#include "history/segment.h"
 #include "replication/replication.pb.h"
 
-// The readings of a tail travel in pages, which omit the runs of readings that
+// A tail travels in pages, which omit the runs of readings that
 // the receiver has already.
 namespace twinwarp {
 
@@ -25,6 +25,11 @@ struct PageLimits {
 // a short remainder, and adds the runs to `runs`. Returns the hash of them all.
 std::uint64_t summarize_readings(const ReadingSet& tail, Time time,
                                  ReadingRuns& runs);
+
+// Sets page.history, and if more follows, page.next_history_cursor and
+// page.next_key. Requires: `tail` is not sealed between two pages.
+void read_history_page(const Segment& tail, const pb::TailRequest& request,
+                       pb::TailReply& page);
 
 // Sets page.readings and page.next_key.
 void read_page(const ReadingSet& readings, const pb::TailRequest& request,

@@ -72,5 +72,41 @@ TEST(TailPagesTest, CachedDigestsFollowEveryModification) {
   }
 }
 
+TEST(TailPagesTest, HistoryTravelsInPagesOfBoundedSize) {
+  constexpr Time kCommitTime = 19'000;
+  std::mt19937_64 random(1);
+  Segment tail{.checkpoint = {{.objects = {{0, ""}}}}};
+  for (Time time = 1; time <= 20'000; ++time) {
+    tail.changes.push_back({time, {0, std::to_string(random())}});
+    tail.events.push_back({.time = time + 9, .send_time = time});
+  }
+  pb::TailRequest request;
+  request.set_max_reading_count(128);
+  request.mutable_target()->mutable_previous()->set_time(kCommitTime);
+  Segment copy;
+  pb::TailReply page;
+  do {
+    page.Clear();
+    read_history_page(tail, request, page);
+    EXPECT_LT(page.history().size(), 32 << 10);
+    Segment entries = decode_segment(page.history()).value();
+    if (!request.has_history_cursor()) copy.checkpoint = entries.checkpoint;
+    copy.changes.append_log(std::move(entries.changes));
+    copy.events.append_log(std::move(entries.events));
+    *request.mutable_history_cursor() = page.next_history_cursor();
+    // The source may be installed and packed meanwhile.
+    erase_batches(tail, [](Time time) { return time > kCommitTime; });
+    std::size_t allowance = 2 * kFullChunkWeight;
+    tail.changes.pack_through(kCommitTime, 1, allowance, nullptr);
+  } while (page.has_next_history_cursor());
+
+  EXPECT_EQ(copy.changes.size(), kCommitTime);
+  EXPECT_EQ(copy.events.size(), kCommitTime);
+  for (Time time = 0; time <= kCommitTime; time += 1000) {
+    EXPECT_EQ(compute_digest(restore_snapshot(copy, time)),
+              compute_digest(restore_snapshot(tail, time)));
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp

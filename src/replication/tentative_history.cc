@@ -11,24 +11,27 @@ namespace {
 
 using RevocationTimes = absl::flat_hash_map<ObjectIndex, Time>;
 
-// Advances `final_count`, so that the cost does not grow with the tail. Entries
-// before the first tentative one stay where they are.
-template <typename Entry, typename GetObject>
-void erase_revoked(std::vector<Entry>& entries, std::size_t& final_count,
-                   Time commit_time, const RevocationTimes& revocations,
-                   Time Entry::*time, GetObject get_object) {
-  TWINWARP_CHECK(final_count <= entries.size());
-  while (final_count < entries.size() &&
-         entries[final_count].*time <= commit_time) {
-    ++final_count;
-  }
-  const auto is_revoked = [&](const Entry& entry) {
-    const auto revocation = revocations.find(get_object(entry));
-    return revocation != revocations.end() && entry.*time >= revocation->second;
+// No revocation is before `first_time`.
+template <typename Entry>
+void erase_revoked(EntryLog<Entry>& entries, Time first_time,
+                   const RevocationTimes& revocations) {
+  const auto is_revoked = [&](ObjectIndex object, Time time) {
+    if (time < first_time) return false;
+    const auto revocation = revocations.find(object);
+    return revocation != revocations.end() && time >= revocation->second;
   };
-  entries.erase(
-      std::remove_if(entries.begin() + final_count, entries.end(), is_revoked),
-      entries.end());
+  entries.erase_entries(
+      [&](const EntryChunk<Entry>& chunk) {
+        const Time time = chunk.get_summary().max_time;
+        return time >= first_time &&
+               (!chunk.is_packed() ||
+                std::ranges::any_of(chunk.get_objects(), [&](auto object) {
+                  return is_revoked(object, time);
+                }));
+      },
+      [&](const Entry& entry) {
+        return is_revoked(get_entry_object(entry), get_entry_time(entry));
+      });
 }
 
 }  // namespace
@@ -58,13 +61,8 @@ void ReplicaStore::apply_revocations(const pb::Append& append) {
   for (const LpIndex lp : lps) {
     std::optional<Replica>& replica = replicas_[lp];
     if (!replica) continue;
-    erase_revoked(
-        replica->tail.changes, replica->final_change_count, commit_time,
-        revocations, &StateChange::time,
-        [](const StateChange& change) { return change.state.object; });
-    erase_revoked(replica->tail.events, replica->final_event_count, commit_time,
-                  revocations, &Event::send_time,
-                  [](const Event& event) { return event.receiver; });
+    erase_revoked(replica->tail.changes, commit_time + 1, revocations);
+    erase_revoked(replica->tail.events, commit_time + 1, revocations);
   }
 }
 
