@@ -101,7 +101,8 @@ def test_partial_result_survives_cancellation(api):
     cancelled = api.send_request("DELETE", path, node=2).json
     assert cancelled["status"] == "cancelled"
     assert 0 < cancelled["progress"] < 1
-    assert cancelled["result"]["runs"][0] == partial["runs"][0]
+    # Replications complete in any order of seeds.
+    assert all(run in cancelled["result"]["runs"] for run in partial["runs"])
     assert api.get_json(path, node=3) == cancelled
     export = api.send_request("GET", path + "/csv")
     assert "-partial.csv" in export.headers["Content-Disposition"]

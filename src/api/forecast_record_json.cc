@@ -46,6 +46,7 @@ nlohmann::json describe_forecast_record(const pb::ScenarioRecords& forecasts) {
     ++compared_count;
   }
   return {
+      {"consistency", "speculative"},
       {"forecasts", std::move(entries)},
       {"compared_count", compared_count},
       {"bias", actual_sum > 0 ? json(forecast_sum / actual_sum - 1) : json()},

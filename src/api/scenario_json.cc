@@ -158,6 +158,7 @@ absl::StatusOr<PlantEdit> parse_plant_file(const plant::PlantDefinition& plant,
                     edit.delta.size(), kMaxPlantDeltaBytes));
   }
   request.set_plant_delta(edit.delta);
+  request.set_edited_area_count(edit.definition->areas.size());
   request.set_allows_earlier_fork(false);
   const std::size_t count = edit.difference.count;
   for (std::size_t index = 0; index < std::min(count, kMaxDifferenceCount);
@@ -255,7 +256,10 @@ json describe_scenario(const pb::ScenarioRecord& record) {
     description["utc_offset_minutes"] = offset_minutes;
   }
   if (record.state() == pb::ScenarioRecord::FAILED) {
-    description["error"] = {{"code", "expired"}, {"message", record.error()}};
+    // In the order of pb::FailureCause.
+    constexpr std::array kCodes = {"expired", "invalid", "too_large"};
+    description["error"] = {{"code", kCodes.at(record.failure_cause())},
+                            {"message", record.error()}};
   }
   return description;
 }

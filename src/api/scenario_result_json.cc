@@ -199,7 +199,9 @@ class ResultDescriber {
                         : json();
     };
     const pb::ScenarioResult::Onset& onset =
-        result_.onsets(static_cast<int>(scope));
+        std::cmp_less(scope, result_.onsets_size())
+            ? result_.onsets(static_cast<int>(scope))
+            : pb::ScenarioResult::Onset::default_instance();
     description["starved_from"] =
         describe_onset(onset.has_starved_interval(), onset.starved_interval());
     description["blocked_from"] =
@@ -207,10 +209,15 @@ class ResultDescriber {
     return description;
   }
 
+  pb::KpiTable decode_area_table(plant::AreaIndex area) const {
+    const pb::AreaSeries series = decode_area_series(record_);
+    if (std::cmp_greater_equal(area, series.areas_size())) return {};
+    return series.areas(static_cast<int>(area));
+  }
+
   json describe_series(std::optional<plant::AreaIndex> area) const {
     const pb::KpiTable table =
-        area ? decode_area_series(record_).areas(static_cast<int>(*area))
-             : result_.plant_series();
+        area ? decode_area_table(*area) : result_.plant_series();
     json series = {{"area", area ? json(plant_.areas[*area]) : json()}};
     for (std::size_t row = 0; row + 1 < series_times_.size(); ++row) {
       series["times"].push_back(format_time(series_times_[row + 1]));

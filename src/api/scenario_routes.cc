@@ -14,6 +14,7 @@
 #include "http/request_parsing.h"
 #include "plant/kpi/state_json.h"
 #include "scenario/request.h"
+#include "twin/known_switches.h"
 
 namespace twinwarp {
 namespace {
@@ -71,10 +72,12 @@ Callback<pb::ScenarioRecord> render_record(const ScenarioApi& api,
           });
         };
         const TwinService& twin = api.context.service;
+        // A scenario may have failed because its edit does not apply.
+        const bool needs_edit = area || !record->result().empty();
         twin.get_models().load_model(
             find_revision_id(twin.get_genesis(), record->request().fork_time()),
             responder.on_result<SharedModel>(respond),
-            record->request().plant_delta());
+            needs_edit ? record->request().plant_delta() : "");
       });
 }
 
@@ -114,6 +117,9 @@ void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
 void parse_scenario(const ScenarioApi& api, const Responder& responder,
                     const std::shared_ptr<const ScenarioBody>& body,
                     Time fork_time) {
+  if (const absl::Status status = check_switches(api.context.service);
+      !status.ok())
+    return responder.send_error(status);
   const auto parse_body = [=](const SharedPlantVersion& version) {
     const auto submit = responder.on_result<pb::ScenarioRequest>(
         std::bind_front(submit_scenario_request, api, responder));
@@ -203,7 +209,8 @@ absl::Status get_scenario_csv(const ScenarioApi& api, HttpRequest& request,
         .headers = {
             {"Content-Disposition",
              fmt::format("attachment; filename=\"scenario-{}{}.csv\"", id,
-                         is_result_partial(record) ? "-partial" : "")}}};
+                         is_result_partial(record) ? "-partial" : "")},
+            {"Twinwarp-Consistency", "speculative"}}};
   };
   api.scenarios.read_scenario(
       id, pb::ScenarioRead::AREA_SERIES,

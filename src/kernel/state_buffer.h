@@ -44,6 +44,13 @@ class StateBuffer {
   std::uint32_t is_on_heap_ : 1 = 0;
 };
 
+// Returns the total size of the member `state` of `objects`.
+std::size_t sum_state_sizes(const auto& objects) {
+  std::size_t size_bytes = 0;
+  for (const auto& object : objects) size_bytes += object.state.get_size();
+  return size_bytes;
+}
+
 // Contiguous memory for the initial states of an engine's objects.
 class StateArena {
  public:

@@ -440,6 +440,10 @@ std::uint64_t TiledEngine::get_executed_count() const {
   return discarded_count_ + implementation_->executed_count_;
 }
 
+std::size_t TiledEngine::count_state_bytes() const {
+  return sum_state_sizes(implementation_->objects_);
+}
+
 const Tiling& TiledEngine::get_tiling() const { return get_run_tiling(run_); }
 
 }  // namespace twinwarp

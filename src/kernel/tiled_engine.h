@@ -74,6 +74,8 @@ class TiledEngine {
 
   // The number of handler calls that this engine has made.
   std::uint64_t get_executed_count() const;
+  // May be called at any time. Takes time linear in the number of objects.
+  std::size_t count_state_bytes() const;
   Time get_time() const { return time_; }
   const Tiling& get_tiling() const;
 

@@ -341,6 +341,10 @@ double TimeWarpEngine::get_log_usage() const {
          (0.75 * static_cast<double>(implementation_->get_log_allowance() + 1));
 }
 
+std::size_t TimeWarpEngine::count_state_bytes() const {
+  return sum_state_sizes(implementation_->objects_);
+}
+
 TimeWarpStatistics TimeWarpEngine::get_statistics() const {
   TimeWarpStatistics statistics = implementation_->statistics_;
   statistics.memory_bytes = implementation_->get_memory_bytes();

@@ -163,6 +163,9 @@ class TimeWarpEngine {
   // speculation stops.
   double get_log_usage() const;
 
+  // Of the current states. Takes time linear in the number of objects.
+  std::size_t count_state_bytes() const;
+
   // Takes constant time.
   TimeWarpStatistics get_statistics() const;
 

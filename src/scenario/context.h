@@ -34,10 +34,16 @@ inline constexpr std::size_t kRunBytesPerObject = 1200;
 struct ScenarioContext {
   Time get_monotonic_time() const { return clock.get_monotonic_time(); }
 
+  // Fails with kUnavailable if this node lacks the revision of `request`, and
+  // with kInvalidArgument if the plant had another one at its fork time.
+  absl::Status check_revision(const pb::ScenarioRequest& request) const;
+
   // Calls `done` with the plant that `request` simulates, at once if that is in
-  // memory.
+  // memory. Fails as check_revision does, or if the edit does not apply.
   void load_model(const pb::ScenarioRequest& request,
                   Callback<SharedModel> done) const {
+    if (absl::Status status = check_revision(request); !status.ok())
+      return done(std::move(status));
     twin.get_models().load_model(
         find_revision_id(twin.get_genesis(), request.fork_time()),
         std::move(done), request.plant_delta());
@@ -49,6 +55,11 @@ struct ScenarioContext {
   // The part of the memory budget that the forecast's checkpoints may use.
   std::size_t get_checkpoint_budget_bytes() const {
     return memory_budget_bytes / 4;
+  }
+
+  // For the result of one scenario on the scheduler's node.
+  std::size_t get_result_budget_bytes() const {
+    return std::max<std::size_t>(memory_budget_bytes / 4 * 3, 64 << 20);
   }
 
   // Bounds what a Time Warp worker keeps in order to undo events, with its

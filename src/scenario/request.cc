@@ -162,7 +162,7 @@ bool delay_changes(Duration delay, Duration limit, std::string& text) {
     const Duration total =
         parse_duration(change.value("after", "0s")).value() + delay;
     if (total >= limit || change.contains("at")) return false;
-    change["after"] = format_duration(total);
+    if (delay > 0) change["after"] = format_duration(total);
   }
   text = changes.dump();
   return true;
@@ -261,8 +261,10 @@ std::optional<pb::ScenarioRequest> move_fork_time(pb::ScenarioRequest request,
                                                   Time fork_time) {
   const Duration age = request.fork_time() - fork_time;
   request.set_fork_time(fork_time);
-  if (age <= 0 || !has_changes(request)) return request;
-  const Duration delay = divide_rounding_up(age, kMillisecond) * kMillisecond;
+  if (age == 0 || !has_changes(request)) return request;
+  const Duration delay =
+      divide_rounding_up(std::max<Duration>(age, 0), kMillisecond) *
+      kMillisecond;
   std::vector<std::string*> change_lists = {request.mutable_changes()};
   for (pb::ScenarioAlternative& alternative : *request.mutable_alternatives())
     change_lists.push_back(alternative.mutable_changes());
@@ -275,6 +277,12 @@ std::optional<pb::ScenarioRequest> move_fork_time(pb::ScenarioRequest request,
   // Clients must be able to post the request again, in their own formatting.
   if (size_bytes > kMaxRequestBytes / 2) return std::nullopt;
   return request;
+}
+
+bool is_recordable(const plant::PlantDefinition& definition, Duration horizon,
+                   Duration sample_interval) {
+  // The default extension at most doubles the horizon.
+  return horizon / sample_interval <= 2 * get_max_sample_count(definition);
 }
 
 std::set<std::string> list_watched_parts(const pb::ScenarioRequest& request) {

@@ -75,6 +75,11 @@ bool has_changes(const pb::ScenarioRequest& request);
 std::optional<pb::ScenarioRequest> move_fork_time(pb::ScenarioRequest request,
                                                   Time fork_time);
 
+// Whether a baseline, which also samples the extension, would have few enough
+// samples.
+bool is_recordable(const plant::PlantDefinition& definition, Duration horizon,
+                   Duration sample_interval);
+
 // Returns the ids of the "watch" changes.
 std::set<std::string> list_watched_parts(const pb::ScenarioRequest& request);
 

@@ -113,8 +113,16 @@ void Planner::submit_scenario() {
   get_cluster().send_request<pb::ScenarioRecord>(
       node,
       [&machine = get_cluster().get_machine(node), request = draw_request()](
-          TwinService&, Callback<pb::ScenarioRecord> reply) {
-        machine.get_scenarios().submit_scenario(request, std::move(reply));
+          TwinService& twin, Callback<pb::ScenarioRecord> reply) {
+        pb::ScenarioRequest validated = request;
+        if (twin.has_current_switches() &&
+            twin.get_statistics().commit_point >= request.fork_time()) {
+          const pb::Genesis& genesis = twin.get_genesis();
+          validated.set_revision(
+              get_switch(genesis, find_version(genesis, request.fork_time()))
+                  .revision());
+        }
+        machine.get_scenarios().submit_scenario(validated, std::move(reply));
       },
       [this, node](const absl::StatusOr<pb::ScenarioRecord>& record) {
         get_cluster().get_environment().write_trace(

@@ -5,7 +5,10 @@
 #include <memory>
 #include <string>
 
+#include "base/compression.h"
 #include "cluster/settings.h"
+#include "rpc/message_codec.h"
+#include "scenario/membership.h"
 #include "simulator/simulated_cluster.h"
 
 namespace twinwarp::simulator {
@@ -65,6 +68,67 @@ class ScenarioFixture : public testing::Test {
     const auto id = send_scenario(request);
     environment_.run_until(3 * kSecond, [&] { return !id->empty(); });
     return *id;
+  }
+
+  static pb::ScenarioRequest create_paired_request(
+      std::uint32_t replication_count) {
+    pb::ScenarioRequest request = create_request();
+    request.set_horizon(kMinute);
+    request.set_replication_count(replication_count);
+    request.set_includes_baseline(true);
+    request.set_changes(R"([{"object": "weld", "stop_for": "1s"}])");
+    return request;
+  }
+
+  // As a request without "at" and "seed".
+  pb::ScenarioRequest create_default_request(std::uint32_t replication_count) {
+    pb::ScenarioRequest request = create_paired_request(replication_count);
+    request.set_fork_time(
+        cluster_.wait_for_result<Time>(kSecond, request_commit_point).value());
+    request.set_allows_earlier_fork(true);
+    return request;
+  }
+
+  pb::ScenarioRecord wait_for_record(const std::string& id,
+                                     const auto& is_expected) {
+    for (const Time deadline = environment_.get_time() + 2 * kMinute;
+         environment_.get_time() < deadline;) {
+      const auto record = cluster_.wait_for_result<pb::ScenarioRecord>(
+          kSecond,
+          [this, id](TwinService& twin, Callback<pb::ScenarioRecord> done) {
+            get_scenarios(twin).read_scenario(id, pb::ScenarioRead::RESULT,
+                                              std::move(done));
+          });
+      if (record.ok() && is_expected(*record)) return *record;
+    }
+    throw Violation("scenario {} did not reach the expected state", id);
+  }
+
+  pb::ScenarioRecord wait_until_done(const std::string& id) {
+    return wait_for_record(id, [](const pb::ScenarioRecord& record) {
+      return record.state() == pb::ScenarioRecord::DONE;
+    });
+  }
+
+  pb::ScenarioRecord run_scenario(const pb::ScenarioRequest& request) {
+    return wait_until_done(submit_scenario(request));
+  }
+
+  static int count_replications(const pb::ScenarioRecord& record) {
+    if (record.result().empty()) return 0;
+    return parse_message<pb::ScenarioResult>(
+               decompress_bytes(record.result()).value())
+        .scenario_runs_size();
+  }
+
+  NodeIndex find_scheduler_node() {
+    return find_scheduler(cluster_.find_newest_configuration(),
+                          cluster_.get_node_count());
+  }
+
+  void kill_scheduler() {
+    cluster_.get_machine(find_scheduler_node())
+        .begin_outage(Machine::StopMode::kKill);
   }
 
   Environment environment_{0};

@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "base/record_codec.h"
+#include "scenario/run/state_meter.h"
 
 namespace twinwarp {
 namespace {
@@ -55,6 +56,7 @@ struct DistributedWorker::Core {
 
   // Returns whether no event at or before `end_time` can run.
   bool run_events(Time end_time, Time clock_deadline) {
+    state_meter.record_slice(*engine);
     for (std::size_t count = 0; count < kWorkerSliceEventCount;
          count += kTimedEventStride) {
       engine->run_events(end_time, kTimedEventStride - 1);
@@ -114,6 +116,7 @@ struct DistributedWorker::Core {
   const Clock& clock;
   std::shared_ptr<WorkerProgram> program;
   std::unique_ptr<TimeWarpEngine> engine;
+  StateMeter state_meter;
   Time committed_time = plan.start_time;
   std::size_t sample_count = 0;
   // At the end of the previous round.
@@ -169,6 +172,10 @@ DistributedWorker::~DistributedWorker() {
 void DistributedWorker::start(std::shared_ptr<WorkerProgram> program) {
   core_ = std::make_shared<Core>(plan_, self_, clock_, std::move(program));
   start_round();
+}
+
+std::size_t DistributedWorker::get_state_bytes() const {
+  return core_ != nullptr ? core_->state_meter.get_size_bytes() : 0;
 }
 
 void DistributedWorker::handle_message(WorkerIndex sender,

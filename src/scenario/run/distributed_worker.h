@@ -91,6 +91,8 @@ class DistributedWorker {
   void handle_message(WorkerIndex sender, std::string_view message);
 
   Time get_gvt() const { return pacer_.get_gvt(); }
+  // See StateMeter.
+  std::size_t get_state_bytes() const;
 
  private:
   enum class MessageType : std::uint32_t { kExchange, kResult };

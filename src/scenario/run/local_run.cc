@@ -85,6 +85,7 @@ bool LocalRun::run_slice() {
     }
     return false;
   }
+  state_meter_.record_slice(*engine_);
   const Time time = std::min(sample_times_[sample_count_], segment_end_time_);
   if (!engine_->run_toward(time, kSliceEventCount)) return false;
   if (time != segment_end_time_) {

@@ -6,6 +6,7 @@
 #include "kernel/tiled_engine.h"
 #include "scenario/run/baseline.h"
 #include "scenario/run/run_program.h"
+#include "scenario/run/state_meter.h"
 #include "scenario/run/tile_sampler.h"
 
 namespace twinwarp {
@@ -26,6 +27,8 @@ class LocalRun {
   std::size_t get_recorded_bytes() const {
     return writer_ ? writer_->get_added_bytes() : 0;
   }
+
+  std::size_t get_state_bytes() const { return state_meter_.get_size_bytes(); }
 
   void cancel_recording();
   Time get_time() const {
@@ -55,6 +58,7 @@ class LocalRun {
   // Of program_.start_state, until the engine exists.
   std::vector<Snapshot> start_parts_;
   std::unique_ptr<TiledEngine> engine_;
+  StateMeter state_meter_;
   // The start time, then the sample times of the request.
   std::vector<Time> sample_times_;
   std::size_t sample_count_ = 0;

@@ -40,6 +40,9 @@ class RunDriver {
   // Returns the simulation time that the run has reached.
   virtual Time get_time() const = 0;
 
+  // Returns the recent size of the states of this worker's objects.
+  virtual std::size_t get_state_bytes() const = 0;
+
   // The size of the baseline that it is recording.
   virtual std::size_t get_recorded_bytes() const { return 0; }
   // Continues without recording a baseline.

@@ -7,6 +7,7 @@
 
 #include "base/lifetime.h"
 #include "scenario/inventory.pb.h"
+#include "scenario/request.h"
 #include "scenario/run/forecast_recorders.h"
 #include "scenario/run/sequential_run.h"
 #include "scenario/run/time_warp_run.h"
@@ -23,6 +24,12 @@ constexpr Duration kBackgroundSliceInterval = 200 * kMillisecond;
 // These caches get one in this many bytes of the memory limit.
 constexpr std::size_t kForkMemoryDivisor = 32;
 constexpr std::size_t kResultMemoryDivisor = 32;
+// kRunBytesPerObject covers states of this mean size.
+constexpr std::size_t kCoveredStateBytesPerObject = 600;
+constexpr std::size_t kMinCoveredStateBytes = std::size_t{1} << 20;
+// Further state is also in spare capacity, in freed buffers, in a snapshot and
+// in what a sample derives from that.
+constexpr std::size_t kRunBytesPerStateByte = 5;
 
 std::optional<WorkerIndex> find_worker(
     const pb::RunSpecification& specification, NodeIndex node) {
@@ -50,6 +57,23 @@ struct RunHost::Run {
   bool is_active() const {
     return is_started() && !has_outcome() &&
            !specification.baseline_use().is_copy_only();
+  }
+  // Returns the memory that the scheduler has reserved on this node.
+  std::size_t get_reserved_bytes(const ScenarioContext& context) const {
+    return context.definition->objects.size() * kRunBytesPerObject /
+           specification.nodes_size();
+  }
+  // Requires `driver`.
+  std::size_t estimate_used_bytes() const {
+    const std::size_t object_count =
+        inputs->model.get_definition().objects.size() /
+        specification.nodes_size();
+    const std::size_t covered_bytes =
+        kMinCoveredStateBytes + object_count * kCoveredStateBytesPerObject;
+    return object_count * kRunBytesPerObject +
+           kRunBytesPerStateByte *
+               (std::max(driver->get_state_bytes(), covered_bytes) -
+                covered_bytes);
   }
   bool uses_baseline() const {
     const pb::BaselineId& baseline_id = specification.baseline_use().id();
@@ -168,6 +192,7 @@ void RunHost::tick() {
       reply_to_poll(run);
     }
   }
+  stop_oversized_runs();
   limit_memory();
   pace_background_runs();
 }
@@ -182,14 +207,48 @@ std::string RunHost::encode_inventory() const {
   return inventory.SerializeAsString();
 }
 
+// A run that exceeds the budget alone fails its scenario. Of several that have
+// outgrown their reservations, the oldest continues and the others start again.
+void RunHost::stop_oversized_runs() {
+  std::size_t total_bytes = 0;
+  std::multimap<Time, Run*> oversized_runs;
+  for (const auto& [id, run] : runs_) {
+    if (!run->is_active() || run->driver == nullptr) continue;
+    const std::size_t size_bytes = run->estimate_used_bytes();
+    if (size_bytes > run->get_reserved_bytes(context_)) {
+      if (size_bytes > context_.memory_budget_bytes) {
+        reject_run(
+            *run, pb::MEMORY_EXCEEDED,
+            fmt::format(
+                "a run on workers={} needs more than the {} MiB that a node's "
+                "memory budget allows, at time={}; simulate fewer parts or "
+                "objects, use more workers or raise the budget",
+                run->specification.nodes_size(),
+                context_.memory_budget_bytes >> 20,
+                format_time(std::min(run->driver->get_time(),
+                                     run->inputs->get_end_time()))));
+        run->driver.reset();
+        continue;
+      }
+      oversized_runs.emplace(run->start_time, run.get());
+    }
+    total_bytes += size_bytes;
+  }
+  if (total_bytes <= context_.memory_budget_bytes || oversized_runs.size() < 2)
+    return;
+  Run& newest = *oversized_runs.rbegin()->second;
+  fail_run(newest,
+           absl::UnavailableError("older runs use the node's memory budget"),
+           context_.twin.get_node_index());
+  newest.driver.reset();
+}
+
 void RunHost::limit_memory() {
   std::size_t run_bytes = 0;
   for (const auto& [id, run] : runs_) {
     run_bytes += run->checkpoint_bytes;
     if (!run->is_active() || run->driver == nullptr) continue;
-    run_bytes += run->driver->get_recorded_bytes() +
-                 context_.definition->objects.size() * kRunBytesPerObject /
-                     run->specification.nodes_size();
+    run_bytes += run->driver->get_recorded_bytes() + run->estimate_used_bytes();
   }
   MemoryAccount& account = context_.twin.get_memory_account();
   account.set_usage(MemoryConsumer::kWhatIfs, 0);
@@ -267,8 +326,11 @@ void RunHost::start_run(Run& run, pb::RunSpecification specification) {
 
 void RunHost::continue_start(Run& run,
                              const absl::StatusOr<SharedModel>& model) {
-  if (!model.ok())
+  if (absl::IsUnavailable(model.status()))
     return fail_run(run, model.status(), context_.twin.get_node_index());
+  if (!model.ok())
+    return reject_run(run, pb::REQUEST_INVALID,
+                      std::string(model.status().message()));
   const pb::ScenarioRequest& request = run.specification.request();
   if (!request.plant_delta().empty() && run.edited_model == nullptr) {
     run.edited_model = *model;
@@ -289,6 +351,22 @@ void RunHost::continue_start(Run& run,
     };
   }
   run.inputs = inputs;
+  if (has_changes(request)) return check_changes(run);
+  start_checked_run(run);
+}
+
+// An earlier release may have validated the request.
+void RunHost::check_changes(Run& run) {
+  const auto status = std::make_shared<absl::Status>();
+  context_.executor.submit_task(
+      {[status, inputs = run.inputs] { *status = inputs->check_changes(); },
+       run.lifetime.guard_callback([this, &run, status] {
+         if (status->ok()) return start_checked_run(run);
+         reject_run(run, pb::REQUEST_INVALID, std::string(status->message()));
+       })});
+}
+
+void RunHost::start_checked_run(Run& run) {
   if (const pb::BaselineUse& use = run.specification.baseline_use();
       run.uses_baseline() && use.has_source_node()) {
     const auto continue_run = [this, &run, &use] {
@@ -451,6 +529,15 @@ void RunHost::fail_run(Run& run, const absl::Status& error,
   failure.set_message(std::string(error.message()));
   failure.set_is_permanent(absl::IsOutOfRange(error));
   failure.set_suspected_node(suspected_node);
+  record_failure(run, std::move(failure));
+}
+
+void RunHost::reject_run(Run& run, pb::FailureCause cause,
+                         std::string message) {
+  pb::RunFailure failure;
+  failure.set_message(std::move(message));
+  failure.set_is_permanent(true);
+  failure.set_cause(cause);
   record_failure(run, std::move(failure));
 }
 

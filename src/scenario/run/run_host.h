@@ -48,9 +48,12 @@ class RunHost {
   void handle_link_failure(NodeIndex peer);
   void start_run(Run& run, pb::RunSpecification specification);
   void continue_start(Run& run, const absl::StatusOr<SharedModel>& model);
+  void check_changes(Run& run);
+  void start_checked_run(Run& run);
   std::unique_ptr<RunDriver> start_driver(Run& run);
   BaselineOptions select_baseline_options(Run& run);
   std::string encode_inventory() const;
+  void stop_oversized_runs();
   void limit_memory();
   void pace_background_runs();
   // Empty `lps` means all LPs.
@@ -64,6 +67,7 @@ class RunHost {
   void abort_run(std::uint64_t run_id);
   void complete_run(Run& run, std::string result);
   void fail_run(Run& run, const absl::Status& error, NodeIndex suspected_node);
+  void reject_run(Run& run, pb::FailureCause cause, std::string message);
   void record_failure(Run& run, pb::RunFailure failure);
   void reply_to_poll(Run& run);
   Run& find_or_add_run(std::uint64_t run_id);

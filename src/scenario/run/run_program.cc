@@ -39,9 +39,28 @@ Snapshot RunInputs::load_start_state(const Fork& fork) const {
   return start;
 }
 
+absl::Status RunInputs::check_changes() const {
+  std::call_once(conversion_flag_, [this] { changes_ = convert_changes(); });
+  return changes_.status();
+}
+
 std::vector<Reading> RunInputs::list_changes() const {
-  std::vector<Reading> changes =
-      convert_request_changes(model.get_definition(), request).value();
+  TWINWARP_CHECK(check_changes().ok());
+  return *changes_;
+}
+
+absl::StatusOr<std::vector<Reading>> RunInputs::convert_changes() const {
+  const plant::PlantDefinition& definition = model.get_definition();
+  // Only the edited plant may have an object through which bodies leave.
+  if (is_baseline &&
+      std::ranges::none_of(definition.objects, [](const auto& object) {
+        return object.is_declared() &&
+               plant::has_parameter(object, plant::Parameter::kWatch);
+      })) {
+    return std::vector<Reading>();
+  }
+  TWINWARP_ASSIGN_OR_RETURN(std::vector<Reading> changes,
+                            convert_request_changes(definition, request));
   // Watching a body changes no behavior, so the baseline does it too.
   std::erase_if(changes, [&](const Reading& change) {
     return is_baseline &&

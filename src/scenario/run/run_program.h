@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <utility>
 #include <vector>
 
@@ -25,7 +26,10 @@ struct RunInputs {
             const pb::RunSpecification& specification);
 
   Snapshot load_start_state(const Fork& fork) const;
-  // Returns the changes of the request that this run applies.
+  // Fails if the plant or this release does not permit the request's changes.
+  // The first call of this or list_changes may take long.
+  absl::Status check_changes() const;
+  // Returns those that this run applies. Requires: check_changes would succeed.
   std::vector<Reading> list_changes() const;
   // Returns the changes and the fork readings for the objects of `start`.
   std::vector<Reading> list_readings(const Snapshot& start) const;
@@ -42,6 +46,12 @@ struct RunInputs {
   std::vector<Time> sample_times;
   // Empty unless the request edits the plant.
   std::function<void(Snapshot&)> migrate_fork;
+
+ private:
+  absl::StatusOr<std::vector<Reading>> convert_changes() const;
+
+  mutable std::once_flag conversion_flag_;
+  mutable absl::StatusOr<std::vector<Reading>> changes_;
 };
 
 // What one worker simulates and records, on either engine.

@@ -152,6 +152,10 @@ class TimeWarpRun : public RunDriver {
 
   Time get_time() const override { return worker_.get_gvt(); }
 
+  std::size_t get_state_bytes() const override {
+    return worker_.get_state_bytes();
+  }
+
   void handle_message(WorkerIndex sender, std::string_view message) override {
     worker_.handle_message(sender, message);
   }

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "cluster/settings.h"
 #include "scenario/membership.h"
+#include "scenario/request.h"
 #include "scenario/scheduler/live_inputs.h"
 
 namespace twinwarp {
@@ -185,6 +186,8 @@ BaselineReference BaselineDirectory::find_entry(
        ++item) {
     const BaselineEntry& entry = *item->second;
     if (request.sample_interval() % entry.id.sample_interval() == 0 &&
+        is_recordable(*context_.definition, request.horizon(),
+                      entry.id.sample_interval()) &&
         (entry.get_cached_horizon() > 0 || is_expected(entry))) {
       best = item->second;
     }

@@ -52,7 +52,9 @@ BaselineMode choose_baseline_mode(const ScenarioContext& context,
                                   WorkerRange range, std::size_t thread_count) {
   if (request.engine() != pb::ScenarioRequest::AUTOMATIC || range.minimum > 1 ||
       request.uses_modeled_parameters() || !request.plant_delta().empty() ||
-      !has_regular_samples(request))
+      !has_regular_samples(request) ||
+      !is_recordable(*context.definition, request.horizon(),
+                     request.sample_interval()))
     return BaselineMode::kUnused;
   thread_count = std::max<std::size_t>(thread_count, 1);
   const auto estimate_duration = [&](std::size_t run_count,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "scenario/arithmetic.h"
+#include "scenario/request.h"
 #include "scenario/scheduler/baseline_plan.h"
 #include "scenario/scheduler/live_inputs.h"
 
@@ -34,6 +35,8 @@ void Ensemble::record_demand(const pb::ScenarioRequest& request,
   if (!request.allows_earlier_fork() ||
       request.seed() != context_.twin.get_genesis().seed() ||
       request.engine() != pb::ScenarioRequest::AUTOMATIC ||
+      !is_recordable(*context_.definition, request.horizon(),
+                     request.sample_interval()) ||
       !is_worth_sharing(context_, directory_, request.horizon())) {
     next_refresh_time_ = std::max(next_refresh_time_, now + kRefreshDeferral);
     return;

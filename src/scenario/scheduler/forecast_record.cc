@@ -11,7 +11,7 @@ constexpr std::uint32_t kRecordReplicationCount = 30;
 
 std::optional<pb::ScenarioRequest> ForecastRecord::take_due_request() {
   const std::int64_t index = count_horizons();
-  if (index <= requested_index_ ||
+  if (index <= requested_index_ || !context_.twin.has_current_switches() ||
       context_.twin.get_statistics().is_in_bulk_step)
     return std::nullopt;
   requested_index_ = index;
@@ -31,16 +31,19 @@ std::optional<pb::ScenarioRequest> ForecastRecord::take_due_request() {
   return request;
 }
 
-pb::ScenarioRecords ForecastRecord::list_forecasts(std::size_t count) const {
+absl::StatusOr<pb::ScenarioRecords> ForecastRecord::list_forecasts(
+    std::size_t count) const {
   pb::ScenarioRecords list;
   pb::ScenarioRead read;
   read.set_detail(pb::ScenarioRead::RESULT);
   for (std::int64_t index = count_horizons(); index > 0 && count > 0;
        --index, --count) {
     read.set_id(format_scenario_id(get_fork_time(index), 0));
-    std::optional<pb::ScenarioRecord> record = store_.find_local_record(read);
-    if (record && record->state() == pb::ScenarioRecord::DONE)
-      *list.add_records() = *std::move(record);
+    if (!store_.is_finished(read.id())) continue;
+    TWINWARP_ASSIGN_OR_RETURN(pb::ScenarioRecord record,
+                              finalizer_.find_local_record(read));
+    if (record.state() == pb::ScenarioRecord::DONE)
+      *list.add_records() = std::move(record);
   }
   return list;
 }

@@ -6,22 +6,25 @@
 #include <cstddef>
 #include <optional>
 
-#include "scenario/store/replicated_store.h"
+#include "scenario/store/record_finalizer.h"
 
 namespace twinwarp {
 
 class ForecastRecord {
  public:
   ForecastRecord(const ScenarioContext& context, ReplicatedStore& store,
-                 Duration horizon)
-      : context_(context), store_(store), horizon_(horizon) {}
+                 RecordFinalizer& finalizer, Duration horizon)
+      : context_(context),
+        store_(store),
+        finalizer_(finalizer),
+        horizon_(horizon) {}
 
   // Returns the request for the current horizon, once.
   std::optional<pb::ScenarioRequest> take_due_request();
 
   // Returns the finished forecasts of the last `count` horizons with their
   // results, newest first.
-  pb::ScenarioRecords list_forecasts(std::size_t count) const;
+  absl::StatusOr<pb::ScenarioRecords> list_forecasts(std::size_t count) const;
 
  private:
   // The horizons that have ended. The first has no readings to start from, and
@@ -31,6 +34,7 @@ class ForecastRecord {
 
   const ScenarioContext& context_;
   ReplicatedStore& store_;
+  RecordFinalizer& finalizer_;
   const Duration horizon_;
   std::int64_t requested_index_ = 0;
 };

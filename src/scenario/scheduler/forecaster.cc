@@ -1,6 +1,7 @@
 #include "scenario/scheduler/forecaster.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -34,9 +35,17 @@ std::uint32_t choose_checkpoint_stride(const ScenarioContext& context,
 }
 
 absl::StatusOr<pb::RunSpecification> specify_query_run(
-    const ScenarioJob& forecast, const pb::ForecastQuery& query) {
+    const ScenarioJob& forecast, const pb::ForecastQuery& query,
+    Time commit_point) {
   const Time start_time = forecast.get_request().fork_time();
   const Time end_time = start_time + forecast.get_request().horizon();
+  if (query.time() > end_time &&
+      query.time() - forecast.get_request().horizon() + kRefreshPeriod <
+          commit_point) {
+    return absl::UnavailableError(
+        fmt::format("the forecast ends at {} and is being recomputed",
+                    format_time(end_time)));
+  }
   if (query.time() > end_time) {
     return absl::InvalidArgumentError(
         fmt::format("at={} is after the end of the forecast, {}",
@@ -99,18 +108,25 @@ void Forecaster::refresh_forecast() {
     if (next_->get_state() == pb::ScenarioRecord::DONE) {
       current_ = next_;
       ensemble_.set_forecast(*current_, live_changes_.get_last_change_time());
+    } else {
+      spdlog::warn("the forecast failed: {}",
+                   next_->copy_record(pb::ScenarioRead::HEADER).error());
     }
     next_.reset();
   }
+  const NodeStatistics statistics = context_.twin.get_statistics();
+  const Time commit_point = statistics.commit_point;
+  // During a catch-up, the commit point advances faster than `now`.
   const bool is_obsolete =
       current_ != nullptr &&
       (current_->find_retained_run() == nullptr ||
-       (now >= min_refresh_time_ && live_changes_.get_last_change_time() >
-                                        current_->get_request().fork_time()));
-  const NodeStatistics statistics = context_.twin.get_statistics();
-  const Time commit_point = statistics.commit_point;
+       (now >= min_refresh_time_ &&
+        (live_changes_.get_last_change_time() >
+             current_->get_request().fork_time() ||
+         commit_point > current_->get_request().fork_time() + kRefreshPeriod)));
   // A catch-up would pass the forecast before it is finished.
   if (horizon_ == 0 || statistics.is_in_bulk_step || next_ != nullptr ||
+      !context_.twin.has_current_switches() ||
       (now < refresh_time_ && !is_obsolete) ||
       commit_point < context_.twin.get_genesis().start_time()) {
     return;
@@ -133,15 +149,16 @@ void Forecaster::add_runs_to_pool(NodePool& pool,
   if (next_ != nullptr) next_->add_runs_to_pool(pool);
 }
 
-void Forecaster::start_run(NodePool& pool, Sharing sharing) {
+void Forecaster::start_run(NodePool& pool, Sharing sharing,
+                           std::size_t max_worker_count) {
   if (!can_start_run()) return;
   const auto range = pool.get_worker_range(next_->get_request());
   last_error_ = range.status();
   if (!range.ok()) return;
   const std::vector<NodeIndex> nodes = pool.allocate_nodes(
       *range,
-      std::min(context_.definition->objects.size() / kObjectsPerWorker,
-               (pool.count_threads() + 1) / 2),
+      std::min({context_.definition->objects.size() / kObjectsPerWorker,
+                (pool.count_threads() + 1) / 2, max_worker_count}),
       sharing);
   if (nodes.empty()) return;
   next_->start_run(nodes, choose_checkpoint_stride(
@@ -191,7 +208,8 @@ bool Forecaster::advance_query(Query& query) {
   }
   if (query.run == nullptr) {
     const absl::StatusOr<pb::RunSpecification> specification =
-        specify_query_run(*current_, query.query);
+        specify_query_run(*current_, query.query,
+                          context_.twin.get_statistics().commit_point);
     if (!specification.ok()) return complete_query(specification.status());
     query.forecast = current_;
     query.run = std::make_unique<RunMonitor>(context_, *specification,

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "scenario/request.h"
 #include "scenario/scheduler/forecast_ensemble.h"
 #include "scenario/scheduler/live_inputs.h"
 #include "scenario/scheduler/scenario_job.h"
@@ -27,7 +28,9 @@ class Forecaster {
   }
   void add_runs_to_pool(NodePool& pool, bool includes_background) const;
   // Starts the next forecast if it is due and `pool` has nodes for it.
-  void start_run(NodePool& pool, Sharing sharing);
+  // It exceeds `max_worker_count` only if its memory requires that.
+  void start_run(NodePool& pool, Sharing sharing,
+                 std::size_t max_worker_count = kMaxWorkerCount);
   ForecastEnsemble& get_ensemble() { return ensemble_; }
 
   absl::StatusOr<pb::ScenarioRecord> read_record(

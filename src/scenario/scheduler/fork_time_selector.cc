@@ -31,7 +31,17 @@ std::optional<pb::ScenarioRequest> ForkTimeSelector::move_to_shared_fork(
       std::max(request.fork_time() - kMaxSharedForkAge,
                live_changes_.get_unchanged_since()),
       /*counts_unrecorded=*/mode == BaselineMode::kRecorded);
-  return fork_time ? move_fork_time(request, *fork_time) : std::nullopt;
+  // A simultaneous request may have a later fork time, and another revision.
+  const pb::Genesis& genesis = context_.twin.get_genesis();
+  if (!fork_time ||
+      *fork_time >
+          std::max<Time>(request.fork_time(),
+                         context_.twin.get_statistics().commit_point) ||
+      find_version(genesis, *fork_time) !=
+          find_version(genesis, request.fork_time())) {
+    return std::nullopt;
+  }
+  return move_fork_time(request, *fork_time);
 }
 
 void ForkTimeSelector::select_fork_time(const pb::ScenarioRequest& request,

@@ -159,9 +159,11 @@ std::vector<NodeIndex> NodePool::select_nodes(std::size_t count,
   std::map<std::uint32_t, std::vector<NodeIndex>> groups;
   for (const auto& [node, load] : loads_) {
     const bool is_shared =
-        sharing == Sharing::kWithLongRun && load.long_run_count > 0;
+        sharing != Sharing::kNever && load.long_run_count > 0;
     const bool has_thread =
         sharing == Sharing::kAlways ||
+        (sharing == Sharing::kWithAllLongRuns &&
+         load.long_run_count == load.run_count) ||
         load.run_count < sizing_.thread_count + (is_shared ? 1 : 0);
     if (has_thread && (uses_spared_nodes || !load.is_spared) &&
         load.memory_bytes + worker_bytes <= sizing_.memory_budget_bytes) {

@@ -34,7 +34,14 @@ struct WorkerRange {
 };
 
 // Whether a run may start on a node whose threads are all busy.
-enum class Sharing : std::uint8_t { kNever, kWithLongRun, kAlways };
+enum class Sharing : std::uint8_t {
+  kNever,
+  // As the only extra run of a node that has a long one.
+  kWithLongRun,
+  // Also beside further extra runs, once those are long too.
+  kWithAllLongRuns,
+  kAlways
+};
 
 // The load of the nodes that can run scenarios, at one time.
 class NodePool {
@@ -48,6 +55,10 @@ class NodePool {
            const std::vector<NodeIndex>& spared_nodes = {});
 
   void add_run(const std::vector<NodeIndex>& nodes, bool is_long);
+
+  void extend_memory_budget(std::size_t size_bytes) {
+    sizing_.memory_budget_bytes += size_bytes;
+  }
 
   std::size_t count_threads() const {
     return (loads_.size() - spared_count_) * sizing_.thread_count;
@@ -92,7 +103,7 @@ class NodePool {
   std::size_t choose_worker_count(std::span<const double> slowdowns,
                                   std::size_t minimum) const;
 
-  const RunSizing sizing_;
+  RunSizing sizing_;
   const RunCostModel& costs_;
   const std::uint32_t group_size_;
   std::map<NodeIndex, Load> loads_;

@@ -26,12 +26,13 @@ void append_estimate(const MeanEstimator& estimator, bool has_intervals,
       static_cast<float>(estimator.compute_half_width().value_or(NAN)));
 }
 
-// Takes every `stride`th of `samples`.
-void append_percentiles(std::span<const float> samples, std::size_t stride,
+// Takes the value at `index` from each of `samples`.
+void append_percentiles(const auto& samples, std::size_t index,
                         pb::Estimates& estimates) {
   std::vector<double> values;
-  for (std::size_t index = 0; index < samples.size(); index += stride) {
-    if (!std::isnan(samples[index])) values.push_back(samples[index]);
+  for (const auto* replication : samples) {
+    if (!std::isnan((*replication)[index]))
+      values.push_back((*replication)[index]);
   }
   count_work_steps(values.size() / 4);
   std::ranges::sort(values);
@@ -52,7 +53,33 @@ void append_bottleneck(const std::map<ObjectIndex, std::uint32_t>& counts,
                               static_cast<float>(replication_count));
 }
 
+// Counts the rows that are not in a series, of all alternatives.
+std::size_t count_total_rows(const pb::ScenarioRequest& request,
+                             std::size_t area_count) {
+  return (area_count + 1) * (request.extension() > 0 ? 3 : 1) *
+         std::max(request.alternatives_size(), 1);
+}
+
 }  // namespace
+
+std::size_t count_sample_bytes(const pb::ScenarioRequest& request,
+                               std::size_t area_count) {
+  return count_total_rows(request, area_count) * request.replication_count() *
+         3 * kMetricNames.size() * sizeof(float);
+}
+
+std::size_t estimate_result_bytes(const pb::ScenarioRequest& request,
+                                  std::size_t area_count) {
+  // Two aggregators have each row, and so does the encoded result.
+  constexpr std::size_t kBytesPerRow = 3000;
+  constexpr std::size_t kJsonBytesPerView = 10'000;
+  const std::size_t row_count =
+      count_total_rows(request, area_count) +
+      (area_count + 1) * (list_series_times(request).size() - 1);
+  return std::max(
+      row_count * kBytesPerRow + count_sample_bytes(request, area_count),
+      area_count * kJsonBytesPerView * (request.includes_baseline() ? 3 : 1));
+}
 
 ResultAggregator::ResultAggregator(SharedDefinition definition,
                                    pb::ScenarioRequest request,
@@ -113,7 +140,14 @@ void ResultAggregator::add_runs(std::uint32_t replication,
                 outcomes.pointer_end());
   }
   values.resize(2, std::vector<MetricValues>(rows_.size()));
+  const auto block =
+      std::make_shared<std::vector<Samples>>(scope_count_ * period_count_);
+  sample_blocks_.push_back(block);
+  Samples* next_samples = block->data();
   for (std::size_t row = 0; row < rows_.size(); ++row) {
+    Samples* const row_samples =
+        row % interval_count_ < period_count_ ? next_samples++ : nullptr;
+    if (row_samples != nullptr) rows_[row].samples.push_back(row_samples);
     for (std::size_t metric = 0; metric < kMetricNames.size(); ++metric) {
       const double scenario = values[kScenarioView][row][metric].value_or(NAN);
       const double baseline = values[kBaselineView][row][metric].value_or(NAN);
@@ -121,8 +155,9 @@ void ResultAggregator::add_runs(std::uint32_t replication,
       for (std::size_t view = 0; view < samples.size(); ++view) {
         if (!std::isnan(samples[view]))
           rows_[row].metrics[view][metric].add_sample(samples[view]);
-        if (row % interval_count_ < period_count_)
-          rows_[row].samples.push_back(static_cast<float>(samples[view]));
+        if (row_samples != nullptr)
+          (*row_samples)[metric * samples.size() + view] =
+              static_cast<float>(samples[view]);
       }
     }
   }
@@ -202,7 +237,10 @@ bool ResultAggregator::meets_target(
 void ResultAggregator::append_state(std::string& state) const {
   for (const Row& row : rows_) {
     append_record(state, row.metrics);
-    append_sized_bytes(state, get_array_bytes(row.samples));
+    std::string samples;
+    for (const Samples* replication : row.samples)
+      append_record(samples, *replication);
+    append_sized_bytes(state, samples);
     for (const auto& counts : row.bottleneck_counts) {
       append_record(state, static_cast<std::uint32_t>(counts.size()));
       for (const auto& [object, count] : counts) {
@@ -231,7 +269,10 @@ void ResultAggregator::consume_state(const pb::ScenarioResult& result,
     outcomes_.add_replications(index);
   for (Row& row : rows_) {
     row.metrics = consume_record<decltype(row.metrics)>(state);
-    row.samples = decode_array<float>(consume_sized_bytes(state));
+    sample_blocks_.push_back(std::make_shared<std::vector<Samples>>(
+        decode_array<Samples>(consume_sized_bytes(state))));
+    for (const Samples& replication : *sample_blocks_.back())
+      row.samples.push_back(&replication);
     for (auto& counts : row.bottleneck_counts) {
       for (auto size = consume_record<std::uint32_t>(state); size > 0; --size) {
         count_work_steps();
@@ -283,10 +324,9 @@ void ResultAggregator::append_row(const Row& row, pb::KpiTable& table) const {
     for (const MeanEstimator& estimator : row.metrics[view]) {
       append_estimate(estimator, replication_count > 1, estimates);
     }
-    const std::size_t stride = row.samples.size() / replication_count;
-    for (std::size_t offset = view; offset < stride;
-         offset += row.metrics.size())
-      append_percentiles(std::span(row.samples).subspan(offset), stride,
+    if (row.samples.empty()) return;
+    for (std::size_t metric = 0; metric < kMetricNames.size(); ++metric)
+      append_percentiles(row.samples, metric * row.metrics.size() + view,
                          estimates);
   };
   append_view(kScenarioView, *table.mutable_scenario());

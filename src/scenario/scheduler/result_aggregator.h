@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,6 +14,13 @@
 #include "scenario/scheduler/statistics.h"
 
 namespace twinwarp {
+
+// Returns the size of the samples that the percentiles of `request` need.
+std::size_t count_sample_bytes(const pb::ScenarioRequest& request,
+                               std::size_t area_count);
+// Returns the memory in which its result is aggregated, or else rendered.
+std::size_t estimate_result_bytes(const pb::ScenarioRequest& request,
+                                  std::size_t area_count);
 
 // Reduces the runs of a scenario to its result. Floating-point sums depend on
 // their order, so a final result needs the replications in order.
@@ -33,13 +41,15 @@ class ResultAggregator {
   void restore_state(const pb::ScenarioRecord& record);
 
  private:
+  // By metric and view, with NaN for an absent value.
+  using Samples = std::array<float, 3 * kMetricNames.size()>;
+
   // The KPIs of one scope and interval. Arrays are indexed by View.
   struct Row {
     std::array<std::array<MeanEstimator, kMetricNames.size()>, 3> metrics;
     std::array<std::map<ObjectIndex, std::uint32_t>, 2> bottleneck_counts;
-    // By replication, metric and view, with NaN for an absent value. Empty in a
-    // series.
-    std::vector<float> samples;
+    // By replication; empty in a series. Copies of the aggregator share them.
+    std::vector<const Samples*> samples;
   };
   // The first intervals. Those of the series follow.
   enum Period : std::uint8_t { kWindowPeriod, kBeyondPeriod, kOverallPeriod };
@@ -68,6 +78,8 @@ class ResultAggregator {
   std::size_t period_count_;
   std::size_t interval_count_;
   std::vector<Row> rows_;
+  // Owns what Row::samples points to.
+  std::vector<std::shared_ptr<const std::vector<Samples>>> sample_blocks_;
   // Holds only the outcomes and replications of the runs.
   pb::ScenarioResult outcomes_;
   std::vector<ResultAggregator> later_alternatives_;

@@ -1,5 +1,7 @@
 #include "scenario/scheduler/run_dispatcher.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 
@@ -34,14 +36,32 @@ std::size_t compute_fair_worker_count(const ScenarioJob& job,
          spare_count / count_runs_per_replication(job.get_request());
 }
 
+std::size_t estimate_scheduler_bytes(const ScenarioContext& context,
+                                     const pb::ScenarioRequest& request) {
+  return estimate_result_bytes(
+      request, std::max<std::size_t>(context.definition->areas.size(),
+                                     request.edited_area_count()));
+}
+
 }  // namespace
 
 void RunDispatcher::add_job(ScenarioJob& job) {
-  entries_[job.get_request().id()] = {.job = &job, .turn = ++turn_count_};
+  entries_[job.get_request().id()] = {
+      .job = &job,
+      .turn = ++turn_count_,
+      .result_bytes = estimate_scheduler_bytes(context_, job.get_request())};
 }
 
 absl::Status RunDispatcher::check_memory(
     const pb::ScenarioRequest& request) const {
+  if (const std::size_t size_bytes =
+          estimate_scheduler_bytes(context_, request);
+      size_bytes > context_.get_result_budget_bytes()) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the result needs {} MiB, and the memory budget allows {} MiB; use "
+        "fewer replications, alternatives or areas, or raise the budget",
+        size_bytes >> 20, context_.get_result_budget_bytes() >> 20));
+  }
   return create_pool(/*excludes_suspects=*/false)
       .get_worker_range(request)
       .status();
@@ -149,15 +169,20 @@ RunDispatcher::PlannerLoads RunDispatcher::measure_planner_loads() const {
 
 std::vector<RunDispatcher::Entry*> RunDispatcher::list_admitted_entries() {
   std::size_t started_replicated_count = 0;
+  std::size_t started_bytes = 0;
   for (const auto& [id, entry] : entries_) {
-    if (entry.job->is_replicated() && entry.job->is_started())
-      ++started_replicated_count;
+    if (!entry.job->is_replicated() || !entry.job->is_started()) continue;
+    ++started_replicated_count;
+    started_bytes += entry.result_bytes;
   }
   std::vector<Entry*> admitted_entries;
   for (auto& [id, entry] : entries_) {
     if (entry.job->can_start_run() &&
         (entry.job->is_started() || !entry.job->is_replicated() ||
-         started_replicated_count < kMaxStartedReplicatedCount)) {
+         started_replicated_count == 0 ||
+         (started_replicated_count < kMaxStartedReplicatedCount &&
+          started_bytes + entry.result_bytes <=
+              context_.get_result_budget_bytes()))) {
       admitted_entries.push_back(&entry);
     }
   }
@@ -251,16 +276,20 @@ ScenarioJob::StartOutcome RunDispatcher::start_next_run(
   const auto range = pool.get_worker_range(job.get_request());
   if (!range.ok()) return outcome;
   // Unnamed scenarios may belong to different users.
-  const bool is_waiting = job.get_request().planner().empty()
-                              ? job.count_busy_workers() == 0
-                              : planner.worker_count == 0;
+  Sharing sharing = Sharing::kNever;
+  if (planner.worker_count == 0) {
+    sharing = Sharing::kWithAllLongRuns;
+  } else if (job.get_request().planner().empty() &&
+             job.count_busy_workers() == 0) {
+    sharing = Sharing::kWithLongRun;
+  }
   const std::size_t thread_count =
       std::max(preemptible_count,
                pool.count_threads() / planners.size() / planner.scenario_count);
   const std::vector<NodeIndex> nodes =
       (foreground_pool ? *foreground_pool : pool)
           .allocate_nodes(*range, compute_fair_worker_count(job, thread_count),
-                          is_waiting ? Sharing::kWithLongRun : Sharing::kNever);
+                          sharing);
   if (nodes.empty()) return outcome;
   if (foreground_pool) pool.add_run(nodes, /*is_long=*/false);
   job.start_run(nodes);
@@ -309,6 +338,10 @@ void RunDispatcher::start_forecast(NodePool& pool) {
   for (NodePool candidates : {spare_pool, pool, foreground_pool})
     forecaster_.start_run(candidates, Sharing::kNever);
   forecaster_.start_run(foreground_pool, Sharing::kAlways);
+  // What-ifs that fill the memory for runs must not keep the forecast waiting.
+  foreground_pool.extend_memory_budget(context_.get_checkpoint_budget_bytes());
+  forecaster_.start_run(foreground_pool, Sharing::kAlways,
+                        /*max_worker_count=*/1);
   forecaster_.add_runs_to_pool(pool, /*includes_background=*/false);
 }
 

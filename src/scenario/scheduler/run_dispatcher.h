@@ -37,7 +37,7 @@ class RunDispatcher {
   // Keeps new runs off `nodes` for some seconds.
   void suspect_nodes(const std::vector<NodeIndex>& nodes);
 
-  // Fails as NodePool::get_worker_range does.
+  // Fails with kResourceExhausted unless the runs and the result fit a node.
   absl::Status check_memory(const pb::ScenarioRequest& request) const;
   BaselineMode choose_mode(const pb::ScenarioRequest& request) const;
 
@@ -49,6 +49,8 @@ class RunDispatcher {
     // Replicated scenarios take turns, in increasing order of this.
     std::uint64_t turn = 0;
     std::size_t turn_run_count = 0;
+    // See estimate_result_bytes.
+    std::size_t result_bytes = 0;
   };
   struct PlannerLoad {
     std::size_t scenario_count = 0;

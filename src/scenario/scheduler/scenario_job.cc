@@ -29,6 +29,12 @@ constexpr Duration kMaxAggregationPause = 2 * kSecond;
 // Bounds the results that wait in memory for an earlier replication.
 constexpr std::uint32_t kMaxUnaggregatedRunCount = 128;
 constexpr std::size_t kMaxResultFetchCount = 2;
+// For how long a cancelled job fetches and repeats the runs that an earlier
+// scheduler may have reported.
+constexpr Duration kCancellationRecoveryTimeout = 10 * kSecond;
+// A scenario with more samples for percentiles saves no progress, because that
+// copies them several times.
+constexpr std::size_t kMaxSavedSampleBytes = std::size_t{16} << 20;
 // Compressed, for one view of one area in one interval.
 constexpr std::size_t kProgressBytesPerRow = 200;
 
@@ -81,6 +87,9 @@ void ScenarioJob::recover_results(const ResultLocations& locations) {
     const auto location = locations.find(get_result_key(index));
     if (location != locations.end()) cached_runs_[index] = location->second;
   }
+  if (cached_runs_.empty()) return;
+  const std::uint32_t stride = count_runs_per_replication(get_request());
+  recovered_run_end_ = (cached_runs_.rbegin()->first / stride + 1) * stride;
 }
 
 void ScenarioJob::fetch_cached_results() {
@@ -120,7 +129,7 @@ std::vector<NodeIndex> ScenarioJob::tick() {
       complete_run(entry->first, std::move(entry->second));
       runs_.erase(entry);
     } else if (status.failure().is_permanent()) {
-      finish_job(pb::ScenarioRecord::FAILED, status.failure().message());
+      fail_job(status.failure().cause(), status.failure().message());
       break;
     } else if (status.has_failure()) {
       suspected_nodes.push_back(status.failure().suspected_node());
@@ -133,8 +142,14 @@ std::vector<NodeIndex> ScenarioJob::tick() {
   if (!is_finished()) {
     take_shared_results();
     fetch_cached_results();
-    update_progress();
+    if (!cancellation_deadline_) update_progress();
+    if (context_.get_monotonic_time() >=
+        cancellation_deadline_.value_or(kMaxTime))
+      abort_runs_from(0);
     submit_aggregation();
+    if (cancellation_deadline_ && count_incomplete_runs() == 0 &&
+        !is_aggregating_)
+      finish_job(pb::ScenarioRecord::CANCELLED);
   }
   return suspected_nodes;
 }
@@ -266,6 +281,27 @@ void ScenarioJob::start_full_backup_run(std::uint32_t run_index,
     launch_run(run_index, nodes, specify_run(get_request(), run_index));
 }
 
+void ScenarioJob::cancel_job() {
+  if (recovered_run_end_ == 0) return finish_job(pb::ScenarioRecord::CANCELLED);
+  if (cancellation_deadline_) return;
+  cancellation_deadline_ =
+      context_.get_monotonic_time() + kCancellationRecoveryTimeout;
+  abort_runs_from(recovered_run_end_);
+}
+
+void ScenarioJob::abort_runs_from(std::uint32_t first_run_index) {
+  pending_runs_.erase(pending_runs_.lower_bound(first_run_index),
+                      pending_runs_.end());
+  for (auto* runs : {&runs_, &backup_runs_})
+    runs->erase(runs->lower_bound(first_run_index), runs->end());
+}
+
+void ScenarioJob::fail_job(pb::FailureCause cause, std::string error) {
+  if (is_finished()) return;
+  record_.set_failure_cause(cause);
+  finish_job(pb::ScenarioRecord::FAILED, std::move(error));
+}
+
 void ScenarioJob::finish_job(pb::ScenarioRecord::State state,
                              std::string error) {
   if (is_finished()) return;
@@ -274,9 +310,7 @@ void ScenarioJob::finish_job(pb::ScenarioRecord::State state,
   record_.mutable_execution()->set_wall_duration(context_.get_monotonic_time() -
                                                  start_time_);
   if (state == pb::ScenarioRecord::DONE) record_.set_progress(1);
-  pending_runs_.clear();
-  runs_.clear();
-  backup_runs_.clear();
+  abort_runs_from(0);
   results_.clear();
   baseline_plan_.release_entries(get_request().replication_count());
 }
@@ -397,8 +431,8 @@ void ScenarioJob::submit_aggregation() {
               const absl::StatusOr<SharedModel>& model) {
             if (!model.ok()) {
               is_aggregating_ = false;
-              return finish_job(pb::ScenarioRecord::FAILED,
-                                model.status().ToString());
+              return fail_job(pb::REQUEST_INVALID,
+                              std::string(model.status().message()));
             }
             aggregate_replications((*model)->get_plant().share_definition(),
                                    std::move(*replications));
@@ -413,7 +447,10 @@ void ScenarioJob::aggregate_replications(
   context_.executor.submit_task(
       {[collector = collector_, definition, update,
         replications = std::move(replications),
-        saves_progress = is_progress_requested_] {
+        saves_progress =
+            is_progress_requested_ &&
+            count_sample_bytes(get_request(), definition->areas.size()) <=
+                kMaxSavedSampleBytes] {
          *update = collector->add_replications(definition, replications,
                                                saves_progress);
        },
@@ -440,6 +477,10 @@ void ScenarioJob::complete_aggregation(ResultCollector::Update& update) {
   const pb::ScenarioExecution& counters = update.record.execution();
   add_run_counters(counters, counters.round_count(),
                    *record_.mutable_execution());
+  if (aggregated_run_count_ >= recovered_run_end_) recovered_run_end_ = 0;
+  record_.set_progress(std::max(
+      record_.progress(),
+      static_cast<double>(aggregated_run_count_) / count_runs(get_request())));
   if (aggregated_run_count_ == count_runs(get_request())) {
     finish_job(pb::ScenarioRecord::DONE);
   } else if (update.saved_record) {

@@ -56,8 +56,9 @@ class ScenarioJob {
   // `pool`. The first result counts.
   void start_backup_runs(NodePool& pool);
 
-  // Aborts the runs and keeps the result so far. Does nothing if finished.
-  void finish_job(pb::ScenarioRecord::State state, std::string error = {});
+  // Aborts the runs and keeps the result so far. A job that is recovering the
+  // results of an earlier scheduler finishes in a later tick.
+  void cancel_job();
 
   void add_runs_to_pool(NodePool& pool, bool includes_background = true) const;
   std::size_t count_busy_workers() const;
@@ -81,6 +82,10 @@ class ScenarioJob {
   const RunMonitor* find_retained_run() const { return retained_run_.get(); }
 
  private:
+  // These two do nothing if the job is finished.
+  void finish_job(pb::ScenarioRecord::State state, std::string error = {});
+  void fail_job(pb::FailureCause cause, std::string error);
+  void abort_runs_from(std::uint32_t first_run_index);
   bool is_in_window(std::uint32_t run_index) const;
   // Starts a backup if the run is in progress.
   void launch_run(std::uint32_t run_index, const std::vector<NodeIndex>& nodes,
@@ -118,6 +123,10 @@ class ScenarioJob {
   std::map<std::uint32_t, SharedResult> results_;
   // The node of each cached result, until the attempt to fetch it has ended.
   std::map<std::uint32_t, NodeIndex> cached_runs_;
+  // An earlier scheduler may have reported the runs before this index.
+  std::uint32_t recovered_run_end_ = 0;
+  // Set by cancel_job: when the recovery of those runs is abandoned.
+  std::optional<Time> cancellation_deadline_;
   // The pending run that start_run starts.
   std::uint32_t next_run_index_ = 0;
   std::unique_ptr<RunMonitor> retained_run_;

@@ -24,7 +24,7 @@ Scheduler::Scheduler(ScenarioContext& context, ReplicatedStore& store,
       fork_time_selector_(context, baselines_, live_changes_),
       ensemble_(context, baselines_),
       forecaster_(context, baselines_, live_changes_, forecast_horizon),
-      forecast_record_(context, store, forecast_horizon),
+      forecast_record_(context, store, finalizer_, forecast_horizon),
       dispatcher_(context, baselines_, ensemble_, forecaster_) {}
 
 void Scheduler::tick() {
@@ -37,9 +37,10 @@ void Scheduler::tick() {
     if (const auto request = forecast_record_.take_due_request())
       submit_scenario(*request,
                       [](const absl::StatusOr<pb::ScenarioRecord>&) {});
-  } else {
-    synchronize_store();
   }
+  if (!is_synchronized() ||
+      finalizer_.get_epoch() != context_.twin.get_configuration().epoch())
+    synchronize_store();
   dispatcher_.suspect_nodes(forecaster_.tick());
   dispatcher_.suspect_nodes(baselines_.tick());
   fork_time_selector_.tick();
@@ -93,6 +94,8 @@ void Scheduler::handle_request(const pb::ForecastQuery& query,
 
 void Scheduler::handle_request(const pb::ScenarioRequest& request,
                                Callback<pb::ScenarioRequest> reply) {
+  if (absl::Status status = context_.check_revision(request); !status.ok())
+    return reply(std::move(status));
   fork_time_selector_.select_fork_time(
       request, dispatcher_.choose_mode(request), std::move(reply));
 }
@@ -117,6 +120,7 @@ void Scheduler::submit_scenario(const pb::ScenarioRequest& request,
 
 absl::Status Scheduler::check_capacity(
     const pb::ScenarioRequest& request) const {
+  TWINWARP_RETURN_IF_ERROR(context_.check_revision(request));
   if (entries_.size() >= kMaxQueueLength) {
     return absl::ResourceExhaustedError(fmt::format(
         "the queue is full: {} scenarios are unfinished; retry later",
@@ -141,14 +145,14 @@ void Scheduler::read_scenario(const pb::ScenarioRead& read,
     return done(copy_visible_record(entry->second, read.detail()));
   }
   if (store_.contains_record(read.id())) {
-    return store_.read_record(read, std::move(done));
+    return finalizer_.read_record(read, std::move(done));
   }
   // A previous scheduler may have accepted it since this one synchronized.
-  store_.synchronize_indexes([&store = store_, read, done = std::move(done)](
-                                 const absl::Status& status) {
-    if (!status.ok()) return done(status);
-    store.read_record(read, done);
-  });
+  store_.synchronize_indexes(lifetime_.guard_callback(
+      [this, read, done = std::move(done)](const absl::Status& status) {
+        if (!status.ok()) return done(status);
+        finalizer_.read_record(read, done);
+      }));
 }
 
 void Scheduler::cancel_scenario(const std::string& id,
@@ -163,24 +167,34 @@ void Scheduler::cancel_scenario(const std::string& id,
         if (!record.ok() || record->state() != pb::ScenarioRecord::UNFINISHED) {
           return done(std::move(record));
         }
+        if (!entries_.contains(record->request().id()) &&
+            !can_adopt_record(*record)) {
+          return done(absl::UnavailableError(
+              "the scenario scheduler is recovering the result so far"));
+        }
         Entry& entry = add_entry(*record);
-        entry.job->finish_job(pb::ScenarioRecord::CANCELLED);
+        entry.job->cancel_job();
         entry.cancellations.push_back(done);
       }));
 }
 
-pb::ScenarioRecords Scheduler::list_scenarios(std::size_t limit,
-                                              const std::string& before_id) {
-  pb::ScenarioRecords list = store_.list_records(limit, before_id);
-  for (pb::ScenarioRecord& record : *list.mutable_records()) {
-    const auto entry = entries_.find(record.request().id());
-    if (entry == entries_.end()) continue;
-    record = copy_visible_record(entry->second, pb::ScenarioRead::HEADER);
+absl::StatusOr<pb::ScenarioRecords> Scheduler::list_scenarios(
+    std::size_t limit, const std::string& before_id) {
+  pb::ScenarioRecords list;
+  pb::ScenarioRead read;
+  for (const std::string& id : store_.list_ids(limit, before_id)) {
+    read.set_id(id);
+    if (const auto entry = entries_.find(id); entry != entries_.end()) {
+      *list.add_records() = copy_visible_record(entry->second, read.detail());
+    } else {
+      TWINWARP_ASSIGN_OR_RETURN(*list.add_records(),
+                                finalizer_.find_local_record(read));
+    }
   }
   return list;
 }
 
-// A final state is reported only once it is durable, so it never changes back.
+// A final state is reported only once it is chosen, so it never changes.
 pb::ScenarioRecord Scheduler::copy_visible_record(
     const Entry& entry, pb::ScenarioRead::Detail detail) {
   pb::ScenarioRecord record = entry.job->copy_record(detail);
@@ -215,7 +229,8 @@ void Scheduler::synchronize_store() {
     return;
   }
   next_synchronization_time_ = kMaxTime;
-  store_.synchronize_indexes(
+  finalizer_.begin_epoch(
+      context_.twin.get_configuration().epoch(),
       lifetime_.guard_callback([this, now](const absl::Status& status) {
         next_synchronization_time_ =
             context_.get_monotonic_time() + kSynchronizationRetryDelay;
@@ -237,9 +252,15 @@ void Scheduler::adopt_stored_scenarios() {
     store_.read_record(
         read, lifetime_.guard_callback(
                   [this](const absl::StatusOr<pb::ScenarioRecord>& record) {
-                    if (record.ok()) add_entry(*record);
+                    if (record.ok() && can_adopt_record(*record))
+                      add_entry(*record);
                   }));
   }
+}
+
+bool Scheduler::can_adopt_record(const pb::ScenarioRecord& record) {
+  return inventory_.poll_completion() &&
+         !absl::IsUnavailable(context_.check_revision(record.request()));
 }
 
 Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRecord& record) {
@@ -272,19 +293,27 @@ void Scheduler::save_progress(Entry& entry) {
 }
 
 void Scheduler::write_final_record(const std::string& id, Entry& entry) {
-  if (std::exchange(entry.is_writing, true)) return;
-  const auto handle_write_result = [this, id,
-                                    &entry](const absl::Status& status) {
-    entry.is_writing = false;
-    if (!status.ok()) return;
-    for (const Callback<pb::ScenarioRecord>& done : entry.cancellations) {
-      done(entry.job->copy_record(pb::ScenarioRead::RESULT));
-    }
-    dispatcher_.remove_job(id);
-    entries_.erase(id);
-  };
-  store_.write_record(entry.job->copy_record(pb::ScenarioRead::AREA_SERIES),
-                      lifetime_.guard_callback(handle_write_result));
+  if (context_.get_monotonic_time() < entry.next_write_time ||
+      std::exchange(entry.is_writing, true))
+    return;
+  const auto handle_write_result =
+      [this, id, &entry](absl::StatusOr<pb::ScenarioRecord> chosen) {
+        entry.is_writing = false;
+        if (!chosen.ok()) {
+          entry.next_write_time =
+              context_.get_monotonic_time() + kSynchronizationRetryDelay;
+          return;
+        }
+        chosen->clear_area_series();
+        for (const Callback<pb::ScenarioRecord>& done : entry.cancellations) {
+          done(chosen);
+        }
+        dispatcher_.remove_job(id);
+        entries_.erase(id);
+      };
+  finalizer_.finalize_record(
+      entry.job->copy_record(pb::ScenarioRead::AREA_SERIES),
+      lifetime_.guard_callback(handle_write_result));
 }
 
 }  // namespace twinwarp

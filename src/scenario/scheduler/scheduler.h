@@ -13,7 +13,7 @@
 #include "scenario/scheduler/fork_time_selector.h"
 #include "scenario/scheduler/run_dispatcher.h"
 #include "scenario/scheduler/scenario_job.h"
-#include "scenario/store/replicated_store.h"
+#include "scenario/store/record_finalizer.h"
 
 namespace twinwarp {
 
@@ -49,6 +49,7 @@ class Scheduler {
   struct Entry {
     std::unique_ptr<ScenarioJob> job;
     bool is_writing = false;
+    Time next_write_time = 0;
     // When it was added, or its progress was last saved.
     Time save_time = 0;
     std::vector<Callback<pb::ScenarioRecord>> cancellations;
@@ -61,8 +62,8 @@ class Scheduler {
                      Callback<pb::ScenarioRecord> done);
   void cancel_scenario(const std::string& id,
                        Callback<pb::ScenarioRecord> done);
-  pb::ScenarioRecords list_scenarios(std::size_t limit,
-                                     const std::string& before_id);
+  absl::StatusOr<pb::ScenarioRecords> list_scenarios(
+      std::size_t limit, const std::string& before_id);
   static pb::ScenarioRecord copy_visible_record(
       const Entry& entry, pb::ScenarioRead::Detail detail);
 
@@ -73,12 +74,14 @@ class Scheduler {
   void drop_superseded_entries();
   void synchronize_store();
   void adopt_stored_scenarios();
+  bool can_adopt_record(const pb::ScenarioRecord& record);
   Entry& add_entry(const pb::ScenarioRecord& record);
   void save_progress(Entry& entry);
   void write_final_record(const std::string& id, Entry& entry);
 
   ScenarioContext& context_;
   ReplicatedStore& store_;
+  RecordFinalizer finalizer_{store_};
   BaselineDirectory baselines_;
   CacheInventory inventory_{context_, baselines_};
   LiveChangeMonitor live_changes_;

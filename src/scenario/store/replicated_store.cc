@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -66,24 +67,41 @@ void ReplicatedStore::register_calls() {
   Messenger& messenger = context_.twin.get_messenger();
   messenger.register_service<pb::ScenarioRecord, pb::Empty>(
       [this](Peer, pb::ScenarioRecord& record, Callback<pb::Empty> reply) {
+        if (absl::Status status = check_epoch(record); !status.ok())
+          return reply(std::move(status));
         store_.write_record(std::move(record),
                             [reply = std::move(reply)] { reply(pb::Empty()); });
       });
   messenger.register_service<pb::ScenarioRead, pb::ScenarioRecord>(
       [this](Peer, pb::ScenarioRead& read,
              const Callback<pb::ScenarioRecord>& reply) {
-        read_local_record(read, reply);
+        reply(read_local_record(read));
       });
   messenger.register_service<pb::ScenarioIndex, pb::ScenarioIndex>(
       [this](Peer, pb::ScenarioIndex& index,
              const Callback<pb::ScenarioIndex>& reply) {
-        if (index.digest() != store_.get_digest()) {
-          for (const auto& [id, entry] : store_.get_index()) {
-            *index.add_entries() = entry;
+        promised_epoch_ = std::max(promised_epoch_, index.promised_epoch());
+        index.set_promised_epoch(promised_epoch_);
+        store_.flush_writes([this, index, reply]() mutable {
+          if (!index.has_digest() || index.digest() != store_.get_digest()) {
+            for (const auto& [id, entry] : store_.get_index()) {
+              *index.add_entries() = entry;
+            }
           }
-        }
-        reply(std::move(index));
+          reply(std::move(index));
+        });
       });
+}
+
+absl::Status ReplicatedStore::check_epoch(
+    const pb::ScenarioRecord& record) const {
+  if (!get_record_version(record).is_final() ||
+      (has_read_all_peers_ && record.scheduler_epoch() >= promised_epoch_)) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(
+      fmt::format("the scheduler of epoch={} may have been replaced",
+                  record.scheduler_epoch()));
 }
 
 void ReplicatedStore::tick() {
@@ -95,7 +113,8 @@ void ReplicatedStore::tick() {
   next_repair_time_ = context_.get_monotonic_time() + kRepairInterval;
   last_repair_peer_ = (last_repair_peer_ + 1) % control_node_count_;
   if (last_repair_peer_ != self) {
-    fetch_index(last_repair_peer_, [](const absl::Status& /*status*/) {});
+    fetch_index(last_repair_peer_, /*is_complete=*/false,
+                [](const auto& /*index*/) {});
   }
 }
 
@@ -116,29 +135,85 @@ void ReplicatedStore::write_record(const pb::ScenarioRecord& record,
 void ReplicatedStore::read_record(const pb::ScenarioRead& read,
                                   Callback<pb::ScenarioRecord> done) {
   if (!missing_records_.contains(read.id()))
-    return read_local_record(read, done);
+    return done(read_local_record(read));
   fetch_record(read.id(), [this, read,
                            done = std::move(done)](const absl::Status& status) {
     if (!status.ok()) return done(status);
-    read_local_record(read, done);
+    done(read_local_record(read));
   });
 }
 
-void ReplicatedStore::read_local_record(
-    const pb::ScenarioRead& read, const Callback<pb::ScenarioRecord>& done) {
-  if (auto record = store_.read_record(read)) return done(*std::move(record));
-  done(absl::NotFoundError(
-      fmt::format("no scenario has id=\"{:.80}\"", read.id())));
+absl::StatusOr<pb::ScenarioRecord> ReplicatedStore::read_local_record(
+    const pb::ScenarioRead& read) {
+  if (auto record = store_.read_record(read)) return *std::move(record);
+  return absl::NotFoundError(
+      fmt::format("no scenario has id=\"{:.80}\"", read.id()));
+}
+
+absl::StatusOr<pb::ScenarioRecord> ReplicatedStore::find_local_record(
+    const pb::ScenarioRead& read) {
+  const auto missing = missing_records_.find(read.id());
+  if (missing != missing_records_.end() &&
+      !store_.contains_record(read.id(), missing->second.version)) {
+    return absl::UnavailableError(fmt::format(
+        "scenario id={} is being copied to the scheduler's node", read.id()));
+  }
+  return read_local_record(read);
 }
 
 void ReplicatedStore::synchronize_indexes(StatusCallback done) {
+  fetch_indexes(
+      /*is_complete=*/false,
+      [done = std::move(done)](const absl::StatusOr<Indexes>& indexes) {
+        done(indexes.status());
+      });
+}
+
+void ReplicatedStore::fence_stores(std::uint64_t epoch,
+                                   Callback<std::set<std::string>> done) {
+  promised_epoch_ = std::max(promised_epoch_, epoch);
+  const auto count_copies =
+      [this, done = std::move(done)](const absl::StatusOr<Indexes>& indexes) {
+        if (!indexes.ok()) return done(indexes.status());
+        // A version that only evicted nodes have was never acknowledged.
+        std::erase_if(missing_records_, [&](const auto& item) {
+          return !indexes->contains(item.second.holder) &&
+                 !is_participant(context_.twin.get_configuration(),
+                                 item.second.holder);
+        });
+        std::map<std::string_view, std::vector<RecordVersion>> copies;
+        for (const auto& [node, index] : *indexes) {
+          merge_index(node, index);
+          for (const pb::ScenarioIndex::Entry& entry : index.entries())
+            copies[entry.id()].push_back(get_record_version(entry));
+        }
+        std::set<std::string> ids;
+        for (const auto& [id, versions] : copies) {
+          const RecordVersion newest = std::ranges::max(versions);
+          if (newest.is_final() &&
+              std::ranges::count(versions, newest) > control_node_count_ / 2)
+            ids.emplace_hint(ids.end(), id);
+        }
+        done(std::move(ids));
+      };
+  fetch_indexes(/*is_complete=*/true, count_copies);
+}
+
+void ReplicatedStore::fetch_indexes(bool is_complete, Callback<Indexes> done) {
+  const auto indexes = std::make_shared<Indexes>();
   const auto quorum = std::make_shared<Quorum>(
-      control_node_count_, /*waits_for_all=*/true, std::move(done));
+      control_node_count_, /*waits_for_all=*/true,
+      [indexes, done = std::move(done)](const absl::Status& status) {
+        if (!status.ok()) return done(status);
+        done(std::move(*indexes));
+      });
   for (NodeIndex node = 0; node < control_node_count_; ++node) {
     const bool is_local = node == context_.twin.get_node_index();
-    fetch_index(node, [quorum, is_local](const absl::Status& status) {
-      quorum->record_reply(is_local, status.ok());
-    });
+    fetch_index(node, is_complete,
+                [=](absl::StatusOr<pb::ScenarioIndex> index) {
+                  if (index.ok()) (*indexes)[node] = std::move(*index);
+                  quorum->record_reply(is_local, index.ok());
+                });
   }
 }
 
@@ -146,7 +221,7 @@ bool ReplicatedStore::is_finished(const std::string& id) const {
   const auto missing = missing_records_.find(id);
   return store_.contains_record(id, {pb::ScenarioRecord::FAILED, 0}) ||
          (missing != missing_records_.end() &&
-          missing->second.version.first != pb::ScenarioRecord::UNFINISHED);
+          missing->second.version.is_final());
 }
 
 std::vector<std::string> ReplicatedStore::list_unfinished_ids() const {
@@ -160,37 +235,46 @@ std::vector<std::string> ReplicatedStore::list_unfinished_ids() const {
   return ids;
 }
 
-pb::ScenarioRecords ReplicatedStore::list_records(
-    std::size_t limit, const std::string& before_id) {
-  pb::ScenarioRecords list;
-  pb::ScenarioRead read;
-  const ScenarioStore::Index& index = store_.get_index();
-  const auto end =
-      before_id.empty() ? index.end() : index.lower_bound(before_id);
-  for (auto entry = std::make_reverse_iterator(end);
-       entry != index.rend() && limit > 0; ++entry, --limit) {
-    read.set_id(entry->first);
-    *list.add_records() = store_.read_record(read).value();
-  }
+std::vector<std::string> ReplicatedStore::list_ids(
+    std::size_t limit, const std::string& before_id) const {
+  std::set<std::string, std::greater<>> ids;
+  const auto add_ids = [&](const auto& records) {
+    auto entry =
+        before_id.empty() ? records.end() : records.lower_bound(before_id);
+    for (std::size_t count = 0; count < limit && entry != records.begin();
+         ++count)
+      ids.insert((--entry)->first);
+  };
+  add_ids(store_.get_index());
+  add_ids(missing_records_);
+  std::vector<std::string> list(ids.begin(), ids.end());
+  list.resize(std::min(list.size(), limit));
   return list;
 }
 
-void ReplicatedStore::fetch_index(NodeIndex peer, StatusCallback done) {
+void ReplicatedStore::fetch_index(NodeIndex peer, bool is_complete,
+                                  Callback<pb::ScenarioIndex> done) {
   pb::ScenarioIndex request;
-  request.set_digest(store_.get_digest());
-  const auto merge_index = [this, peer, done = std::move(done)](
-                               const absl::StatusOr<pb::ScenarioIndex>& index) {
-    if (!index.ok()) return done(index.status());
-    for (const pb::ScenarioIndex::Entry& entry : index->entries()) {
-      const RecordVersion version = get_record_version(entry);
-      if (store_.contains_record(entry.id(), version)) continue;
-      MissingRecord& missing = missing_records_[entry.id()];
-      if (version >= missing.version) missing = {version, peer};
-    }
-    done(absl::OkStatus());
-  };
+  if (!is_complete) request.set_digest(store_.get_digest());
+  request.set_promised_epoch(promised_epoch_);
   context_.twin.get_messenger().call_peer<pb::ScenarioIndex>(
-      peer, Lane::kBulk, request, kCallTimeout, merge_index);
+      peer, Lane::kBulk, request, kCallTimeout,
+      [this, peer,
+       done = std::move(done)](absl::StatusOr<pb::ScenarioIndex> index) {
+        if (index.ok()) merge_index(peer, *index);
+        done(std::move(index));
+      });
+}
+
+void ReplicatedStore::merge_index(NodeIndex peer,
+                                  const pb::ScenarioIndex& index) {
+  promised_epoch_ = std::max(promised_epoch_, index.promised_epoch());
+  for (const pb::ScenarioIndex::Entry& entry : index.entries()) {
+    const RecordVersion version = get_record_version(entry);
+    if (store_.contains_record(entry.id(), version)) continue;
+    MissingRecord& missing = missing_records_[entry.id()];
+    if (version >= missing.version) missing = {version, peer};
+  }
 }
 
 void ReplicatedStore::fetch_record(const std::string& id, StatusCallback done) {
@@ -230,11 +314,12 @@ void ReplicatedStore::repair_after_restart() {
     }
     ++missing_count;
     if (!requested_peers_.insert(peer).second) continue;
-    fetch_index(peer, [this, peer](const absl::Status& status) {
+    fetch_index(peer, /*is_complete=*/false, [this, peer](const auto& index) {
       requested_peers_.erase(peer);
-      if (status.ok()) read_peers_.insert(peer);
+      if (index.ok()) read_peers_.insert(peer);
     });
   }
+  has_read_all_peers_ |= missing_count == missing_records_.size();
   is_repaired_ = missing_count == 0;
   context_.twin.set_missing_record_count(missing_count);
 }

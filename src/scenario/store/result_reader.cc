@@ -3,6 +3,7 @@
 #include <array>
 #include <charconv>
 #include <cmath>
+#include <utility>
 
 #include "base/compression.h"
 #include "rpc/message_codec.h"
@@ -44,6 +45,7 @@ Estimate get_estimate(const pb::KpiTable& table, View view, std::size_t row,
       *std::array{&table.scenario(), &table.baseline(), &table.difference()}.at(
           view);
   const auto index = static_cast<int>(row * kMetricNames.size() + metric);
+  if (index >= estimates.means_size()) return {};
   const float mean = estimates.means(index);
   const float half_width =
       estimates.half_widths().empty() ? NAN : estimates.half_widths(index);
@@ -61,6 +63,7 @@ BottleneckEstimate get_bottleneck(const pb::KpiTable& table, View view,
   const pb::BottleneckEstimates& estimates = view == kScenarioView
                                                  ? table.scenario_bottlenecks()
                                                  : table.baseline_bottlenecks();
+  if (std::cmp_greater_equal(row, estimates.probabilities_size())) return {};
   const float probability = estimates.probabilities(static_cast<int>(row));
   if (probability == 0) return {};
   return {estimates.objects(static_cast<int>(row)),

@@ -38,6 +38,8 @@ inline bool has_percentiles(const pb::KpiTable& table) {
   return !table.scenario().percentiles().empty();
 }
 
+// Returns no values for a row that the table lacks, as a record of format
+// version 3 may.
 // Requires: `view` is kScenarioView or the table has a baseline.
 Estimate get_estimate(const pb::KpiTable& table, View view, std::size_t row,
                       std::size_t metric);

@@ -19,7 +19,8 @@ constexpr char kAreaSeriesPrefix[] = "ws";
 std::uint64_t hash_entry(const pb::ScenarioIndex::Entry& entry) {
   return XXH3_64bits_withSeed(
       entry.id().data(), entry.id().size(),
-      entry.state() + (std::uint64_t{entry.saved_replication_count()} << 8));
+      entry.state() + (std::uint64_t{entry.saved_replication_count()} << 8) +
+          (entry.scheduler_epoch() << 24));
 }
 
 void erase_record(const std::string& id, WriteBatch& batch) {
@@ -52,7 +53,7 @@ void ScenarioStore::erase_incomplete_records() {
     const auto area_series = storage_.read(kAreaSeriesPrefix + id);
     pb::ScenarioRecord record;
     if (header && result && area_series && record.ParseFromString(*header) &&
-        record.state() == entry->second.state() &&
+        get_record_version(record) == get_record_version(entry->second) &&
         record.request().ByteSizeLong() + result->size() +
                 area_series->size() ==
             entry->second.size_bytes()) {
@@ -81,6 +82,7 @@ void ScenarioStore::write_record(pb::ScenarioRecord record,
   entry.set_id(id);
   entry.set_state(record.state());
   entry.set_saved_replication_count(record.saved_replication_count());
+  entry.set_scheduler_epoch(record.scheduler_epoch());
   entry.set_size_bytes(record.request().ByteSizeLong() +
                        record.result().size() + record.area_series().size());
   WriteBatch batch;
@@ -99,6 +101,11 @@ void ScenarioStore::write_record(pb::ScenarioRecord record,
         enforce_retention();
         on_durable();
       });
+}
+
+void ScenarioStore::flush_writes(std::function<void()> done) {
+  if (pending_versions_.empty()) return done();
+  storage_.write({}, std::move(done));
 }
 
 std::optional<pb::ScenarioRecord> ScenarioStore::read_record(

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -20,11 +22,26 @@ struct ScenarioRetention {
 };
 
 // Orders the records of one scenario.
-using RecordVersion = std::pair<pb::ScenarioRecord::State, std::uint32_t>;
+struct RecordVersion {
+  bool is_final() const { return state != pb::ScenarioRecord::UNFINISHED; }
+
+  bool operator==(const RecordVersion&) const = default;
+  std::strong_ordering operator<=>(const RecordVersion& other) const {
+    return std::tie(scheduler_epoch, state, saved_replication_count) <=>
+           std::tie(other.scheduler_epoch, other.state,
+                    other.saved_replication_count);
+  }
+
+  pb::ScenarioRecord::State state = pb::ScenarioRecord::UNFINISHED;
+  std::uint32_t saved_replication_count = 0;
+  // 0 in an unfinished record, and before format version 4.
+  std::uint64_t scheduler_epoch = 0;
+};
 
 // Takes a record or an entry of an index.
 RecordVersion get_record_version(const auto& record) {
-  return {record.state(), record.saved_replication_count()};
+  return {record.state(), record.saved_replication_count(),
+          record.scheduler_epoch()};
 }
 
 // The scenario records on this node's disk. A record is replaced only by one
@@ -38,6 +55,9 @@ class ScenarioStore {
   // `on_durable` runs once `record` or a newer one is durable.
   void write_record(pb::ScenarioRecord record,
                     std::function<void()> on_durable);
+
+  // Calls `done` once the index has the records of all earlier writes.
+  void flush_writes(std::function<void()> done);
 
   std::optional<pb::ScenarioRecord> read_record(const pb::ScenarioRead& read);
 

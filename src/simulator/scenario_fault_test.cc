@@ -1,0 +1,148 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "simulator/scenario_fixture.h"
+
+namespace twinwarp::simulator {
+namespace {
+
+class ScenarioFaultTest : public ScenarioFixture {
+ protected:
+  pb::ScenarioRecord wait_until_finished(const std::string& id) {
+    return wait_for_record(id, [](const pb::ScenarioRecord& record) {
+      return record.state() != pb::ScenarioRecord::UNFINISHED;
+    });
+  }
+
+  pb::ScenarioRecord cancel_through_node(NodeIndex node,
+                                         const std::string& id) {
+    return cluster_
+        .wait_for_result<pb::ScenarioRecord>(
+            kMinute,
+            [=, this](TwinService& twin, Callback<pb::ScenarioRecord> done) {
+              if (twin.get_node_index() != node)
+                return done(absl::UnavailableError("not the selected node"));
+              get_scenarios(twin).cancel_scenario(id, std::move(done));
+            })
+        .value();
+  }
+
+  SimulatedNetwork::FaultId isolate_node(NodeIndex node) {
+    return cluster_.get_network().add_fault(
+        {[node](NodeIndex sender, NodeIndex receiver) {
+          return (sender == node) != (receiver == node);
+        }});
+  }
+
+  void set_task_intervals(Duration interval) {
+    for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node)
+      cluster_.get_machine(node).set_scenario_task_interval(interval);
+  }
+};
+
+TEST_F(ScenarioFaultTest, ChangeOfAnEarlierReleaseFailsOnlyItsScenario) {
+  for (const auto engine :
+       {pb::ScenarioRequest::AUTOMATIC, pb::ScenarioRequest::TIME_WARP}) {
+    pb::ScenarioRequest request = create_paired_request(2);
+    request.set_engine(engine);
+    request.set_changes(R"([{"object": "weld", "insert": {}}])");
+
+    const auto record = wait_until_finished(submit_scenario(request));
+
+    EXPECT_EQ(record.state(), pb::ScenarioRecord::FAILED);
+    EXPECT_TRUE(record.error().starts_with("changes[0].insert"));
+  }
+  EXPECT_EQ(count_replications(run_scenario(create_paired_request(2))), 2);
+}
+
+TEST_F(ScenarioFaultTest, SchedulerRefusesARevisionThatItLacks) {
+  pb::ScenarioRequest request = create_paired_request(1);
+  request.set_revision(1);
+
+  const auto record = cluster_.wait_for_result<pb::ScenarioRecord>(
+      5 * kSecond,
+      [=, this](TwinService& twin, Callback<pb::ScenarioRecord> done) {
+        get_scenarios(twin).submit_scenario(request, std::move(done));
+      });
+
+  EXPECT_TRUE(absl::IsUnavailable(record.status())) << record.status();
+}
+
+TEST_F(ScenarioFaultTest, ForkTimeDoesNotMovePastTheClockTimeOfAChange) {
+  pb::ScenarioRequest request = create_default_request(4);
+  request.set_changes(
+      fmt::format(R"([{{"object": "weld", "stop_for": "1s", "at": "{}"}}])",
+                  format_time(request.fork_time())));
+  environment_.run_for(kSecond);
+  run_scenario(create_default_request(4));
+
+  EXPECT_EQ(run_scenario(request).request().fork_time(), request.fork_time());
+}
+
+TEST_F(ScenarioFaultTest, IsolatedSchedulerDoesNotReplaceACancellation) {
+  const NodeIndex scheduler = find_scheduler_node();
+  set_task_intervals(kSecond);
+  pb::ScenarioRequest request = create_request();
+  request.set_horizon(kMinute);
+  request.set_engine(pb::ScenarioRequest::SEQUENTIAL);
+  // One of them runs on the scheduler's node.
+  std::vector<std::string> ids(cluster_.get_node_count());
+  for (std::string& id : ids) id = submit_scenario(request);
+  for (const std::string& id : ids)
+    wait_for_record(id,
+                    [](const auto& record) { return record.progress() > 0; });
+
+  const auto fault = isolate_node(scheduler);
+  cluster_.get_machine(scheduler).set_scenario_task_interval(0);
+  for (const std::string& id : ids)
+    ASSERT_EQ(cancel_through_node(0, id).state(),
+              pb::ScenarioRecord::CANCELLED);
+  environment_.run_for(5 * kSecond);
+  cluster_.get_network().remove_fault(fault);
+  environment_.run_for(20 * kSecond);
+
+  for (const std::string& id : ids)
+    EXPECT_EQ(wait_until_finished(id).state(), pb::ScenarioRecord::CANCELLED);
+}
+
+TEST_F(ScenarioFaultTest, CancellingAfterAFailoverKeepsTheReportedResult) {
+  pb::ScenarioRequest request = create_paired_request(200);
+  // The progress is then too large to be saved within this test.
+  request.set_sample_interval(request.horizon() / 500);
+  const std::string id = submit_scenario(request);
+  const int reported_count = count_replications(wait_for_record(
+      id, [](const auto& record) { return count_replications(record) >= 20; }));
+
+  kill_scheduler();
+  const pb::ScenarioRecord record = cancel_through_node(0, id);
+
+  EXPECT_EQ(record.state(), pb::ScenarioRecord::CANCELLED);
+  EXPECT_GE(count_replications(record), reported_count);
+}
+
+TEST_F(ScenarioFaultTest, SchedulerWithAnEmptyDiskListsAllScenariosOrFails) {
+  constexpr int kScenarioCount = 60;
+  for (int count = 0; count < kScenarioCount; ++count)
+    submit_scenario(create_request());
+  Machine& machine = cluster_.get_machine(find_scheduler_node());
+  machine.begin_outage(Machine::StopMode::kKill);
+  machine.get_disk().durable_contents.clear();
+  environment_.run_for(2 * kSecond);
+  machine.end_outage();
+
+  int list_count = 0;
+  for (const Time deadline = environment_.get_time() + 15 * kSecond;
+       environment_.get_time() < deadline;) {
+    const auto list = cluster_.wait_for_result<pb::ScenarioRecords>(
+        kSecond, [this](TwinService& twin, Callback<pb::ScenarioRecords> done) {
+          get_scenarios(twin).list_scenarios(100, "", std::move(done));
+        });
+    if (!list.ok()) continue;
+    ++list_count;
+    ASSERT_GE(list->records_size(), kScenarioCount);
+  }
+  EXPECT_GT(list_count, 0);
+}
+
+}  // namespace
+}  // namespace twinwarp::simulator
