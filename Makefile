@@ -9,6 +9,9 @@ PYTEST_OPTIONS ?=
 PYTEST_JOBS ?= $(shell expr \( $(JOBS) + 3 \) / 4)
 # The end-to-end tests that reach every thread of a node.
 SANITIZED_TESTS = tests/test_deployment.py tests/test_node_changes.py
+# Processor-bound work has the priority of what-ifs and forecasts, so that it neither
+# slows down concurrent end-to-end tests nor starves their forecasts.
+IDLE_PRIORITY = chrt --idle 0
 export TWINWARP_BINARY = $(abspath $(BUILD_DIR))/bin/twinwarp
 
 .PHONY: build build-all test test-unit test-end-to-end test-asan test-tsan \
@@ -17,15 +20,13 @@ export TWINWARP_BINARY = $(abspath $(BUILD_DIR))/bin/twinwarp
 build: configure
 	cmake --build $(BUILD_DIR) -j $(JOBS) --target twinwarp
 
-# Processor-bound work runs under nice, so that it does not slow down concurrent
-# end-to-end tests.
 build-all: test-packages configure
-	nice cmake --build $(BUILD_DIR) -j $(JOBS)
+	$(IDLE_PRIORITY) cmake --build $(BUILD_DIR) -j $(JOBS)
 
 test: test-unit test-end-to-end
 
 test-unit: build-all
-	nice ctest --test-dir $(BUILD_DIR) -j $(JOBS) --output-on-failure \
+	$(IDLE_PRIORITY) ctest --test-dir $(BUILD_DIR) -j $(JOBS) --output-on-failure \
 	  --timeout 1200 $(CTEST_OPTIONS)
 
 # tests/scheduling.py defines the groups.
@@ -34,7 +35,7 @@ test-end-to-end: build-all
 	  $(PYTEST_OPTIONS)
 
 test-mutations: test-packages
-	nice /usr/bin/python3 tests/mutations/run_mutations.py --jobs $(JOBS)
+	$(IDLE_PRIORITY) /usr/bin/python3 tests/mutations/run_mutations.py --jobs $(JOBS)
 
 # The sanitizers may not start under the address randomization of recent kernels.
 test-asan:
@@ -55,7 +56,7 @@ demo: build
 	tools/demo
 
 lint: test-packages build
-	JOBS=$(JOBS) nice tools/lint $(BUILD_DIR)
+	JOBS=$(JOBS) $(IDLE_PRIORITY) tools/lint $(BUILD_DIR)
 
 package: build
 	cpack --config $(BUILD_DIR)/CPackConfig.cmake -B dist

@@ -9,9 +9,18 @@ import pytest
 from api_contract import LINE_PLANT, ApiClient
 from browser import start_browser
 from browser_drivers import BROWSERS
+from harness.markers import CAN_VIRTUALIZE_DEVICES
+from harness.network import enter_private_namespaces
 from local_cluster import LocalCluster, run_twinwarp
 
 pytest_plugins = ["scheduling"]
+
+
+@pytest.fixture(scope="session", autouse=True)
+def private_network():
+    """Keeps parallel workers from taking the port of a node that is restarting."""
+    if CAN_VIRTUALIZE_DEVICES:
+        enter_private_namespaces()
 
 
 @pytest.fixture(scope="session")

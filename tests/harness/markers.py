@@ -14,6 +14,7 @@ def _can_virtualize_devices() -> bool:
     )
 
 
+CAN_VIRTUALIZE_DEVICES = _can_virtualize_devices()
 requires_virtual_devices = pytest.mark.skipif(
-    not _can_virtualize_devices(), reason="needs root, loop devices and nftables"
+    not CAN_VIRTUALIZE_DEVICES, reason="needs root, loop devices and nftables"
 )
