@@ -208,14 +208,16 @@ void ReadingAdmission::submit_slice(
   const IngestRequest& request = submission->request;
   const std::size_t count = request.readings.size();
   const std::size_t end = std::min(count, offset + kSliceReadingCount);
-  IngestBatch batch{.source = request.source,
-                    .readings = {request.readings.begin() + offset,
-                                 request.readings.begin() + end},
-                    .resend_options = request.resend_options,
-                    .is_holding = request.is_holding || request.watermark ||
-                                  request.max_disorder,
-                    .revision = request.plant->revision,
-                    .has_refusals = offset == 0 && !request.refusals.empty()};
+  IngestBatch batch{
+      .source = request.source,
+      .readings = {request.readings.begin() + offset,
+                   request.readings.begin() + end},
+      .resend_options = request.resend_options,
+      .is_holding =
+          request.is_holding || request.watermark || request.max_disorder,
+      .revision = request.plant->revision,
+      .has_refusals = offset == 0 && (!request.refusals.empty() ||
+                                      request.has_ignored_values)};
   if (count <= kSliceReadingCount) {
     batch.watermark = request.watermark;
     batch.derived_watermark = submission->derived_watermark;
@@ -268,9 +270,9 @@ void ReadingAdmission::finish_submission(
       [this, submission](IngestOutcome outcome) {
         accepted_count_ += outcome.accepted_count;
         duplicate_count_ += outcome.duplicate_count;
-        refusal_log_.record_refusals(clock_.get_wall_time(),
-                                     submission->request.source,
-                                     outcome.refusals);
+        refusal_log_.record_refusals(
+            service_.get_cluster_time().value_or(clock_.get_wall_time()),
+            submission->request.source, outcome.refusals);
         submission->done(std::move(outcome));
       });
 }

@@ -38,6 +38,8 @@ struct IngestRequest {
   ResendOptions resend_options;
   // The source sends watermarks in other requests.
   bool is_holding = false;
+  // A later revision may have a sensor for a value that was ignored.
+  bool has_ignored_values = false;
 
   std::vector<Reading> readings;
   // The index of each entry of `readings`.

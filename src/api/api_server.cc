@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "api/request_guard.h"
 #include "api/request_metrics.h"
 #include "api/routes.h"
 #include "http/access_control.h"
@@ -183,7 +184,11 @@ class ApiServer::Implementation : public RequestDispatcher {
         },
         {request.is_cancelled});
     absl::Status status = check_query_parameters(request, *route);
-    if (status.ok()) status = route->handler(request, responder);
+    if (status.ok()) {
+      status = attachment ? handle_guarded_request(attachment->context, *route,
+                                                   request, responder)
+                          : route->handler(request, responder);
+    }
     if (!status.ok()) responder.send_error(status);
   }
 
@@ -203,6 +208,7 @@ class ApiServer::Implementation : public RequestDispatcher {
     router.add_route({.method = "GET",
                       .pattern = pattern,
                       .role = role,
+                      .confirmation = Confirmation::kNone,
                       .handler = [create_response](HttpRequest& /*request*/,
                                                    const Responder& responder) {
                         responder.send_response(create_response());

@@ -9,7 +9,6 @@
 #include "client/reading_json.h"
 #include "http/request_parsing.h"
 #include "model/revision/plant_source.h"
-#include "twin/known_switches.h"
 
 // The descriptions of a revision of the plant. They are streamed, since
 // for 750,000 objects a few whole documents would exceed the memory budget.
@@ -218,23 +217,21 @@ absl::Status select_revision(ApiContext& context, const HttpRequest& request,
       [&context,
        on_loaded = responder.on_result<SharedPlantVersion>(std::move(done))](
           Time selected) { load_plant_version(context, selected, on_loaded); };
-  if (time) {
+  if (!revision) {
     confirm_time(context, time, "at",
-                 responder.on_result<Time>([=, &context](Time confirmed) {
-                   const absl::Status status = check_switches(context.service);
-                   status.ok() ? load(confirmed) : responder.send_error(status);
+                 responder.on_result<Time>([=, &context](Time) {
+                   load(time.value_or(get_live_time(context)));
                  }));
     return absl::OkStatus();
   }
   std::vector<Time> end_times = context.get_plant()->revision_end_times;
   end_times.push_back(kMaxTime);
   if (revision >= end_times.size()) {
-    TWINWARP_RETURN_IF_ERROR(check_switches(context.service));
     return absl::NotFoundError(
-        fmt::format("revision={} is after the newest, {}", revision.value_or(0),
+        fmt::format("revision={} is after the newest, {}", *revision,
                     end_times.size() - 1));
   }
-  load(revision ? end_times[*revision] : get_live_time(context));
+  load(end_times[*revision]);
   return absl::OkStatus();
 }
 
@@ -323,6 +320,7 @@ void add_document_route(ApiContext& context, const std::string& pattern,
        .pattern = pattern,
        .role = role,
        .query_parameters = {"at", "revision"},
+       .confirmation = Confirmation::kBeforeRefusal,
        .handler = std::bind_front(
            &DocumentServer::serve_request,
            std::make_shared<DocumentServer>(context, create_generator))});
@@ -345,6 +343,7 @@ void add_catalog_routes(ApiContext& context) {
        .pattern = "/v1/objects/{name}/sensors",
        .role = Role::kRead,
        .query_parameters = {"at", "revision"},
+       .confirmation = Confirmation::kBeforeRefusal,
        .handler = bind_context(context, get_object_sensors)});
   add_document_route(context, "/v1/layout", Role::kRead, generate_layout);
   add_document_route(context, "/v1/plant", Role::kRead, nullptr);

@@ -75,11 +75,15 @@ absl::Status check_change_rates(const plant::PlantDefinition& plant,
   return absl::OkStatus();
 }
 
-void submit_changes(ApiContext& context, const RecentChanges& recent,
-                    LiveChange change, const Responder& responder) {
-  const absl::StatusOr<Time> now = context.service.get_cluster_time();
-  if (!now.ok()) return responder.send_error(now.status());
-  const Time time = change.time.value_or(*now + kDefaultChangeDelay);
+// `time` is fixed before the check, so however long this node pauses after it,
+// the change precedes those that the client sends later.
+void submit_changes_at(ApiContext& context, const RecentChanges& recent,
+                       LiveChange change, const Responder& responder,
+                       Time time) {
+  if (const absl::Status status = responder.get_client()->check_awaited();
+      !status.ok()) {
+    return responder.send_error(status);
+  }
   IngestRequest changes{.plant = context.get_plant(),
                         .readings = std::move(change.readings)};
   for (Reading& reading : changes.readings) {
@@ -119,6 +123,20 @@ void submit_changes(ApiContext& context, const RecentChanges& recent,
         response.body.insert(1, R"("time":")" + format_time(time) + "\",");
         responder.send_response(std::move(response));
       });
+}
+
+void submit_changes(ApiContext& context, const RecentChanges& recent,
+                    LiveChange change, const Responder& responder) {
+  if (const std::optional<Time> time = change.time) {
+    return submit_changes_at(context, recent, std::move(change), responder,
+                             *time);
+  }
+  context.service.issue_input_time(
+      responder.on_result<Time>([&context, recent, change = std::move(change),
+                                 responder](Time now) mutable {
+        submit_changes_at(context, recent, std::move(change), responder,
+                          now + kDefaultChangeDelay);
+      }));
 }
 
 // Submits `change` if the twin sustains it on top of the current parameters.

@@ -351,6 +351,7 @@ void add_export_routes(ApiContext& context) {
        .pattern = "/v1/readings",
        .role = Role::kRead,
        .query_parameters = {"from", "to", "sensor", "object"},
+       .confirmation = Confirmation::kBeforeRefusal,
        .handler = bind_context(context, get_readings)});
 }
 

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "absl/strings/str_split.h"
+#include "api/request_guard.h"
 #include "api/routes.h"
 #include "api/series_claims.h"
 #include "formats/inflate.h"
@@ -132,6 +133,7 @@ absl::StatusOr<ParsedWrite> parse_write_request(
                      .unconfirmed_bindings = bindings.list_own_bindings()};
   parsed.request = create_ingest_request(std::move(lines), options);
   parsed.request.plant = plant;
+  parsed.request.has_ignored_values = parsed.ignored.get_total_count() > 0;
   return parsed;
 }
 
@@ -199,16 +201,9 @@ void submit_write(ApiContext& context, ParsedWrite parsed,
 
 // Lines without a timestamp, and changes of quality, are ordered by their
 // arrival. A request that the sender may have repeated elsewhere is refused.
-constexpr Duration kMaxRequestAge = 1500 * kMillisecond;
-
 absl::StatusOr<Time> get_arrival_time(const TwinService& service) {
-  if (const Duration age = service.get_max_request_age();
-      age > kMaxRequestAge) {
-    return absl::UnavailableError(
-        fmt::format("node {} was suspended, so the request may be {} old",
-                    service.get_node_index(),
-                    format_duration(age / kMillisecond * kMillisecond)));
-  }
+  TWINWARP_RETURN_IF_ERROR(
+      check_request_age(service, service.get_max_request_age()));
   return service.get_cluster_time();
 }
 
@@ -277,6 +272,8 @@ void add_influx_routes(ApiContext& context, const TagMap& tag_map) {
                             "max_disorder", "resend_late", "quality_field",
                             "quality_codes", "ignore_fields"},
        .max_body_bytes = kMaxIngestBodyBytes,
+       .confirmation = Confirmation::kNone,
+       .allows_late_execution = true,
        .handler = [&context, endpoint](HttpRequest& request,
                                        const Responder& responder) {
          return post_write(context, endpoint, request, responder);

@@ -77,10 +77,12 @@ absl::Status delete_source(ApiContext& context, HttpRequest& request,
                            const Responder& responder) {
   TWINWARP_RETURN_IF_ERROR(validate_source_name(request.path_parameter));
   context.service.close_source(
-      request.path_parameter, [responder](const absl::Status& status) {
+      request.path_parameter,
+      [responder](const absl::Status& status) {
         responder.send_response(status.ok() ? HttpResponse{.status = 204}
                                             : create_error_response(status));
-      });
+      },
+      responder.get_client()->check_awaited);
   return absl::OkStatus();
 }
 
@@ -91,10 +93,13 @@ void add_ingest_routes(ApiContext& context) {
                             .pattern = "/v1/readings",
                             .role = Role::kIngest,
                             .max_body_bytes = kMaxIngestBodyBytes,
+                            .confirmation = Confirmation::kNone,
+                            .allows_late_execution = true,
                             .handler = bind_context(context, post_readings)});
   context.router.add_route({.method = "DELETE",
                             .pattern = "/v1/sources/{name}",
                             .role = Role::kIngest,
+                            .confirmation = Confirmation::kNone,
                             .handler = bind_context(context, delete_source)});
   context.metric_sources.emplace_back([&context](MetricWriter& writer) {
     context.admission.write_metrics(writer);

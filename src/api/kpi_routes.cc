@@ -208,6 +208,7 @@ void add_kpi_routes(ApiContext& context) {
        .pattern = "/v1/kpis",
        .role = Role::kRead,
        .query_parameters = {"from", "to", "step", "object"},
+       .confirmation = Confirmation::kBeforeRefusal,
        .handler = bind_context(context, get_kpis)});
 }
 

@@ -30,7 +30,21 @@ const std::string& get_state(const Snapshot& snapshot, ObjectIndex object) {
       ->bytes;
 }
 
-void send_object(const Responder& responder, const PlantAnswer& answer) {
+struct ResolvedObject {
+  std::string name;
+  ObjectIndex index = 0;
+  // In which `name` was resolved.
+  std::uint32_t revision = 0;
+};
+
+void send_object(const ResolvedObject& object, const Responder& responder,
+                 const PlantAnswer& answer) {
+  if (const plant::PlantDefinition& plant = answer.plant->get_definition();
+      plant.revision > object.revision &&
+      plant.find_object(object.name) != object.index) {
+    return responder.send_error(
+        absl::UnavailableError("the plant has changed during the request"));
+  }
   if (answer.results.at(0).empty()) {
     return responder.send_error(
         absl::UnavailableError("the forecast precedes the revision with this "
@@ -41,7 +55,7 @@ void send_object(const Responder& responder, const PlantAnswer& answer) {
   responder.send_json(body);
 }
 
-void send_estimate(const ApiContext& context, ObjectIndex object,
+void send_estimate(const ApiContext& context, const ResolvedObject& object,
                    const Responder& responder,
                    const SpeculativeState& estimate) {
   const pb::Genesis& genesis = context.service.get_genesis();
@@ -49,17 +63,18 @@ void send_estimate(const ApiContext& context, ObjectIndex object,
     return responder.send_error(
         absl::UnavailableError("this node lacks a revision of the plant"));
   }
-  load_plant_version(
-      context, get_version_end_time(genesis, estimate.version),
-      responder.on_result<SharedPlantVersion>(
-          [=](const SharedPlantVersion& plant) {
-            send_object(
-                responder,
-                {estimate.time,
-                 estimate.commit_point,
-                 {serialize_json(describe_object(*plant, object, estimate.state,
-                                                 estimate.last_readings))}});
-          }));
+  load_plant_version(context, get_version_end_time(genesis, estimate.version),
+                     responder.on_result<SharedPlantVersion>(
+                         [=](const SharedPlantVersion& plant) {
+                           send_object(
+                               object, responder,
+                               {estimate.time,
+                                estimate.commit_point,
+                                {serialize_json(describe_object(
+                                    *plant, object.index, estimate.state,
+                                    estimate.last_readings))},
+                                plant});
+                         }));
 }
 
 // The object has `name` at `name_time`.
@@ -68,16 +83,18 @@ void read_object(ApiContext& context, const std::string& name,
                  Time name_time) {
   const auto object = resolve_object(context, name, {name_time, name_time});
   if (!object.ok()) return responder.send_error(object.status());
+  const ResolvedObject resolved{name, *object,
+                                context.get_plant()->find_revision(name_time)};
   if (!selection.is_speculative) selection.time = name_time;
   if (selection.time) {
     return query_plant(context, responder.get_client(), selection,
                        create_object_query(context, "object", *object),
                        responder.on_result<PlantAnswer>(
-                           std::bind_front(send_object, responder)));
+                           std::bind_front(send_object, resolved, responder)));
   }
   context.service.read_speculative_state(
       *object, responder.on_result<SpeculativeState>(std::bind_front(
-                   send_estimate, std::cref(context), *object, responder)));
+                   send_estimate, std::cref(context), resolved, responder)));
 }
 
 absl::Status get_object(ApiContext& context, HttpRequest& request,
@@ -323,12 +340,14 @@ void add_object_routes(ApiContext& context) {
                             .pattern = "/v1/objects/{name}",
                             .role = Role::kRead,
                             .query_parameters = {"at", "consistency"},
+                            .confirmation = Confirmation::kBeforeRefusal,
                             .handler = bind_context(context, get_object)});
   context.router.add_route(
       {.method = "GET",
        .pattern = "/v1/objects/{name}/history",
        .role = Role::kRead,
        .query_parameters = {"from", "to", "limit", "detail"},
+       .confirmation = Confirmation::kBeforeRefusal,
        .handler = bind_context(context, get_history)});
 }
 

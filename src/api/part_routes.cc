@@ -409,6 +409,7 @@ void add_part_routes(ApiContext& context) {
        .pattern = "/v1/parts/{id}",
        .role = Role::kRead,
        .query_parameters = {"at", "consistency", "limit", "ignore_case"},
+       .confirmation = Confirmation::kBeforeRefusal,
        .handler = bind_context(context, get_part)});
 }
 

@@ -11,7 +11,6 @@
 #include "cluster/version_history.h"
 #include "http/request_parsing.h"
 #include "plant/model/names.h"
-#include "twin/known_switches.h"
 
 namespace twinwarp {
 namespace {
@@ -62,6 +61,11 @@ void query_speculative(ApiContext& context,
     return done(absl::UnavailableError("this node has no forecast"));
   }
   context.query_forecast(time, query, std::move(done));
+}
+
+absl::Status create_unknown_area_error(std::string_view name) {
+  return absl::InvalidArgumentError(
+      fmt::format("area={} is not an area of the plant", quote_text(name)));
 }
 
 }  // namespace
@@ -175,10 +179,11 @@ void query_plant(ApiContext& context, std::shared_ptr<RequestControl> client,
                  const TimeSelection& selection, PlantQuery query,
                  Callback<PlantAnswer> done) {
   if (selection.is_speculative) {
-    return query_speculative(
-        context, std::move(client),
-        selection.time.value_or(context.clock.get_wall_time()),
-        std::move(query), std::move(done));
+    const absl::StatusOr<Time> time =
+        selection.time ? *selection.time : context.service.get_cluster_time();
+    if (!time.ok()) return done(time.status());
+    return query_speculative(context, std::move(client), *time,
+                             std::move(query), std::move(done));
   }
   confirm_time(
       context, selection.time, "at",
@@ -231,8 +236,16 @@ void add_reduction_route(
     ReductionParameters parameters, const SnapshotOptions& options) {
   parameters.names.insert(parameters.names.begin(), {"at", "consistency"});
   register_snapshot_function(context, name, function, options);
-  const auto send_answer = [&context, reduce](const Responder& responder,
-                                              PlantAnswer answer) {
+  const auto send_answer = [&context, reduce](
+                               const Responder& responder,
+                               std::optional<plant::AreaIndex> area,
+                               PlantAnswer answer) {
+    // A later revision that adds the area must not change a committed answer.
+    if (area && !answer.commit_point &&
+        *area >= answer.plant->get_definition().areas.size()) {
+      return responder.send_error(
+          create_unknown_area_error(context.get_plant()->areas[*area]));
+    }
     context.query_worker.respond_from_worker(
         responder, [answer = std::move(answer), reduce] {
           nlohmann::json body = reduce(answer);
@@ -245,6 +258,7 @@ void add_reduction_route(
        .pattern = "/v1/" + name,
        .role = Role::kRead,
        .query_parameters = std::move(parameters.names),
+       .confirmation = Confirmation::kBeforeRefusal,
        .handler = [&context, name, send_answer,
                    parse_argument = std::move(parameters.parse_argument)](
                       HttpRequest& request, const Responder& responder) {
@@ -252,10 +266,12 @@ void add_reduction_route(
                                    parse_time_selection(request));
          TWINWARP_ASSIGN_OR_RETURN(std::string argument,
                                    parse_argument(request));
+         TWINWARP_ASSIGN_OR_RETURN(const auto area,
+                                   parse_area(context, request));
          query_plant(context, responder.get_client(), selection,
                      {name, std::move(argument)},
                      responder.on_result<PlantAnswer>(
-                         std::bind_front(send_answer, responder)));
+                         std::bind_front(send_answer, responder, area)));
          return absl::OkStatus();
        }});
 }
@@ -317,8 +333,7 @@ absl::StatusOr<std::optional<plant::AreaIndex>> parse_area(
   if (const auto area =
           plant::find_name<plant::AreaIndex>(context.get_plant()->areas, *name))
     return area;
-  return absl::InvalidArgumentError(
-      fmt::format("area={} is not an area of the plant", quote_text(*name)));
+  return create_unknown_area_error(*name);
 }
 
 absl::StatusOr<ObjectIndex> resolve_object(const ApiContext& context,
@@ -335,7 +350,6 @@ absl::StatusOr<ObjectIndex> resolve_object(const ApiContext& context,
 absl::Status create_unknown_name_error(const ApiContext& context,
                                        std::string_view field,
                                        std::string_view name) {
-  TWINWARP_RETURN_IF_ERROR(check_switches(context.service));
   return absl::NotFoundError(
       fmt::format("{}={} is not in the plant{}", field, quote_text(name),
                   context.get_plant()->revision > 0 ? " at that time" : ""));

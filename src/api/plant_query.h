@@ -159,7 +159,7 @@ absl::StatusOr<ObjectIndex> resolve_object(const ApiContext& context,
                                            std::string_view name,
                                            Interval interval);
 
-// Returns kNotFound, or kUnavailable if this node may have missed a revision.
+// Returns kNotFound.
 absl::Status create_unknown_name_error(const ApiContext& context,
                                        std::string_view field,
                                        std::string_view name);

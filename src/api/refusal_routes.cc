@@ -83,12 +83,18 @@ absl::Status get_refusals(ApiContext& context, HttpRequest& request,
 
 void add_refusal_routes(ApiContext& context) {
   const auto export_log =
-      [&context,
-       start_time = context.clock.get_wall_time()](std::string_view argument) {
+      [&context, monotonic_start_time = context.clock.get_monotonic_time(),
+       own_start_time = context.clock.get_wall_time(),
+       start_time = std::optional<Time>()](std::string_view argument) mutable {
+        if (const auto now = context.service.get_cluster_time();
+            now.ok() && !start_time) {
+          start_time = *now - (context.clock.get_monotonic_time() -
+                               monotonic_start_time);
+        }
         const auto query = parse_message<pb::RefusalLogRequest>(argument);
         json log = context.admission.get_refusal_log().export_log(
             query.source(), query.limit());
-        log["start_time"] = format_time(start_time);
+        log["start_time"] = format_time(start_time.value_or(own_start_time));
         return serialize_json(log);
       };
   context.service.register_history_function("refusals",
@@ -97,6 +103,7 @@ void add_refusal_routes(ApiContext& context) {
                             .pattern = "/v1/refusals",
                             .role = Role::kRead,
                             .query_parameters = {"source", "limit"},
+                            .confirmation = Confirmation::kNone,
                             .handler = bind_context(context, get_refusals)});
 }
 

@@ -9,7 +9,6 @@
 #include "model/revision/plant_edit.h"
 #include "model/version2/spares.h"
 #include "plant/model/event_rate.h"
-#include "twin/known_switches.h"
 
 namespace twinwarp {
 namespace {
@@ -32,8 +31,7 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
         responder_(std::move(responder)),
         reservation_(std::move(reservation)) {}
 
-  void compare_files(const absl::Status& confirmation) {
-    if (!confirmation.ok()) return responder_.send_error(confirmation);
+  void compare_files() {
     if (!context_.get_plant()->has_spares || context_.get_plant()->revision > 0)
       return start_comparison();
     query_plant(context_, /*client=*/nullptr, {}, {.function = kSparesFunction},
@@ -93,7 +91,8 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
         responder_.on_result<pb::VersionSwitch>(
             [self = shared_from_this()](const pb::VersionSwitch& chosen) {
               self->send_outcome(/*is_applied=*/true, &chosen);
-            }));
+            }),
+        responder_.get_client()->check_awaited);
   }
 
   // `newest` is null for revision 0.
@@ -137,12 +136,9 @@ absl::Status post_plant(ApiContext& context,
       waiting_bytes->reserve_amount(request.body.size());
   if (!reservation)
     return create_overload_error("this node is comparing other plant files");
-  confirm_switches(
-      context.service,
-      std::bind_front(&PlantApplication::compare_files,
-                      std::make_shared<PlantApplication>(
-                          context, options, std::move(request.body), responder,
-                          std::move(reservation))));
+  std::make_shared<PlantApplication>(context, options, std::move(request.body),
+                                     responder, std::move(reservation))
+      ->compare_files();
   return absl::OkStatus();
 }
 

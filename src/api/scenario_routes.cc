@@ -14,7 +14,6 @@
 #include "http/request_parsing.h"
 #include "plant/kpi/state_json.h"
 #include "scenario/request.h"
-#include "twin/known_switches.h"
 
 namespace twinwarp {
 namespace {
@@ -107,6 +106,9 @@ void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
   };
   read_scenario_history(api.context, responder, std::move(request),
                         [=](pb::ScenarioRequest complete_request) {
+                          const absl::Status status =
+                              responder.get_client()->check_awaited();
+                          if (!status.ok()) return responder.send_error(status);
                           api.scenarios.submit_scenario(
                               std::move(complete_request),
                               responder.on_result<pb::ScenarioRecord>(send_id));
@@ -117,9 +119,6 @@ void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
 void parse_scenario(const ScenarioApi& api, const Responder& responder,
                     const std::shared_ptr<const ScenarioBody>& body,
                     Time fork_time) {
-  if (const absl::Status status = check_switches(api.context.service);
-      !status.ok())
-    return responder.send_error(status);
   const auto parse_body = [=](const SharedPlantVersion& version) {
     const auto submit = responder.on_result<pb::ScenarioRequest>(
         std::bind_front(submit_scenario_request, api, responder));
@@ -222,9 +221,10 @@ absl::Status get_forecast(const ScenarioApi& api, HttpRequest& request,
                           const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(const OptionalArea area,
                             parse_area(api.context, request));
-  const auto render_forecast = [area, now = api.context.clock.get_wall_time()](
-                                   const plant::PlantDefinition& plant,
-                                   const pb::ScenarioRecord& record) {
+  TWINWARP_ASSIGN_OR_RETURN(const Time now,
+                            api.context.service.get_cluster_time());
+  const auto render_forecast = [area, now](const plant::PlantDefinition& plant,
+                                           const pb::ScenarioRecord& record) {
     const Time commit_point = record.request().fork_time();
     return create_json_response(
         {{"consistency", "speculative"},
@@ -325,6 +325,7 @@ void add_scenario_routes(ApiContext& context, ScenarioService& scenarios) {
          .max_body_bytes = method == std::string_view("POST")
                                ? kMaxRequestWithPlantBytes
                                : kMaxRequestBytes,
+         .confirmation = Confirmation::kBeforeRefusal,
          .handler = std::bind_front(handler, api)});
   };
   add_route("POST", "/v1/scenarios", Role::kPlan, {}, post_scenario);

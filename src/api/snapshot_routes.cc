@@ -74,6 +74,7 @@ void add_snapshot_routes(ApiContext& context) {
                             .pattern = "/v1/snapshot",
                             .role = Role::kRead,
                             .query_parameters = {"lp", "lp_count", "at"},
+                            .confirmation = Confirmation::kBeforeRefusal,
                             .handler = bind_context(context, get_snapshot)});
 }
 

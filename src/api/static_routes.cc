@@ -28,6 +28,7 @@ void add_file_route(Router& router, const char* path, const char* content_type,
       {.method = "GET",
        .pattern = path,
        .role = Role::kPublic,
+       .confirmation = Confirmation::kNone,
        .handler = [=](HttpRequest& /*request*/, const Responder& responder) {
          responder.send_response(
              {.content_type = content_type,

@@ -258,14 +258,17 @@ void add_status_routes(ApiContext& context) {
       {.method = "GET",
        .pattern = "/v1/status",
        .role = Role::kAny,
+       .confirmation = Confirmation::kNone,
        .handler = std::bind_front(get_status, std::ref(context), probe)});
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/commit",
                             .role = Role::kAny,
+                            .confirmation = Confirmation::kNone,
                             .handler = bind_context(context, get_commit)});
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/routing",
                             .role = Role::kAny,
+                            .confirmation = Confirmation::kNone,
                             .handler = RoutingHandler{context.service}});
 }
 

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "base/time.h"
 #include "cluster/control.pb.h"
@@ -25,12 +27,40 @@ struct WaveId {
 // What one node has learned about the cluster. It may be stale, but is never
 // wrong: the configuration was activated and the commit point was committed.
 struct ClusterView {
-  ClusterView() { commit_point.set_time(kMinTime); }
+  ClusterView() {
+    commit_point.set_time(kMinTime);
+    coordinator_point.set_time(kMinTime);
+  }
 
   void record_commit(std::uint64_t epoch, Time time) {
+    if (epoch <= configuration.epoch())
+      readable_time = std::max(readable_time, time);
     if (time <= commit_point.time()) return;
     commit_point.set_epoch(epoch);
     commit_point.set_time(time);
+  }
+
+  // `point` is from Coordinator::get_commit_point.
+  void record_coordinator_point(const pb::CommitPoint& point) {
+    record_commit(point.epoch(), point.time());
+    pb::CommitPoint& newest = coordinator_point;
+    newest.set_time(std::max(newest.time(), point.time()));
+    newest.set_switch_count(
+        std::max(newest.switch_count(), point.switch_count()));
+    newest.set_settings_version(
+        std::max(newest.settings_version(), point.settings_version()));
+  }
+
+  // Makes coordinator_point readable, or returns false if `genesis` lacks its
+  // switches or its settings.
+  bool adopt_coordinator_point(const pb::Genesis& genesis) {
+    if (std::cmp_less(genesis.switches_size(),
+                      coordinator_point.switch_count()) ||
+        genesis.settings().version() < coordinator_point.settings_version()) {
+      return false;
+    }
+    readable_time = std::max<Time>(readable_time, coordinator_point.time());
+    return true;
   }
 
   // Call for each wave, before `configuration` is that of the wave's epoch.
@@ -49,7 +79,7 @@ struct ClusterView {
 
   // History before this time may be deleted.
   Time get_retention_floor(const pb::Settings& settings) const {
-    return twinwarp::get_retention_floor(settings, commit_point.time());
+    return twinwarp::get_retention_floor(settings, readable_time);
   }
 
   // Its epoch is 0 until this node has seen an activation.
@@ -57,6 +87,11 @@ struct ClusterView {
   // In the tree of that epoch; this node itself if it is the root.
   NodeIndex parent = 0;
   pb::CommitPoint commit_point;
+  // The latest committed time for which this node has the switches and the
+  // settings. Outside an epoch, `commit_point` may be later.
+  Time readable_time = kMinTime;
+  // The maximum of each field that a coordinator has reported, except `epoch`.
+  pb::CommitPoint coordinator_point;
   WaveId received_wave;
   // See Directive.Wave.confirmed_number. commit_point is from that directive or
   // a later one.

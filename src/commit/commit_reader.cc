@@ -141,7 +141,7 @@ void CommitReader::delegate_reads() {
         pb::CommitPointRequest(), read->arrival_time + kRequestTimeout - now,
         [this, id = read->id](const absl::StatusOr<pb::CommitPoint>& point) {
           if (point.ok()) {
-            view_.record_commit(point->epoch(), point->time());
+            view_.record_coordinator_point(*point);
             return answer_reads(id);
           }
           answer_reads(id, point.status());

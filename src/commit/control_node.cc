@@ -22,15 +22,23 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
       [this](const auto& request, auto reply) {
         coordinator_->hold_sources(request, std::move(reply));
       });
-  register_coordinator_service<pb::CloseSourceRequest, pb::Empty>(
+  register_coordinator_service<pb::InputTimeRequest, pb::InputTimeReply>(
+      [this](const auto&, auto reply) {
+        coordinator_->get_sequencer().issue_time(std::move(reply));
+      });
+  register_coordinator_service<pb::CommandFenceRequest, pb::CommandFence>(
+      [this](const auto&, const auto& reply) {
+        reply(coordinator_->get_fences().issue_fence());
+      });
+  register_command<pb::CloseSourceRequest, pb::Empty>(
       [this](const auto& request, auto reply) {
         coordinator_->close_source(request.source(), std::move(reply));
       });
-  register_coordinator_service<pb::SettingsChange, pb::Settings>(
+  register_command<pb::SettingsChange, pb::Settings>(
       [this](const auto& request, auto reply) {
         coordinator_->change_settings(request, std::move(reply));
       });
-  register_coordinator_service<pb::DrainRequest, pb::Empty>(
+  register_command<pb::DrainRequest, pb::Empty>(
       [this](const auto& request, auto reply) {
         coordinator_->drain_node(request, std::move(reply));
       });
@@ -108,6 +116,17 @@ void ControlNode::register_coordinator_service(Serve serve) {
   context_.messenger.register_service<Request, Reply>(
       [this, serve](Peer, Request& request, Callback<Reply> reply) {
         if (!is_coordinating()) return reply(get_role_error());
+        serve(request, std::move(reply));
+      });
+}
+
+template <typename Request, typename Reply, typename Serve>
+void ControlNode::register_command(Serve serve) {
+  register_coordinator_service<Request, Reply>(
+      [this, serve](const Request& request, Callback<Reply> reply) {
+        const absl::Status status = coordinator_->get_fences().admit_command(
+            request.fence(), describe_command_subject(request));
+        if (!status.ok()) return reply(status);
         serve(request, std::move(reply));
       });
 }

@@ -27,6 +27,9 @@ class ControlNode {
   // Serves `Request` with `serve` while this node coordinates a running epoch.
   template <typename Request, typename Reply, typename Serve>
   void register_coordinator_service(Serve serve);
+  // Likewise, if the FenceTable admits the request.
+  template <typename Request, typename Reply, typename Serve>
+  void register_command(Serve serve);
   bool is_coordinating() const;
   pb::BallotReply create_ballot_reply(NodeIndex reader,
                                       std::uint32_t read_count);

@@ -66,6 +66,8 @@ pb::CommitPoint Coordinator::get_commit_point() const {
   pb::CommitPoint point;
   point.set_epoch(configuration_.epoch());
   point.set_time(driver_->get_commit_time());
+  point.set_switch_count(context_.genesis.switches_size());
+  point.set_settings_version(context_.get_settings().version());
   return point;
 }
 

@@ -8,7 +8,9 @@
 #include "cluster/node_context.h"
 #include "commit/commit_driver.h"
 #include "commit/coordinator_state.h"
+#include "commit/fence_table.h"
 #include "commit/hold_manager.h"
+#include "commit/input_sequencer.h"
 #include "commit/planned_move.h"
 #include "commit/revision_switcher.h"
 #include "consensus/proposer.h"
@@ -47,6 +49,8 @@ class Coordinator {
   // Replies once a quorum has confirmed that there is no later epoch.
   void confirm_commit_point(Callback<pb::CommitPoint> reply);
   void confirm_waves(Duration duration) { driver_->confirm_waves(duration); }
+  FenceTable& get_fences() { return fences_; }
+  InputSequencer& get_sequencer() { return sequencer_; }
   void hold_sources(const pb::HoldRequest& request,
                     Callback<pb::HoldReply> reply);
   void close_source(const std::string& source, Callback<pb::Empty> reply);
@@ -106,6 +110,8 @@ class Coordinator {
   pb::Configuration configuration_;
   Proposer proposer_;
   HoldManager holds_{context_, proposer_, clock_, state_.sources};
+  FenceTable fences_{context_.clock, configuration_};
+  InputSequencer sequencer_{context_, proposer_, clock_};
   std::optional<CommitDriver> driver_;
   std::optional<RevisionSwitcher> switcher_;
   std::optional<PlannedMove> move_;

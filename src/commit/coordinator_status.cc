@@ -17,6 +17,7 @@ pb::ClusterStatus Coordinator::get_status() const {
                                   : proposer_.get_commit_time());
   status.set_now(clock_.get_time());
   status.set_confirmed(true);
+  if (driver_) *status.mutable_coordinator_point() = get_commit_point();
   *status.mutable_settings() =
       get_newest_settings(context_, proposer_.get_state());
   status.set_eviction_count(membership_.get_eviction_count());

@@ -22,7 +22,8 @@ constexpr Duration kMinSwitchPollInterval = 50 * kMillisecond;
 }  // namespace
 
 void apply_revision(const NodeContext& context, CoordinatorClient& coordinator,
-                    pb::Revision revision, Callback<pb::VersionSwitch> done) {
+                    pb::Revision revision, Callback<pb::VersionSwitch> done,
+                    RequestCheck check_awaited) {
   pb::SwitchRequest request;
   request.set_revision_id(revision.id());
   request.set_parent_id(revision.parent_id());
@@ -34,12 +35,14 @@ void apply_revision(const NodeContext& context, CoordinatorClient& coordinator,
       context.tasks,
       RetrySchedule({interval, interval},
                     context.get_running_time() + kApplyTimeout),
-      [&coordinator, request](Duration, int,
-                              const Callback<pb::VersionSwitch>& finish) {
+      [&coordinator, request, check_awaited = std::move(check_awaited)](
+          Duration, int, const Callback<pb::VersionSwitch>& finish) {
+        // Another code than kUnavailable ends the attempts.
+        if (const absl::Status status = check_awaited(); !status.ok())
+          return finish(absl::AbortedError(status.message()));
         coordinator.call_coordinator<pb::SwitchReply>(
             request, kRequestTimeout,
             [finish](const absl::StatusOr<pb::SwitchReply>& reply) {
-              // Another code than kUnavailable ends the attempts.
               if (absl::IsUnavailable(reply.status())) {
                 return finish(absl::AbortedError(reply.status().message()));
               }

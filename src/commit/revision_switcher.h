@@ -9,6 +9,7 @@
 #include "commit/cluster_clock.h"
 #include "commit/commit_driver.h"
 #include "commit/coordinator_client.h"
+#include "flow/request_control.h"
 
 // The switch to another revision of the model; see docs/architecture.md.
 namespace twinwarp {
@@ -17,7 +18,8 @@ namespace twinwarp {
 // ahead. Fails with kAlreadyExists if its parent is no longer the newest
 // revision, and with kUnavailable if the outcome is unknown.
 void apply_revision(const NodeContext& context, CoordinatorClient& coordinator,
-                    pb::Revision revision, Callback<pb::VersionSwitch> done);
+                    pb::Revision revision, Callback<pb::VersionSwitch> done,
+                    RequestCheck check_awaited);
 
 // The coordinator's part, during one activated epoch. It also keeps the commit
 // point from passing a switch, since only a recovery migrates the state.

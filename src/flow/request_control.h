@@ -3,14 +3,20 @@
 #include <functional>
 #include <optional>
 
+#include "base/status.h"
 #include "base/time.h"
 
 namespace twinwarp {
 
-// What the queries for one request of a client share.
+// Fails with kUnavailable if a modifying request must no longer take effect,
+// because its client may have abandoned it.
+using RequestCheck = std::function<absl::Status()>;
+
+// What the queries and commands for one request of a client share.
 struct RequestControl {
   // May make a system call.
   std::function<bool()> is_cancelled = [] { return false; };
+  RequestCheck check_awaited = absl::OkStatus;
   // One of its queries has succeeded. The others are not refused because of a
   // backlog, since that would waste the completed ones.
   bool is_admitted = false;

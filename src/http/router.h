@@ -24,6 +24,17 @@ std::string_view get_role_name(Role role);
 using HttpHandler = std::function<absl::Status(HttpRequest& request,
                                                const Responder& responder)>;
 
+// When a node confirms with the cluster that its plant and its settings are
+// current; see api/request_guard.h.
+enum class Confirmation : std::uint8_t {
+  kBeforeHandler,
+  // Before a response of 400 or 404. For a handler whose other responses are
+  // estimates, or describe a time from confirm_time.
+  kBeforeRefusal,
+  // For a handler that describes this node, or whose request another decides.
+  kNone,
+};
+
 struct Route {
   std::string method;
   // A path in which one segment may be a placeholder: "/v1/objects/{name}".
@@ -32,6 +43,9 @@ struct Route {
   // Any other query parameter is refused.
   std::vector<std::string> query_parameters;
   std::size_t max_body_bytes = kMaxBodyBytes;
+  Confirmation confirmation = Confirmation::kBeforeHandler;
+  // Whether a modifying request is harmless after its client has abandoned it.
+  bool allows_late_execution = false;
   HttpHandler handler;
 };
 

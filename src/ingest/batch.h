@@ -43,8 +43,9 @@ struct IngestBatch {
   // The newest revision that was known when the readings were validated. If it
   // has ended before one of them, the batch fails with kUnavailable.
   std::uint32_t revision = 0;
-  // `revision` has refused other readings of the request, which a later one may
-  // accept. The batch then fails with kUnavailable unless it is the newest.
+  // `revision` has refused or ignored other values of the request, which a
+  // later one may accept. The batch then fails with kUnavailable unless it is
+  // the newest.
   bool has_refusals = false;
 };
 

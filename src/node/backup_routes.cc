@@ -3,7 +3,6 @@
 #include "api/routes.h"
 #include "history/segment_codec.h"
 #include "http/request_parsing.h"
-#include "twin/known_switches.h"
 
 namespace twinwarp {
 namespace {
@@ -33,14 +32,9 @@ class BackupMapper : public SegmentMapper {
 
 absl::Status get_genesis(ApiContext& context, HttpRequest& /*request*/,
                          const Responder& responder) {
-  // A backup that lacks a switch would store segments under the wrong index.
-  confirm_switches(
-      context.service, [&context, responder](const absl::Status& status) {
-        if (!status.ok()) return responder.send_error(status);
-        responder.send_response(
-            {.content_type = "application/x-protobuf",
-             .body = context.service.get_genesis().SerializeAsString()});
-      });
+  responder.send_response(
+      {.content_type = "application/x-protobuf",
+       .body = context.service.get_genesis().SerializeAsString()});
   return absl::OkStatus();
 }
 
@@ -84,6 +78,7 @@ void add_backup_routes(ApiContext& context) {
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/segment",
                             .query_parameters = {"lp", "at"},
+                            .confirmation = Confirmation::kBeforeRefusal,
                             .handler = bind_context(context, get_segment)});
 }
 

@@ -79,7 +79,8 @@ absl::Status change_settings(TwinNode& twin, const HttpRequest& request,
             responder.send_json(
                 {{"settings", describe_settings(settings)},
                  {"source_max_holds", describe_source_max_holds(settings)}});
-          }));
+          }),
+      responder.get_client()->check_awaited);
   return absl::OkStatus();
 }
 
@@ -102,7 +103,8 @@ absl::Status set_drained(TwinNode& twin, const HttpRequest& request,
                          const Responder& responder) {
   return change_node(twin, request, [&](TwinService& service, NodeIndex node) {
     service.set_drained(node, request.method == "PUT",
-                        respond_with_status(responder));
+                        respond_with_status(responder),
+                        responder.get_client()->check_awaited);
   });
 }
 
@@ -137,6 +139,7 @@ void add_operator_routes(Router& router, NodeIndex index,
       {.method = "GET",
        .pattern = "/v1/node",
        .role = Role::kAny,
+       .confirmation = Confirmation::kNone,
        .handler = bind_twin([index](TwinNode& twin, const HttpRequest&,
                                     const Responder& responder) {
          responder.send_json(describe_node(index, twin.get_service()));
@@ -145,17 +148,22 @@ void add_operator_routes(Router& router, NodeIndex index,
   router.add_route({.method = "POST",
                     .pattern = "/v1/cluster",
                     .max_body_bytes = kMaxGenesisBytes,
+                    .confirmation = Confirmation::kNone,
+                    .allows_late_execution = true,
                     .handler = bind_twin(create_cluster)});
   router.add_route({.method = "PATCH",
                     .pattern = "/v1/settings",
+                    .confirmation = Confirmation::kNone,
                     .handler = bind_twin(change_settings)});
   for (const char* method : {"PUT", "DELETE"}) {
     router.add_route({.method = method,
                       .pattern = "/v1/nodes/{index}/drain",
+                      .confirmation = Confirmation::kNone,
                       .handler = bind_twin(set_drained)});
   }
   router.add_route({.method = "PUT",
                     .pattern = "/v1/nodes/{index}/lost",
+                    .confirmation = Confirmation::kNone,
                     .handler = bind_twin(declare_lost)});
 }
 

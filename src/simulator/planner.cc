@@ -115,8 +115,7 @@ void Planner::submit_scenario() {
       [&machine = get_cluster().get_machine(node), request = draw_request()](
           TwinService& twin, Callback<pb::ScenarioRecord> reply) {
         pb::ScenarioRequest validated = request;
-        if (twin.has_current_switches() &&
-            twin.get_statistics().commit_point >= request.fork_time()) {
+        if (twin.get_statistics().commit_point >= request.fork_time()) {
           const pb::Genesis& genesis = twin.get_genesis();
           validated.set_revision(
               get_switch(genesis, find_version(genesis, request.fork_time()))

@@ -71,7 +71,6 @@ void Epoch::handle_directive(const pb::Directive& directive) {
     monitor_.probe_links();
   }
   ClusterView& view = state_.view;
-  view.record_commit(get_number(), directive.commit_time());
   view.received_wave = {get_number(), wave.number()};
   if (wave.confirmed_number() > 0) {
     view.confirmed_wave = {get_number(), wave.confirmed_number()};
@@ -84,8 +83,11 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   if (actions.activates_epoch) {
     view.configuration = get_configuration();
     view.parent = get_parent();
-    active_.emplace(*this);
+    context_.versions.record_settings(view.configuration.settings());
   }
+  view.record_commit(get_number(), directive.commit_time());
+  // The maintainer counts the missing segments by the epoch's retention.
+  if (actions.activates_epoch) active_.emplace(*this);
   active_->admission.record_commit(directive.commit_time());
   view.flow = wave.has_flow() ? std::optional(wave.flow()) : std::nullopt;
   view.limiting_source = wave.limiting_source();

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "commit/fenced_command.h"
 #include "commit/loss_declaration.h"
 #include "history/codec.h"
 #include "rpc/retry.h"
-#include "twin/known_switches.h"
 #include "twin/twin_node.h"
 
 namespace twinwarp {
@@ -28,7 +28,6 @@ LiveTwin::LiveTwin(const NodeContext& context)
         const NodeIndex coordinator = state_.view.configuration.coordinator();
         coordinator_.set_coordinator(coordinator);
         operator_client_.set_coordinator(coordinator);
-        context_.versions.record_settings(state_.view.configuration.settings());
         commit_reader_.start_epoch();
         registrar_.start_epoch();
         relay_.start_epoch();
@@ -73,10 +72,10 @@ void LiveTwin::submit_readings(IngestBatch batch, Callback<IngestResult> done) {
   if (!batch.has_refusals) {
     return router_.submit_readings(std::move(batch), retries, std::move(done));
   }
-  confirm_switches(
-      *this, [this, batch = std::move(batch), retries,
-              done = std::move(done)](const absl::Status& status) mutable {
-        if (!status.ok()) return done(status);
+  get_commit_point(
+      [this, batch = std::move(batch), retries,
+       done = std::move(done)](const absl::StatusOr<Time>& time) mutable {
+        if (!time.ok()) return done(time.status());
         if (batch.revision != get_newest_switch(get_genesis()).revision()) {
           return done(absl::UnavailableError(
               "the plant has changed during the request"));
@@ -85,15 +84,46 @@ void LiveTwin::submit_readings(IngestBatch batch, Callback<IngestResult> done) {
       });
 }
 
-void LiveTwin::close_source(std::string source, StatusCallback done) {
+void LiveTwin::close_source(std::string source, StatusCallback done,
+                            RequestCheck check_awaited) {
   relay_.forget_source(source);
   pb::CloseSourceRequest request;
   request.set_source(std::move(source));
-  send_command(request, std::move(done));
+  send_command(request, std::move(done), std::move(check_awaited));
 }
 
 void LiveTwin::get_commit_point(Callback<Time> done) {
-  commit_reader_.read_commit_point(std::move(done));
+  commit_reader_.read_commit_point(
+      [this, retries = context_.create_request_schedule(),
+       done = std::move(done)](const absl::StatusOr<Time>& time) mutable {
+        if (!time.ok()) return done(time);
+        // A participant of the coordinator's epoch gets what it lacks soon.
+        run_with_retries<Time>(
+            context_.tasks, retries,
+            [this](Duration, int, const Callback<Time>& finish) {
+              finish(update_readable_time());
+            },
+            std::move(done));
+      });
+}
+
+absl::StatusOr<Time> LiveTwin::update_readable_time() {
+  if (state_.view.adopt_coordinator_point(context_.genesis))
+    return state_.view.readable_time;
+  return absl::UnavailableError(
+      fmt::format("node {} has missed a change of the plant or the settings, "
+                  "and has not rejoined the cluster yet",
+                  context_.get_index()));
+}
+
+void LiveTwin::issue_input_time(Callback<Time> done) {
+  coordinator_.call_coordinator<pb::InputTimeReply>(
+      pb::InputTimeRequest(), kRequestTimeout,
+      [done =
+           std::move(done)](const absl::StatusOr<pb::InputTimeReply>& reply) {
+        if (!reply.ok()) return done(reply.status());
+        done(reply->time());
+      });
 }
 
 void LiveTwin::get_status(Callback<pb::ClusterStatus> done) {
@@ -103,6 +133,12 @@ void LiveTwin::get_status(Callback<pb::ClusterStatus> done) {
         if (!status.ok()) return send_own_status(status.status(), done);
         state_.view.record_commit(status->configuration().epoch(),
                                   status->commit_point());
+        if (status->has_coordinator_point() &&
+            !is_participant(status->configuration(), context_.get_index())) {
+          state_.view.record_coordinator_point(status->coordinator_point());
+          if (const auto time = update_readable_time(); !time.ok())
+            return send_own_status(time.status(), done);
+        }
         status->set_commit_point(state_.view.commit_point.time());
         done(std::move(status));
       });
@@ -114,7 +150,7 @@ void LiveTwin::register_history_function(std::string name,
 }
 
 void LiveTwin::query_history(HistoryQuery query, Callback<HistoryResult> done) {
-  if (query.to <= state_.view.commit_point.time()) {
+  if (query.to <= state_.view.readable_time) {
     return query_committed(std::move(query), std::move(done));
   }
   get_commit_point([this, query = std::move(query), done = std::move(done)](
@@ -154,13 +190,14 @@ void LiveTwin::read_speculative_state(ObjectIndex object,
 }
 
 void LiveTwin::change_settings(const pb::SettingsChange& change,
-                               Callback<pb::Settings> done) {
-  coordinator_.call_coordinator<pb::Settings>(change, kRequestTimeout,
-                                              std::move(done));
+                               Callback<pb::Settings> done,
+                               RequestCheck check_awaited) {
+  send_fenced_command<pb::Settings>(context_, coordinator_, change,
+                                    std::move(check_awaited), std::move(done));
 }
 
-void LiveTwin::set_drained(NodeIndex node, bool is_drained,
-                           StatusCallback done) {
+void LiveTwin::set_drained(NodeIndex node, bool is_drained, StatusCallback done,
+                           RequestCheck check_awaited) {
   // The retries of the earlier command could otherwise undo this one.
   if (!pending_drain_nodes_.insert(node).second) {
     return done(absl::UnavailableError(fmt::format(
@@ -169,11 +206,13 @@ void LiveTwin::set_drained(NodeIndex node, bool is_drained,
   pb::DrainRequest request;
   request.set_node(node);
   request.set_is_drained(is_drained);
-  send_command(request, [this, node,
-                         done = std::move(done)](const absl::Status& status) {
-    pending_drain_nodes_.erase(node);
-    done(status);
-  });
+  send_command(
+      request,
+      [this, node, done = std::move(done)](const absl::Status& status) {
+        pending_drain_nodes_.erase(node);
+        done(status);
+      },
+      std::move(check_awaited));
 }
 
 void LiveTwin::declare_lost(NodeIndex node, StatusCallback done) {
@@ -181,9 +220,10 @@ void LiveTwin::declare_lost(NodeIndex node, StatusCallback done) {
 }
 
 template <typename Request>
-void LiveTwin::send_command(const Request& request, StatusCallback done) {
-  coordinator_.call_coordinator<pb::Empty>(
-      request, kRequestTimeout,
+void LiveTwin::send_command(const Request& request, StatusCallback done,
+                            RequestCheck check_awaited) {
+  send_fenced_command<pb::Empty>(
+      context_, coordinator_, request, std::move(check_awaited),
       [done = std::move(done)](const absl::StatusOr<pb::Empty>& reply) {
         done(reply.status());
       });

@@ -32,15 +32,10 @@ class LiveTwin : public TwinService {
   const pb::Genesis& get_genesis() const override { return context_.genesis; }
   const PartitionedModel& get_model() const override { return context_.model; }
   ModelStore& get_models() const override { return context_.models; }
-  bool has_current_switches() const override {
-    const ClusterView& view = state_.view;
-    return view.is_connected &&
-           view.configuration.epoch() >= view.commit_point.epoch();
-  }
-  void apply_revision(pb::Revision revision,
-                      Callback<pb::VersionSwitch> done) override {
+  void apply_revision(pb::Revision revision, Callback<pb::VersionSwitch> done,
+                      RequestCheck check_awaited) override {
     twinwarp::apply_revision(context_, coordinator_, std::move(revision),
-                             std::move(done));
+                             std::move(done), std::move(check_awaited));
   }
   const pb::Configuration& get_configuration() const override {
     return state_.view.configuration;
@@ -61,8 +56,10 @@ class LiveTwin : public TwinService {
     router_.report_refusal(source);
   }
   MemoryAccount& get_memory_account() override { return state_.memory; }
-  void close_source(std::string source, StatusCallback done) override;
+  void close_source(std::string source, StatusCallback done,
+                    RequestCheck check_awaited) override;
   void get_commit_point(Callback<Time> done) override;
+  void issue_input_time(Callback<Time> done) override;
   void get_status(Callback<pb::ClusterStatus> done) override;
   void register_history_function(std::string name,
                                  HistoryFunction function) override;
@@ -71,9 +68,10 @@ class LiveTwin : public TwinService {
   void read_speculative_state(ObjectIndex object,
                               Callback<SpeculativeState> done) override;
   void change_settings(const pb::SettingsChange& change,
-                       Callback<pb::Settings> done) override;
-  void set_drained(NodeIndex node, bool is_drained,
-                   StatusCallback done) override;
+                       Callback<pb::Settings> done,
+                       RequestCheck check_awaited) override;
+  void set_drained(NodeIndex node, bool is_drained, StatusCallback done,
+                   RequestCheck check_awaited) override;
   void declare_lost(NodeIndex node, StatusCallback done) override;
   void set_missing_record_count(std::uint64_t count) override {
     state_.missing_record_count = count;
@@ -86,7 +84,10 @@ class LiveTwin : public TwinService {
 
  private:
   template <typename Request>
-  void send_command(const Request& request, StatusCallback done);
+  void send_command(const Request& request, StatusCallback done,
+                    RequestCheck check_awaited);
+  // Fails if this node lacks what the coordinator has reported.
+  absl::StatusOr<Time> update_readable_time();
   void send_own_status(const absl::Status& error,
                        const Callback<pb::ClusterStatus>& done) const;
   void query_committed(HistoryQuery query, Callback<HistoryResult> done);

@@ -50,7 +50,7 @@ void Participant::tick() {
 NodeStatistics Participant::get_statistics() const {
   NodeStatistics statistics = statistics_;
   statistics.unsealed_reading_count = state_.replicas.get_reading_count();
-  statistics.commit_point = state_.view.commit_point.time();
+  statistics.commit_point = state_.view.readable_time;
   statistics.failure_timeout = context_.get_failure_timeout();
   statistics.is_ready = state_.view.is_connected;
   return statistics;

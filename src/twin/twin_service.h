@@ -11,6 +11,7 @@
 #include "cluster/cluster.pb.h"
 #include "cluster/model_store.h"
 #include "flow/memory_account.h"
+#include "flow/request_control.h"
 #include "history/segment.h"
 #include "ingest/batch.h"
 #include "ingest/series.pb.h"
@@ -49,7 +50,7 @@ struct NodeStatistics {
   Duration scrub_age = 0;
   Duration failure_timeout = 0;
   std::size_t engine_memory_bytes = 0;
-  // The last commit point announced to this node; a lower bound.
+  // A lower bound of the commit point; see ClusterView::readable_time.
   Time commit_point = kMinTime;
   // Whether this node takes part in an activated epoch.
   bool is_ready = false;
@@ -59,7 +60,8 @@ struct NodeStatistics {
 // The live twin as seen from any node. All calls and callbacks are on the
 // protocol thread. A callback may run within the call, and runs within 3 s with
 // kUnavailable if the outcome cannot be determined; only a history query that
-// makes progress may take longer.
+// makes progress may take longer. A command with `check_awaited` is sent only
+// while that succeeds; see send_fenced_command.
 class TwinService {
  public:
   virtual ~TwinService() = default;
@@ -70,9 +72,6 @@ class TwinService {
   // the protocol thread may read it.
   virtual const PartitionedModel& get_model() const = 0;
   virtual ModelStore& get_models() const = 0;
-  // Whether this node takes part in the epoch of the last commit point that it
-  // has learned, and so has the switches of that epoch.
-  virtual bool has_current_switches() const = 0;
   // The newest activated configuration known here; its epoch is 0 if none is.
   virtual const pb::Configuration& get_configuration() const = 0;
   virtual NodeStatistics get_statistics() const = 0;
@@ -95,10 +94,16 @@ class TwinService {
   // Keeps the hold of `source` while it repeats a request that this node could
   // not take.
   virtual void report_refusal(const std::string& source) = 0;
-  virtual void close_source(std::string source, StatusCallback done) = 0;
+  virtual void close_source(std::string source, StatusCallback done,
+                            RequestCheck check_awaited = absl::OkStatus) = 0;
 
-  // Linearizable.
+  // Linearizable. Succeeds only if this node has every switch and every change
+  // of the settings that was acknowledged before the call.
   virtual void get_commit_point(Callback<Time> done) = 0;
+
+  // Returns the cluster's time. It exceeds every result that any node had
+  // returned before the call.
+  virtual void issue_input_time(Callback<Time> done) = 0;
 
   virtual void get_status(Callback<pb::ClusterStatus> done) = 0;
 
@@ -121,15 +126,17 @@ class TwinService {
   // Returns all settings once the change is durable. A new epoch then applies
   // it.
   virtual void change_settings(const pb::SettingsChange& change,
-                               Callback<pb::Settings> done) = 0;
+                               Callback<pb::Settings> done,
+                               RequestCheck check_awaited = absl::OkStatus) = 0;
 
   // See commit/revision_switcher.h. It takes as long as loading the model.
   virtual void apply_revision(pb::Revision revision,
-                              Callback<pb::VersionSwitch> done) = 0;
+                              Callback<pb::VersionSwitch> done,
+                              RequestCheck check_awaited = absl::OkStatus) = 0;
 
   // Moves all LPs off `node`, or allows them back.
-  virtual void set_drained(NodeIndex node, bool is_drained,
-                           StatusCallback done) = 0;
+  virtual void set_drained(NodeIndex node, bool is_drained, StatusCallback done,
+                           RequestCheck check_awaited = absl::OkStatus) = 0;
 
   // Lets recovery continue without the absent `node`, which then counts as a
   // fault. Fails with kFailedPrecondition if it responds.

@@ -11,7 +11,7 @@ constexpr std::uint32_t kRecordReplicationCount = 30;
 
 std::optional<pb::ScenarioRequest> ForecastRecord::take_due_request() {
   const std::int64_t index = count_horizons();
-  if (index <= requested_index_ || !context_.twin.has_current_switches() ||
+  if (index <= requested_index_ || !context_.twin.get_statistics().is_ready ||
       context_.twin.get_statistics().is_in_bulk_step)
     return std::nullopt;
   requested_index_ = index;

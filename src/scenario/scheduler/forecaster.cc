@@ -126,8 +126,7 @@ void Forecaster::refresh_forecast() {
          commit_point > current_->get_request().fork_time() + kRefreshPeriod)));
   // A catch-up would pass the forecast before it is finished.
   if (horizon_ == 0 || statistics.is_in_bulk_step || next_ != nullptr ||
-      !context_.twin.has_current_switches() ||
-      (now < refresh_time_ && !is_obsolete) ||
+      !statistics.is_ready || (now < refresh_time_ && !is_obsolete) ||
       commit_point < context_.twin.get_genesis().start_time()) {
     return;
   }

@@ -1,0 +1,49 @@
+#include "commit/fence_table.h"
+
+#include <fmt/format.h>
+
+#include "cluster/timeouts.h"
+
+namespace twinwarp {
+
+std::string describe_command_subject(const pb::CloseSourceRequest& request) {
+  return "source " + request.source();
+}
+
+std::string describe_command_subject(const pb::DrainRequest& request) {
+  return fmt::format("node {}", request.node());
+}
+
+std::string describe_command_subject(const pb::SettingsChange& /*request*/) {
+  return "the settings";
+}
+
+pb::CommandFence FenceTable::issue_fence() const {
+  pb::CommandFence fence;
+  fence.set_epoch(configuration_.epoch());
+  fence.set_command_count(command_count_);
+  fence.set_issue_time(clock_.get_monotonic_time());
+  return fence;
+}
+
+absl::Status FenceTable::admit_command(const pb::CommandFence& fence,
+                                       const std::string& subject) {
+  const Time now = clock_.get_monotonic_time();
+  const Time oldest_time = now - kRequestTimeout;
+  if (now >= next_expiry_time_) {
+    next_expiry_time_ = now + kRequestTimeout;
+    std::erase_if(last_commands_, [oldest_time](const auto& entry) {
+      return entry.second.monotonic_time < oldest_time;
+    });
+  }
+  AdmittedCommand& last = last_commands_[subject];
+  if (fence.epoch() != configuration_.epoch() ||
+      fence.issue_time() < oldest_time || fence.command_count() < last.number) {
+    return absl::AbortedError(fmt::format(
+        "the command for {} reached the coordinator too late", subject));
+  }
+  last = {++command_count_, now};
+  return absl::OkStatus();
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,151 @@
+#include "scripted/source_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+constexpr NodeIndex kStaleNode = 6;
+
+class StaleNodeTest : public SourceFixture {
+ protected:
+  // Returns once kStaleNode has a fence for `command`, and has sent both into a
+  // link that is cut. The client then abandons the request.
+  void delay_command(
+      const std::function<void(TwinService&, RequestCheck)>& command) {
+    ScriptedCluster& cluster = get_cluster();
+    command(cluster.get_service(kStaleNode), [this] {
+      if (std::exchange(is_abandoned_, true))
+        return absl::UnavailableError("abandoned");
+      get_cluster().get_network().cut_lane(kStaleNode, 0, Lane::kLive);
+      return absl::OkStatus();
+    });
+    ASSERT_TRUE(cluster.run_until(kSecond, [this] { return is_abandoned_; }));
+  }
+  void deliver_command() {
+    get_cluster().get_network().heal_links();
+    get_cluster().run_for(2 * kSecond);
+  }
+
+  void set_retention(Duration retention) {
+    pb::SettingsChange change;
+    change.set_retention(retention);
+    ASSERT_TRUE(run_command([&](const StatusCallback& done) {
+                  get_cluster().get_service(0).change_settings(
+                      change, [done](const auto& settings) {
+                        done(settings.status());
+                      });
+                }).ok());
+  }
+
+  Time issue_input_time(NodeIndex node) {
+    return get_cluster()
+        .wait_for_result(start_future<Time>([&](Callback<Time> done) {
+          get_cluster().get_service(node).issue_input_time(std::move(done));
+        }))
+        .value();
+  }
+
+ private:
+  bool is_abandoned_ = false;
+};
+
+TEST_F(StaleNodeTest, ADelayedCloseDoesNotEndALaterHold) {
+  start_cluster({.node_count = 7});
+  send_heartbeat();
+  delay_command([](TwinService& service, RequestCheck check) {
+    service.close_source(
+        "gateway", [](const auto&) {}, std::move(check));
+  });
+  get_cluster().get_service(2).close_source("gateway", [](const auto&) {});
+  get_cluster().run_for(50 * kMillisecond);
+  send_heartbeat();
+  ASSERT_EQ(read_source_state(), "current");
+  deliver_command();
+  EXPECT_NE(read_source_state(), "");
+}
+
+TEST_F(StaleNodeTest, ADelayedDrainDoesNotUndoALaterUndrain) {
+  start_cluster({.node_count = 7});
+  delay_command([](TwinService& service, RequestCheck check) {
+    service.set_drained(
+        5, true, [](const auto&) {}, std::move(check));
+  });
+  ASSERT_TRUE(set_drained(5, false).ok());
+  deliver_command();
+  EXPECT_EQ(read_status(0).drained_nodes_size(), 0);
+}
+
+TEST_F(StaleNodeTest, ADelayedSettingsChangeDoesNotUndoALaterOne) {
+  start_cluster({.node_count = 7});
+  delay_command([](TwinService& service, RequestCheck check) {
+    pb::SettingsChange change;
+    change.set_retention(kSecond);
+    service.change_settings(
+        change, [](const auto&) {}, std::move(check));
+  });
+  set_retention(kHour);
+  deliver_command();
+  EXPECT_EQ(read_status(0).settings().retention(), kHour);
+}
+
+TEST_F(StaleNodeTest, ConcurrentCommandsForOneSubjectBothSucceed) {
+  ScriptedCluster& cluster = start_cluster();
+  int success_count = 0;
+  for (const NodeIndex node : {1, 2}) {
+    cluster.get_service(node).close_source(
+        "gateway", [&](const absl::Status& status) {
+          success_count += status.ok() ? 1 : 0;
+        });
+  }
+  EXPECT_TRUE(cluster.run_until(kSecond, [&] { return success_count == 2; }));
+}
+
+TEST_F(StaleNodeTest, InputTimesIncreaseAcrossAClockStepAndAFailover) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time first_time = issue_input_time(1);
+  for (const NodeIndex node : cluster.list_nodes())
+    cluster.get_machine(node).clock_error = -4 * kSecond;
+  cluster.run_for(kSecond);
+  const Time second_time = issue_input_time(2);
+  EXPECT_GT(second_time, first_time);
+  cluster.stop_nodes({0});
+  cluster.run_for(kSecond);
+  EXPECT_GT(issue_input_time(3), second_time);
+  EXPECT_LT(read_status(3).now(), first_time);
+}
+
+TEST_F(StaleNodeTest, ACommitPointImpliesItsSettingsAndSwitches) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 7});
+  cluster.stop_nodes({kStaleNode});
+  set_retention(kHour);
+  ASSERT_TRUE(wait_for_commit(0, kSecond));
+  cluster.get_service(0).apply_revision(create_revision(0, "edit"),
+                                        [](const auto&) {});
+  ASSERT_TRUE(wait_for_commit(0, 2 * kSecond));
+  cluster.start_nodes({kStaleNode});
+  ASSERT_TRUE(read_commit_point(kStaleNode).ok());
+  const pb::Genesis& genesis = cluster.get_service(kStaleNode).get_genesis();
+  EXPECT_EQ(genesis.settings().retention(), kHour);
+  EXPECT_EQ(get_newest_switch(genesis).revision(), 1);
+}
+
+TEST_F(StaleNodeTest, AFormerRetentionDoesNotHideMissingSegments) {
+  ClusterOptions options{.node_count = 7};
+  options.settings.set_retention(kMillisecond);
+  options.settings.set_segment_duration(5 * kSecond);
+  options.settings.set_round_interval(100 * kMillisecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  cluster.stop_nodes({kStaleNode});
+  set_retention(0);
+  ASSERT_TRUE(wait_for_commit(0, 20 * kSecond));
+  for (NodeIndex node = 0; node < kStaleNode; ++node)
+    cluster.get_disk(node).hides_segments = true;
+  cluster.start_nodes({kStaleNode});
+  ASSERT_TRUE(cluster.run_until(10 * kSecond, [&] {
+    return list_members(0, pb::Member::EVICTED).empty();
+  }));
+  for (int count = 0; count < 100; ++count)
+    ASSERT_GT(read_status(0).missing_segment_count(), 0);
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
