@@ -19,8 +19,9 @@ This relies on behaviour of the library, so a test holds it: the nodes are pause
 the bridge reads messages, and then all are killed. With the write allowed earlier,
 that test fails.
 
-The cost is that one batch is in progress at a time, and that keepalives wait too: in
-a long stall the broker disconnects the bridge, and redelivers later. MQTT 5 is
+The cost is that all received messages are acknowledged together, and that the library's
+keepalive waits too. So the bridge writes its own two-byte PINGREQ, and goes on reading
+during a stall; see bugs/mqtt-stall-drops-qos0.md. MQTT 5 is
 required because its Receive Maximum lets a batch have 10,000 messages; Mosquitto's
 default window is 20.
 
@@ -35,7 +36,8 @@ default window is 20.
 The bridge publishes its time to itself. When a marker returns, what the broker had
 queued before it has been delivered. That assumes one queue for each client, as in
 Mosquitto; MQTT itself orders only within a topic. While the broker is down no marker
-returns, and the source holds.
+returns, and the source holds. bugs/mqtt-backlog-expires-hold.md and
+bugs/mqtt-grace-expires-hold.md have the rules for the time without markers.
 
 The bridge does not close its source at SIGTERM. Closing would turn each restart's
 backlog into refusals; not closing costs a stall of `max_hold` at the last stop.
@@ -89,6 +91,7 @@ With `--use-arrival-time` a redelivery got a new time, and so counted a second j
 Identifier and hash do not suffice, since identifiers are reused and every completion has the
 payload `1`. The DUP flag decides. libmosquitto shows it only in its log text, so
 `test_redelivery_keeps_its_arrival_time` holds that assumption.
+bugs/mqtt-restart-resets-sequence.md extends the file to every bridge.
 
 ## Sparkplug sequence numbers
 

@@ -5,6 +5,7 @@ import io
 import socket
 import socketserver
 import threading
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -109,10 +110,30 @@ def run_proxy_without_acknowledgements(
     broker: Server,
 ) -> contextlib.AbstractContextManager[Server]:
     """Forwards every packet but PUBACK, so that the broker delivers again."""
+    return run_proxy(broker, lambda header, body: header >> 4 != PUBACK)
+
+
+def run_proxy_with_slow_backlog(
+    broker: Server, delays: list[float]
+) -> contextlib.AbstractContextManager[Server]:
+    """Each message below "plant/" consumes one of `delays`, in seconds."""
+
+    def delay_packet(header: int, body: bytes) -> bool:
+        if header >> 4 == PUBLISH and body[2:].startswith(b"plant/") and delays:
+            time.sleep(delays.pop())
+        return True
+
+    return run_proxy(broker, delay_packet)
+
+
+def run_proxy(
+    broker: Server, accept_packet: Callable[[int, bytes], bool]
+) -> contextlib.AbstractContextManager[Server]:
+    """Forwards the packets for whose header and body `accept_packet` is true."""
 
     def forward_packets(sender: socket.socket, receiver: socket.socket) -> None:
         for header, body in read_packets(sender):
-            if header >> 4 != PUBACK:
+            if accept_packet(header, body):
                 send_packet(receiver, header, body)
         with contextlib.suppress(OSError):
             receiver.shutdown(socket.SHUT_RDWR)

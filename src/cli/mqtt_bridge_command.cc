@@ -56,7 +56,7 @@ void add_mqtt_bridge_command(CLI::App& app) {
                    "Accept values without a time");
   command.add_option(
       "--state-file", options->state_file,
-      "Where --use-arrival-time keeps the times of unacknowledged messages; "
+      "Where the bridge keeps what identifies readings across restarts; "
       "default: in ~/.local/state/twinwarp");
   add_duration_option(command, "--max-disorder", options->max_disorder,
                       "Longest time from a timestamp to the broker");
@@ -67,7 +67,7 @@ void add_mqtt_bridge_command(CLI::App& app) {
       "Print one JSON object at the end");
 
   command.callback([options, json] {
-    if (options->state_file.empty() && options->format.uses_arrival_time) {
+    if (options->state_file.empty()) {
       options->state_file = get_default_state_file(*options);
     }
     WriteStatistics statistics;

@@ -25,15 +25,13 @@ absl::StatusOr<std::string> fetch_from_random_node(
   TWINWARP_ASSIGN_OR_RETURN(const Routing routing, parse_routing(body));
   const Routing::Node& node =
       routing.nodes[std::random_device()() % routing.nodes.size()];
+  ClusterClientOptions ordered_options = options;
   if (!node.is_evicted) {
-    constexpr Duration kTimeout = 10 * kSecond;
-    auto response =
-        HttpClient({node.url, options.token, options.ca_file, kTimeout})
-            .send_request("GET", target);
-    if (response.ok() && response->status == 200) {
-      return std::move(response->body);
-    }
+    ordered_options.urls.insert(ordered_options.urls.begin(), node.url);
   }
+  // The node's URL may be unusable here, for example with this certificate.
+  HedgedFetchResult result = fetch_with_hedging(ordered_options, target);
+  if (result.body.ok()) return std::move(result.body);
   return fetch_from_any_node(options, target);
 }
 

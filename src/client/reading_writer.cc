@@ -52,7 +52,7 @@ void ReadingWriter::add_reading(OutgoingReading reading) {
 }
 
 void ReadingWriter::flush_readings(std::optional<Time> watermark) {
-  watermark_ = std::max(watermark_, watermark);
+  if (watermark) watermark_ = watermark;
   is_flush_due_ |= watermark.has_value() || !buffer_.empty();
   if (is_flush_due_ && undecided_request_count_ == 0 && status_.ok()) {
     start_round();
@@ -216,7 +216,7 @@ void ReadingWriter::adapt_round_size() {
 }
 
 void ReadingWriter::finish_round() {
-  decided_watermark_ = sent_watermark_;
+  if (status_.ok()) decided_watermark_ = sent_watermark_;
   adapt_round_size();
   if (is_flush_due_ && status_.ok()) return start_round();
   for (const StatusCallback& done : std::exchange(idle_callbacks_, {})) {

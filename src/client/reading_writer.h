@@ -71,6 +71,7 @@ class ReadingWriter {
   // Starts to send the buffered readings. `watermark` promises that no reading
   // at or before it will be added; a source that never gives one does not hold
   // the commit point. To register, flush a watermark before adding readings.
+  // A lower watermark than the last one withdraws a wrong clock's promise.
   void flush_readings(std::optional<Time> watermark);
 
   // Calls `done`, possibly within this call, once every flushed reading and
@@ -79,6 +80,11 @@ class ReadingWriter {
 
   // Flushes, waits until idle, and then stops holding the commit point.
   void close_source(StatusCallback done);
+
+  bool is_idle() const { return undecided_request_count_ == 0; }
+  std::optional<Time> get_decided_watermark() const {
+    return decided_watermark_;
+  }
 
   // Not OK after a response that no retry can change, such as 401.
   const absl::Status& get_status() const { return status_; }

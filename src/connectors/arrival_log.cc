@@ -1,75 +1,94 @@
 #include "connectors/arrival_log.h"
 
-#include <fmt/format.h>
-
-#include <sstream>
+#include <algorithm>
 #include <utility>
 
-#include "base/files.h"
-
 namespace twinwarp {
-namespace {
 
-std::size_t compute_content_hash(const MqttMessage& message) {
-  return std::hash<std::string>()(message.topic + '\0' + message.payload);
-}
-
-}  // namespace
-
-ArrivalLog::ArrivalLog(std::filesystem::path path) : path_(std::move(path)) {
-  std::istringstream stream(read_file(path_).value_or(""));
-  std::uint16_t packet_id = 0;
-  for (Entry entry;
-       stream >> packet_id >> entry.content_hash >> entry.arrival_time;) {
-    entries_by_packet_id_[packet_id] = entry;
-  }
-}
-
-void ArrivalLog::release_packet_id(const ReceivedMessage& message) {
-  if (message.is_redelivery || message.packet_id == 0) return;
-  is_modified_ |= entries_by_packet_id_.erase(message.packet_id) > 0;
+void ArrivalLog::start_connection(bool is_session_resumed) {
+  has_new_message_ = false;
   // The next use of an ID may first arrive as a redelivery. IDs are cyclic, and
-  // one that is half a cycle old has been acknowledged.
-  constexpr std::uint16_t kHalfCycle = 0x8000;
-  is_modified_ |=
-      entries_by_packet_id_.erase(message.packet_id ^ kHalfCycle) > 0;
-}
-
-std::optional<Time> ArrivalLog::find_first_time(
-    const ReceivedMessage& message) const {
-  const auto entry = entries_by_packet_id_.find(message.packet_id);
-  if (entry == entries_by_packet_id_.end() ||
-      entry->second.content_hash != compute_content_hash(message)) {
-    return std::nullopt;
+  // the broker's window is smaller than this range.
+  constexpr int kReusableIdCount = 1 << 14;
+  constexpr int kIdCount = 1 << 16;
+  const int id_count = is_session_resumed ? kReusableIdCount : kIdCount;
+  for (int offset = 1; offset <= id_count; ++offset) {
+    erase_entry(last_packet_id_ + offset);
   }
-  return entry->second.arrival_time;
 }
 
-void ArrivalLog::add_message(const ReceivedMessage& message,
-                             Time arrival_time) {
-  if (message.packet_id == 0) return;
-  entries_by_packet_id_[message.packet_id] = {compute_content_hash(message),
-                                              arrival_time};
-  is_modified_ = true;
-}
-
-void ArrivalLog::erase_before(Time arrival_time) {
-  is_modified_ |= std::erase_if(entries_by_packet_id_, [&](const auto& entry) {
-                    return entry.second.arrival_time < arrival_time;
-                  }) > 0;
-}
-
-absl::Status ArrivalLog::save_file() {
-  if (!std::exchange(is_modified_, false)) return absl::OkStatus();
-  std::string text;
-  for (const auto& [packet_id, entry] : entries_by_packet_id_) {
-    text += fmt::format("{} {} {}\n", packet_id, entry.content_hash,
-                        entry.arrival_time);
+const pb::MqttArrival* ArrivalLog::match_message(
+    const ReceivedMessage& message) {
+  if (message.packet_id == 0) return nullptr;
+  if (const auto entry = entries_by_packet_id_.find(message.packet_id);
+      entry != entries_by_packet_id_.end()) {
+    const pb::MqttArrival& first = entry->second;
+    // A message that the broker saved in its queue returns without the DUP
+    // flag, before any new one.
+    if ((message.is_redelivery || (first.was_queued() && !has_new_message_)) &&
+        first.content_hash() == compute_content_hash(message)) {
+      return &first;
+    }
   }
-  if (path_.has_parent_path()) {
-    TWINWARP_RETURN_IF_ERROR(create_directories_durably(path_.parent_path()));
+  has_new_message_ |= !message.is_redelivery;
+  erase_entry(message.packet_id);
+  last_packet_id_ = message.packet_id;
+  return nullptr;
+}
+
+pb::MqttArrival& ArrivalLog::add_message(const ReceivedMessage& message,
+                                         Time arrival_time) {
+  changed_packet_ids_.insert(message.packet_id);
+  pb::MqttArrival& entry = entries_by_packet_id_[message.packet_id];
+  entry.set_packet_id(message.packet_id);
+  entry.set_arrival_time(arrival_time);
+  entry.set_content_hash(compute_content_hash(message));
+  entry.set_was_queued(message.was_queued);
+  return entry;
+}
+
+pb::MqttArrival* ArrivalLog::modify_entry(std::uint16_t packet_id) {
+  const auto entry = entries_by_packet_id_.find(packet_id);
+  if (entry == entries_by_packet_id_.end()) return nullptr;
+  changed_packet_ids_.insert(packet_id);
+  return &entry->second;
+}
+
+void ArrivalLog::export_state(bool exports_all, pb::MqttState& state) {
+  if (exports_all) {
+    for (const auto& entry : entries_by_packet_id_) {
+      changed_packet_ids_.insert(entry.first);
+    }
   }
-  return write_file_durably(path_, text);
+  auto& arrivals = *state.mutable_arrivals();
+  for (const std::uint16_t packet_id : std::exchange(changed_packet_ids_, {})) {
+    const auto entry = entries_by_packet_id_.find(packet_id);
+    pb::MqttArrival& stored = *arrivals.Add();
+    if (entry != entries_by_packet_id_.end()) stored = entry->second;
+    stored.set_packet_id(packet_id);
+  }
+  std::sort(arrivals.pointer_begin(), arrivals.pointer_end(),
+            [](const pb::MqttArrival* left, const pb::MqttArrival* right) {
+              return left->arrival_time() < right->arrival_time();
+            });
+  state.set_last_packet_id(last_packet_id_);
+}
+
+void ArrivalLog::import_state(const pb::MqttState& state) {
+  for (const pb::MqttArrival& stored : state.arrivals()) {
+    if (stored.arrival_time() == 0) {
+      entries_by_packet_id_.erase(stored.packet_id());
+    } else {
+      entries_by_packet_id_[stored.packet_id()] = stored;
+    }
+  }
+  last_packet_id_ = state.last_packet_id();
+}
+
+void ArrivalLog::erase_entry(std::uint16_t packet_id) {
+  if (entries_by_packet_id_.erase(packet_id) > 0) {
+    changed_packet_ids_.insert(packet_id);
+  }
 }
 
 }  // namespace twinwarp

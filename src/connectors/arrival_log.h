@@ -1,40 +1,45 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <map>
-#include <optional>
+#include <set>
 
 #include "connectors/mqtt_session.h"
+#include "formats/mqtt_state.pb.h"
 
 namespace twinwarp {
 
-// The arrival times of the messages that the broker may deliver again, kept in
-// a file so that they outlast the bridge. See journal/mqtt-bridge.md.
+// The first deliveries of the messages that the broker may deliver again. That
+// includes acknowledged ones, since a broker that crashes returns to its last
+// save. See journal/mqtt-bridge.md.
 class ArrivalLog {
  public:
-  // Loads `path`, if it exists.
-  explicit ArrivalLog(std::filesystem::path path);
+  // Call this before the first message of each connection.
+  void start_connection(bool is_session_resumed);
 
-  // Call this first for each message: a new one ends the earlier use of its ID.
-  void release_packet_id(const ReceivedMessage& message);
+  // Call this for each message. Returns null unless it is a redelivery; a new
+  // message ends the earlier use of its packet ID.
+  const pb::MqttArrival* match_message(const ReceivedMessage& message);
 
-  std::optional<Time> find_first_time(const ReceivedMessage& message) const;
-  void add_message(const ReceivedMessage& message, Time arrival_time);
-  void erase_before(Time arrival_time);
+  // Returns the new entry. Requires: `message` has QoS 1.
+  pb::MqttArrival& add_message(const ReceivedMessage& message,
+                               Time arrival_time);
 
-  // Call this before the readings of added messages are sent.
-  absl::Status save_file();
+  // Returns null if there is no such entry.
+  pb::MqttArrival* modify_entry(std::uint16_t packet_id);
+
+  // Appends the entries that have changed since the last call, or all.
+  void export_state(bool exports_all, pb::MqttState& state);
+  void import_state(const pb::MqttState& state);
 
  private:
-  struct Entry {
-    std::size_t content_hash = 0;
-    Time arrival_time = 0;
-  };
+  void erase_entry(std::uint16_t packet_id);
 
-  std::filesystem::path path_;
-  std::map<std::uint16_t, Entry> entries_by_packet_id_;
-  bool is_modified_ = false;
+  std::map<std::uint16_t, pb::MqttArrival> entries_by_packet_id_;
+  std::set<std::uint16_t> changed_packet_ids_;
+  // Of the last message that was no redelivery.
+  std::uint16_t last_packet_id_ = 0;
+  bool has_new_message_ = false;
 };
 
 }  // namespace twinwarp

@@ -5,7 +5,9 @@
 
 #include <algorithm>
 
+#include "base/system_clock.h"
 #include "client/cluster_fetch.h"
+#include "client/reading_json.h"
 #include "formats/raw_value.h"
 #include "plant/model/names.h"
 #include "plant/model/sensors.h"
@@ -18,6 +20,8 @@ using simdjson::dom::element;
 // Less than the lead of a switch, so that a new sensor is known before its
 // first reading.
 constexpr std::chrono::milliseconds kRevisionPollInterval{250};
+// A revision that a poll does not find begins at least this much later.
+constexpr Duration kMinRevisionLead = 400 * kMillisecond;
 
 std::uint32_t read_revision(simdjson::simdjson_result<element> field) {
   return field.is_uint64() ? field.get_uint64().value() : 0;
@@ -36,32 +40,62 @@ ObjectIndex find_or_add_object(element entry, plant::PlantDefinition& catalog) {
   return catalog.objects.size() - 1;
 }
 
-void add_sensor(element entry, plant::PlantDefinition& catalog) {
-  plant::NameTable& names = catalog.sensor_names;
-  const SensorIndex index =
-      names.find_index(entry["name"]).value_or(catalog.sensors.size());
-  if (index == catalog.sensors.size()) {
-    names.append_name(entry["name"]);
-    catalog.sensors.emplace_back();
-  }
-  plant::SensorDefinition& sensor =
-      catalog.sensors[index] = {.name = names.get_name(index)};
+plant::SensorDefinition parse_sensor(element entry,
+                                     plant::PlantDefinition& catalog) {
+  plant::SensorDefinition sensor{.name = entry["name"]};
   sensor.object = find_or_add_object(entry, catalog);
   sensor.kind = plant::find_name<plant::SensorKind>(plant::kSensorKindNames,
                                                     entry["kind"])
                     .value();
   if (!entry["min"].error()) sensor.min = entry["min"].get_double();
   if (!entry["max"].error()) sensor.max = entry["max"].get_double();
+  return sensor;
+}
+
+// Each name keeps its index through all revisions.
+void replace_sensors(element entries, plant::PlantDefinition& catalog) {
+  absl::flat_hash_map<std::string, SensorIndex> indexes;
+  auto sensors = catalog.sensors;
+  for (plant::SensorDefinition& sensor : sensors) {
+    indexes.emplace(sensor.name, indexes.size());
+    sensor.is_removed = true;
+  }
+  for (const element entry : entries) {
+    const plant::SensorDefinition sensor = parse_sensor(entry, catalog);
+    const auto found = indexes.find(std::string(sensor.name));
+    (found == indexes.end() ? sensors.emplace_back() : sensors[found->second]) =
+        sensor;
+  }
+  plant::NameTable names;
+  for (SensorIndex index = 0; index < sensors.size(); ++index) {
+    plant::SensorDefinition& sensor = sensors[index];
+    const bool was_present =
+        catalog.sensor_names.find_index(sensor.name).has_value();
+    if (was_present == sensor.is_removed && !catalog.sensors.empty()) {
+      catalog.sensor_history.add_former_name(
+          index, catalog.revision, std::string(was_present ? sensor.name : ""));
+    }
+    if (sensor.is_removed) {
+      names.append_hidden_name(sensor.name);
+    } else {
+      names.append_name(sensor.name);
+    }
+    sensor.name = names.get_last_name();
+  }
+  catalog.sensors = std::move(sensors);
+  catalog.sensor_names = std::move(names);
 }
 
 }  // namespace
 
 absl::Status add_sensors(const std::string& body,
+                         std::optional<Time> switch_time,
                          plant::PlantDefinition& catalog) try {
   simdjson::dom::parser parser;
   const element document = parser.parse(body);
-  for (const element entry : document["sensors"]) add_sensor(entry, catalog);
+  replace_sensors(document["sensors"], catalog);
   catalog.revision = read_revision(document["revision"]);
+  if (switch_time) catalog.revision_end_times.push_back(*switch_time);
   return absl::OkStatus();
 } catch (const std::exception& error) {
   return absl::InternalError(
@@ -73,16 +107,20 @@ absl::StatusOr<std::shared_ptr<plant::PlantDefinition>> fetch_sensor_catalog(
   TWINWARP_ASSIGN_OR_RETURN(const std::string body,
                             fetch_from_random_node(options, "/v1/sensors"));
   auto catalog = std::make_shared<plant::PlantDefinition>();
-  TWINWARP_RETURN_IF_ERROR(add_sensors(body, *catalog));
+  TWINWARP_RETURN_IF_ERROR(add_sensors(body, std::nullopt, *catalog));
   return catalog;
+}
+
+void RevisionWatcher::send_poll() {
+  poll_time_ = SystemClock().get_monotonic_time();
+  endpoint_ = client_.choose_endpoint();
+  fetch_body("/v1/node", &RevisionWatcher::handle_node);
 }
 
 void RevisionWatcher::schedule_poll() {
   timer_.expires_after(kRevisionPollInterval);
   timer_.async_wait([this](boost::system::error_code error) {
-    if (error) return;
-    endpoint_ = client_.choose_endpoint();
-    fetch_body("/v1/node", &RevisionWatcher::handle_node);
+    if (!error) send_poll();
   });
 }
 
@@ -90,6 +128,11 @@ void RevisionWatcher::fetch_body(std::string target, BodyHandler handler) {
   request_ = client_.send_until_decided(
       endpoint_, {.target = std::move(target)},
       [this, handler](const absl::StatusOr<ClientResponse>& response) {
+        // The caller's own requests report an error that no retry changes.
+        if (!response.ok() || response->status == 401 ||
+            response->status == 403) {
+          covered_time_ = poll_time_;
+        }
         response.ok() && response->status == 200
             ? (this->*handler)(response->body)
             : schedule_poll();
@@ -98,15 +141,44 @@ void RevisionWatcher::fetch_body(std::string target, BodyHandler handler) {
 
 void RevisionWatcher::handle_node(const std::string& body) {
   simdjson::dom::parser parser;
-  if (read_revision(parser.parse(body)["revision"]) <= options_.revision)
+  const auto node = parser.parse(body);
+  // A node that is still starting knows no revision.
+  if (node["cluster_id"].is_null()) return schedule_poll();
+  if (read_revision(node["revision"]) <= options_.revision) {
+    covered_time_ = poll_time_ + kMinRevisionLead;
     return schedule_poll();
+  }
+  if (!options_.fetches_switch_times) return fetch_revision();
+  fetch_body("/v1/status", &RevisionWatcher::handle_status);
+}
+
+void RevisionWatcher::handle_status(const std::string& body) {
+  simdjson::dom::parser parser;
+  simdjson::dom::array versions;
+  if (parser.parse(body)["versions"].get(versions)) return schedule_poll();
+  for (const element version : versions) {
+    element field;
+    if (read_revision(version["revision"]) <= options_.revision ||
+        version["after"].get(field)) {
+      continue;
+    }
+    const absl::StatusOr<Time> time = parse_time_json(field);
+    if (!time.ok()) break;
+    switch_time_ = *time;
+    return fetch_revision();
+  }
+  schedule_poll();
+}
+
+void RevisionWatcher::fetch_revision() {
   fetch_body(fmt::format(fmt::runtime(options_.target), options_.revision + 1),
              &RevisionWatcher::handle_revision);
 }
 
 void RevisionWatcher::handle_revision(const std::string& body) {
-  if (options_.add_revision(body).ok()) ++options_.revision;
-  schedule_poll();
+  if (!options_.add_revision(body).ok()) return schedule_poll();
+  ++options_.revision;
+  send_poll();
 }
 
 SensorLps list_sensor_lps(const plant::PlantDefinition& plant) {

@@ -13,9 +13,10 @@ namespace twinwarp {
 absl::StatusOr<std::shared_ptr<plant::PlantDefinition>> fetch_sensor_catalog(
     const ClusterClientOptions& options);
 
-// Adds the sensors in `body`, a response to GET /v1/sensors. The others stay,
-// since only the cluster decides whether they exist at a reading's time.
+// Adds the revision in `body`, a response to GET /v1/sensors. The previous
+// revision of `catalog`, if it has one, lasts through `switch_time`.
 absl::Status add_sensors(const std::string& body,
+                         std::optional<Time> switch_time,
                          plant::PlantDefinition& catalog);
 
 // Passes a document of each revision after `revision` to `add_revision`,
@@ -27,26 +28,40 @@ class RevisionWatcher {
     // The request's target, in which "{}" stands for the revision.
     std::string target;
     std::function<absl::Status(const std::string& body)> add_revision;
+    bool fetches_switch_times = false;
   };
 
   RevisionWatcher(boost::asio::io_context& io_context, ClusterClient& client,
                   Options options)
       : client_(client), options_(std::move(options)), timer_(io_context) {
-    schedule_poll();
+    send_poll();
   }
+
+  // Each revision that was in effect at this monotonic time has been passed on.
+  Time get_covered_time() const { return covered_time_; }
+
+  // During `add_revision`, the last instant of the previous revision. Requires:
+  // `fetches_switch_times`.
+  Time get_switch_time() const { return switch_time_; }
 
  private:
   using BodyHandler = void (RevisionWatcher::*)(const std::string&);
 
+  void send_poll();
   void schedule_poll();
   void fetch_body(std::string target, BodyHandler handler);
   void handle_node(const std::string& body);
+  void handle_status(const std::string& body);
+  void fetch_revision();
   void handle_revision(const std::string& body);
 
   ClusterClient& client_;
   Options options_;
   boost::asio::steady_timer timer_;
   ClusterClient::Endpoint endpoint_ = 0;
+  Time switch_time_ = 0;
+  Time poll_time_ = 0;
+  Time covered_time_ = kMinTime;
   std::unique_ptr<PendingRequest> request_;
 };
 

@@ -4,33 +4,48 @@
 
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
-#include <nlohmann/json.hpp>
+#include <map>
 
 #include "absl/strings/numbers.h"
 #include "base/system_clock.h"
 #include "client/blocking_retry.h"
-#include "connectors/arrival_log.h"
+#include "connectors/bridge_watermark.h"
 #include "connectors/cluster_plant.h"
-#include "connectors/subscription_filter.h"
+#include "connectors/message_queue.h"
+#include "connectors/message_reader.h"
+#include "connectors/pending_readings.h"
+#include "connectors/refusal_publisher.h"
 #include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {
 
-constexpr Duration kMarkerInterval = 50 * kMillisecond;
+constexpr Duration kBrokerPollTimeout = 50 * kMillisecond;
+constexpr std::chrono::milliseconds kClusterPollTimeout(10);
+// How long a batch waits for the cluster before the bridge reads further ones.
+constexpr Duration kReadAheadDelay = 100 * kMillisecond;
+// The same once the cluster responds again. Messages are acknowledged together,
+// which needs a moment at which all are decided.
+constexpr Duration kAcknowledgementTimeout = 5 * kSecond;
+// How long the bridge waits for the cluster after a signal.
+constexpr Duration kBridgeStopTimeout = 3 * kSecond;
+constexpr std::size_t kMaxDecodeBatchSize = 20000;
+constexpr std::size_t kMaxBufferedReadingCount = 5'000'000;
 constexpr RetryPolicy kReconnectPolicy{.initial_delay = 50 * kMillisecond,
                                        .max_delay = 200 * kMillisecond};
 constexpr Duration kLogInterval = 5 * kSecond;
 constexpr Duration kCountsInterval = kMinute;
-constexpr std::size_t kMaxRefusalsPerMessage = 500;
-// The context of a reading that no message has caused.
-constexpr std::size_t kNoMessage = SIZE_MAX;
 
-// Works in rounds: receive a batch, make it durable, acknowledge it.
-//
-// The clock cannot tell how much the broker still queues for the bridge. So the
-// bridge publishes markers with its time to itself: once one returns, so have
-// the messages that reached the broker before it.
+// Returns kMaxTime unless `body` is a response to GET /v1/commit.
+Time parse_commit_point(const std::string& body) {
+  simdjson::dom::parser parser;
+  simdjson::dom::element field;
+  if (parser.parse(body)["commit_point"].get(field)) return kMaxTime;
+  return parse_time_json(field).value_or(kMaxTime);
+}
+
+// Receives a batch, makes it durable, and acknowledges it. The broker keeps no
+// message with QoS 0, so the bridge goes on reading while the cluster is away.
 class MqttBridge {
  public:
   MqttBridge(const BridgeOptions& options, plant::PlantDefinition& plant,
@@ -39,18 +54,27 @@ class MqttBridge {
         statistics_(statistics),
         topic_prefix_("twinwarp/" + options.source),
         plant_(plant),
-        decoder_(plant, options.format),
-        arrivals_(options.state_file),
+        reader_(options, plant),
+        pending_({kMaxBufferedReadingCount,
+                  std::bind_front(&MqttBridge::send_reading, this),
+                  std::bind_front(&MqttBridge::report_drop, this)}),
         client_(io_context_, options.cluster),
         revisions_(io_context_, client_,
                    {plant.revision, "/v1/sensors?revision={}",
                     [this, &plant](const std::string& body) {
-                      absl::Status status = add_sensors(body, plant);
+                      absl::Status status = add_sensors(
+                          body, revisions_.get_switch_time(), plant);
                       client_.start_routing(list_sensor_lps(plant));
                       return status;
-                    }}),
+                    },
+                    /*fetches_switch_times=*/true}),
         writer_(client_, options.source,
                 [this](const WriteResult& result) { handle_result(result); }) {
+    if (const auto saved = reader_.get_saved_watermark();
+        saved && options.is_holding) {
+      watermark_.raise_watermark(*saved);
+      has_lost_broker_ = true;
+    }
     writer_.enable_resending();
     client_.start_routing(list_sensor_lps(plant));
     signals_.async_wait([this](auto... /*result*/) { is_stopping_ = true; });
@@ -58,21 +82,41 @@ class MqttBridge {
 
   absl::Status run_until_stopped() {
     RetrySchedule schedule(kReconnectPolicy);
-    while (!is_stopping_) {
+    while (is_running()) {
       absl::Status status = run_session();
+      if (status.ok()) break;
       if (!absl::IsUnavailable(status)) return status;
       log_warning(std::string(status.message()));
       has_lost_broker_ = true;
+      session_.reset();
+      forward_messages();
       io_context_.run_for(std::chrono::nanoseconds(
           schedule.take_next_delay(clock_.get_monotonic_time()).value_or(0)));
     }
-    return absl::OkStatus();
+    finish_run();
+    return writer_.get_status();
   }
 
  private:
-  MqttOptions create_session_options() {
+  bool is_running() const { return !is_stopping_ && writer_.get_status().ok(); }
+
+  bool is_idle() const {
+    return queue_.is_empty() && pending_.is_empty() && writer_.is_idle();
+  }
+
+  bool may_acknowledge() const {
+    return !queue_.blocks_acknowledgement() &&
+           !pending_.blocks_acknowledgement();
+  }
+
+  MqttOptions create_client_options() const {
     MqttOptions broker = options_.broker;
     broker.client_id = "twinwarp-" + options_.source;
+    return broker;
+  }
+
+  MqttOptions create_session_options() {
+    MqttOptions broker = create_client_options();
     broker.topic_filters.insert(broker.topic_filters.end(),
                                 options_.will_filters.begin(),
                                 options_.will_filters.end());
@@ -92,177 +136,254 @@ class MqttBridge {
   absl::Status run_session() {
     const MqttOptions broker = create_session_options();
     TWINWARP_ASSIGN_OR_RETURN(session_, MqttSession::connect_to_broker(broker));
-    copies_ = {};
     is_new_session_ = true;
-    next_marker_time_ = clock_.get_monotonic_time() +
-                        (has_lost_broker_ ? options_.reconnect_grace : 0);
-    for (bool was_subscribed = false; !is_stopping_; io_context_.poll()) {
-      TWINWARP_ASSIGN_OR_RETURN(
-          messages_, session_->acknowledge_and_receive(kMarkerInterval));
-      if (!forward_messages()) return writer_.get_status();
-      if (!session_->is_subscribed()) continue;
-      if (!std::exchange(was_subscribed, true)) {
-        fmt::print(stderr, "mqtt-bridge: subscribed at {}:{}\n", broker.host,
-                   broker.port);
-        if (!delivers_copies_.ok()) {
-          fmt::print(stderr,
-                     "mqtt-bridge: overlapping filters may repeat messages, "
-                     "because the probe of the broker failed: {}\n",
-                     std::string(delivers_copies_.status().message()));
-        }
+    for (bool was_subscribed = false; is_running();) {
+      TWINWARP_RETURN_IF_ERROR(serve_broker());
+      forward_messages();
+      if (!is_idle()) io_context_.run_one_for(kClusterPollTimeout);
+      io_context_.poll();
+      log_counts();
+      if (!session_->is_subscribed() || std::exchange(was_subscribed, true)) {
+        continue;
       }
-      publish_marker();
+      fmt::print(stderr, "mqtt-bridge: subscribed at {}:{}\n", broker.host,
+                 broker.port);
+      if (!delivers_copies_.ok()) {
+        fmt::print(stderr,
+                   "mqtt-bridge: overlapping filters may repeat messages, "
+                   "because the probe of the broker failed: {}\n",
+                   std::string(delivers_copies_.status().message()));
+      }
     }
-    session_->acknowledge_and_disconnect();
     return absl::OkStatus();
   }
 
-  // Returns false if a reading is undecided after a signal or an error.
-  bool forward_messages() {
-    const bool is_connected = !messages_.empty() || session_->is_subscribed();
-    if (is_connected && std::exchange(is_new_session_, false)) {
-      // Sparkplug messages have QoS 0, so the broker has not kept them.
-      add_result(decoder_.handle_reconnect(get_decoder_times()), kNoMessage);
+  void finish_run() {
+    is_stopping_ = true;
+    awaits_backlog_ = false;
+    stop_deadline_ = clock_.get_monotonic_time() + kBridgeStopTimeout;
+    while (writer_.get_status().ok() &&
+           clock_.get_monotonic_time() < stop_deadline_) {
+      forward_messages();
+      if (is_idle()) break;
+      io_context_.run_one_for(kClusterPollTimeout);
     }
-    for (std::size_t index = 0; index < messages_.size(); ++index) {
-      add_message(index);
+    const absl::Status status =
+        refusals_.publish_remaining_refusals(create_client_options());
+    if (!status.ok()) {
+      fmt::print(stderr, "mqtt-bridge: cannot publish the last refusals: {}\n",
+                 std::string(status.message()));
     }
-    const MqttDecoder::Times times = get_decoder_times();
-    add_result(decoder_.expire_messages(times.arrival_time, times), kNoMessage);
-    if (const absl::Status status = arrivals_.save_file(); !status.ok()) {
-      log_warning("--state-file: " + std::string(status.message()));
-    }
-    writer_.flush_readings(std::exchange(unsent_watermark_, std::nullopt));
-    is_idle_ = false;
-    writer_.wait_until_idle([this](const absl::Status&) { is_idle_ = true; });
-    while (!is_idle_ && !is_stopping_) io_context_.run_one();
-    publish_refusals();
-    log_counts();
-    return is_idle_ && writer_.get_status().ok();
+    if (session_ && may_acknowledge()) session_->acknowledge_and_disconnect();
   }
 
-  void add_message(std::size_t index) {
-    const ReceivedMessage& message = messages_[index];
-    arrivals_.release_packet_id(message);
-    if (message.topic == get_marker_topic()) return handle_marker(message);
-    // The traffic of bridges is no input.
-    if (message.topic.starts_with("twinwarp/") &&
-        (message.topic.ends_with("/marker") ||
-         message.topic.ends_with("/refusals"))) {
-      return;
-    }
-    if (copies_.is_copy(message, message.subscription_id)) {
-      statistics_.ignored.add_count("copy for an overlapping --topic");
-    } else if (matches_any_filter(options_.will_filters, message.topic)) {
-      add_result(decoder_.decode_will(message, get_decoder_times()), index);
-    } else if (matches_any_filter(options_.broker.topic_filters,
-                                  message.topic)) {
-      add_result(decode_message(message), index);
+  absl::Status serve_broker() {
+    const Time now = clock_.get_monotonic_time();
+    if (may_acknowledge()) {
+      session_->acknowledge_messages();
+      if (session_->is_subscribed()) publish_messages();
+      read_ahead_time_.reset();
     } else {
-      // The session keeps the subscriptions of earlier runs.
-      statistics_.ignored.add_count("topic that no --topic matches");
-      add_result(decoder_.skip_message(message, get_decoder_times()), index);
+      session_->send_keepalive();
+      watermark_.record_suspension();
+      if (!read_ahead_time_) read_ahead_time_ = now + kReadAheadDelay;
+      if (now < *read_ahead_time_ && !is_new_session_) return absl::OkStatus();
     }
+    TWINWARP_ASSIGN_OR_RETURN(
+        std::vector<ReceivedMessage> messages,
+        session_->receive_messages(is_idle() ? kBrokerPollTimeout : 0));
+    if (session_->is_connected() && std::exchange(is_new_session_, false)) {
+      start_connection();
+    }
+    if (!messages.empty()) watermark_.record_reception();
+    for (ReceivedMessage& message : messages) queue_message(std::move(message));
+    return absl::OkStatus();
   }
 
-  // A redelivery gets its first arrival time, and so is a duplicate.
-  MqttDecoder::Result decode_message(const ReceivedMessage& message) {
-    MqttDecoder::Times times = get_decoder_times();
-    const std::optional<Time> first_time = arrivals_.find_first_time(message);
-    times.arrival_time = first_time.value_or(times.arrival_time);
-    MqttDecoder::Result result = decoder_.decode_message(message, times);
-    const auto has_arrival_time = [&](const ReadingBatch::Entry& entry) {
-      return entry.reading.time == times.arrival_time;
-    };
-    if (!first_time &&
-        std::ranges::any_of(result.batch.entries, has_arrival_time)) {
-      arrivals_.add_message(message, times.arrival_time);
-    }
-    return result;
+  void start_connection() {
+    // The broker may have restarted together with the bridge.
+    const bool follows_outage = has_lost_broker_ || session_->is_resumed();
+    watermark_.start_connection(follows_outage);
+    refusals_.start_connection();
+    queue_.push_entry({.is_session_resumed = session_->is_resumed()});
+    if (follows_outage && options_.is_holding) fetch_commit_point();
   }
 
-  void add_result(const MqttDecoder::Result& result, std::size_t index) {
+  // A watermark at the commit point holds it through the reconnect grace.
+  void fetch_commit_point() {
+    commit_point_.reset();
+    awaits_backlog_ = options_.format.uses_arrival_time;
+    commit_request_ = client_.send_until_decided(
+        client_.choose_endpoint(), {.target = "/v1/commit"},
+        [this](const absl::StatusOr<ClientResponse>& response) {
+          commit_point_ =
+              response.ok() ? parse_commit_point(response->body) : kMaxTime;
+          watermark_.raise_watermark(*commit_point_);
+        });
+  }
+
+  // Returns the monotonic time up to which queued messages may be decoded.
+  Time prepare_decoding() {
+    if (awaits_backlog_ && commit_point_ &&
+        (!session_ || session_->is_subscribed())) {
+      awaits_backlog_ = false;
+      queue_.spread_backlog(*commit_point_);
+    }
+    // The report then counts their readings, even if the cluster is away.
+    if (clock_.get_monotonic_time() > stop_deadline_ - kBridgeStopTimeout / 2)
+      return kMaxTime;
+    return awaits_backlog_ ? kMinTime : revisions_.get_covered_time();
+  }
+
+  void queue_message(ReceivedMessage message) {
+    MessageQueue::Entry entry{std::move(message)};
+    entry.is_marker = entry.message.topic == get_marker_topic();
+    if (Time time = 0; entry.is_marker &&
+                       absl::SimpleAtoi(entry.message.payload, &time) &&
+                       watermark_.is_valid_marker(time)) {
+      entry.marker_time = time;
+    }
+    queue_.push_entry(std::move(entry));
+  }
+
+  // A lost connection is handled when the next batch is received.
+  void publish_messages() {
+    absl::Status status;
+    for (const auto& [topic, payload] : std::exchange(commands_, {})) {
+      status.Update(session_->publish_message({topic, payload}, 0).status());
+    }
+    status.Update(refusals_.publish_refusals(*session_));
+    if (const auto time =
+            options_.is_holding ? watermark_.take_due_marker() : std::nullopt) {
+      const MqttMessage marker{get_marker_topic(), std::to_string(*time)};
+      status.Update(session_->publish_message(marker, 1).status());
+    }
+    if (!status.ok()) log_warning(std::string(status.message()));
+  }
+
+  void forward_messages() {
+    const Time last_monotonic_time = prepare_decoding();
+    bool has_qos_1 = false;
+    for (std::size_t count = 0; count < kMaxDecodeBatchSize; ++count) {
+      const auto entry = queue_.pop_entry(last_monotonic_time);
+      if (!entry) break;
+      has_qos_1 |= entry->message.packet_id != 0 && !entry->is_marker;
+      decode_entry(*entry);
+    }
+    const Time time = queue_.take_front_time();
+    add_result(reader_.finish_batch(is_stopping_ ? kMaxTime : time,
+                                    get_decoder_times(time)),
+               "", has_qos_1);
+    save_state();
+    std::optional<Time> watermark;
+    if (pending_.send_kept_readings() && !is_stopping_ && session_ &&
+        session_->is_delivering()) {
+      watermark = watermark_.take_watermark(
+          reader_.get_decoder().get_earliest_waiting_time());
+    }
+    writer_.flush_readings(watermark);
+  }
+
+  void decode_entry(const MessageQueue::Entry& entry) {
+    const MqttDecoder::Times times = get_decoder_times(entry.arrival_time);
+    if (entry.is_session_resumed) {
+      return add_result(
+          reader_.start_connection(*entry.is_session_resumed, times), "",
+          false);
+    }
+    const MqttDecoder::Result result =
+        reader_.read_message(entry.message, times);
+    const bool has_qos_1 = entry.message.packet_id != 0;
+    add_result(result, entry.message.topic, has_qos_1);
+    if (entry.marker_time) watermark_.apply_marker(*entry.marker_time);
+    Time newest_time = kMinTime;
+    for (const ReadingBatch::Entry& added : result.batch.entries) {
+      newest_time = std::max(newest_time, added.reading.time);
+    }
+    if (has_qos_1) watermark_.add_timestamp(newest_time, entry.arrival_time);
+  }
+
+  MqttDecoder::Times get_decoder_times(Time arrival_time) const {
+    return {watermark_.get_earliest_time().value_or(arrival_time -
+                                                    options_.max_disorder),
+            arrival_time};
+  }
+
+  void save_state() {
+    const Time now = clock_.get_monotonic_time();
+    if (now < next_save_time_) return;
+    const absl::Status status =
+        reader_.save_state(writer_.get_decided_watermark());
+    if (status.ok()) return;
+    next_save_time_ = now + kLogInterval;
+    fmt::print(stderr, "mqtt-bridge: --state-file: {}\n",
+               std::string(status.message()));
+  }
+
+  void add_result(const MqttDecoder::Result& result, const std::string& topic,
+                  bool blocks_acknowledgement) {
     const ReadingBatch& batch = result.batch;
-    statistics_.sent_count += batch.entries.size() + batch.refusals.size();
+    statistics_.sent_count += batch.refusals.size();
     statistics_.ignored.add_counts(batch.ignored);
+    std::vector<NamedReading> readings;
+    readings.reserve(batch.entries.size());
     for (const ReadingBatch::Entry& entry : batch.entries) {
       const Reading& reading = entry.reading;
-      writer_.add_reading({{plant::get_sensor_name(plant_, reading.sensor),
-                            reading.time, reading.sequence, reading.value},
-                           index});
+      readings.push_back({plant::get_sensor_name(plant_, reading.sensor),
+                          reading.time, reading.sequence, reading.value});
     }
+    pending_.add_readings(topic, blocks_acknowledgement, std::move(readings));
     for (const ReadingBatch::Refusal& refusal : batch.refusals) {
       const std::string code =
           refusal.is_unknown_sensor ? "unknown_sensor" : "invalid";
       statistics_.add_refusal(code, refusal.message);
-      add_refusal(index, code, refusal.message);
+      add_refusal(topic, code, refusal.message);
     }
     for (const MqttMessage& command : result.commands) {
-      publish_message(command, 0);
+      commands_[command.topic] = command.payload;
     }
   }
 
-  MqttDecoder::Times get_decoder_times() {
-    // Strictly increasing, so that arrival times do not conflict.
-    arrival_time_ = std::max(arrival_time_ + 1, clock_.get_wall_time());
-    return {
-        watermark_ ? *watermark_ + 1 : arrival_time_ - options_.max_disorder,
-        arrival_time_};
+  void send_reading(OutgoingReading reading) {
+    ++statistics_.sent_count;
+    writer_.add_reading(std::move(reading));
   }
 
-  void handle_marker(const MqttMessage& message) {
-    Time time = 0;
-    if (!options_.is_holding || !absl::SimpleAtoi(message.payload, &time) ||
-        time < 0 || time > clock_.get_wall_time()) {
-      return;
-    }
-    // The marker was sent after the acknowledgements of earlier messages.
-    arrivals_.erase_before(time);
-    watermark_ = unsent_watermark_ =
-        std::min(time - options_.max_disorder,
-                 decoder_.get_earliest_waiting_time()) -
-        1;
-  }
-
-  void publish_marker() {
-    const Time now = clock_.get_monotonic_time();
-    if (!options_.is_holding || now < next_marker_time_) return;
-    next_marker_time_ = now + kMarkerInterval;
-    publish_message(
-        {get_marker_topic(), std::to_string(clock_.get_wall_time())}, 1);
+  void report_drop(const std::string& topic, const NamedReading& reading,
+                   bool is_first) {
+    const std::string text = fmt::format(
+        "sensor=\"{}\" loses its readings from time={}, because {} readings "
+        "wait for the cluster",
+        reading.sensor, format_time(reading.time), kMaxBufferedReadingCount);
+    ++statistics_.sent_count;
+    statistics_.add_refusal("buffer_full", text);
+    if (is_first) add_refusal(topic, "buffer_full", text);
   }
 
   void handle_result(const WriteResult& result) {
     statistics_.add_result(result);
     for (const WriteRefusal& refusal : result.refusals) {
-      add_refusal(result.readings[refusal.index].context, refusal.code,
-                  refusal.message);
+      const OutgoingReading& refused = result.readings[refusal.index];
+      add_refusal(pending_.get_topic(refused), refusal.code, refusal.message);
+      if (refusal.code != "too_far_ahead") continue;
+      if (const auto sensor =
+              plant::find_sensor(plant_, refused.reading.sensor)) {
+        reader_.get_decoder().discard_future_time(*sensor,
+                                                  refused.reading.time);
+      }
+    }
+    pending_.remove_readings(result.readings);
+    const Time now = clock_.get_monotonic_time();
+    if (read_ahead_time_ && *read_ahead_time_ <= now) {
+      read_ahead_time_ = now + kAcknowledgementTimeout;
     }
   }
 
-  void add_refusal(std::size_t index, const std::string& code,
+  void add_refusal(const std::string& topic, const std::string& code,
                    const std::string& text) {
-    const std::string topic =
-        index < messages_.size() ? messages_[index].topic : "";
     log_warning(fmt::format("{} refused so far; topic={}: {}: {}",
                             statistics_.refused_count, topic, code, text));
-    refusals_.push_back({{"topic", topic}, {"code", code}, {"message", text}});
-    if (refusals_.size() == kMaxRefusalsPerMessage) publish_refusals();
-  }
-
-  void publish_refusals() {
-    if (refusals_.empty()) return;
-    const nlohmann::json body = {{"refused", std::exchange(refusals_, {})}};
-    publish_message(
-        {topic_prefix_ + "/refusals",
-         body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)},
-        1);
-  }
-
-  // A lost connection is handled when the next batch is received.
-  void publish_message(const MqttMessage& message, int qos) {
-    const absl::Status status = session_->publish_message(message, qos);
-    if (!status.ok()) log_warning(std::string(status.message()));
+    refusals_.add_refusal(topic, code, text);
   }
 
   void log_warning(const std::string& text) {
@@ -287,29 +408,34 @@ class MqttBridge {
   WriteStatistics& statistics_;
   std::string topic_prefix_;
   const plant::PlantDefinition& plant_;
-  MqttDecoder decoder_;
-  ArrivalLog arrivals_;
   absl::StatusOr<bool> delivers_copies_;
-  CopyDetector copies_;
   SystemClock clock_;
+  MessageReader reader_;
+  MessageQueue queue_{clock_, reader_.get_saved_arrival_time()};
+  PendingReadings pending_;
+  BridgeWatermark watermark_{clock_, options_.max_disorder,
+                             options_.reconnect_grace};
+  RefusalPublisher refusals_{topic_prefix_ + "/refusals"};
   boost::asio::io_context io_context_{1};
   boost::asio::signal_set signals_{io_context_, SIGINT, SIGTERM};
   ClusterClient client_;
   RevisionWatcher revisions_;
   ReadingWriter writer_;
   std::unique_ptr<MqttSession> session_;
-  // The current batch. A reading's context is an index into it.
-  std::vector<ReceivedMessage> messages_;
-  std::vector<nlohmann::json> refusals_;
-  std::optional<Time> watermark_;
-  std::optional<Time> unsent_watermark_;
-  Time arrival_time_ = 0;
-  Time next_marker_time_ = 0;
+  std::unique_ptr<PendingRequest> commit_request_;
+  // The payloads that are to be published, by topic.
+  std::map<std::string, std::string> commands_;
+  // Set while a received message may not be acknowledged.
+  std::optional<Time> read_ahead_time_;
+  // At the start of the connection; kMaxTime after an error.
+  std::optional<Time> commit_point_;
+  bool awaits_backlog_ = false;
+  Time next_save_time_ = kMinTime;
+  Time stop_deadline_ = kMaxTime;
   Time next_log_time_ = kMinTime;
   Time next_counts_time_ = clock_.get_monotonic_time() + kCountsInterval;
   bool is_new_session_ = false;
   bool has_lost_broker_ = false;
-  bool is_idle_ = true;
   bool is_stopping_ = false;
 };
 

@@ -20,7 +20,7 @@ struct BridgeOptions {
   MqttFormatOptions format;
   // Topic filters for the wills of devices that publish JSON or text.
   std::vector<std::string> will_filters;
-  // Of the ArrivalLog. Used only with format.uses_arrival_time.
+  // See BridgeStateFile.
   std::filesystem::path state_file;
   bool is_holding = true;
   // The longest time from a reading's timestamp to its arrival at the broker.

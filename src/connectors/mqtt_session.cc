@@ -3,9 +3,14 @@
 #include <fmt/format.h>
 #include <mosquitto.h>
 #include <mqtt_protocol.h>
+#include <openssl/ssl.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <cstdint>
 #include <utility>
 
@@ -26,6 +31,7 @@ constexpr int kMaxBatchSize = 10000;
 // How long a batch waits for further messages after its first.
 constexpr Duration kLingerDuration = 5 * kMillisecond;
 constexpr Duration kProbeTimeout = 3 * kSecond;
+constexpr Duration kBrokerConnectTimeout = 2 * kSecond;
 
 mosquitto* create_client(const MqttOptions& options, void* context) {
   mosquitto_lib_init();
@@ -36,6 +42,26 @@ mosquitto* create_client(const MqttOptions& options, void* context) {
 void destroy_client(mosquitto* client) {
   mosquitto_destroy(client);
   mosquitto_lib_cleanup();
+}
+
+// libmosquitto has no connect timeout. While packets are dropped, the kernel
+// doubles its delay between attempts, and so connects long after their end.
+bool is_connect_timing_out(const MqttOptions& options) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context io_context;
+  boost::system::error_code ignored;
+  const auto addresses =
+      tcp::resolver(io_context)
+          .resolve(options.host, std::to_string(options.port), ignored);
+  return !addresses.empty() &&
+         std::all_of(
+             addresses.begin(), addresses.end(), [&](const auto& address) {
+               boost::asio::io_context attempt_context;
+               tcp::socket socket(attempt_context);
+               socket.async_connect(address, [](auto /*error*/) {});
+               return attempt_context.run_one_for(
+                          std::chrono::nanoseconds(kBrokerConnectTimeout)) == 0;
+             });
 }
 
 bool is_temporary_refusal(int reason) {
@@ -62,6 +88,11 @@ absl::StatusOr<std::unique_ptr<MqttSession>> MqttSession::connect_to_broker(
       return absl::InvalidArgumentError(
           fmt::format("topic=\"{}\" is not an MQTT topic filter", filter));
     }
+  }
+  if (is_connect_timing_out(options)) {
+    return absl::UnavailableError(
+        fmt::format("broker {}:{}: no connection within {}", options.host,
+                    options.port, format_duration(kBrokerConnectTimeout)));
   }
   std::unique_ptr<MqttSession> session(new MqttSession(options));
   TWINWARP_RETURN_IF_ERROR(session->open_connection());
@@ -98,7 +129,8 @@ absl::Status MqttSession::open_connection() {
 void MqttSession::set_callbacks() {
   mosquitto_connect_v5_callback_set(
       client_.get(), [](mosquitto* /*client*/, void* self, int reason,
-                        int /*flags*/, const mosquitto_property* properties) {
+                        int flags, const mosquitto_property* properties) {
+        static_cast<MqttSession*>(self)->is_resumed_ = (flags & 1) != 0;
         std::uint8_t supports_ids = 1;
         mosquitto_property_read_byte(properties,
                                      MQTT_PROP_SUBSCRIPTION_ID_AVAILABLE,
@@ -111,6 +143,10 @@ void MqttSession::set_callbacks() {
                         int /*count*/, const int* reasons) {
         static_cast<MqttSession*>(self)->handle_suback(*reasons);
       });
+  mosquitto_publish_callback_set(client_.get(), [](mosquitto* /*client*/,
+                                                   void* self, int packet_id) {
+    static_cast<MqttSession*>(self)->unpublished_packet_ids_.erase(packet_id);
+  });
   // libmosquitto reports the DUP flag only in its log.
   mosquitto_log_callback_set(
       client_.get(),
@@ -135,9 +171,15 @@ void MqttSession::set_callbacks() {
         mosquitto_property_read_varint(
             properties, MQTT_PROP_SUBSCRIPTION_IDENTIFIER,
             &received.subscription_id, /*skip_first=*/false);
-        static_cast<MqttSession*>(self)->received_.push_back(
-            std::move(received));
+        static_cast<MqttSession*>(self)->handle_message(std::move(received));
       });
+}
+
+void MqttSession::handle_message(ReceivedMessage message) {
+  has_message_ = true;
+  message.was_queued = !is_subscribed() || was_window_full_;
+  if (message.packet_id != 0) ++unacknowledged_count_;
+  received_.push_back(std::move(message));
 }
 
 void MqttSession::handle_connack(int reason, bool supports_subscription_ids) {
@@ -149,6 +191,7 @@ void MqttSession::handle_connack(int reason, bool supports_subscription_ids) {
                     options_.port, mosquitto_reason_string(reason)));
     return;
   }
+  is_connected_ = true;
   // A retained message is an old value, not a new reading.
   for (const std::string& filter : filters_) {
     mosquitto_property* properties = nullptr;
@@ -176,30 +219,52 @@ void MqttSession::handle_suback(int reason) {
   ++suback_count_;
 }
 
-absl::StatusOr<std::vector<ReceivedMessage>>
-MqttSession::acknowledge_and_receive(Duration timeout) {
+absl::StatusOr<std::vector<ReceivedMessage>> MqttSession::receive_messages(
+    Duration timeout) {
   mosquitto* const client = client_.get();
   const SystemClock clock;
   Time deadline = clock.get_monotonic_time() + timeout;
-  status_.Update(convert_result(mosquitto_loop_misc(client)));
   while (status_.ok() && received_.size() < kMaxBatchSize) {
-    const bool may_write = received_.empty() && mosquitto_want_write(client);
-    if (may_write)
-      status_.Update(convert_result(mosquitto_loop_write(client, 1)));
+    if (received_.empty() && unacknowledged_count_ == 0) write_packets();
+    if (!status_.ok()) break;
     const Time now = clock.get_monotonic_time();
     if (!received_.empty())
       deadline = std::min(deadline, now + kLingerDuration);
-    if (!status_.ok() || now >= deadline) break;
-    pollfd descriptor{.fd = mosquitto_socket(client), .events = POLLIN};
-    // While output remains, the wait ends early so that it is tried again.
-    const Duration wait = may_write ? 0 : deadline - now;
-    if (::poll(&descriptor, 1, static_cast<int>(wait / kMillisecond) + 1) > 0) {
+    if (has_partial_output_) {
+      // After a read, the rest of the packet would wait for the cluster.
+      poll_socket(POLLOUT, deadline - now);
+    } else if (poll_socket(POLLIN, deadline - now)) {
       status_.Update(convert_result(mosquitto_loop_read(client, 1)));
+      continue;
     }
+    if (now >= deadline) break;
   }
   // QoS 0 messages are not sent again, so an error waits for the next call.
   if (received_.empty()) TWINWARP_RETURN_IF_ERROR(status_);
   return std::exchange(received_, {});
+}
+
+void MqttSession::write_packets() {
+  // A write to a closed connection would discard the messages in its socket.
+  if (!has_partial_output_ && poll_socket(POLLRDHUP, 0)) return;
+  mosquitto* const client = client_.get();
+  status_.Update(convert_result(mosquitto_loop_misc(client)));
+  if (status_.ok() && mosquitto_want_write(client)) {
+    status_.Update(convert_result(mosquitto_loop_write(client, 1)));
+  }
+  has_partial_output_ = is_connected_ && mosquitto_want_write(client);
+  next_keepalive_time_ = SystemClock().get_monotonic_time() + kSecond;
+}
+
+bool MqttSession::poll_socket(std::int16_t events, Duration timeout) const {
+  pollfd descriptor{.fd = mosquitto_socket(client_.get()), .events = events};
+  const Duration timeout_ms = timeout > 0 ? timeout / kMillisecond + 1 : 0;
+  return ::poll(&descriptor, 1, static_cast<int>(timeout_ms)) > 0;
+}
+
+void MqttSession::acknowledge_messages() {
+  if (unacknowledged_count_ == 0) return;
+  was_window_full_ = std::exchange(unacknowledged_count_, 0) >= kMaxBatchSize;
 }
 
 void MqttSession::acknowledge_and_disconnect() {
@@ -207,11 +272,33 @@ void MqttSession::acknowledge_and_disconnect() {
   mosquitto_loop_write(client_.get(), 1);
 }
 
-absl::Status MqttSession::publish_message(const MqttMessage& message, int qos) {
-  return convert_result(
-      mosquitto_publish(client_.get(), nullptr, message.topic.c_str(),
+// libmosquitto would send its PINGREQ after the queued PUBACKs. It accepts a
+// PINGRESP at any time, and the next read reports a failed connection.
+void MqttSession::send_keepalive() {
+  const Time now = SystemClock().get_monotonic_time();
+  if (now < next_keepalive_time_ || !is_connected_ || has_partial_output_ ||
+      !status_.ok()) {
+    return;
+  }
+  next_keepalive_time_ = now + kSecond;
+  constexpr std::array<std::uint8_t, 2> kPacket = {CMD_PINGREQ, 0};
+  if (SSL* const tls = static_cast<SSL*>(mosquitto_ssl_get(client_.get()))) {
+    SSL_write(tls, kPacket.data(), kPacket.size());
+  } else {
+    send(mosquitto_socket(client_.get()), kPacket.data(), kPacket.size(),
+         MSG_NOSIGNAL);
+  }
+}
+
+absl::StatusOr<int> MqttSession::publish_message(const MqttMessage& message,
+                                                 int qos) {
+  int packet_id = 0;
+  TWINWARP_RETURN_IF_ERROR(convert_result(
+      mosquitto_publish(client_.get(), &packet_id, message.topic.c_str(),
                         static_cast<int>(message.payload.size()),
-                        message.payload.data(), qos, /*retain=*/false));
+                        message.payload.data(), qos, /*retain=*/false)));
+  unpublished_packet_ids_.insert(packet_id);
+  return packet_id;
 }
 
 absl::Status MqttSession::convert_result(int result) const {
@@ -222,22 +309,28 @@ absl::Status MqttSession::convert_result(int result) const {
                       mosquitto_strerror(result))};
 }
 
-absl::StatusOr<bool> probe_delivers_copies(MqttOptions options,
-                                           const std::string& topic) {
+MqttOptions create_probe_options(MqttOptions options) {
   options.client_id += "-probe";
   options.is_persistent = false;
+  options.topic_filters.clear();
+  options.optional_filters.clear();
+  return options;
+}
+
+absl::StatusOr<bool> probe_delivers_copies(MqttOptions options,
+                                           const std::string& topic) {
+  options = create_probe_options(std::move(options));
   // "TOPIC/#" also matches "TOPIC".
   options.topic_filters = {topic, topic + "/#"};
-  options.optional_filters.clear();
   TWINWARP_ASSIGN_OR_RETURN(const auto session,
                             MqttSession::connect_to_broker(options));
   const SystemClock clock;
   const Time deadline = clock.get_monotonic_time() + kProbeTimeout;
   int copy_count = 0;
   for (bool has_published = false; clock.get_monotonic_time() < deadline;) {
-    TWINWARP_ASSIGN_OR_RETURN(
-        const std::vector<ReceivedMessage> messages,
-        session->acknowledge_and_receive(kLingerDuration));
+    TWINWARP_ASSIGN_OR_RETURN(const std::vector<ReceivedMessage> messages,
+                              session->receive_messages(kLingerDuration));
+    session->acknowledge_messages();
     for (const ReceivedMessage& message : messages) {
       if (message.payload == "probe end") {
         session->acknowledge_and_disconnect();
@@ -246,9 +339,10 @@ absl::StatusOr<bool> probe_delivers_copies(MqttOptions options,
       copy_count += message.payload == "probe" ? 1 : 0;
     }
     if (session->is_subscribed() && !std::exchange(has_published, true)) {
-      TWINWARP_RETURN_IF_ERROR(session->publish_message({topic, "probe"}, 1));
       TWINWARP_RETURN_IF_ERROR(
-          session->publish_message({topic, "probe end"}, 1));
+          session->publish_message({topic, "probe"}, 1).status());
+      TWINWARP_RETURN_IF_ERROR(
+          session->publish_message({topic, "probe end"}, 1).status());
     }
   }
   return absl::DeadlineExceededError(

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,8 @@ struct ReceivedMessage : MqttMessage {
   std::uint32_t subscription_id = 0;
   // The DUP flag.
   bool is_redelivery = false;
+  // Whether it may have waited in the broker's queue.
+  bool was_queued = false;
 };
 
 // One connection to an MQTT 5 broker, with a persistent session and QoS 1
@@ -47,19 +50,33 @@ class MqttSession {
   static absl::StatusOr<std::unique_ptr<MqttSession>> connect_to_broker(
       const MqttOptions& options);
 
-  // Acknowledges the messages that the previous call returned. Then waits up to
-  // `timeout` for more, and returns them in the broker's order.
-  absl::StatusOr<std::vector<ReceivedMessage>> acknowledge_and_receive(
+  // Waits up to `timeout` for messages, and returns them in the broker's order.
+  // Sends nothing while a received message is unacknowledged.
+  absl::StatusOr<std::vector<ReceivedMessage>> receive_messages(
       Duration timeout);
 
-  // Acknowledges the messages of the previous call, and disconnects.
+  // Lets receive_messages acknowledge all messages that it has returned.
+  void acknowledge_messages();
   void acknowledge_and_disconnect();
 
-  // Queues a message, which is sent with the next acknowledgements.
-  absl::Status publish_message(const MqttMessage& message, int qos);
+  // Call this at least once a second while messages are unacknowledged.
+  void send_keepalive();
 
+  // Queues a message, which is sent with the next acknowledgements. Returns its
+  // packet ID.
+  absl::StatusOr<int> publish_message(const MqttMessage& message, int qos);
+  bool is_published(int packet_id) const {
+    return !unpublished_packet_ids_.contains(packet_id);
+  }
+
+  // Whether the broker has accepted the connection.
+  bool is_connected() const { return is_connected_; }
+  // Whether it still had the session then.
+  bool is_resumed() const { return is_resumed_; }
   // Whether the broker has answered all subscriptions.
   bool is_subscribed() const { return suback_count_ == filters_.size(); }
+  // The same, or whether it sends the backlog that precedes those answers.
+  bool is_delivering() const { return is_subscribed() || has_message_; }
 
  private:
   explicit MqttSession(MqttOptions options);
@@ -68,6 +85,10 @@ class MqttSession {
   void set_callbacks();
   void handle_connack(int reason, bool supports_subscription_ids);
   void handle_suback(int reason);
+  void handle_message(ReceivedMessage message);
+  void write_packets();
+  // Returns whether one of the poll(2) `events` occurs within `timeout`.
+  bool poll_socket(std::int16_t events, Duration timeout) const;
   absl::Status convert_result(int result) const;
 
   MqttOptions options_;
@@ -76,11 +97,24 @@ class MqttSession {
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
   std::vector<ReceivedMessage> received_;
   std::size_t suback_count_ = 0;
+  std::size_t unacknowledged_count_ = 0;
+  std::set<int> unpublished_packet_ids_;
+  Time next_keepalive_time_ = 0;
+  bool is_connected_ = false;
+  bool is_resumed_ = false;
+  bool has_message_ = false;
+  bool was_window_full_ = false;
+  // Whether the last write may have ended within a packet.
+  bool has_partial_output_ = false;
   // Of the PUBLISH packet that was read last.
   bool has_dup_flag_ = false;
   // An error that a callback has met.
   absl::Status status_;
 };
+
+// Returns the options of the bridge's second connection, which has no session
+// and no subscriptions.
+MqttOptions create_probe_options(MqttOptions options);
 
 // Whether the broker delivers a message once for each matching subscription.
 // Other brokers deliver it once with all subscription identifiers, which

@@ -30,16 +30,20 @@ std::uint32_t compute_subscription_id(const std::string& filter) {
   return 1 + checksum % kMaxSubscriptionId;
 }
 
-bool CopyDetector::is_copy(const MqttMessage& message,
+bool CopyDetector::is_copy(std::size_t topic_hash, std::size_t content_hash,
                            std::uint32_t subscription_id) {
+  // It was queued for a subscription without an identifier.
+  if (subscription_id == 0) {
+    messages_by_topic_.erase(topic_hash);
+    return false;
+  }
   // Topics may contain IDs of messages or parts.
   constexpr std::size_t kMaxTopicCount = 1'000'000;
   if (messages_by_topic_.size() > kMaxTopicCount) messages_by_topic_.clear();
-  LastMessage& last = messages_by_topic_[message.topic];
-  const std::size_t hash = std::hash<std::string>()(message.payload);
-  if (hash != last.payload_hash ||
+  LastMessage& last = messages_by_topic_[topic_hash];
+  if (content_hash != last.content_hash ||
       std::ranges::count(last.subscription_ids, subscription_id) > 0) {
-    last.payload_hash = hash;
+    last.content_hash = content_hash;
     last.subscription_ids.clear();
   }
   last.subscription_ids.push_back(subscription_id);

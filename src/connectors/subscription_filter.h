@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "formats/mqtt_message.h"
 
 namespace twinwarp {
 
@@ -22,15 +21,16 @@ std::uint32_t compute_subscription_id(const std::string& filter);
 class CopyDetector {
  public:
   // Call this for each message in order of arrival.
-  bool is_copy(const MqttMessage& message, std::uint32_t subscription_id);
+  bool is_copy(std::size_t topic_hash, std::size_t content_hash,
+               std::uint32_t subscription_id);
 
  private:
   struct LastMessage {
-    std::size_t payload_hash = 0;
+    std::size_t content_hash = 0;
     std::vector<std::uint32_t> subscription_ids;
   };
 
-  absl::flat_hash_map<std::string, LastMessage> messages_by_topic_;
+  absl::flat_hash_map<std::size_t, LastMessage> messages_by_topic_;
 };
 
 }  // namespace twinwarp

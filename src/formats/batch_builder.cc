@@ -35,7 +35,7 @@ std::optional<SensorIndex> BatchBuilder::accept_resolution(
   return std::nullopt;
 }
 
-void BatchBuilder::add_sample(SensorIndex sensor,
+bool BatchBuilder::add_sample(SensorIndex sensor,
                               const absl::StatusOr<Sample>& sample) {
   absl::StatusOr<Value> value = Value::from_bad_quality();
   if (!sample.ok()) {
@@ -46,31 +46,21 @@ void BatchBuilder::add_sample(SensorIndex sensor,
   if (!value.ok()) {
     const std::string message(value.status().message());
     // The errors of plant::validate_value name the sensor already.
-    return add_invalid(
-        message.starts_with("sensor ")
-            ? message
-            : fmt::format("sensor=\"{}\": {}",
-                          plant::get_sensor_name(get_plant(), sensor),
-                          message));
+    add_invalid(message.starts_with("sensor ")
+                    ? message
+                    : fmt::format("sensor=\"{}\": {}",
+                                  plant::get_sensor_name(get_plant(), sensor),
+                                  message));
+    return false;
   }
   Reading reading{sample->time, sensor, sample->sequence.value_or(0), *value};
-  if (!sample->sequence) assign_sequence(reading);
+  if (!sample->sequence && assigns_sequences_) assign_sequence(reading);
   batch_.entries.push_back({reading, index_});
+  return true;
 }
 
 void BatchBuilder::add_invalid(std::string message) {
   batch_.refusals.push_back({.index = index_, .message = std::move(message)});
-}
-
-void BatchBuilder::add_death(SensorIndex sensor, Time time) {
-  add_sample(sensor, Sample{.time = std::max(time, get_last_time(sensor)),
-                            .is_good = false});
-}
-
-Time BatchBuilder::get_last_time(SensorIndex sensor) const {
-  const auto entry = histories_.find(sensor);
-  if (entry == histories_.end()) return kMinTime;
-  return entry->second.last_reading.value_or(Reading{.time = kMinTime}).time;
 }
 
 absl::StatusOr<Value> BatchBuilder::convert_value(SensorIndex sensor,
@@ -108,9 +98,15 @@ void BatchBuilder::assign_sequence(Reading& reading) {
     history.message_number = message_number_;
     history.message_hash = message_hash_;
   }
-  const std::optional<Reading>& last = history.last_reading;
+  std::optional<Reading> last = history.last_reading;
+  if (const std::optional<Reading>& inserted = history.inserted_reading;
+      inserted && inserted->time == reading.time &&
+      (!last || last->time != reading.time ||
+       last->sequence < inserted->sequence)) {
+    last = inserted;
+  }
   if (last && last->time == reading.time) {
-    reading.sequence = last->sequence + (last->value == reading.value ? 0 : 1);
+    reading.sequence = get_next_sequence(*last, reading.value);
   } else if (reading.value.get_type() == Value::Type::kBadQuality) {
     reading.sequence = options_.min_bad_quality_sequence;
   }

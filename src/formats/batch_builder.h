@@ -44,6 +44,12 @@ struct Sample {
   std::optional<std::uint32_t> sequence;
 };
 
+// Returns the sequence of `value` after `previous`, which has the same time.
+inline std::uint32_t get_next_sequence(const Reading& previous,
+                                       const Value& value) {
+  return previous.sequence + (previous.value == value ? 0 : 1);
+}
+
 class BatchBuilder {
  public:
   struct Options {
@@ -55,8 +61,19 @@ class BatchBuilder {
     std::uint32_t min_bad_quality_sequence = 0;
   };
 
+  // What decides the sequence of a sensor's next value.
+  struct SensorHistory {
+    std::optional<Reading> last_reading;
+    // `last_reading` before the message with `message_number`.
+    std::optional<Reading> reading_before_message;
+    // The last one that a SensorTracker has numbered.
+    std::optional<Reading> inserted_reading;
+    std::uint64_t message_number = 0;
+    std::size_t message_hash = 0;
+  };
+
   // `resolver` must outlive this object.
-  BatchBuilder(const SeriesResolver& resolver, Options options)
+  BatchBuilder(SeriesResolver& resolver, Options options)
       : resolver_(resolver), options_(options) {}
 
   // Sets the index of the entries and refusals that follow.
@@ -66,6 +83,9 @@ class BatchBuilder {
   // its readings get the same sequences again, and so are duplicates.
   void start_message(std::size_t content_hash);
 
+  // See SeriesResolver.
+  void select_time(Time time) { resolver_.select_time(time); }
+
   // Returns the sensor, or else accounts for one refused or ignored value.
   std::optional<SensorIndex> accept_series(const SeriesName& name) {
     return accept_resolution(resolver_.resolve_series(name));
@@ -73,24 +93,20 @@ class BatchBuilder {
   std::optional<SensorIndex> accept_resolution(
       const SeriesResolution& resolution);
 
-  // Adds a reading, or a refusal that names the sensor.
-  void add_sample(SensorIndex sensor, const absl::StatusOr<Sample>& sample);
+  // Adds a reading and returns true, or adds a refusal that names the sensor.
+  bool add_sample(SensorIndex sensor, const absl::StatusOr<Sample>& sample);
 
   void add_invalid(std::string message);
   void add_ignored(std::string_view rule, std::uint64_t count = 1) {
     batch_.ignored.add_count(rule, count);
   }
 
-  // Adds bad quality at `time`, or else just after the last reading of
-  // `sensor`.
-  void add_death(SensorIndex sensor, Time time);
+  // While false, a value without a sequence gets 0, and no history changes.
+  void set_assigns_sequences(bool assigns_sequences) {
+    assigns_sequences_ = assigns_sequences;
+  }
 
-  // Returns the time of the last reading of `sensor`, or kMinTime.
-  Time get_last_time(SensorIndex sensor) const;
-
-  // Numbers the next value of `sensor` as if it were the first.
-  void reset_sequence(SensorIndex sensor) { histories_.erase(sensor); }
-
+  SensorHistory& get_history(SensorIndex sensor) { return histories_[sensor]; }
   const SeriesResolver& get_resolver() const { return resolver_; }
   const plant::PlantDefinition& get_plant() const {
     return resolver_.get_plant();
@@ -100,23 +116,16 @@ class BatchBuilder {
   ReadingBatch& get_batch() { return batch_; }
 
  private:
-  struct SensorHistory {
-    std::optional<Reading> last_reading;
-    // `last_reading` before the message with `message_number`.
-    std::optional<Reading> reading_before_message;
-    std::uint64_t message_number = 0;
-    std::size_t message_hash = 0;
-  };
-
   absl::StatusOr<Value> convert_value(SensorIndex sensor, const RawValue& raw);
   void assign_sequence(Reading& reading);
 
-  const SeriesResolver& resolver_;
+  SeriesResolver& resolver_;
   Options options_;
   ReadingBatch batch_;
   absl::flat_hash_map<SensorIndex, SensorHistory> histories_;
   // The unit of the first value of each sensor that had one.
   absl::flat_hash_map<SensorIndex, std::string> units_;
+  bool assigns_sequences_ = true;
   std::uint32_t index_ = 0;
   std::uint64_t message_number_ = 0;
   std::size_t message_hash_ = 0;

@@ -18,6 +18,9 @@ constexpr auto kContainerNames = std::to_array<std::string_view>(
      "d", "vals", "items", "records", "tags"});
 constexpr auto kMetadataNames = std::to_array<std::string_view>(
     {"meta", "metadata", "header", "headers", "metadataversion"});
+constexpr auto kOtherSubjectPrefixes = std::to_array<std::string_view>(
+    {"prev", "last", "old", "next", "limit", "range", "threshold", "setpoint",
+     "alarm", "calibration", "config"});
 
 // Whether the user has named a field below `path`.
 bool has_declared_child(const FieldOptions& fields, const std::string& path) {
@@ -26,6 +29,13 @@ bool has_declared_child(const FieldOptions& fields, const std::string& path) {
   };
   return is_child(fields.time) || is_child(fields.value) ||
          is_child(fields.quality) || std::ranges::any_of(fields.tags, is_child);
+}
+
+// Whether a nested object is another sample, or a property of the series.
+bool is_other_subject(const std::string& name) {
+  return std::ranges::any_of(
+      kOtherSubjectPrefixes,
+      [&](std::string_view prefix) { return name.starts_with(prefix); });
 }
 
 class MemberLister {
@@ -42,6 +52,11 @@ class MemberLister {
       has_fields_ |= key == "fields";
     }
     add_members(object, "", false);
+    // The value's own time, quality or sequence wins over a nested one.
+    for (const FieldRole role :
+         {FieldRole::kTime, FieldRole::kQuality, FieldRole::kSequence}) {
+      if (has_own_member(role)) clear_nested_role(role);
+    }
     // Among series, "V" is a voltage and "Q" a reactive power.
     if (!has_value_ || std::ranges::any_of(members_, &JsonMember::is_known)) {
       for (JsonMember& member : members_) {
@@ -52,6 +67,24 @@ class MemberLister {
   }
 
  private:
+  bool has_own_member(FieldRole role) const {
+    return std::ranges::any_of(members_, [&](const JsonMember& member) {
+      // A "status" such as "RUNNING" is no quality.
+      return member.role == role && !member.is_metadata &&
+             (role != FieldRole::kQuality ||
+              fields_.get_quality_codes(member.key)
+                  .is_quality(convert_to_text(member.value)));
+    });
+  }
+
+  void clear_nested_role(FieldRole role) {
+    for (JsonMember& member : members_) {
+      if (member.is_metadata && member.role == role) {
+        member.role = FieldRole::kNone;
+      }
+    }
+  }
+
   bool is_quantity_symbol(const JsonMember& member) const {
     const bool is_quality =
         member.key == "q" && (has_value_ || !member.value.is_number());
@@ -59,9 +92,10 @@ class MemberLister {
            fields_.find_declared_role(member.key) == FieldRole::kNone;
   }
 
-  // `prefix` is the path of `object` and a dot, or empty.
+  // `prefix` is the path of `object` and a dot, or empty. Unless
+  // `describes_value`, only the members that the user has named have a role.
   void add_members(simdjson::dom::object object, const std::string& prefix,
-                   bool is_metadata) {
+                   bool is_metadata, bool describes_value = true) {
     for (const auto [key, value] : object) {
       const std::string path = prefix + std::string(key);
       const FieldRole role = fields_.find_declared_role(path);
@@ -72,9 +106,9 @@ class MemberLister {
       JsonMember member{
           .key = std::string(key), .value = value, .is_metadata = is_metadata};
       member.is_known = !is_metadata && is_known_key_(member.key);
-      if (!member.is_known) member.role = find_role(member);
+      if (!member.is_known && describes_value) member.role = find_role(member);
       if (member.is_known || member.role != FieldRole::kNone ||
-          !add_nested_members(member, path)) {
+          !add_nested_members(member, path, describes_value)) {
         members_.push_back(std::move(member));
       }
     }
@@ -103,7 +137,8 @@ class MemberLister {
   }
 
   // Returns false if `member` is a series or a container of them.
-  bool add_nested_members(const JsonMember& member, const std::string& path) {
+  bool add_nested_members(const JsonMember& member, const std::string& path,
+                          bool describes_value) {
     simdjson::dom::object object;
     if (member.value.get(object) != simdjson::SUCCESS ||
         path.size() > kMaxMetadataPathBytes) {
@@ -118,7 +153,8 @@ class MemberLister {
         member.is_metadata || contains_name(kMetadataNames, name) ||
         (has_certain_value_ && (name == "tags" || !is_container_key(name)));
     if (!is_metadata && !has_declared_child(fields_, path)) return false;
-    add_members(object, path + '.', is_metadata);
+    describes_value &= !is_metadata || !is_other_subject(name);
+    add_members(object, path + '.', is_metadata, describes_value);
     return true;
   }
 

@@ -7,9 +7,9 @@
 #include <array>
 #include <utility>
 
-#include "absl/hash/hash.h"
 #include "formats/json_members.h"
 #include "formats/mqtt_json.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {
@@ -49,7 +49,7 @@ MqttDecoder::MqttDecoder(const plant::PlantDefinition& plant,
     : options_(options),
       resolver_(plant, options.tag_map, bindings_, {}),
       builder_(resolver_, {.numbers = NumberFormat(options.decimal_separator)}),
-      sparkplug_(builder_) {}
+      sparkplug_(builder_, tracker_) {}
 
 MqttDecoder::Result MqttDecoder::decode_message(const MqttMessage& message,
                                                 Times times) {
@@ -58,24 +58,33 @@ MqttDecoder::Result MqttDecoder::decode_message(const MqttMessage& message,
                               times.earliest_time, times.arrival_time);
     return take_result();
   }
-  builder_.start_message(absl::HashOf(message.topic, message.payload));
-  decode_json_message(message, options_,
-                      options_.uses_arrival_time
-                          ? std::optional(times.arrival_time)
-                          : std::nullopt,
-                      builder_);
-  Result result = take_result();
-  if (result.batch.entries.empty()) return result;
-  std::set<SensorIndex>& sensors = sensors_by_topic_[message.topic + '/'];
-  for (const ReadingBatch::Entry& entry : result.batch.entries) {
-    sensors.insert(entry.reading.sensor);
+  tracker_.start_message({message.topic, message.packet_id == 0},
+                         compute_content_hash(message), times.arrival_time);
+  decode_json(message, times.arrival_time);
+  for (const ReadingBatch::Entry& entry : builder_.get_batch().entries) {
+    tracker_.record_measurement(entry.reading, /*is_historical=*/false);
   }
-  return result;
+  return take_result();
+}
+
+MqttDecoder::Result MqttDecoder::decode_redelivery(const MqttMessage& message,
+                                                   Time arrival_time) {
+  builder_.set_assigns_sequences(false);
+  decode_json(message, arrival_time);
+  builder_.set_assigns_sequences(true);
+  return take_result();
+}
+
+void MqttDecoder::decode_json(const MqttMessage& message, Time arrival_time) {
+  decode_json_message(
+      message, options_,
+      options_.uses_arrival_time ? std::optional(arrival_time) : std::nullopt,
+      builder_);
 }
 
 MqttDecoder::Result MqttDecoder::decode_will(const MqttMessage& message,
                                              Times times) {
-  builder_.start_message(times.arrival_time);
+  tracker_.start_message({}, times.arrival_time, times.arrival_time);
   const std::optional<bool> is_online = parse_is_online(message.payload);
   if (!is_online) {
     builder_.add_invalid(fmt::format(
@@ -85,28 +94,54 @@ MqttDecoder::Result MqttDecoder::decode_will(const MqttMessage& message,
   // Empty if the topic has one level.
   const std::string parent =
       message.topic.substr(0, message.topic.rfind('/') + 1);
-  std::set<SensorIndex> sensors;
-  auto entry = sensors_by_topic_.lower_bound(parent);
-  while (!*is_online && entry != sensors_by_topic_.end() &&
-         entry->first.starts_with(parent)) {
-    sensors.merge(entry->second);
-    entry = sensors_by_topic_.erase(entry);
+  const auto is_affected = [&](const SensorTracker::Origin& origin) {
+    return !is_sparkplug_topic(origin.topic) &&
+           (origin.topic.starts_with(parent) ||
+            origin.topic ==
+                std::string_view(parent).substr(0, parent.size() - 1));
+  };
+  if (*is_online ||
+      tracker_.add_deaths(is_affected, times.earliest_time) == 0) {
+    builder_.add_ignored("will that affects no sensor");
   }
-  for (const SensorIndex sensor : sensors) {
-    builder_.add_death(sensor, times.earliest_time);
-  }
-  if (sensors.empty()) builder_.add_ignored("will that affects no sensor");
   return take_result();
 }
 
 MqttDecoder::Result MqttDecoder::handle_reconnect(Times times) {
   sparkplug_.end_sessions(times.earliest_time, times.arrival_time);
-  // The broker may deliver messages again, and they must get the same
-  // sequences.
-  for (const auto& [topic, sensors] : sensors_by_topic_) {
-    for (const SensorIndex sensor : sensors) builder_.reset_sequence(sensor);
-  }
+  tracker_.start_message({}, times.arrival_time, times.arrival_time);
+  tracker_.add_deaths(
+      [](const SensorTracker::Origin& origin) { return origin.has_qos_0; },
+      times.earliest_time);
   return take_result();
+}
+
+void MqttDecoder::export_state(bool exports_all, pb::MqttState& state) {
+  tracker_.export_sensors(exports_all, state);
+  if (exports_all) new_bindings_ = bindings_.list_own_bindings();
+  for (const SeriesBinding& binding : std::exchange(new_bindings_, {})) {
+    pb::MqttState::Binding& stored = *state.add_bindings();
+    stored.set_sensor(binding.sensor);
+    stored.set_scope(binding.scope);
+    stored.set_tag(binding.tag);
+  }
+}
+
+void MqttDecoder::import_state(const pb::MqttState& state) {
+  for (const pb::MqttState::Binding& stored : state.bindings()) {
+    bindings_.bind_series({stored.sensor(), stored.scope(), stored.tag()});
+  }
+  absl::flat_hash_set<SensorIndex> imported_sensors;
+  for (int index = state.sensors_size() - 1; index >= 0; --index) {
+    const pb::MqttSensorState& stored = state.sensors(index);
+    const std::optional<SensorIndex> sensor =
+        plant::find_sensor(builder_.get_plant(), stored.sensor());
+    if (!sensor || !imported_sensors.insert(*sensor).second) continue;
+    tracker_.import_sensor(*sensor, stored);
+    if (is_sparkplug_topic(stored.topic())) {
+      sparkplug_.restore_sensor(stored.topic(), *sensor, stored.is_dead());
+    }
+  }
 }
 
 MqttDecoder::Result MqttDecoder::skip_message(const MqttMessage& message,
@@ -120,6 +155,7 @@ MqttDecoder::Result MqttDecoder::skip_message(const MqttMessage& message,
 
 MqttDecoder::Result MqttDecoder::expire_messages(Time deadline, Times times) {
   sparkplug_.expire_messages(deadline, times.arrival_time);
+  tracker_.add_corrections(times.earliest_time);
   return take_result();
 }
 

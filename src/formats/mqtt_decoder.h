@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -39,11 +37,16 @@ class MqttDecoder {
 
   Result decode_message(const MqttMessage& message, Times times);
 
+  // Decodes a JSON or text message again, and changes no sequence. Its values
+  // get sequence 0, unless the payload has another.
+  Result decode_redelivery(const MqttMessage& message, Time arrival_time);
+
   // Call this for a message whose values are not to be read.
   Result skip_message(const MqttMessage& message, Times times);
 
-  // See SparkplugDecoder. Call this before acknowledging messages, and keep the
-  // watermark below get_earliest_waiting_time.
+  // See SparkplugDecoder; also adds the corrections of SensorTracker. Call this
+  // before acknowledging messages, and keep the watermark below
+  // get_earliest_waiting_time.
   Result expire_messages(Time deadline, Times times);
   Time get_earliest_waiting_time() const {
     return sparkplug_.get_earliest_waiting_time();
@@ -54,19 +57,32 @@ class MqttDecoder {
   // at or below the parent of the will's topic.
   Result decode_will(const MqttMessage& message, Times times);
 
-  // Call this after a new connection to the broker.
+  // Call this after a new connection to the broker, which has kept no message
+  // with QoS 0. Reports bad quality for the sensors of such messages.
   Result handle_reconnect(Times times);
 
+  // Call this if the cluster has refused `time` as too far ahead.
+  void discard_future_time(SensorIndex sensor, Time time) {
+    tracker_.discard_future_time(sensor, time);
+  }
+
+  // Appends the sensors and bindings that have changed since the last call, or
+  // all of them.
+  void export_state(bool exports_all, pb::MqttState& state);
+  // Continues an earlier run, whose exports are concatenated in `state`.
+  void import_state(const pb::MqttState& state);
+
  private:
+  void decode_json(const MqttMessage& message, Time arrival_time);
   Result take_result();
 
   const MqttFormatOptions& options_;
-  SeriesBindings bindings_;
+  std::vector<SeriesBinding> new_bindings_;
+  SeriesBindings bindings_{new_bindings_};
   SeriesResolver resolver_;
   BatchBuilder builder_;
+  SensorTracker tracker_{builder_};
   SparkplugDecoder sparkplug_;
-  // Each key is a topic and a slash.
-  std::map<std::string, std::set<SensorIndex>> sensors_by_topic_;
 };
 
 }  // namespace twinwarp

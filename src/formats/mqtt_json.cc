@@ -204,6 +204,7 @@ class JsonDecoder {
   }
 
   void add_value(const absl::StatusOr<RawValue>& value, const Scope& scope) {
+    select_time(scope);
     const std::optional<SensorIndex> sensor =
         builder_.accept_series(scope.get_name());
     if (!sensor) return;
@@ -221,7 +222,13 @@ class JsonDecoder {
   }
 
  private:
+  void select_time(const Scope& scope) const {
+    builder_.select_time(
+        scope.has_time && scope.sample.ok() ? scope.sample->time : kMaxTime);
+  }
+
   bool is_known_series(const Scope& scope) const {
+    select_time(scope);
     return builder_.get_resolver().is_known_series(scope.get_name());
   }
 

@@ -306,6 +306,32 @@ TEST_F(MqttJsonTest, CountsOpcUaMessagesWithoutValues) {
   }
 }
 
+TEST_F(MqttJsonTest, NestedObjectsDoNotReplaceTheTimeOrQualityOfAValue) {
+  for (const std::string members :
+       {R"("previous": {"value": 0, "quality": "Bad"})",
+        R"("limits": {"valid": false})",
+        R"("quality": "Good", "backup": {"quality": "Bad"})",
+        R"("backup": {"value": 1, "sourceTimestamp": 1})"}) {
+    EXPECT_THAT(decode_payload("p/a", R"({"value": 7.5, "timestamp": 2, )" +
+                                          members + "}"),
+                ElementsAre("a@2000=7.5"))
+        << members;
+  }
+}
+
+TEST_F(MqttJsonTest, ValueThatADeviceBufferedBeforeItsWillIsRepeated) {
+  decode_payload("p/weld/fault", R"({"ts": 1, "value": 1})");
+  decoder.decode_will({"p/weld/state", "offline"}, kTimes);
+
+  for (const int time : {2, 3, 4}) {
+    decode_payload("p/weld/fault",
+                   fmt::format(R"({{"ts": {}, "value": {}}})", time, time % 2));
+  }
+
+  EXPECT_THAT(format_batch(decoder.expire_messages(0, kTimes).batch),
+              ElementsAre("weld.fault@50000#1=0"));
+}
+
 TEST_F(MqttJsonTest, UserNamesThePaths) {
   options.fields = {.time = "head.at",
                     .tags = {"src"},

@@ -12,4 +12,9 @@ struct MqttMessage {
   std::uint16_t packet_id = 0;
 };
 
+// The result is the same in every process.
+inline std::size_t compute_content_hash(const MqttMessage& message) {
+  return std::hash<std::string>()(message.topic + '\0' + message.payload);
+}
+
 }  // namespace twinwarp

@@ -90,7 +90,9 @@ std::string SeriesBindings::bind_series(const SeriesBinding& binding) {
   constexpr std::size_t kMaxBindingCount = 4'000'000;
   const std::scoped_lock lock(mutex_);
   if (tags_.size() > kMaxBindingCount) tags_.clear();
-  return tags_.try_emplace(key, binding.tag).first->second;
+  const auto [entry, is_new] = tags_.try_emplace(key, binding.tag);
+  if (is_new && additions_ != nullptr) additions_->push_back(binding);
+  return entry->second;
 }
 
 std::vector<SeriesBinding> SeriesBindings::list_own_bindings() const {

@@ -66,6 +66,9 @@ class SeriesBindings {
   SeriesBindings() = default;
   // The bindings of `parent` apply too. It must outlive this object.
   explicit SeriesBindings(const SeriesBindings* parent) : parent_(parent) {}
+  // Appends each new binding to `additions`, which must outlive this object.
+  explicit SeriesBindings(std::vector<SeriesBinding>& additions)
+      : additions_(&additions) {}
 
   // Adds `binding` unless its sensor has one, and returns the sensor's tag.
   std::string bind_series(const SeriesBinding& binding);
@@ -75,6 +78,7 @@ class SeriesBindings {
 
  private:
   const SeriesBindings* parent_ = nullptr;
+  std::vector<SeriesBinding>* additions_ = nullptr;
   mutable std::mutex mutex_;
   absl::flat_hash_map<std::pair<std::string, std::uint64_t>, std::string> tags_;
 };

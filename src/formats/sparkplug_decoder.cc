@@ -28,15 +28,17 @@ bool is_protocol_metric(std::string_view name) {
 class SparkplugDecoder::PayloadDecoder {
  public:
   // `path` is the group ID, the edge node ID and, if any, the device ID.
-  PayloadDecoder(BatchBuilder& builder, Device& device,
+  PayloadDecoder(BatchBuilder& builder, SensorTracker& tracker, Device& device,
                  std::vector<PathSegment> path, bool is_birth)
       : builder_(builder),
+        tracker_(tracker),
         device_(device),
         path_(std::move(path)),
         is_birth_(is_birth) {}
 
   // Returns false if an alias is unknown.
   bool decode_payload(const pb::SparkplugPayload& payload) {
+    payload_timestamp_ = payload.timestamp();
     for (const Metric& metric : payload.metrics()) {
       add_metric(metric, {.timestamp = payload.timestamp()});
     }
@@ -96,15 +98,22 @@ class SparkplugDecoder::PayloadDecoder {
                parent.is_historical || metric.is_historical(),
                parent.is_good.value_or(false) ? has_good_quality(metric)
                                               : parent.is_good};
-    // A birth states what holds now, however long ago the value changed.
-    const bool is_restated = is_birth_ && !own.is_historical;
-    if (is_restated) own.timestamp = std::max(own.timestamp, parent.timestamp);
     if (metric.template_value().metrics_size() > 0) {
       for (const Metric& member : metric.template_value().metrics()) {
         add_metric(member, own);
       }
       return;
     }
+    // A birth states what holds now, however long ago the value changed.
+    const bool is_restated = is_birth_ && !own.is_historical;
+    Time change_time = kMinTime;
+    if (is_restated && own.timestamp < payload_timestamp_) {
+      change_time =
+          convert_sparkplug_timestamp(own.timestamp).value_or(kMinTime);
+      own.timestamp = payload_timestamp_;
+    }
+    builder_.select_time(
+        convert_sparkplug_timestamp(own.timestamp).value_or(kMaxTime));
     const SeriesName series = get_series_name(*name);
     if (is_protocol_metric(*name) &&
         !builder_.get_resolver().is_known_series(series)) {
@@ -116,12 +125,17 @@ class SparkplugDecoder::PayloadDecoder {
     if (is_restated && is_event_sensor(builder_.get_plant(), *sensor)) {
       return builder_.add_ignored("event that a Sparkplug birth repeats");
     }
-    absl::StatusOr<Sample> sample = create_sample(metric, *name, own);
-    // The time of a death comes from the bridge's clock, and may be later.
-    if (sample.ok() && is_restated) {
-      sample->time = std::max(sample->time, builder_.get_last_time(*sensor));
+    const absl::StatusOr<Sample> sample = create_sample(metric, *name, own);
+    if (!sample.ok()) {
+      builder_.add_sample(*sensor, sample);
+    } else if (is_restated) {
+      // An edge node that has not polled a metric yet has no measurement.
+      const bool is_measured = sample->is_good && !metric.is_null();
+      tracker_.add_restatement(*sensor, *sample,
+                               is_measured ? change_time : kMinTime);
+    } else {
+      tracker_.add_measurement(*sensor, *sample, own.is_historical);
     }
-    builder_.add_sample(*sensor, sample);
   }
 
   absl::StatusOr<Sample> create_sample(const Metric& metric,
@@ -139,8 +153,10 @@ class SparkplugDecoder::PayloadDecoder {
   }
 
   BatchBuilder& builder_;
+  SensorTracker& tracker_;
   Device& device_;
   std::vector<PathSegment> path_;
+  std::uint64_t payload_timestamp_ = 0;
   bool is_birth_;
   bool has_unknown_alias_ = false;
 };
@@ -162,6 +178,14 @@ std::uint64_t SparkplugDecoder::EdgeNode::count_missing_messages(
     return 0;
   }
   return (message.payload.seq() - *last_sequence - 1) % kSequenceModulus;
+}
+
+void SparkplugDecoder::restore_sensor(const std::string& topic,
+                                      SensorIndex sensor, bool is_dead) {
+  std::vector<std::string> levels = absl::StrSplit(topic, '/');
+  levels.resize(5);
+  Device& device = edge_nodes_[{levels[1], levels[3]}].devices[levels[4]];
+  if (!is_dead) device.sensors.insert(sensor);
 }
 
 void SparkplugDecoder::decode_message(const MqttMessage& message,
@@ -191,7 +215,8 @@ void SparkplugDecoder::decode_message(const MqttMessage& message,
   }
   order_message(
       {levels[1], levels[3]},
-      {.action = action,
+      {.topic = message.topic,
+       .action = action,
        .device_id = is_device_message ? std::optional(levels[4]) : std::nullopt,
        .payload = *std::move(payload),
        .payload_hash = std::hash<std::string>()(message.payload),
@@ -241,6 +266,9 @@ void SparkplugDecoder::expire_messages(Time deadline, Time now) {
     }
   }
   for (const NodeId& id : ids) release_messages(id, /*skips_gaps=*/true, now);
+  for (const NodeId& id : nodes_without_birth_) {
+    request_rebirth(id, edge_nodes_[id], now);
+  }
 }
 
 Time SparkplugDecoder::get_earliest_waiting_time() const {
@@ -255,10 +283,12 @@ void SparkplugDecoder::apply_message(const NodeId& id, const Message& message,
                                      Time now) {
   EdgeNode& node = edge_nodes_[id];
   const pb::SparkplugPayload& payload = message.payload;
-  builder_.start_message(message.payload_hash);
+  tracker_.start_message({message.topic}, message.payload_hash, now);
   if (!message.device_id && message.action == "DEATH") {
-    return apply_node_death(node, find_birth_sequence(payload),
-                            message.earliest_time);
+    apply_node_death(node, find_birth_sequence(payload), message.earliest_time);
+    // It sends a birth by itself when it returns.
+    if (!node.is_in_session) nodes_without_birth_.erase(id);
+    return;
   }
   const bool is_birth = message.action == "BIRTH";
   const bool is_node_birth = is_birth && !message.device_id;
@@ -267,40 +297,45 @@ void SparkplugDecoder::apply_message(const NodeId& id, const Message& message,
     for (auto& [device_id, device] : node.devices) device.alias_names.clear();
     node.is_in_session = is_node_birth;
   }
-  if (is_node_birth) node.birth_sequence = find_birth_sequence(payload);
+  if (is_node_birth) {
+    node.birth_sequence = find_birth_sequence(payload);
+    nodes_without_birth_.erase(id);
+  }
   node.last_payload_hash = message.payload_hash;
   if (payload.has_seq()) node.last_sequence = payload.seq();
 
   Device& device = node.devices[message.device_id.value_or("")];
   bool needs_rebirth = !node.is_in_session;
   if (message.action == "DEATH") {
-    end_device(device, convert_sparkplug_timestamp(payload.timestamp())
-                           .value_or(message.earliest_time));
+    const Time time =
+        convert_sparkplug_timestamp(payload.timestamp()).value_or(kMaxTime);
+    end_device(device, time <= now + SensorTracker::kMaxLead
+                           ? time
+                           : message.earliest_time);
   } else if (message.reads_metrics) {
     if (is_birth) device = {.sensors = std::move(device.sensors)};
     std::vector<PathSegment> path = {{id.first}, {id.second}};
     if (message.device_id) path.push_back({*message.device_id});
     needs_rebirth |=
-        !PayloadDecoder(builder_, device, std::move(path), is_birth)
+        !PayloadDecoder(builder_, tracker_, device, std::move(path), is_birth)
              .decode_payload(payload);
   }
-  if (needs_rebirth && message.reads_metrics && now >= node.next_rebirth_time) {
-    request_rebirth(id, node, now);
-  }
+  if (needs_rebirth && message.reads_metrics) request_rebirth(id, node, now);
 }
 
 void SparkplugDecoder::end_sessions(Time earliest_time, Time now) {
   for (auto& [id, node] : edge_nodes_) {
+    node.next_rebirth_time = kMinTime;
     request_rebirth(id, node, now);
     release_messages(id, /*skips_gaps=*/true, now);
-    builder_.start_message(now);
+    tracker_.start_message({}, now, now);
     end_node(node, earliest_time);
   }
 }
 
 void SparkplugDecoder::end_device(Device& device, Time time) {
   for (const SensorIndex sensor : device.sensors)
-    builder_.add_death(sensor, time);
+    tracker_.add_death(sensor, time);
   device.sensors.clear();
   device.alias_names.clear();
 }
@@ -329,6 +364,12 @@ void SparkplugDecoder::apply_node_death(EdgeNode& node,
 
 void SparkplugDecoder::request_rebirth(const NodeId& id, EdgeNode& node,
                                        Time now) {
+  nodes_without_birth_.insert(id);
+  // The second condition fails after the clock has stepped back.
+  if (now < node.next_rebirth_time &&
+      node.next_rebirth_time <= now + kRebirthInterval) {
+    return;
+  }
   node.next_rebirth_time = now + kRebirthInterval;
   commands_.push_back({fmt::format("spBv1.0/{}/NCMD/{}", id.first, id.second),
                        encode_rebirth_request(now)});

@@ -12,6 +12,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "formats/batch_builder.h"
 #include "formats/mqtt_message.h"
+#include "formats/sensor_tracker.h"
 #include "formats/sparkplug.pb.h"
 
 namespace twinwarp {
@@ -37,15 +38,21 @@ class SparkplugDecoder {
   // How long a message waits for those with lower sequence numbers.
   static constexpr Duration kReorderTimeout = 250 * kMillisecond;
 
-  // `builder` must outlive this object.
-  explicit SparkplugDecoder(BatchBuilder& builder) : builder_(builder) {}
+  // Both arguments must outlive this object.
+  SparkplugDecoder(BatchBuilder& builder, SensorTracker& tracker)
+      : builder_(builder), tracker_(tracker) {}
+
+  // Declares that an earlier run has read `sensor` from a message on `topic`.
+  void restore_sensor(const std::string& topic, SensorIndex sensor,
+                      bool is_dead);
 
   // Unless `reads_metrics`, the message only advances its edge node's session.
   void decode_message(const MqttMessage& message, bool reads_metrics,
                       Time earliest_time, Time now);
 
   // Decodes the messages that wait for a missing one and whose timeout ends at
-  // or before `deadline`. One with QoS 1 has a timeout of 0.
+  // or before `deadline`. One with QoS 1 has a timeout of 0. Also repeats
+  // the unanswered requests for rebirths.
   void expire_messages(Time deadline, Time now);
 
   // Returns the lowest `earliest_time` of a waiting message, or kMaxTime.
@@ -71,6 +78,7 @@ class SparkplugDecoder {
   };
 
   struct Message {
+    std::string topic;
     // "BIRTH", "DATA" or "DEATH".
     std::string action;
     // Absent for a message of the edge node itself.
@@ -109,10 +117,13 @@ class SparkplugDecoder {
   void end_node(EdgeNode& node, Time time);
   void apply_node_death(EdgeNode& node, std::optional<std::uint64_t> sequence,
                         Time time);
+  // Sends the request now, or when kRebirthInterval has passed.
   void request_rebirth(const NodeId& id, EdgeNode& node, Time now);
 
   BatchBuilder& builder_;
+  SensorTracker& tracker_;
   std::map<NodeId, EdgeNode> edge_nodes_;
+  std::set<NodeId> nodes_without_birth_;
   // No entry is empty.
   std::map<NodeId, std::vector<Message>> waiting_messages_;
   std::vector<MqttMessage> commands_;

@@ -202,6 +202,48 @@ TEST_F(SparkplugDecoderTest, ValuesOfOneMillisecondKeepTheirOrder) {
               ElementsAre("weld.fault@200=true", "weld.fault@200#1=false"));
 }
 
+TEST_F(SparkplugDecoderTest, BirthDoesNotOverrideANewerChange) {
+  const auto finish_batch = [this] {
+    return format_result(decoder.expire_messages(0, times));
+  };
+  decode_payload("NBIRTH/n", R"(timestamp: 500 seq: 0
+      metrics {name: "weld.fault" timestamp: 200 boolean_value: true}
+      metrics {name: "seal.count" timestamp: 200 double_value: 5})");
+
+  decode_payload("NDATA/n", R"(timestamp: 600 seq: 1
+      metrics {name: "weld.fault" timestamp: 190 boolean_value: false}
+      metrics {name: "weld.fault" timestamp: 300 is_historical: true
+               boolean_value: false})");
+  EXPECT_THAT(finish_batch(), IsEmpty());
+  EXPECT_THAT(decode_payload("NDATA/n", R"(timestamp: 600 seq: 2
+      metrics {name: "weld.fault" timestamp: 400 boolean_value: false}
+      metrics {name: "seal.count" timestamp: 400 double_value: 6})"),
+              ElementsAre("weld.fault@400=false", "seal.count@500#1=6"));
+  EXPECT_THAT(finish_batch(), ElementsAre("weld.fault@500#1=false"));
+}
+
+TEST_F(SparkplugDecoderTest, DeathFollowsTheNewestTimeThatIsNotRefused) {
+  decode_payload("NDATA/n", R"(timestamp: 900 seq: 1
+      metrics {alias: 1 int_value: 1}
+      metrics {alias: 1 timestamp: 300 is_historical: true int_value: 2}
+      metrics {alias: 2 timestamp: 3600000 boolean_value: true})");
+
+  EXPECT_THAT(decode_payload("NDEATH/n", ""),
+              ElementsAre("a@900#1=null", "done@150=null"));
+}
+
+TEST_F(SparkplugDecoderTest, RepeatsTheRequestUntilTheBirthArrives) {
+  const auto advance_interval = [this] {
+    times.arrival_time += SparkplugDecoder::kRebirthInterval;
+    return format_result(decoder.expire_messages(0, times));
+  };
+  EXPECT_THAT(decode_payload("NDATA/n", "seq: 90"), ElementsAre(kRebirthTopic));
+
+  EXPECT_THAT(advance_interval(), ElementsAre(kRebirthTopic));
+  decode_payload("NBIRTH/n", "timestamp: 200 seq: 0");
+  EXPECT_THAT(advance_interval(), IsEmpty());
+}
+
 TEST_F(SparkplugDecoderTest, TwoDevicesDoNotShareASensor) {
   const std::string birth =
       R"(timestamp: 200 metrics {name: "Temperature" double_value: 21} seq: )";

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+
+#include "base/clock.h"
+
+namespace twinwarp {
+
+// Decides the watermark of an MQTT bridge. See journal/mqtt-bridge.md.
+//
+// The clock cannot tell how much the broker still queues for the bridge. So the
+// bridge publishes markers with its time to itself: once one returns, so have
+// the messages that reached the broker before it. The backlog of an outage has
+// no markers, so there the watermark trails the timestamps.
+class BridgeWatermark {
+ public:
+  // `clock` must outlive this object. See BridgeOptions for the others.
+  BridgeWatermark(const Clock& clock, Duration max_disorder,
+                  Duration reconnect_grace)
+      : clock_(clock),
+        max_disorder_(max_disorder),
+        reconnect_grace_(reconnect_grace) {}
+
+  // Call these when the bridge talks to the broker.
+
+  void start_connection(bool follows_outage);
+  // Returns the time of a marker that is to be published now.
+  std::optional<Time> take_due_marker();
+  void record_reception();
+  // While the bridge does not read, it cannot notice a silence of the broker.
+  void record_suspension() { unanswered_since_.reset(); }
+  // False if messages that an outage has delayed may follow that marker.
+  bool is_valid_marker(Time marker_time) const;
+
+  // Call these in order of arrival, after the readings of earlier messages.
+
+  void apply_marker(Time marker_time);
+  // `reading_time` is the newest of a message with QoS 1. Those with QoS 0 can
+  // overtake a backlog.
+  void add_timestamp(Time reading_time, Time arrival_time);
+
+  // Call this with a time up to which the cluster accepts no more readings.
+  void raise_watermark(Time closed_time);
+
+  // Returns a time after the watermark, if there is one.
+  std::optional<Time> get_earliest_time() const;
+
+  // Returns a watermark below `limit` if one is to be sent now. Call this only
+  // while the bridge is connected.
+  std::optional<Time> take_watermark(Time limit);
+
+ private:
+  // The lowest timestamps of the messages that arrived in an interval.
+  struct Window {
+    Time start_time = 0;
+    Time lowest_time = kMaxTime;
+    // Whether it is more than an arrival time.
+    bool is_from_device = false;
+  };
+
+  void start_grace(Duration duration);
+  void close_window(Time arrival_time);
+  void follow_timestamps(Time now);
+
+  const Clock& clock_;
+  Duration max_disorder_;
+  Duration reconnect_grace_;
+  std::optional<Time> watermark_;
+  std::optional<Time> sent_watermark_;
+  Time first_valid_marker_time_ = kMaxTime;
+  std::optional<Window> open_window_;
+  std::optional<Window> closed_window_;
+  // The following are monotonic times.
+  Time grace_end_time_ = 0;
+  Time next_marker_time_ = 0;
+  // Of the first marker since the last reception.
+  std::optional<Time> unanswered_since_;
+  // From when the watermark follows the timestamps.
+  Time follow_time_ = 0;
+  Time send_time_ = 0;
+};
+
+}  // namespace twinwarp

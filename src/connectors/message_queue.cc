@@ -1,0 +1,87 @@
+#include "connectors/message_queue.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+namespace twinwarp {
+namespace {
+
+constexpr std::size_t kMaxQueuedBytes = 64 << 20;
+// Arrival times follow a clock that steps back by more than this.
+constexpr Duration kMaxArrivalLead = kSecond;
+constexpr Duration kMinSpreadDuration = kSecond;
+
+std::size_t count_entry_bytes(const MessageQueue::Entry& entry) {
+  return sizeof(entry) + entry.message.topic.size() +
+         entry.message.payload.size();
+}
+
+bool is_blocking_entry(const MessageQueue::Entry& entry) {
+  return entry.message.packet_id != 0 && !entry.is_marker;
+}
+
+}  // namespace
+
+void MessageQueue::push_entry(Entry entry) {
+  entry.arrival_time = take_arrival_time();
+  entry.monotonic_time = clock_.get_monotonic_time();
+  byte_count_ += count_entry_bytes(entry);
+  if (is_blocking_entry(entry)) ++blocking_count_;
+  entries_.push_back(std::move(entry));
+}
+
+std::optional<MessageQueue::Entry> MessageQueue::pop_entry(
+    Time monotonic_time) {
+  if (entries_.empty() || (entries_.front().monotonic_time > monotonic_time &&
+                           byte_count_ <= kMaxQueuedBytes)) {
+    return std::nullopt;
+  }
+  Entry entry = std::move(entries_.front());
+  entries_.pop_front();
+  popped_time_ = entry.arrival_time;
+  byte_count_ -= count_entry_bytes(entry);
+  if (is_blocking_entry(entry)) --blocking_count_;
+  return entry;
+}
+
+void MessageQueue::spread_backlog(Time commit_point) {
+  const auto start = std::find_if(
+      entries_.rbegin(), entries_.rend(),
+      [](const Entry& entry) { return entry.is_session_resumed.has_value(); });
+  if (start == entries_.rend()) return;
+  const auto first = start.base() - 1;
+  const Time end_time = first->arrival_time;
+  const Time begin_time = first == entries_.begin()
+                              ? popped_time_.value_or(end_time)
+                              : (first - 1)->arrival_time;
+  if (begin_time <= commit_point || end_time - begin_time < kMinSpreadDuration)
+    return;
+  std::set<std::pair<std::size_t, std::uint32_t>> contents;
+  auto last = first;
+  while (last + 1 != entries_.end() && (last + 1)->message.was_queued) {
+    const ReceivedMessage& message = (++last)->message;
+    contents.emplace(compute_content_hash(message), message.subscription_id);
+  }
+  const std::ptrdiff_t count = last - first;
+  if (std::ssize(contents) == count) return;
+  for (std::ptrdiff_t index = 0; index <= count; ++index) {
+    first[index].arrival_time =
+        begin_time + 1 + (end_time - begin_time - 1) / count * index;
+  }
+}
+
+Time MessageQueue::take_front_time() {
+  return entries_.empty() ? take_arrival_time() : entries_.front().arrival_time;
+}
+
+Time MessageQueue::take_arrival_time() {
+  // Strictly increasing, so that arrival times do not conflict.
+  const Time now = clock_.get_wall_time();
+  arrival_time_ = arrival_time_ - now > kMaxArrivalLead
+                      ? now
+                      : std::max(arrival_time_ + 1, now);
+  return arrival_time_;
+}
+
+}  // namespace twinwarp

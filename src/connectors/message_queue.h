@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/clock.h"
+#include "connectors/mqtt_session.h"
+
+namespace twinwarp {
+
+// What an MQTT bridge has received but not decoded, with the arrival times.
+class MessageQueue {
+ public:
+  struct Entry {
+    ReceivedMessage message;
+    // Set if the entry is the start of a connection instead of a message.
+    std::optional<bool> is_session_resumed;
+    bool is_marker = false;
+    // Set for a marker that the watermark may follow.
+    std::optional<Time> marker_time;
+    Time arrival_time = 0;
+    Time monotonic_time = 0;
+  };
+
+  // `clock` must outlive this object. `last_arrival_time` is of an earlier run.
+  MessageQueue(const Clock& clock, std::optional<Time> last_arrival_time)
+      : clock_(clock), popped_time_(last_arrival_time) {}
+
+  // Sets the last two fields of `entry`.
+  void push_entry(Entry entry);
+
+  // Returns the first entry if it arrived by `monotonic_time`, or if the queue
+  // is full.
+  std::optional<Entry> pop_entry(Time monotonic_time);
+
+  // Spreads the messages that waited in the broker for the last connection
+  // evenly over that wait, if two of them are equal: at nearly one time, those
+  // would count as one event. Does nothing if the wait began by `commit_point`.
+  void spread_backlog(Time commit_point);
+
+  // Returns a time after that of each popped entry, and not after any other's.
+  Time take_front_time();
+
+  bool is_empty() const { return entries_.empty(); }
+  bool blocks_acknowledgement() const { return blocking_count_ > 0; }
+
+ private:
+  Time take_arrival_time();
+
+  const Clock& clock_;
+  std::optional<Time> popped_time_;
+  std::deque<Entry> entries_;
+  std::size_t byte_count_ = 0;
+  std::size_t blocking_count_ = 0;
+  Time arrival_time_ = 0;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+
+#include "connectors/arrival_log.h"
+#include "connectors/bridge_state_file.h"
+#include "connectors/mqtt_bridge.h"
+#include "connectors/subscription_filter.h"
+
+namespace twinwarp {
+
+// Turns the broker's deliveries into readings. Each message yields the same
+// readings as without copies, redeliveries, reconnects and restarts.
+class MessageReader {
+ public:
+  // Loads options.state_file. Both arguments must outlive this object.
+  MessageReader(const BridgeOptions& options,
+                const plant::PlantDefinition& plant);
+
+  // Call this before the first message of each connection.
+  MqttDecoder::Result start_connection(bool is_session_resumed,
+                                       MqttDecoder::Times times);
+
+  // Call this for each message, including markers, in order of arrival.
+  MqttDecoder::Result read_message(const ReceivedMessage& message,
+                                   MqttDecoder::Times times);
+
+  // Call this before the messages are acknowledged. See
+  // MqttDecoder::expire_messages.
+  MqttDecoder::Result finish_batch(Time deadline, MqttDecoder::Times times);
+
+  // Call this before the readings are sent. The cluster has `watermark`.
+  absl::Status save_state(std::optional<Time> watermark);
+
+  // The last argument of save_state, also of an earlier run.
+  std::optional<Time> get_saved_watermark() const { return saved_watermark_; }
+
+  // Of the last message with QoS 1 of an earlier run.
+  std::optional<Time> get_saved_arrival_time() const {
+    return saved_arrival_time_;
+  }
+
+  MqttDecoder& get_decoder() { return decoder_; }
+
+ private:
+  MqttDecoder::Result decode_message(const ReceivedMessage& message,
+                                     MqttDecoder::Times times);
+  MqttDecoder::Result decode_redelivery(const ReceivedMessage& message,
+                                        const pb::MqttArrival& first);
+  bool is_json_topic(const std::string& topic) const;
+  void record_readings(const ReceivedMessage& message,
+                       const ReadingBatch& batch, pb::MqttArrival& arrival);
+  void store_readings(
+      const ReadingBatch& batch,
+      google::protobuf::RepeatedPtrField<pb::MqttReading>& readings);
+
+  const BridgeOptions& options_;
+  const plant::PlantDefinition& plant_;
+  MqttDecoder decoder_;
+  ArrivalLog arrivals_;
+  CopyDetector copies_;
+  BridgeStateFile file_;
+  std::optional<Time> saved_watermark_;
+  std::optional<Time> saved_arrival_time_;
+  // Of the current batch, without markers.
+  std::uint16_t last_packet_id_ = 0;
+  // Whether an unsaved change decides the identity of a reading.
+  bool needs_durable_save_ = false;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,203 @@
+#include "connectors/message_reader.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+#include <unistd.h>
+
+#include <random>
+
+#include "formats/test_plant.h"
+
+namespace twinwarp {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class MessageReaderTest : public testing::Test {
+ public:
+  using Lines = std::vector<std::string>;
+
+  MessageReaderTest() {
+    options.broker.topic_filters = {"p/#", "spBv1.0/#"};
+    options.will_filters = {"p/+/status"};
+    options.format.uses_arrival_time = true;
+    options.state_file =
+        fmt::format("{}/bridge-state-{}", testing::TempDir(), getpid());
+    restart_bridge();
+  }
+  ~MessageReaderTest() override { std::filesystem::remove(options.state_file); }
+
+  Lines restart_bridge() {
+    reader.emplace(options, get_test_plant());
+    return reconnect_bridge();
+  }
+
+  Lines reconnect_bridge() {
+    return finish_batch(reader->start_connection(true, take_times()));
+  }
+
+  ReceivedMessage create_message(std::string topic, std::string payload) {
+    return {{std::move(topic), std::move(payload), ++last_packet_id}, 1};
+  }
+
+  Lines deliver_message(const ReceivedMessage& message) {
+    return finish_batch(reader->read_message(message, take_times()));
+  }
+
+  Lines redeliver_message(ReceivedMessage message) {
+    message.is_redelivery = true;
+    return deliver_message(message);
+  }
+
+  Lines publish_message(std::string topic, std::string payload) {
+    return deliver_message(
+        create_message(std::move(topic), std::move(payload)));
+  }
+
+  // Returns the readings, the refusals and the commands' topics.
+  Lines finish_batch(const MqttDecoder::Result& result) {
+    Lines lines = format_batch(result.batch);
+    for (const MqttMessage& command : result.commands)
+      lines.push_back(command.topic);
+    const MqttDecoder::Times times = take_times();
+    std::ranges::copy(
+        format_batch(reader->finish_batch(times.arrival_time, times).batch),
+        std::back_inserter(lines));
+    EXPECT_TRUE(reader->save_state(std::nullopt).ok());
+    return lines;
+  }
+
+  MqttDecoder::Times take_times() { return {5 * kSecond, ++now}; }
+
+  BridgeOptions options;
+  std::optional<MessageReader> reader;
+  std::uint16_t last_packet_id = 0;
+  Time now = 10 * kSecond;
+};
+
+TEST_F(MessageReaderTest, FaultsChangeNoReading) {
+  std::mt19937 random(1);
+  std::vector<ReceivedMessage> messages;
+  for (int index = 0; index < 200; ++index) {
+    const bool is_will = random() % 8 == 0;
+    const std::string payload =
+        is_will ? "offline"
+                : fmt::format(R"({{"time": {}, "value": {}}})", 1 + index / 25,
+                              random() % 2);
+    for (const std::uint32_t subscription_id : {1, 2}) {
+      messages.push_back(
+          create_message(is_will ? "p/weld/status" : "p/weld/fault", payload));
+      messages.back().subscription_id = subscription_id;
+    }
+  }
+  std::vector<Lines> expected;
+  expected.reserve(messages.size());
+  for (const ReceivedMessage& message : messages)
+    expected.push_back(deliver_message(message));
+  std::filesystem::remove(options.state_file);
+  restart_bridge();
+
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    if (random() % 6 == 0) {
+      ASSERT_THAT(random() % 2 == 0 ? restart_bridge() : reconnect_bridge(),
+                  IsEmpty());
+      for (std::size_t earlier = index - std::min(index, random() % 8);
+           earlier < index; ++earlier) {
+        ASSERT_EQ(redeliver_message(messages[earlier]), expected[earlier]);
+      }
+    }
+    ASSERT_EQ(deliver_message(messages[index]), expected[index]) << index;
+  }
+}
+
+TEST_F(MessageReaderTest, WillAfterARestartFollowsTheNewestValue) {
+  publish_message("p/seal/count", R"({"time": 9, "value": 3})");
+  publish_message("p/seal/count", R"({"time": 8, "value": 2})");
+  restart_bridge();
+
+  EXPECT_THAT(publish_message("p/seal/status", "offline"),
+              ElementsAre("seal.count@9000#1=null"));
+}
+
+TEST_F(MessageReaderTest, RecognizesWhatACrashedBrokerHadQueued) {
+  ReceivedMessage queued = create_message("p/done", "1");
+  queued.was_queued = true;
+  const ReceivedMessage live = create_message("p/done", "1");
+  deliver_message(queued);
+  deliver_message(live);
+  now += kSecond;
+  reconnect_bridge();
+
+  EXPECT_THAT(deliver_message(queued), ElementsAre("done@10000=1"));
+  // The broker gives the IDs since its last save to new messages.
+  EXPECT_THAT(deliver_message(live), ElementsAre("done@11000=1"));
+}
+
+TEST_F(MessageReaderTest, ReusedPacketIdMayFirstArriveAsARedelivery) {
+  const ReceivedMessage message = create_message("p/done", "1");
+  deliver_message(message);
+  deliver_message({{"twinwarp/mqtt/marker", "1", 65535}});
+  now += kSecond;
+  restart_bridge();
+
+  EXPECT_THAT(redeliver_message(message), ElementsAre("done@11000=1"));
+}
+
+TEST_F(MessageReaderTest, MessageWithoutSubscriptionIdHasNoCopy) {
+  deliver_message({{"p/done", "1", ++last_packet_id}});
+
+  EXPECT_THAT(publish_message("p/done", "1"), ElementsAre("done@10000=1"));
+}
+
+TEST_F(MessageReaderTest, RestartReportsTheGapInMessagesWithQos0) {
+  pb::SparkplugPayload birth;
+  ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(
+      R"(timestamp: 6000 seq: 0 metrics {name: "a" double_value: 1})", &birth));
+  deliver_message({{"spBv1.0/g/NBIRTH/n", birth.SerializeAsString()}});
+  deliver_message({{"p/weld.b", R"({"time": 1, "value": 1})"}});
+  publish_message("p/weld.current", "1");
+
+  EXPECT_THAT(restart_bridge(), ElementsAre("a@6000#1=null", "weld.b@5000=null",
+                                            "spBv1.0/g/NCMD/n"));
+  EXPECT_THAT(restart_bridge(), ElementsAre("spBv1.0/g/NCMD/n"));
+}
+
+TEST_F(MessageReaderTest, SeriesKeepsItsSensorUntilTheTagMapChanges) {
+  publish_message("p/booth/Temperature", "21");
+  restart_bridge();
+  EXPECT_THAT(publish_message("p/oven/Temperature", "180"),
+              ElementsAre(HasSubstr("would merge")));
+
+  options.format.tag_map = create_tag_map("p/booth/Temperature,");
+  restart_bridge();
+  EXPECT_THAT(publish_message("p/oven/Temperature", "180"),
+              ElementsAre("Temperature@10000=180"));
+}
+
+TEST_F(MessageReaderTest, ReadsTheRecordsBeforeATruncatedOne) {
+  publish_message("p/a", R"({"time": 9, "value": 0})");
+  publish_message("p/weld.b", "1");
+  std::filesystem::resize_file(
+      options.state_file, std::filesystem::file_size(options.state_file) - 3);
+  restart_bridge();
+
+  EXPECT_THAT(publish_message("p/a", R"({"time": 9, "value": 1})"),
+              ElementsAre("a@9000#1=1"));
+}
+
+TEST_F(MessageReaderTest, ReadsAStateFileOfFormat1) {
+  const ReceivedMessage message = create_message("p/done", "1");
+  const std::size_t hash =
+      std::hash<std::string>()(std::string("p/done") + '\0' + "1");
+  ASSERT_TRUE(write_file_durably(options.state_file,
+                                 fmt::format("1 {} 7000000000\n", hash))
+                  .ok());
+  restart_bridge();
+
+  EXPECT_THAT(redeliver_message(message), ElementsAre("done@7000=1"));
+}
+
+}  // namespace
+}  // namespace twinwarp

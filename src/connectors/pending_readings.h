@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "client/reading_writer.h"
+
+namespace twinwarp {
+
+// Accounts for the undecided readings of an MQTT bridge, and bounds them.
+//
+// The broker's window bounds the readings that an acknowledgement waits for. Of
+// the others, a full buffer keeps only the last of each sensor, and reports bad
+// quality in place of the first that it drops.
+class PendingReadings {
+ public:
+  struct Options {
+    std::size_t max_count = 0;
+    std::function<void(OutgoingReading)> send_reading;
+    // `is_first` says that this begins a gap in the sensor's readings.
+    std::function<void(const std::string& topic, const NamedReading&,
+                       bool is_first)>
+        report_drop;
+  };
+
+  explicit PendingReadings(Options options) : options_(std::move(options)) {}
+
+  void add_readings(const std::string& topic, bool blocks_acknowledgement,
+                    std::vector<NamedReading> readings);
+
+  // Requires: `reading` has not been removed.
+  const std::string& get_topic(const OutgoingReading& reading) const {
+    return messages_.at(reading.context).topic;
+  }
+  void remove_readings(std::span<const OutgoingReading> decided_readings);
+
+  // Sends the last readings that a full buffer has kept, if there is room.
+  // Returns false while there are any; the watermark must wait for them.
+  bool send_kept_readings();
+
+  bool is_empty() const { return count_ == 0; }
+  bool blocks_acknowledgement() const { return blocking_count_ > 0; }
+
+ private:
+  struct Message {
+    std::string topic;
+    bool blocks_acknowledgement = false;
+    std::size_t reading_count = 0;
+  };
+
+  struct KeptReading {
+    std::string topic;
+    NamedReading reading;
+    bool follows_gap = false;
+  };
+
+  void send_readings(const std::string& topic, bool blocks_acknowledgement,
+                     std::vector<NamedReading> readings);
+  void keep_reading(const std::string& topic, NamedReading reading);
+
+  Options options_;
+  // By OutgoingReading::context.
+  absl::flat_hash_map<std::uint64_t, Message> messages_;
+  std::map<std::string, KeptReading> kept_readings_by_sensor_;
+  std::uint64_t last_context_ = 0;
+  std::size_t count_ = 0;
+  std::size_t blocking_count_ = 0;
+};
+
+}  // namespace twinwarp
