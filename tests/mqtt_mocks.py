@@ -42,7 +42,9 @@ def encode_packet(header: int, body: bytes) -> bytes:
 def read_packets(connection: socket.socket) -> Iterator[tuple[int, bytes]]:
     with connection.makefile("rb") as stream, contextlib.suppress(OSError):
         while header := stream.read(1):
-            yield header[0], stream.read(read_varint(stream))
+            size = read_varint(stream)
+            if len(body := stream.read(size)) == size:
+                yield header[0], body
 
 
 def send_packet(connection: socket.socket, header: int, body: bytes) -> None:
