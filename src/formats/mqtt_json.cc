@@ -403,8 +403,24 @@ class JsonDecoder {
     }
   }
 
-  void apply_qualities(const Members& members, Scope& scope) {
-    for (const JsonMember& member : members) {
+  // In other payloads than Siemens', "qc" may be the result of an inspection.
+  bool is_industrial_edge_quality(const JsonMember& member,
+                                  const Members& members) const {
+    return member.key == "qc" && member.role == FieldRole::kNone &&
+           !member.is_known && !member.is_metadata && fields_.quality.empty() &&
+           member.value.is_uint64() &&
+           member.value.get_uint64().value_unsafe() <= 3 &&
+           has_key(members, {"id"}) && has_key(members, {"val"});
+  }
+
+  void apply_qualities(Members& members, Scope& scope) {
+    for (JsonMember& member : members) {
+      if (is_industrial_edge_quality(member, members)) {
+        static const QualityCodes kCodes = *QualityCodes::parse_text("2,3");
+        apply_quality(member, kCodes, scope);
+        member.role = FieldRole::kQuality;
+        continue;
+      }
       if (member.role != FieldRole::kQuality) continue;
       // Directly in a payload, "Status" is a field of the machine instead.
       const bool is_opc_ua =

@@ -332,6 +332,18 @@ TEST_F(MqttJsonTest, ValueThatADeviceBufferedBeforeItsWillIsRepeated) {
               ElementsAre("weld.fault@50000#1=0"));
 }
 
+TEST_F(MqttJsonTest, ReadsTheQualityCodesOfIndustrialEdge) {
+  EXPECT_THAT(
+      decode_payload("p/edge", R"({"seq": 1, "vals": [
+      {"id": "a", "qc": 0, "ts": 1, "val": 5},
+      {"id": "a", "qc": 1, "ts": 2, "val": 5},
+      {"id": "a", "qc": 2, "ts": 3, "val": 5},
+      {"id": "a", "qc": 3, "ts": 4, "val": 5}]})"),
+      ElementsAre("a@1000=null", "a@2000=null", "a@3000=5", "a@4000=5"));
+  EXPECT_THAT(decode_payload("p/weld.b", R"({"ts": 1, "value": 5, "qc": 0})"),
+              ElementsAre("weld.b@1000=5"));
+}
+
 TEST_F(MqttJsonTest, UserNamesThePaths) {
   options.fields = {.time = "head.at",
                     .tags = {"src"},
