@@ -10,9 +10,12 @@ plant has 32,000 numbers for each of scenario, baseline and difference. The opti
 | In the control register | Each round would carry or skip megabytes. |
 | On the five control nodes, outside the register | Chosen. |
 
-No consensus is needed. A record only moves up the order unfinished, failed, cancelled, done, and two schedulers that
-compute the same request get the same result. A write is acknowledged by three nodes. Each control node compares an
-index digest with one peer every second and copies what it lacks.
+A write is acknowledged by three nodes. Each control node compares an index digest with one peer every second and copies
+what it lacks. Unfinished records need no consensus, because two schedulers compute the same result.
+
+We first assumed the same of final records, and ordered them as failed, cancelled, done. That let a reported
+cancellation become done; see [the bug](bugs/cancelled_what_if_becomes_done.md). Each final record is now one instance of
+Paxos, whose ballot is the scheduler's epoch. The synchronization below is its first phase, for all scenarios at once.
 
 A majority read is not enough, because two of the three that answer may have come back with empty disks. A new
 scheduler therefore waits for every control node, or for its timeout, and so does a read of an unknown id before it

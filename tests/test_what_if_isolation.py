@@ -180,6 +180,50 @@ def test_forecast_is_renewed_after_a_short_catch_up(start_cluster, tmp_path):
     )
 
 
+def test_changeovers_of_an_edited_plant_take_little_memory(start_api):
+    api = start_api(create_lines(1))
+    plant = {**create_lines(1500), "variants": {f"v{index}": 1 for index in range(200)}}
+    for entry in plant["objects"][2::4]:
+        entry["changeover"] = {"by": "variant", "time": "1s"}
+    for entry in plant["objects"]:
+        entry["area"] = "line-0"
+    status_path = Path(f"/proc/{api.cluster.nodes[0]['process_group']}/status")
+
+    def read_peak_mib():
+        return int(status_path.read_text().split("VmHWM:")[1].split()[0]) // 1024
+
+    initial_mib = read_peak_mib()
+    run_scenario(api, horizon="1m", plant=plant)
+
+    # A full matrix for each station would take 460 MiB.
+    assert read_peak_mib() - initial_mib < 400
+
+
+def test_distributed_runs_leave_memory_for_the_forecast(start_cluster):
+    # Two Time Warp runs reserve all but 0.2 MiB of the 64.5 MiB for runs.
+    options = ("--memory-budget", "172MiB", "--scenario-threads", 1)
+    api = ApiClient(start_cluster(*options, "--forecast-horizon", "1m"))
+    cluster = api.cluster
+    cluster.get_json("/v1/forecast")
+    request = {"horizon": "168h", "engine": "time_warp", "workers": 5}
+    paths = [submit_scenario(api, planner=name, **request) for name in "ab"]
+    wait_until(lambda: all(cluster.get_json(path)["progress"] > 0 for path in paths))
+
+    change = {
+        "object": api.get_json("/v1/sensors")["sensors"][0]["object"],
+        "stop_for": "1m",
+    }
+    response = cluster.send_until_decided("POST", "/v1/changes", {"changes": [change]})
+    change_time = parse_time(response.json["time"])
+    wait_until(
+        lambda: parse_time(cluster.get_json("/v1/forecast")["commit_point"])
+        >= change_time,
+        timeout=300,
+    )
+
+    assert [cluster.get_json(path)["status"] for path in paths] == ["running"] * 2
+
+
 def test_forecast_record_and_csv_are_labeled_speculative(start_api):
     api = start_api(create_lines(1))
     scenario = run_scenario(api, horizon="1m")

@@ -257,7 +257,8 @@ json describe_scenario(const pb::ScenarioRecord& record) {
   }
   if (record.state() == pb::ScenarioRecord::FAILED) {
     // In the order of pb::FailureCause.
-    constexpr std::array kCodes = {"expired", "invalid", "too_large"};
+    constexpr std::array kCodes = {"expired", "invalid", "too_large",
+                                   "unavailable"};
     description["error"] = {{"code", kCodes.at(record.failure_cause())},
                             {"message", record.error()}};
   }

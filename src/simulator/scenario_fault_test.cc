@@ -34,6 +34,12 @@ class ScenarioFaultTest : public ScenarioFixture {
         }});
   }
 
+  void restart_node(NodeIndex node) {
+    cluster_.get_machine(node).begin_outage(Machine::StopMode::kKill);
+    cluster_.get_machine(node).end_outage();
+    environment_.run_for(4 * kSecond);
+  }
+
   void set_task_intervals(Duration interval) {
     for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node)
       cluster_.get_machine(node).set_scenario_task_interval(interval);
@@ -118,6 +124,92 @@ TEST_F(ScenarioFaultTest, CancellingAfterAFailoverKeepsTheReportedResult) {
 
   EXPECT_EQ(record.state(), pb::ScenarioRecord::CANCELLED);
   EXPECT_GE(count_replications(record), reported_count);
+}
+
+TEST_F(ScenarioFaultTest, OnlyTheScenarioThatKeepsLosingSchedulersFails) {
+  set_task_intervals(10 * kSecond);
+  const std::string first_id = submit_scenario(create_paired_request(1));
+  const std::string second_id = submit_scenario(create_paired_request(1));
+  for (int count = 0; count < 34; ++count) restart_node(find_scheduler_node());
+  set_task_intervals(0);
+
+  const pb::ScenarioRecord record = wait_until_finished(first_id);
+  EXPECT_EQ(record.state(), pb::ScenarioRecord::FAILED);
+  EXPECT_EQ(record.failure_cause(), pb::NODES_LOST);
+  EXPECT_EQ(wait_until_finished(second_id).state(), pb::ScenarioRecord::DONE);
+}
+
+TEST_F(ScenarioFaultTest, RunThatKeepsLosingANodeFailsItsScenario) {
+  set_task_intervals(10 * kSecond);
+  pb::ScenarioRequest request = create_request();
+  request.set_horizon(kHour);
+  request.set_sample_interval(kMinute);
+  request.set_engine(pb::ScenarioRequest::TIME_WARP);
+  const std::string id = submit_scenario(request);
+  for (int count = 0; count < 40; ++count) {
+    for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
+      if (node != find_scheduler_node() && cluster_.get_machine(node)
+                                                   .get_scenarios()
+                                                   .get_statistics()
+                                                   .active_worker_count > 0)
+        restart_node(node);
+    }
+    environment_.run_for(kSecond);
+  }
+  set_task_intervals(0);
+
+  EXPECT_EQ(wait_until_finished(id).error(), "a run lost a node 32 times");
+}
+
+// Each round cancels scenarios at about the time at which they complete, while
+// the scheduler and another node fail.
+TEST_F(ScenarioFaultTest, ReportedFinalRecordsNeverChange) {
+  Random& random = environment_.get_random();
+  std::map<std::string, std::pair<int, std::string>> outcomes;
+  const auto send_command = [&](const std::string& id, bool cancels) {
+    cluster_.send_request<pb::ScenarioRecord>(
+        cluster_.draw_node(),
+        [=, this](TwinService& twin, Callback<pb::ScenarioRecord> done) {
+          if (cancels)
+            return get_scenarios(twin).cancel_scenario(id, std::move(done));
+          get_scenarios(twin).read_scenario(id, pb::ScenarioRead::RESULT,
+                                            std::move(done));
+        },
+        [&outcomes, id](const absl::StatusOr<pb::ScenarioRecord>& record) {
+          if (!record.ok() || record->state() == pb::ScenarioRecord::UNFINISHED)
+            return;
+          const std::pair<int, std::string> outcome(record->state(),
+                                                    record->result());
+          EXPECT_TRUE(outcomes.try_emplace(id, outcome).first->second ==
+                      outcome)
+              << id;
+        });
+  };
+  for (int round = 0; round < 30; ++round) {
+    set_task_intervals(
+        random.draw_log_uniform(kMillisecond, 200 * kMillisecond));
+    std::vector<std::string> ids(5);
+    for (std::string& id : ids) id = submit_scenario(create_request());
+    const auto send_commands = [&](Duration duration, bool cancels) {
+      for (; duration > 0; duration -= 20 * kMillisecond) {
+        send_command(random.draw_element(ids),
+                     cancels && random.draw_one_in(8));
+        environment_.run_for(20 * kMillisecond);
+      }
+    };
+    const NodeIndex scheduler = find_scheduler_node();
+    const auto fault = isolate_node(scheduler);
+    send_commands(random.draw_uniform(kSecond, 6 * kSecond), true);
+    Machine& machine = cluster_.get_machine(cluster_.draw_node());
+    machine.begin_outage(Machine::StopMode::kPowerLoss);
+    if (random.draw_one_in(2)) machine.get_disk().durable_contents.clear();
+    machine.end_outage();
+    cluster_.get_network().remove_fault(fault);
+    send_commands(12 * kSecond, false);
+    environment_.run_until(kMinute,
+                           [&] { return machine.get_service() != nullptr; });
+    for (const std::string& id : ids) ASSERT_TRUE(outcomes.contains(id)) << id;
+  }
 }
 
 TEST_F(ScenarioFaultTest, SchedulerWithAnEmptyDiskListsAllScenariosOrFails) {

@@ -336,12 +336,7 @@ class ObjectReader {
         reader.read_choice("by", kAttributes).value_or(1) == 1;
     const auto& names =
         changeover.is_by_color ? plant_.colors : plant_.variants;
-    changeover.times.assign(
-        names.size(),
-        std::vector(names.size(), reader.read_duration("time").value_or(0)));
-    for (std::size_t value = 0; value < names.size(); ++value) {
-      changeover.times[value][value] = 0;
-    }
+    changeover.default_time = reader.read_duration("time").value_or(0);
     if (const std::optional<JsonElement> rows = reader.read_element("matrix")) {
       FieldReader matrix = reader.read_nested("matrix", *rows);
       for (std::size_t from = 0; from < names.size(); ++from) {
@@ -350,8 +345,8 @@ class ObjectReader {
         if (!cells) continue;
         FieldReader row = matrix.read_nested(names[from], *cells);
         for (std::size_t to = 0; to < names.size(); ++to) {
-          Duration& time = changeover.times[from][to];
-          time = row.read_duration(names[to]).value_or(time);
+          if (const auto time = row.read_duration(names[to]))
+            changeover.times.push_back({{from, to}, *time});
         }
         row.reject_unread_fields();
       }

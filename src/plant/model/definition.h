@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -165,9 +166,24 @@ struct Parameters {
 };
 
 struct Changeover {
+  struct Entry {
+    // The previous and the next variant or color.
+    std::pair<std::uint8_t, std::uint8_t> values;
+    Duration time = 0;
+  };
+
+  Duration get_time(std::uint8_t previous, std::uint8_t next) const {
+    const std::pair values(previous, next);
+    const auto entry =
+        std::ranges::lower_bound(times, values, {}, &Entry::values);
+    if (entry != times.end() && entry->values == values) return entry->time;
+    return previous == next ? 0 : default_time;
+  }
+
   bool is_by_color = true;
-  // Indexed by the previous value, then by the next.
-  std::vector<std::vector<Duration>> times;
+  Duration default_time = 0;
+  // Only the listed times, sorted by their values.
+  std::vector<Entry> times;
 };
 
 // An object that stops sampling something while another object's gate is

@@ -116,8 +116,9 @@ Duration begin_setup(Step& step) {
   const Part& part = step.get_slot(0).part;
   const std::uint8_t next = changeover.is_by_color ? part.color : part.variant;
   auto& setup = step.upsert_record<SetupRecord>();
-  const Duration time =
-      setup.attribute == kNoIndex ? 0 : changeover.times[setup.attribute][next];
+  const Duration time = setup.attribute == kNoIndex
+                            ? 0
+                            : changeover.get_time(setup.attribute, next);
   setup = {.end_clock = step.get_core().work_clock + time, .attribute = next};
   return time;
 }

@@ -63,6 +63,16 @@ std::vector<NodeIndex> allocate_run(NodePool& pool, std::size_t fair_count,
                              sharing);
 }
 
+TEST_F(NodePoolTest, WaitingPlannerSharesANodeWhoseExtraRunIsLong) {
+  NodePool pool = create_pool(1, 1500);
+  pool.add_run({0}, /*is_long=*/true);
+  pool.add_run({0}, /*is_long=*/true);
+
+  EXPECT_THAT(pool.allocate_nodes({}, 1, Sharing::kWithLongRun), IsEmpty());
+  EXPECT_THAT(pool.allocate_nodes({}, 1, Sharing::kWithAllLongRuns), SizeIs(1));
+  EXPECT_THAT(pool.allocate_nodes({}, 1, Sharing::kWithAllLongRuns), IsEmpty());
+}
+
 TEST_F(NodePoolTest, RunsSmallPlantOnOneNode) {
   NodePool pool = create_pool(80, 3000);
   EXPECT_THAT(allocate_run(pool, 80), SizeIs(1));

@@ -29,6 +29,10 @@ class RunMonitor {
     return specification_;
   }
   const std::vector<NodeIndex>& get_nodes() const { return nodes_; }
+  // Of each node, at the start.
+  const std::vector<std::uint64_t>& get_incarnations() const {
+    return incarnations_;
+  }
   Duration get_age() const {
     return context_.get_monotonic_time() - start_time_;
   }

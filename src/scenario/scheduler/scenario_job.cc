@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "scenario/membership.h"
 #include "scenario/request.h"
 
 namespace twinwarp {
@@ -71,6 +72,7 @@ void ScenarioJob::restore_progress(const pb::ScenarioRecord& record) {
   result_.swap(*record_.mutable_result());
   area_series_.swap(*record_.mutable_area_series());
   record_.clear_saved_replication_count();
+  record_.clear_adoption_count();
   aggregated_run_count_ = record.saved_replication_count() *
                           count_runs_per_replication(get_request());
   pending_runs_.erase(pending_runs_.begin(),
@@ -134,7 +136,9 @@ std::vector<NodeIndex> ScenarioJob::tick() {
     } else if (status.has_failure()) {
       suspected_nodes.push_back(status.failure().suspected_node());
       retry_run(entry->first, status.failure());
-      runs_.erase(entry);
+      const auto failed = runs_.extract(entry);
+      check_lost_workers(failed.key(), *failed.mapped());
+      if (is_finished()) break;
     } else {
       entry->second->tick();
     }
@@ -390,6 +394,26 @@ void ScenarioJob::retry_run(std::uint32_t run_index,
   pending_runs_.insert(run_index);
   retry_time_ = context_.get_monotonic_time() + kRetryDelay;
   stall_timeout_ = std::min(2 * stall_timeout_, kMaxStallTimeout);
+}
+
+void ScenarioJob::check_lost_workers(std::uint32_t run_index,
+                                     const RunMonitor& failed_run) {
+  const NodeIndex node = failed_run.get_status().failure().suspected_node();
+  for (std::size_t worker = 0; worker < failed_run.get_nodes().size();
+       ++worker) {
+    if (failed_run.get_nodes()[worker] == node)
+      failed_workers_[run_index].emplace(node,
+                                         failed_run.get_incarnations()[worker]);
+  }
+  const auto is_lost = [this](const auto& worker) {
+    return get_active_incarnation(context_.twin.get_configuration(),
+                                  worker.first) != worker.second;
+  };
+  if (std::ranges::count_if(failed_workers_[run_index], is_lost) <
+      kMaxLostProcessCount)
+    return;
+  fail_job(pb::NODES_LOST,
+           fmt::format("a run lost a node {} times", kMaxLostProcessCount));
 }
 
 ResultCollector::Replications ScenarioJob::take_complete_replications() {

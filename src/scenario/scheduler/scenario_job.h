@@ -17,6 +17,10 @@
 
 namespace twinwarp {
 
+// A scenario fails once this many processes that ran or scheduled it were lost
+// without its progress, since it may be the cause.
+inline constexpr std::uint32_t kMaxLostProcessCount = 32;
+
 // The runs of one unfinished scenario or forecast, and its record so far.
 // Callbacks only note what happened; tick acts on it.
 class ScenarioJob {
@@ -59,6 +63,7 @@ class ScenarioJob {
   // Aborts the runs and keeps the result so far. A job that is recovering the
   // results of an earlier scheduler finishes in a later tick.
   void cancel_job();
+  void fail_job(pb::FailureCause cause, std::string error);
 
   void add_runs_to_pool(NodePool& pool, bool includes_background = true) const;
   std::size_t count_busy_workers() const;
@@ -82,9 +87,8 @@ class ScenarioJob {
   const RunMonitor* find_retained_run() const { return retained_run_.get(); }
 
  private:
-  // These two do nothing if the job is finished.
+  // Does nothing if the job is finished.
   void finish_job(pb::ScenarioRecord::State state, std::string error = {});
-  void fail_job(pb::FailureCause cause, std::string error);
   void abort_runs_from(std::uint32_t first_run_index);
   bool is_in_window(std::uint32_t run_index) const;
   // Starts a backup if the run is in progress.
@@ -106,6 +110,8 @@ class ScenarioJob {
                               ResultCollector::Replications replications);
   void complete_aggregation(ResultCollector::Update& update);
   void update_progress();
+  void check_lost_workers(std::uint32_t run_index,
+                          const RunMonitor& failed_run);
 
   ScenarioContext& context_;
   BaselineDirectory& baselines_;
@@ -132,6 +138,9 @@ class ScenarioJob {
   std::unique_ptr<RunMonitor> retained_run_;
   // Of the differential runs.
   StragglerDetector stragglers_;
+  // By run: the suspected node of each failed attempt, and its incarnation.
+  std::map<std::uint32_t, std::set<std::pair<NodeIndex, std::uint64_t>>>
+      failed_workers_;
   Time retry_time_ = 0;
   Duration stall_timeout_;
   // The collector has the runs before this index, and early_replications_.

@@ -8,6 +8,11 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kAdoptionInterval = 500 * kMillisecond;
+// The writes of one interval must not delay the recovery of the live twin.
+constexpr std::size_t kMaxAdoptedBytes = std::size_t{1} << 20;
+// Scenarios that have lost this many schedulers run one at a time, so that only
+// the one that causes it reaches kMaxLostProcessCount.
+constexpr std::uint32_t kMinSuspectedAdoptionCount = 8;
 constexpr Duration kSynchronizationRetryDelay = 50 * kMillisecond;
 // For the progress of all scenarios, whose writes share the disks of the
 // control nodes with the commit rounds.
@@ -244,6 +249,7 @@ void Scheduler::adopt_stored_scenarios() {
     return;
   }
   next_adoption_time_ = context_.get_monotonic_time() + kAdoptionInterval;
+  adopted_bytes_ = 0;
   pb::ScenarioRead read;
   read.set_detail(pb::ScenarioRead::AREA_SERIES);
   for (const std::string& id : store_.list_unfinished_ids()) {
@@ -252,8 +258,7 @@ void Scheduler::adopt_stored_scenarios() {
     store_.read_record(
         read, lifetime_.guard_callback(
                   [this](const absl::StatusOr<pb::ScenarioRecord>& record) {
-                    if (record.ok() && can_adopt_record(*record))
-                      add_entry(*record);
+                    if (record.ok()) adopt_record(*record);
                   }));
   }
 }
@@ -261,6 +266,29 @@ void Scheduler::adopt_stored_scenarios() {
 bool Scheduler::can_adopt_record(const pb::ScenarioRecord& record) {
   return inventory_.poll_completion() &&
          !absl::IsUnavailable(context_.check_revision(record.request()));
+}
+
+void Scheduler::adopt_record(pb::ScenarioRecord record) {
+  const bool is_suspected =
+      record.adoption_count() >= kMinSuspectedAdoptionCount;
+  if (record.state() != pb::ScenarioRecord::UNFINISHED ||
+      adopted_bytes_ >= kMaxAdoptedBytes || !can_adopt_record(record) ||
+      (is_suspected && std::ranges::any_of(entries_, [](const auto& entry) {
+         return entry.second.is_suspected;
+       }))) {
+    return;
+  }
+  Entry& entry = add_entry(record);
+  entry.is_suspected = is_suspected;
+  if (record.adoption_count() >= kMaxLostProcessCount) {
+    return entry.job->fail_job(
+        pb::NODES_LOST, fmt::format("the scenario lost its scheduler more than "
+                                    "{} times without progress",
+                                    kMaxLostProcessCount));
+  }
+  record.set_adoption_count(record.adoption_count() + 1);
+  adopted_bytes_ += record.ByteSizeLong();
+  store_.write_record(record, [](const absl::Status& /*status*/) {});
 }
 
 Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRecord& record) {

@@ -49,6 +49,8 @@ class Scheduler {
   struct Entry {
     std::unique_ptr<ScenarioJob> job;
     bool is_writing = false;
+    // Whether it may be why its earlier schedulers were lost.
+    bool is_suspected = false;
     Time next_write_time = 0;
     // When it was added, or its progress was last saved.
     Time save_time = 0;
@@ -75,6 +77,7 @@ class Scheduler {
   void synchronize_store();
   void adopt_stored_scenarios();
   bool can_adopt_record(const pb::ScenarioRecord& record);
+  void adopt_record(pb::ScenarioRecord record);
   Entry& add_entry(const pb::ScenarioRecord& record);
   void save_progress(Entry& entry);
   void write_final_record(const std::string& id, Entry& entry);
@@ -97,6 +100,8 @@ class Scheduler {
   Time last_interruption_time_ = 0;
   Time last_check_time_ = 0;
   Time next_adoption_time_ = 0;
+  // Written by adopt_record since the last pass of adoptions began.
+  std::size_t adopted_bytes_ = 0;
   Lifetime lifetime_;
 };
 

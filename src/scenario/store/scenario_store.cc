@@ -20,6 +20,7 @@ std::uint64_t hash_entry(const pb::ScenarioIndex::Entry& entry) {
   return XXH3_64bits_withSeed(
       entry.id().data(), entry.id().size(),
       entry.state() + (std::uint64_t{entry.saved_replication_count()} << 8) +
+          (std::uint64_t{entry.adoption_count()} << 16) +
           (entry.scheduler_epoch() << 24));
 }
 
@@ -83,6 +84,7 @@ void ScenarioStore::write_record(pb::ScenarioRecord record,
   entry.set_state(record.state());
   entry.set_saved_replication_count(record.saved_replication_count());
   entry.set_scheduler_epoch(record.scheduler_epoch());
+  entry.set_adoption_count(record.adoption_count());
   entry.set_size_bytes(record.request().ByteSizeLong() +
                        record.result().size() + record.area_series().size());
   WriteBatch batch;

@@ -27,21 +27,23 @@ struct RecordVersion {
 
   bool operator==(const RecordVersion&) const = default;
   std::strong_ordering operator<=>(const RecordVersion& other) const {
-    return std::tie(scheduler_epoch, state, saved_replication_count) <=>
+    return std::tie(scheduler_epoch, state, saved_replication_count,
+                    adoption_count) <=>
            std::tie(other.scheduler_epoch, other.state,
-                    other.saved_replication_count);
+                    other.saved_replication_count, other.adoption_count);
   }
 
   pb::ScenarioRecord::State state = pb::ScenarioRecord::UNFINISHED;
   std::uint32_t saved_replication_count = 0;
   // 0 in an unfinished record, and before format version 4.
   std::uint64_t scheduler_epoch = 0;
+  std::uint32_t adoption_count = 0;
 };
 
 // Takes a record or an entry of an index.
 RecordVersion get_record_version(const auto& record) {
   return {record.state(), record.saved_replication_count(),
-          record.scheduler_epoch()};
+          record.scheduler_epoch(), record.adoption_count()};
 }
 
 // The scenario records on this node's disk. A record is replaced only by one
