@@ -242,6 +242,10 @@ def test_what_if_forecast_reads_ignore_a_wrong_clock(start_cluster, monkeypatch)
     cluster.send_until_decided("POST", "/v1/readings", batch, STALE_NODE)
     log = cluster.get_json("/v1/refusals", STALE_NODE)
     times = [summary["time"], log["complete_since"], log["refusals"][0]["refused_at"]]
+    scenario = cluster.send_until_decided(
+        "POST", "/v1/scenarios", {"horizon": "1m", "changes": []}, STALE_NODE
+    )
+    times.append(cluster.get_json(scenario.headers["Location"])["submitted_at"])
     assert max(map(parse_time, times)) < time.time_ns() + 60 * SECOND
     assert cluster.get_json("/v1/forecast", STALE_NODE)["age_seconds"] < 1800
 

@@ -118,7 +118,8 @@ void ScenarioService::tick() { implementation_->tick(); }
 void ScenarioService::submit_scenario(pb::ScenarioRequest request,
                                       Callback<pb::ScenarioRecord> done) {
   ScenarioContext& context = implementation_->context;
-  request.set_submit_time(context.clock.get_wall_time());
+  request.set_submit_time(
+      context.twin.get_cluster_time().value_or(context.clock.get_wall_time()));
   // Ids sort by the commit point, which a wrong clock does not affect.
   const Time order_time =
       std::max(context.twin.get_statistics().commit_point, request.fork_time());

@@ -143,8 +143,10 @@ TEST_F(StaleNodeTest, AFormerRetentionDoesNotHideMissingSegments) {
   ASSERT_TRUE(cluster.run_until(10 * kSecond, [&] {
     return list_members(0, pb::Member::EVICTED).empty();
   }));
-  for (int count = 0; count < 100; ++count)
-    ASSERT_GT(read_status(0).missing_segment_count(), 0);
+  // Only the first wave has been reported. The node lacks at least three
+  // segments of each of its three LPs.
+  cluster.run_for(options.settings.round_interval() / 4);
+  EXPECT_GE(read_status(0).missing_segment_count(), 9);
 }
 
 }  // namespace
