@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/compression.h"
 #include "base/system_clock.h"
 #include "storage/database.h"
@@ -45,8 +47,8 @@ absl::StatusOr<std::unique_ptr<Database>> Database::open(
 
 absl::Status Database::recover_index() {
   absl::Status damage;
-  if (std::error_code ignored;
-      fs::exists(directory_ / kDamageMarkerName, ignored)) {
+  TWINWARP_ASSIGN_OR_RETURN(const auto paths, list_directory(directory_));
+  if (std::ranges::binary_search(paths, directory_ / kDamageMarkerName)) {
     damage = absl::DataLossError("damage was found before the restart");
   }
   TWINWARP_ASSIGN_OR_RETURN(value_file_keys_, values_.list_keys());
@@ -99,9 +101,9 @@ absl::Status Database::replay_log(std::uint64_t first_number,
       TWINWARP_RETURN_IF_ERROR(remove_tree(path));
       continue;
     }
-    TWINWARP_ASSIGN_OR_RETURN(
-        const std::string file,
-        read_blocks(path, BlockReader::Source::kPageCache));
+    TWINWARP_ASSIGN_OR_RETURN(const std::string file,
+                              read_blocks(path, BlockReader::Source::kPageCache,
+                                          UnreadableFile::kFails));
     visit_intact_records(number, file, replay_record);
   }
   // The time also exceeds the generations whose records are all unreadable.
@@ -116,8 +118,7 @@ absl::Status Database::salvage_entries() {
     const auto entry = index_.find(key);
     if (entry == index_.end() || entry->second.address.file_number != 0)
       continue;
-    const absl::Status status =
-        values_.read_value(key, BlockReader::Source::kDevice).status();
+    const absl::Status status = values_.confirm_value(key);
     if (!absl::IsDataLoss(status)) TWINWARP_RETURN_IF_ERROR(status);
     if (!status.ok()) index_.erase(entry);
   }

@@ -27,6 +27,8 @@ struct Device {
   std::atomic<bool> is_segment_sync_blocked = false;
   fs::path unreadable_file;
   std::uint64_t unreadable_offset = 0;
+  // Decides for each read of a file whether it fails.
+  std::function<bool(const fs::path&)> fails_read;
 };
 
 std::atomic<Device*> active_device = nullptr;
@@ -64,6 +66,7 @@ bool is_unreadable(int descriptor, std::uint64_t offset, std::size_t size) {
   Device* device = active_device;
   if (device == nullptr) return false;
   const std::lock_guard lock(device->mutex);
+  if (device->fails_read) return device->fails_read(get_path(descriptor));
   return offset <= device->unreadable_offset &&
          device->unreadable_offset < offset + size &&
          get_path(descriptor) == device->unreadable_file;
@@ -97,6 +100,16 @@ class DeviceFaultTest : public DiskStorageFixture {
     const std::lock_guard lock(device.mutex);
     device.unreadable_file = fs::canonical(file);
     device.unreadable_offset = offset;
+  }
+
+  // Fails `count` consecutive reads of `file`, from the one at `first_index`.
+  void fail_reads(const fs::path& file, int first_index, int count) {
+    const std::lock_guard lock(device.mutex);
+    device.fails_read = [=, target = fs::canonical(file),
+                         index = -1](const fs::path& path) mutable {
+      return path == target && ++index >= first_index &&
+             index < first_index + count;
+    };
   }
 
   std::vector<std::uint64_t> list_unreadable_indexes() {
@@ -206,6 +219,70 @@ TEST_F(DeviceFaultTest, AnUnreadableSectorOfTheLogCostsOneRecord) {
   ASSERT_TRUE(reopen_storage().ok());
   EXPECT_THAT(scan_entries("a", "d"),
               testing::ElementsAre(testing::Key("a"), testing::Key("c")));
+}
+
+// The parameter is the number of consecutive reads that fail.
+class TransientReadErrorTest : public DeviceFaultTest,
+                               public testing::WithParamInterface<int> {};
+
+TEST_P(TransientReadErrorTest, WritesToASegmentFileKeepItsOtherSegments) {
+  SegmentDirectory segments(directory / "segments");
+  const auto get_key = [](std::uint64_t index) {
+    return encode_key(kSegmentPrefix, {0, index});
+  };
+  fs::create_directories(directory);
+  for (const std::uint64_t index : {0, 1, 2}) {
+    ASSERT_TRUE(segments.write_segment(get_key(index), segment).ok());
+  }
+  const std::vector<std::function<absl::Status()>> writes = {
+      [&] { return segments.write_segment(get_key(3), segment); },
+      [&] { return segments.verify_segments({.indexes = {1}}).status(); },
+      [&] { return segments.erase_segments(get_key(0), get_key(1)); }};
+  for (const auto& write_file : writes) {
+    fail_reads(directory / "segments/0/0", 0, GetParam());
+    EXPECT_TRUE(write_file().ok());
+    fail_reads(directory / "segments/0/0", 0, 0);
+    for (const std::uint64_t index : {1, 2, 3}) {
+      EXPECT_TRUE(segments.read_segment(get_key(index)).value() == segment)
+          << "index=" << index;
+    }
+  }
+}
+
+TEST_P(TransientReadErrorTest, OpeningTheLogKeepsItsRecords) {
+  ASSERT_TRUE(reopen_storage().ok());
+  ASSERT_TRUE(put_value("a", segment));
+  for (int first_index = 0; first_index < 3; ++first_index) {
+    fail_reads(directory / "log/1.log", first_index, GetParam());
+    const bool is_open = reopen_storage().ok();
+    fail_reads(directory, 0, 0);
+    ASSERT_TRUE(is_open || reopen_storage().ok());
+    ASSERT_TRUE(put_value(fmt::format("b{}", first_index), "value"));
+
+    ASSERT_TRUE(reopen_storage().ok());
+    ASSERT_EQ(scan_entries("a", "c").size(), first_index + 2);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ReadCounts, TransientReadErrorTest,
+                         testing::Values(1, 2, 3, 20, 1000));
+
+TEST_F(DeviceFaultTest, ASalvageKeepsAValueFileThatBecomesReadable) {
+  const ValueFiles values(directory / "values");
+  ASSERT_TRUE(values.write_value("a", "value").ok());
+  fail_reads(directory / "values/61", 0, 4);
+
+  const auto database = Database::open(directory);
+
+  ASSERT_TRUE(database.ok());
+  EXPECT_EQ((*database)->read("a").value(), "value");
+}
+
+TEST_F(DeviceFaultTest, AFileThatCannotBeOpenedIsNotEmpty) {
+  const fs::path path = directory / "loop";
+  fs::create_directories(directory);
+  fs::create_symlink(path, path);
+  EXPECT_FALSE(BlockReader::open(path, BlockReader::Source::kPageCache).ok());
 }
 
 }  // namespace

@@ -7,9 +7,11 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <chrono>
 #include <cstdlib>
 #include <cstring>
 #include <memory>
+#include <thread>
 
 #include "absl/strings/numbers.h"
 
@@ -20,6 +22,10 @@ namespace fs = std::filesystem;
 
 // Bounds how long a sync of the log waits behind one read in the device.
 constexpr std::uint64_t kMaxReadSize = 64 * kBlockSize;
+// A block is a bad sector after this many consecutive reads with equal errors.
+constexpr int kBadSectorReadCount = 3;
+constexpr int kMaxFileReadCount = 2 * kBadSectorReadCount;
+constexpr std::chrono::milliseconds kReadRetryDelay(100);
 
 absl::Status convert_error(std::string_view operation, const fs::path& path,
                            const std::error_code& error) {
@@ -45,16 +51,23 @@ absl::StatusOr<BlockReader> BlockReader::open(const fs::path& path,
       source == Source::kDevice
           ? open_uncached(path, O_RDONLY)
           : FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.get() < 0 && (errno == EMFILE || errno == ENFILE ||
-                         errno == ENOMEM || errno == EACCES)) {
-    return get_file_error("open", path);
-  }
-  return BlockReader(std::move(file));
+  if (file.get() < 0 && errno != ENOENT) return get_file_error("open", path);
+  return BlockReader(path, std::move(file));
 }
 
-std::uint64_t BlockReader::get_size() const {
+absl::StatusOr<std::uint64_t> BlockReader::get_size() const {
   struct stat status {};
-  return fstat(file_.get(), &status) == 0 ? status.st_size : 0;
+  if (file_.get() >= 0 && fstat(file_.get(), &status) != 0) {
+    return get_file_error("stat", path_);
+  }
+  return status.st_size;
+}
+
+absl::Status BlockReader::check_reads(std::uint64_t first_offset) const {
+  const auto offset = unreadable_offsets_.lower_bound(first_offset);
+  if (offset == unreadable_offsets_.end()) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("cannot read \"{}\" at offset={}", path_.string(), *offset));
 }
 
 std::string BlockReader::read_range(std::uint64_t offset,
@@ -68,7 +81,7 @@ std::string BlockReader::read_range(std::uint64_t offset,
       std::free);
   std::string bytes;
   bytes.reserve(end - begin);
-  while (begin + bytes.size() < end) {
+  while (file_.get() >= 0 && begin + bytes.size() < end) {
     const std::uint64_t position = begin + bytes.size();
     const ssize_t count = pread(file_.get(), buffer.get(),
                                 std::min(max_read_size, end - position),
@@ -79,6 +92,7 @@ std::string BlockReader::read_range(std::uint64_t offset,
     } else if (count == 0) {
       break;
     } else if (std::exchange(max_read_size, kBlockSize) == kBlockSize) {
+      unreadable_offsets_.insert(position);
       bytes.append(kBlockSize, '\0');
     }
   }
@@ -88,10 +102,29 @@ std::string BlockReader::read_range(std::uint64_t offset,
 }
 
 absl::StatusOr<std::string> read_blocks(const fs::path& path,
-                                        BlockReader::Source source) {
-  TWINWARP_ASSIGN_OR_RETURN(const BlockReader file,
-                            BlockReader::open(path, source));
-  return file.read_range(0, file.get_size());
+                                        BlockReader::Source source,
+                                        UnreadableFile unreadable_file) {
+  std::set<std::uint64_t> previous_offsets;
+  for (int read_count = 1, equal_count = 0;; ++read_count) {
+    TWINWARP_ASSIGN_OR_RETURN(const BlockReader file,
+                              BlockReader::open(path, source));
+    TWINWARP_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
+    std::string bytes = file.read_range(0, size);
+    const std::set<std::uint64_t>& offsets = file.get_unreadable_offsets();
+    if (offsets.empty()) return bytes;
+    equal_count = offsets == previous_offsets ? equal_count + 1 : 1;
+    if (equal_count == kBadSectorReadCount &&
+        (unreadable_file == UnreadableFile::kIsDamaged ||
+         offsets.size() * kBlockSize < size)) {
+      return bytes;
+    }
+    if (equal_count == kBadSectorReadCount || read_count == kMaxFileReadCount) {
+      return file.check_reads();
+    }
+    previous_offsets = offsets;
+    source = BlockReader::Source::kDevice;
+    std::this_thread::sleep_for(kReadRetryDelay);
+  }
 }
 
 absl::Status write_range(const FileDescriptor& file, const fs::path& path,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,26 +26,42 @@ class BlockReader {
  public:
   enum class Source : std::uint8_t { kPageCache, kDevice };
 
-  // A file that is absent or cannot be opened reads as empty. Fails only for a
-  // lack of descriptors, memory or permission, which says nothing about the
-  // contents.
+  // An absent file reads as empty. Any other error says nothing about the
+  // contents, and is returned.
   static absl::StatusOr<BlockReader> open(const std::filesystem::path& path,
                                           Source source);
 
-  std::uint64_t get_size() const;
+  absl::StatusOr<std::uint64_t> get_size() const;
 
   // Returns `size` bytes. Unreadable blocks, and those past the end, are zeros.
+  // Only a checksum or check_reads shows that they are the file's contents.
   std::string read_range(std::uint64_t offset, std::uint64_t size) const;
 
- private:
-  explicit BlockReader(FileDescriptor file) : file_(std::move(file)) {}
+  // The offsets of the blocks for which read_range has returned zeros instead.
+  const std::set<std::uint64_t>& get_unreadable_offsets() const {
+    return unreadable_offsets_;
+  }
+  // Fails if one of those is at or after `first_offset`.
+  absl::Status check_reads(std::uint64_t first_offset = 0) const;
 
+ private:
+  BlockReader(std::filesystem::path path, FileDescriptor file)
+      : path_(std::move(path)), file_(std::move(file)) {}
+
+  std::filesystem::path path_;
   FileDescriptor file_;
+  mutable std::set<std::uint64_t> unreadable_offsets_;
 };
 
-// Returns a whole file as a BlockReader reads it.
-absl::StatusOr<std::string> read_blocks(const std::filesystem::path& path,
-                                        BlockReader::Source source);
+// How read_blocks treats a file of which no block is readable. For a file of
+// one block, a bad sector and an interrupted device look the same.
+enum class UnreadableFile : std::uint8_t { kIsDamaged, kFails };
+
+// Returns a whole file. A block is zeros only if it is a bad sector: repeated
+// reads from the device fail for the same blocks.
+absl::StatusOr<std::string> read_blocks(
+    const std::filesystem::path& path, BlockReader::Source source,
+    UnreadableFile unreadable_file = UnreadableFile::kIsDamaged);
 
 absl::Status write_range(const FileDescriptor& file,
                          const std::filesystem::path& path,

@@ -20,7 +20,7 @@ constexpr std::uint64_t kMinLogFileSize = 512 << 10;
 // The unused parts of the first, current and next files are so a small share.
 constexpr std::uint64_t kMinLogFileCount = 8;
 
-// Returns 0 for an absent file.
+// Returns 0 after an error. Sizes only decide how files are allocated.
 std::uint64_t read_file_size(const fs::path& path) {
   std::error_code error;
   const std::uint64_t size = fs::file_size(path, error);
@@ -68,6 +68,8 @@ absl::Status LogFiles::open_end(RecordAddress end) {
         const BlockReader reader,
         BlockReader::open(path_, BlockReader::Source::kPageCache));
     const std::string block = reader.read_range(end.offset - size, size);
+    // The next append writes these bytes over the last records.
+    TWINWARP_RETURN_IF_ERROR(reader.check_reads());
     buffer_.assign(block.begin(), block.end());
   }
   const std::uint64_t file_size = read_file_size(path_);

@@ -28,7 +28,9 @@ absl::StatusOr<SegmentFile> SegmentFile::open(std::filesystem::path path,
                                               BlockReader::Source source) {
   TWINWARP_ASSIGN_OR_RETURN(BlockReader reader,
                             BlockReader::open(path, source));
-  return SegmentFile(std::move(path), lp, index, std::move(reader));
+  SegmentFile file(std::move(path), lp, index, std::move(reader));
+  TWINWARP_RETURN_IF_ERROR(file.read_table());
+  return file;
 }
 
 SegmentFile::SegmentFile(std::filesystem::path path, std::uint64_t lp,
@@ -36,9 +38,7 @@ SegmentFile::SegmentFile(std::filesystem::path path, std::uint64_t lp,
     : path_(std::move(path)),
       lp_(lp),
       first_index_(index - index % kSegmentsPerFile),
-      reader_(std::move(reader)) {
-  if (reader_.get_size() > 0) read_table();
-}
+      reader_(std::move(reader)) {}
 
 // The seed exposes a block or a file that was written to the wrong address.
 std::uint64_t SegmentFile::compute_checksum(std::uint64_t index,
@@ -50,22 +50,24 @@ std::uint64_t SegmentFile::compute_table_checksum() const {
   return compute_checksum(first_index_, view_bytes(table_.slots));
 }
 
-void SegmentFile::read_table() {
+absl::Status SegmentFile::read_table() {
   static_assert(sizeof(Table) <= kBlockSize);
   table_ = load_structure<Table>(reader_.read_range(0, sizeof(Table)));
-  if (table_.checksum != compute_table_checksum()) return rebuild_table();
   // A concurrent append extends the file before it changes the table.
-  const std::uint64_t file_size = reader_.get_size();
-  for (Slot& slot : table_.slots) {
-    if (slot.offset + slot.size > file_size) slot = {};
+  TWINWARP_ASSIGN_OR_RETURN(file_size_, reader_.get_size());
+  if (file_size_ > 0 && table_.checksum != compute_table_checksum()) {
+    rebuild_table();
   }
+  for (Slot& slot : table_.slots) {
+    if (slot.offset + slot.size > file_size_) slot = {};
+  }
+  return absl::OkStatus();
 }
 
 void SegmentFile::rebuild_table() {
   has_damaged_table_ = true;
   table_ = {};
-  const std::uint64_t file_size = reader_.get_size();
-  for (std::uint64_t begin = kBlockSize; begin < file_size;
+  for (std::uint64_t begin = kBlockSize; begin < file_size_;
        begin += kScanSize) {
     const std::string bytes =
         reader_.read_range(begin, kScanSize + sizeof(RecordHeader));
@@ -76,11 +78,12 @@ void SegmentFile::rebuild_table() {
       const Slot slot = {begin + position,
                          sizeof(header) + header.segment_size};
       if (header.index - first_index_ < kSegmentsPerFile &&
-          header.segment_size < file_size && read_record(header.index, slot)) {
+          header.segment_size < file_size_ && read_record(header.index, slot)) {
         get_slot(header.index) = slot;
       }
     }
   }
+  is_table_complete_ = reader_.check_reads(kBlockSize).ok();
 }
 
 std::string SegmentFile::read_slot(Slot slot) const {
@@ -135,7 +138,7 @@ absl::Status SegmentFile::append_segments(const SegmentViews& segments) {
     return write_in_pieces(file, path_, offset + records.size(),
                            segments.rbegin()->second);
   };
-  std::uint64_t offset = std::max(kBlockSize, reader_.get_size());
+  std::uint64_t offset = std::max(kBlockSize, file_size_);
   if (!write_records(offset).ok()) {
     // Extending the last block reads it first, and it may be unreadable.
     offset = round_up_to_block(offset);
@@ -150,7 +153,9 @@ absl::Status SegmentFile::append_segments(const SegmentViews& segments) {
 
 absl::Status SegmentFile::erase_segments(std::uint64_t begin,
                                          std::uint64_t end) {
-  std::uint64_t first_offset = reader_.get_size();
+  // The blocks before the first listed record may hold an unlisted one.
+  if (!is_table_complete_) return absl::OkStatus();
+  std::uint64_t first_offset = file_size_;
   for (std::uint64_t index = first_index_;
        index < first_index_ + kSegmentsPerFile; ++index) {
     if (begin <= index && index < end) get_slot(index) = {};
@@ -172,6 +177,7 @@ absl::Status SegmentFile::erase_segments(std::uint64_t begin,
 
 absl::Status SegmentFile::write_table() const {
   std::string block(view_bytes(Table{table_.slots, compute_table_checksum()}));
+  if (!is_table_complete_) block.clear();
   // A whole block can be written even if the old one is unreadable.
   block.resize(kBlockSize);
   TWINWARP_ASSIGN_OR_RETURN(const FileDescriptor file,

@@ -42,6 +42,8 @@ class SegmentFile {
   absl::Status append_segments(const SegmentViews& segments);
   // Unlists [begin, end) and frees the blocks before the first listed record.
   absl::Status erase_segments(std::uint64_t begin, std::uint64_t end);
+  // Writes an invalid table if the rebuild has met a read error, so that it is
+  // rebuilt again and lists the records that become readable.
   absl::Status write_table() const;
 
  private:
@@ -69,7 +71,7 @@ class SegmentFile {
   std::uint64_t compute_table_checksum() const;
   std::optional<std::string> read_record(std::uint64_t index, Slot slot) const;
   std::string read_slot(Slot slot) const;
-  void read_table();
+  absl::Status read_table();
   void rebuild_table();
 
   std::filesystem::path path_;
@@ -77,10 +79,13 @@ class SegmentFile {
   std::uint64_t first_index_;
   BlockReader reader_;
   Table table_;
+  std::uint64_t file_size_ = 0;
   // Serves consecutive small records, such as the links of a span.
   mutable std::string buffer_;
   mutable std::uint64_t buffer_offset_ = 0;
   bool has_damaged_table_ = false;
+  // False if table_ may lack records that the rebuild could not read.
+  bool is_table_complete_ = true;
 };
 
 }  // namespace twinwarp

@@ -1,6 +1,8 @@
 #include "storage/value_files.h"
 
 #include <algorithm>
+#include <chrono>
+#include <thread>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
@@ -36,6 +38,18 @@ absl::StatusOr<std::string> ValueFiles::read_value(
     }
   });
   return value;
+}
+
+absl::Status ValueFiles::confirm_value(std::string_view key) const {
+  constexpr int kMaxAttemptCount = 10;
+  constexpr auto kSource = BlockReader::Source::kDevice;
+  for (int count = 0;
+       count < kMaxAttemptCount &&
+       !read_blocks(get_file_path(key), kSource, UnreadableFile::kFails).ok();
+       ++count) {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
+  return read_value(key, kSource).status();
 }
 
 absl::Status ValueFiles::write_value(std::string_view key,

@@ -25,6 +25,9 @@ class ValueFiles {
   absl::StatusOr<std::string> read_value(std::string_view key,
                                          BlockReader::Source source) const;
   // Atomic and durable.
+  // Returns the status of read_value, for a caller that discards a damaged
+  // value. It first waits several seconds for an unreadable file.
+  absl::Status confirm_value(std::string_view key) const;
   absl::Status write_value(std::string_view key, std::string_view value) const;
   absl::Status remove_value(std::string_view key) const;
 

@@ -46,6 +46,12 @@ rocksdb::Options create_table_reader_options() {
   return options;
 }
 
+bool is_read_error(const rocksdb::Status& status) {
+  const std::string text = status.ToString();
+  return text.find("While pread") != std::string::npos ||
+         text.find("While reading") != std::string::npos;
+}
+
 absl::Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
   const std::string text = status.ToString();
@@ -60,8 +66,7 @@ absl::Status convert_status(const rocksdb::Status& status) {
   // sector like any other I/O error.
   const bool is_damaged = status.IsCorruption() || status.IsPathNotFound() ||
                           status.IsNotFound() || status.IsInvalidArgument() ||
-                          status.IsNotSupported() || contains("While pread") ||
-                          contains("While reading");
+                          status.IsNotSupported() || is_read_error(status);
   return is_damaged && !is_access_error ? absl::DataLossError(text)
                                         : absl::UnavailableError(text);
 }

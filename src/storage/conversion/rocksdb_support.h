@@ -17,4 +17,7 @@ rocksdb::Options create_table_reader_options();
 // later attempt may succeed, as on a full disk.
 absl::Status convert_status(const rocksdb::Status& status);
 
+// Whether a system call failed to read an open file.
+bool is_read_error(const rocksdb::Status& status);
+
 }  // namespace twinwarp

@@ -86,12 +86,30 @@ class SequenceBound : public rocksdb::Snapshot {
   std::uint64_t sequence_;
 };
 
+// Fails if `error` is a read error of the table at `path`, and no bad sector
+// explains it. The conversion deletes a table after it has skipped its damage.
+absl::Status confirm_table_damage(const fs::path& path,
+                                  const rocksdb::Status& error) {
+  if (!is_read_error(error)) return absl::OkStatus();
+  constexpr auto kSource = BlockReader::Source::kDevice;
+  TWINWARP_ASSIGN_OR_RETURN(const std::string bytes,
+                            read_blocks(path, kSource, UnreadableFile::kFails));
+  TWINWARP_ASSIGN_OR_RETURN(const BlockReader file,
+                            BlockReader::open(path, kSource));
+  if (file.read_range(0, bytes.size()) == bytes && !file.check_reads().ok()) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(error.ToString());
+}
+
 // Returns null if the table is unreadable or belongs to another column family.
 absl::StatusOr<std::unique_ptr<rocksdb::SstFileReader>> open_table(
     const fs::path& path, std::string_view family) {
   auto table =
       std::make_unique<rocksdb::SstFileReader>(create_table_reader_options());
-  const absl::Status status = convert_status(table->Open(path));
+  const rocksdb::Status open_status = table->Open(path);
+  TWINWARP_RETURN_IF_ERROR(confirm_table_damage(path, open_status));
+  const absl::Status status = convert_status(open_status);
   if (absl::IsDataLoss(status)) {
     spdlog::warn("skipping the unreadable table {}: {}", path.string(),
                  std::string(status.message()));
@@ -136,11 +154,13 @@ absl::Status drain_iterator(rocksdb::Iterator& iterator, std::string& last_key,
   return absl::OkStatus();
 }
 
-absl::Status read_table(rocksdb::SstFileReader& table, EntrySink sink) {
+absl::Status read_table(const fs::path& path, rocksdb::SstFileReader& table,
+                        EntrySink sink) {
   for (std::optional<std::string> key = ""; key;) {
     const auto iterator = seek_key(table, *key);
     TWINWARP_RETURN_IF_ERROR(drain_iterator(*iterator, *key, sink));
     if (iterator->status().ok()) break;
+    TWINWARP_RETURN_IF_ERROR(confirm_table_damage(path, iterator->status()));
     const std::string error = iterator->status().ToString();
     spdlog::warn("skipping a damaged block: {}", error);
     key = find_key_after_damage(table, *key, error);
@@ -183,7 +203,7 @@ struct BatchReplayer : rocksdb::WriteBatch::Handler {
 absl::Status salvage_table(const fs::path& path, std::string_view family,
                            EntrySink sink) {
   TWINWARP_ASSIGN_OR_RETURN(const auto table, open_table(path, family));
-  return table ? read_table(*table, sink) : absl::OkStatus();
+  return table ? read_table(path, *table, sink) : absl::OkStatus();
 }
 
 absl::Status salvage_logs(const fs::path& directory, std::string_view family,
@@ -192,18 +212,16 @@ absl::Status salvage_logs(const fs::path& directory, std::string_view family,
                             list_numbered_files(directory, ".log"));
   BatchReplayer replayer(family);
   for (const auto& [number, path] : logs) {
-    // A log that cannot be opened must not pass for an empty one.
-    TWINWARP_RETURN_IF_ERROR(open_file(path, O_RDONLY).status());
-    TWINWARP_ASSIGN_OR_RETURN(
-        const BlockReader log,
-        BlockReader::open(path, BlockReader::Source::kPageCache));
+    TWINWARP_ASSIGN_OR_RETURN(const std::string log,
+                              read_blocks(path, BlockReader::Source::kPageCache,
+                                          UnreadableFile::kFails));
     const auto replay_record = [&](std::string record) {
       const rocksdb::Status status =
           rocksdb::WriteBatch(std::move(record)).Iterate(&replayer);
       if (status.ok()) return;
       spdlog::warn("skipping the rest of a log record: {}", status.ToString());
     };
-    visit_log_records(log.read_range(0, log.get_size()), replay_record);
+    visit_log_records(log, replay_record);
   }
   for (const auto& [key, value] : replayer.entries) {
     TWINWARP_RETURN_IF_ERROR(sink(key, value));
@@ -230,7 +248,7 @@ absl::Status salvage_database(const fs::path& directory, EntrySink sink) {
       newest = table;
       return sink(key, value);
     };
-    TWINWARP_RETURN_IF_ERROR(read_table(*table, add_version));
+    TWINWARP_RETURN_IF_ERROR(read_table(path, *table, add_version));
   }
   return salvage_logs(directory, rocksdb::kDefaultColumnFamilyName, sink);
 }
