@@ -1,6 +1,7 @@
 #include "cluster/genesis_store.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <utility>
 
@@ -75,20 +76,24 @@ std::uint64_t read_disk_id(Storage& storage) {
   return std::stoull(storage.read(kDiskKey).value_or("0"));
 }
 
-void serve_genesis(Messenger& messenger, Storage& storage,
-                   std::function<bool(NodeIndex)> may_serve) {
+void serve_genesis(
+    Messenger& messenger, Storage& storage,
+    std::function<void(NodeIndex, bool is_probe, StatusCallback)> admit_node) {
   messenger.register_service<pb::GenesisRequest, pb::GenesisReply>(
-      [&storage, may_serve = std::move(may_serve)](
+      [&storage, admit_node = std::move(admit_node)](
           Peer peer, pb::GenesisRequest& request,
           const Callback<pb::GenesisReply>& reply) {
-        if (!may_serve(peer.index)) {
-          return reply(absl::NotFoundError("the cluster has not started"));
-        }
-        pb::GenesisReply result;
-        if (!request.is_probe()) {
-          result.set_compressed_genesis(storage.read(kGenesisKey).value_or(""));
-        }
-        reply(std::move(result));
+        const bool is_probe = request.is_probe();
+        admit_node(peer.index, is_probe,
+                   [&storage, is_probe, reply](const absl::Status& status) {
+                     if (!status.ok()) return reply(status);
+                     pb::GenesisReply result;
+                     if (!is_probe) {
+                       result.set_compressed_genesis(
+                           storage.read(kGenesisKey).value_or(""));
+                     }
+                     reply(std::move(result));
+                   });
       });
 }
 
@@ -137,6 +142,11 @@ void GenesisFetcher::fetch_genesis(NodeIndex peer) {
       peer, Lane::kBulk, pb::GenesisRequest(), kFetchTimeout,
       lifetime_.guard_callback(
           [this](const absl::StatusOr<pb::GenesisReply>& reply) {
+            if (const std::string cause(reply.status().message());
+                absl::IsFailedPrecondition(reply.status()) &&
+                logged_refusals_.insert(cause).second) {
+              spdlog::warn("node {} cannot join: {}", self_, cause);
+            }
             if (!reply.ok()) return schedule_retry();
             auto genesis = decode_genesis(reply->compressed_genesis());
             if (!genesis.ok()) return schedule_retry();

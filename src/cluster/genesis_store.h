@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/lifetime.h"
@@ -24,10 +25,11 @@ absl::StatusOr<std::optional<pb::Genesis>> read_genesis(Storage& storage,
 void write_disk_id(std::uint64_t disk_id, WriteBatch& batch);
 std::uint64_t read_disk_id(Storage& storage);
 
-// Serves the stored genesis to nodes with empty disks. `may_serve` decides for
-// each requesting node.
-void serve_genesis(Messenger& messenger, Storage& storage,
-                   std::function<bool(NodeIndex)> may_serve);
+// Serves the stored genesis to nodes with empty disks. `admit_node` decides for
+// each request.
+void serve_genesis(
+    Messenger& messenger, Storage& storage,
+    std::function<void(NodeIndex, bool is_probe, StatusCallback)> admit_node);
 
 // Asks peers for the genesis until one sends it.
 class GenesisFetcher {
@@ -48,6 +50,7 @@ class GenesisFetcher {
   const std::function<void(pb::Genesis)> on_fetched_;
   Time parent_reply_time_;
   std::uint32_t attempt_count_ = 0;
+  std::set<std::string> logged_refusals_;
   Lifetime lifetime_;
 };
 

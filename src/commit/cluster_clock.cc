@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/check.h"
 #include "cluster/timeouts.h"
 
 namespace twinwarp {
@@ -15,6 +16,13 @@ constexpr Duration kMaxRoundTripTime = kSecond;
 // Two samples of one clock that differ by more show that it stepped.
 constexpr Duration kDriftTolerance = 10 * kMillisecond;
 constexpr Duration kAgreementTolerance = kSecond;
+// A wall-clock that differs by more from a steady time has stepped.
+constexpr Duration kSteadyTolerance = kMaxStep / 2;
+// Exceeds the default interval of the samples, but not the 100 ms by which the
+// commit point may be ahead.
+constexpr Duration kMaxExtrapolation = 75 * kMillisecond;
+// Exceeds the age of a time that is recent.
+constexpr Duration kMaxFollowerLead = 2 * kSecond;
 
 // Returns the lowest of the `quorum_size` highest offsets that agree. One of
 // those clocks is right, so the result is not ahead of the true time.
@@ -34,33 +42,71 @@ Time ClusterClock::get_time() const {
                  : clock_.get_wall_time();
 }
 
+std::optional<Time> ClusterClock::get_steady_time() const {
+  if (steady_offset_) return clock_.get_monotonic_time() + *steady_offset_;
+  return is_synchronized_ ? std::optional(get_time()) : std::nullopt;
+}
+
+void ClusterClock::update_steady_offset() {
+  const Time wall_time = clock_.get_wall_time();
+  if (std::abs(wall_time - get_time()) <= kSteadyTolerance) {
+    steady_offset_ = wall_time - clock_.get_monotonic_time();
+  }
+}
+
+Time ClusterClock::get_bounded_time() const {
+  TWINWARP_CHECK(quorum_size_ > 0 && shown_times_.size() >= quorum_size_);
+  std::vector<Time> times;
+  times.reserve(shown_times_.size());
+  for (const auto& [voter, time] : shown_times_) times.push_back(time);
+  std::ranges::sort(times);
+  return std::min(get_time(),
+                  times[times.size() - quorum_size_] + kMaxExtrapolation);
+}
+
 void ClusterClock::set_time(Time time, bool is_recent) {
   // A delayed message carries an old time, which must not look like a step if
   // this node becomes the coordinator, so the offset falls only gradually.
   constexpr Duration kMaxDecrease = 10 * kMillisecond;
   const Duration offset = time - clock_.get_monotonic_time();
   offset_ = std::max(offset, offset_.value_or(offset) - kMaxDecrease);
+  // Only a jump of this node's monotonic clock explains a larger difference.
+  if (is_recent) offset_ = std::min(*offset_, offset + kMaxFollowerLead);
   is_synchronized_ |= is_recent;
+  update_steady_offset();
 }
 
 void ClusterClock::record_sample(NodeIndex voter, Time wall_time,
-                                 Time request_time) {
+                                 Time request_time,
+                                 std::optional<Time> steady_time) {
+  const bool is_steady =
+      steady_time && std::abs(wall_time - *steady_time) <= kSteadyTolerance;
+  // A step back that the cluster does not follow must not stop its commits.
+  shown_times_[voter] =
+      is_steady ? wall_time
+                : std::max(wall_time, steady_time.value_or(wall_time));
   const Time now = clock_.get_monotonic_time();
   // A reply that waited while this node was paused would look like a step back,
   // which the equally old watermarks would then confirm.
   if (now - request_time > kMaxRoundTripTime) return;
-  samples_[voter].push_back(
-      {request_time, now, {wall_time - now, wall_time - request_time}});
+  samples_[voter].push_back({request_time,
+                             now,
+                             {wall_time - now, wall_time - request_time},
+                             is_steady});
 }
 
 void ClusterClock::follow_median(std::size_t quorum_size) {
   const Time oldest_time = clock_.get_monotonic_time() - kClockSampleLifetime;
+  quorum_size_ = quorum_size;
+  std::size_t steady_count = 0;
   std::vector<Time> instants;
   for (auto& [voter, samples] : samples_) {
     while (!samples.empty() && samples.front().reply_time < oldest_time) {
       samples.pop_front();
     }
-    if (!samples.empty()) instants.push_back(samples.back().request_time);
+    if (samples.empty()) continue;
+    instants.push_back(samples.back().request_time);
+    steady_count += std::ranges::all_of(samples, &Sample::is_steady) ? 1 : 0;
   }
   // The latest instant for which the most clocks are known.
   std::ranges::sort(instants);
@@ -85,13 +131,15 @@ void ClusterClock::follow_median(std::size_t quorum_size) {
   // The median of all clocks is in this range, whatever the unknown ones show.
   const Duration median = std::clamp(*offset, lower[lower.size() - quorum_size],
                                      upper[quorum_size - 1]);
-  if (std::abs(median - *offset) > kMaxStep) {
+  // If a quorum of clocks has not stepped, this node's monotonic clock has.
+  if (std::abs(median - *offset) > kMaxStep && steady_count < quorum_size) {
     offset_ = offset;
     stepped_offset_ = median;
     return;
   }
   stepped_offset_.reset();
   offset_ = median;
+  update_steady_offset();
 }
 
 std::vector<ClusterClock::OffsetRange> ClusterClock::list_offsets_at(

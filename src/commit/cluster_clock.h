@@ -24,6 +24,9 @@ class ClusterClock {
   // Never ahead of the cluster's time once this node has received any; until
   // then its own wall-clock.
   Time get_time() const;
+  // This node's wall-clock without the steps since it last agreed with the
+  // cluster's time. Empty until that time is known.
+  std::optional<Time> get_steady_time() const;
 
   // On any node: adopts the time that the coordinator sent. `is_recent`: the
   // message cannot have been delayed for long.
@@ -31,7 +34,15 @@ class ClusterClock {
 
   // On the coordinator: records a control node's clock, which was requested at
   // the monotonic time `request_time`.
-  void record_sample(NodeIndex voter, Time wall_time, Time request_time);
+  void record_sample(NodeIndex voter, Time wall_time, Time request_time,
+                     std::optional<Time> steady_time = std::nullopt);
+  // Like get_time(), but at most slightly ahead of a time that a quorum of
+  // clocks has shown, so it is right even if this node's monotonic clock is
+  // wrong. Requires: samples from a quorum since reset_bound, and
+  // follow_median.
+  Time get_bounded_time() const;
+  // For a new ballot. A clock that was wrong in an earlier one may be repaired.
+  void reset_bound() { shown_times_.clear(); }
   // Follows the median of the control nodes' clocks as far as the recent
   // samples determine it, unless it has stepped. Until is_synchronized(), that
   // needs `quorum_size` clocks that agree.
@@ -51,16 +62,23 @@ class ClusterClock {
     Time request_time = 0;
     Time reply_time = 0;
     OffsetRange offset;
+    // Its clock has not stepped since it agreed with the cluster's time.
+    bool is_steady = false;
   };
 
   // Returns the offsets of the clocks that have a sample before and a matching
   // sample after the monotonic time `instant`.
   std::vector<OffsetRange> list_offsets_at(Time instant) const;
+  void update_steady_offset();
 
   const Clock& clock_;
   // The recent samples of each control node, oldest first.
   std::map<NodeIndex, std::deque<Sample>> samples_;
+  // The last time that each control node has shown.
+  std::map<NodeIndex, Time> shown_times_;
+  std::size_t quorum_size_ = 0;
   std::optional<Duration> offset_;
+  std::optional<Duration> steady_offset_;
   bool is_synchronized_ = false;
   std::optional<Duration> stepped_offset_;
 };

@@ -299,8 +299,9 @@ std::string CommitDriver::describe_limit() const {
 
 Time CommitDriver::get_clock_limit() const {
   const Time now = context_.get_running_time();
-  return std::min(clock_.get_time() - context_.get_settings().lateness(),
-                  now < pacing_end_time_ ? now + pacing_offset_ : kMaxTime);
+  return std::min(
+      clock_.get_bounded_time() - context_.get_settings().lateness(),
+      now < pacing_end_time_ ? now + pacing_offset_ : kMaxTime);
 }
 
 Time CommitDriver::get_target_time() const {
@@ -340,7 +341,7 @@ void CommitDriver::start_wave() {
   announced_time_ = commit_time_;
   directive.set_epoch(proposer_.get_ballot());
   directive.set_commit_time(commit_time_);
-  directive.set_now(clock_.get_time());
+  directive.set_now(clock_.get_bounded_time());
   context_.backoff.get_delays().write_delays(wave_start_time_, directive);
   directive.set_source_version(proposer_.get_state().source_version());
   directive.set_is_history_complete(report_ &&

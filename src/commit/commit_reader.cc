@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "consensus/crash_vector.h"
 
 namespace twinwarp {
 namespace {
@@ -18,6 +19,20 @@ constexpr Duration kWaveTimeout = 250 * kMillisecond;
 // The reads within this time count as one. A client that reads in a loop is
 // limited by its own round trips, and would lose the most by waiting for waves.
 constexpr Duration kCountInterval = 10 * kMillisecond;
+
+// Returns whether one of the voters knows a later generation of another. A
+// process that is superseded may keep running, and misses later ballots.
+bool has_superseded_voter(const std::map<NodeIndex, pb::CrashVector>& vectors) {
+  for (const auto& [voter, own] : vectors) {
+    for (const auto& [peer, other] : vectors) {
+      if (get_order(get_generation(other, voter)) >
+          get_order(get_generation(own, voter))) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -103,6 +118,11 @@ void CommitReader::handle_reply(Round& round, NodeIndex voter,
   }
   if (reply.ok() && reply->is_voting() && reply->promised_ballot() <= epoch) {
     round.confirming_voters.push_back(voter);
+    round.crash_vectors[voter] = reply->crash_vector();
+    if (has_superseded_voter(round.crash_vectors)) {
+      round_.reset();
+      return delegate_reads();
+    }
   } else {
     ++round.refusal_count;
   }

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -49,6 +50,8 @@ class CommitReader {
     std::size_t asked_count = 0;
     std::size_t refusal_count = 0;
     std::vector<NodeIndex> confirming_voters;
+    // Of confirming_voters.
+    std::map<NodeIndex, pb::CrashVector> crash_vectors;
     bool has_commit_point = false;
     Lifetime lifetime;
   };

@@ -4,11 +4,15 @@
 
 #include <utility>
 
+#include "commit/loss_declaration.h"
+
 namespace twinwarp {
 
 ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
                          ClusterClock& clock)
-    : context_(context), voter_(context), state_(context, view, clock) {
+    : context_(context),
+      voter_(context, [&clock] { return clock.get_steady_time(); }),
+      state_(context, view, clock) {
   context.messenger.register_service<pb::BallotRequest, pb::BallotReply>(
       [this](Peer peer, pb::BallotRequest& request,
              const Callback<pb::BallotReply>& reply) {
@@ -56,13 +60,10 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
         }
         reply(coordinator_->get_status());
       });
-  context.messenger.register_service<pb::DeclareLostRequest, pb::Empty>(
-      [this](Peer, pb::DeclareLostRequest& request, Callback<pb::Empty> reply) {
-        if (!coordinator_ || !coordinator_->is_elected() ||
-            coordinator_->has_ended()) {
-          return reply(get_role_error());
-        }
-        coordinator_->declare_lost(request.node(), std::move(reply));
+  context.messenger.register_service<pb::DeclareLostRequest, pb::LostNode>(
+      [this](Peer, pb::DeclareLostRequest& request,
+             Callback<pb::LostNode> reply) {
+        handle_declaration(request, std::move(reply));
       });
   context.messenger.register_receiver<pb::RootGrants>(
       [this](Peer, pb::RootGrants& root) {
@@ -141,11 +142,34 @@ pb::BallotReply ControlNode::create_ballot_reply(NodeIndex reader,
   pb::BallotReply reply;
   reply.set_is_voting(voter_.is_voting());
   reply.set_promised_ballot(voter_.get_promised_ballot());
+  *reply.mutable_crash_vector() = voter_.get_crash_vector();
   if (!is_coordinating()) return reply;
   *reply.mutable_commit_point() = coordinator_->get_commit_point();
   reply.set_busy_duration(read_meter_.record_reads(reader, read_count));
   coordinator_->confirm_waves(reply.busy_duration());
   return reply;
+}
+
+bool ControlNode::is_elected() const {
+  return coordinator_ && coordinator_->is_elected() &&
+         !coordinator_->has_ended();
+}
+
+void ControlNode::handle_declaration(const pb::DeclareLostRequest& request,
+                                     Callback<pb::LostNode> reply) {
+  if (!is_elected()) return reply(get_role_error());
+  if (const auto disk = coordinator_->find_disk(request.node());
+      !disk.ok() || !request.has_disk_id()) {
+    return reply(disk);
+  }
+  // The sender may have taken its own isolation for that of the node.
+  check_node_absent(
+      context_, request.node(),
+      [this, request, reply = std::move(reply)](const absl::Status& status) {
+        if (!status.ok()) return reply(status);
+        if (!is_elected()) return reply(get_role_error());
+        coordinator_->declare_lost(request, reply);
+      });
 }
 
 absl::Status ControlNode::get_role_error() const {

@@ -33,6 +33,9 @@ class ControlNode {
   bool is_coordinating() const;
   pb::BallotReply create_ballot_reply(NodeIndex reader,
                                       std::uint32_t read_count);
+  bool is_elected() const;
+  void handle_declaration(const pb::DeclareLostRequest& request,
+                          Callback<pb::LostNode> reply);
   absl::Status get_role_error() const;
   void end_epoch();
   bool is_election_due() const;

@@ -11,12 +11,21 @@
 #include "commit/epoch_ends.h"
 #include "commit/settings_change.h"
 #include "commit/version_switch.h"
+#include "membership/disk_replacement.h"
 #include "membership/placement.h"
 
 namespace twinwarp {
 namespace {
 
 constexpr Duration kSupervisionInterval = 20 * kMillisecond;
+
+void record_clock_sample(ClusterClock& clock, NodeIndex voter,
+                         const pb::VoterReply& reply, Time request_time) {
+  clock.record_sample(voter, reply.wall_time(), request_time,
+                      reply.has_steady_time()
+                          ? std::optional(reply.steady_time())
+                          : std::nullopt);
+}
 
 }  // namespace
 
@@ -25,11 +34,13 @@ Coordinator::Coordinator(const NodeContext& context, CoordinatorState& state)
       state_(state),
       membership_(state.membership),
       clock_(state.clock),
-      proposer_(context, std::bind_front(&ClusterClock::record_sample, &clock_),
+      proposer_(context, std::bind_front(record_clock_sample, std::ref(clock_)),
                 membership_.get_highest_epoch(), [this] {
                   activate_settings(context_, proposer_,
                                     [this] { finish_election(); });
-                }) {}
+                }) {
+  clock_.reset_bound();
+}
 
 void Coordinator::finish_election() {
   switch_model_version(context_, proposer_, [this] {
@@ -125,24 +136,40 @@ void Coordinator::drain_node(const pb::DrainRequest& request,
       [reply = std::move(reply)] { reply(pb::Empty()); });
 }
 
-void Coordinator::declare_lost(NodeIndex node, Callback<pb::Empty> reply) {
+absl::StatusOr<pb::LostNode> Coordinator::find_disk(NodeIndex node) const {
   const pb::Member* member =
       find_member(proposer_.get_state().configuration(), node);
   if (member == nullptr && node >= context_.genesis.node_count()) {
-    return reply(absl::NotFoundError(
-        fmt::format("node {} is not a member of the cluster", node)));
+    return absl::NotFoundError(
+        fmt::format("node {} is not a member of the cluster", node));
   }
-  auto done = [reply = std::move(reply)] { reply(pb::Empty()); };
+  pb::LostNode lost;
+  lost.set_index(node);
+  lost.set_disk_id(member == nullptr ? 0 : member->disk_id());
+  return lost;
+}
+
+void Coordinator::declare_lost(const pb::DeclareLostRequest& request,
+                               Callback<pb::LostNode> reply) {
+  const NodeIndex node = request.node();
+  const absl::StatusOr<pb::LostNode> lost = find_disk(node);
+  if (!lost.ok()) return reply(lost);
+  if (lost->disk_id() != request.disk_id()) {
+    return reply(absl::FailedPreconditionError(
+        fmt::format("node {} has been replaced, so it is not lost", node)));
+  }
+  if (is_running() && is_participant(configuration_, node)) {
+    return reply(absl::UnavailableError(fmt::format(
+        "node {} still takes part in epoch {}", node, configuration_.epoch())));
+  }
+  auto done = [lost, reply = std::move(reply)] { reply(lost); };
   if (std::ranges::count(proposer_.get_state().lost_nodes(), node,
                          &pb::LostNode::index) > 0) {
     return proposer_.confirm_leadership(std::move(done));
   }
   spdlog::warn("node {} is declared lost", node);
-  pb::LostNode lost;
-  lost.set_index(node);
-  lost.set_disk_id(member == nullptr ? 0 : member->disk_id());
   proposer_.write_state(
-      [&lost](pb::ControlState& state) { *state.add_lost_nodes() = lost; },
+      [&lost](pb::ControlState& state) { *state.add_lost_nodes() = *lost; },
       std::move(done));
 }
 
@@ -199,6 +226,7 @@ void Coordinator::start_recovery() {
   configuration_.set_epoch(proposer_.get_ballot());
   configuration_.set_coordinator(context_.get_index());
   *configuration_.mutable_settings() = context_.get_settings();
+  membership_.set_lost_nodes(get_lost_nodes());
   std::uint32_t active_count = 0;
   for (pb::Member& member : membership_.finish_health_check(
            configuration_.epoch(), get_excluded_nodes(),
@@ -206,6 +234,7 @@ void Coordinator::start_recovery() {
     active_count += member.state() == pb::Member::ACTIVE ? 1 : 0;
     *configuration_.add_members() = std::move(member);
   }
+  keep_evicted_disks(previous, configuration_);
   if (active_count < context_.get_replica_count()) {
     return block_epoch(
         {fmt::format("{} nodes respond, and {} are needed", active_count,
@@ -235,13 +264,15 @@ void Coordinator::start_recovery() {
   pb::Directive directive;
   directive.set_epoch(configuration_.epoch());
   directive.set_commit_time(proposer_.get_commit_time());
-  directive.set_now(clock_.get_time());
+  directive.set_now(clock_.get_bounded_time());
   context_.backoff.get_delays().write_delays(context_.get_running_time(),
                                              directive);
   pb::Directive::Recover recover;
   *recover.mutable_previous() = previous;
   *recover.mutable_batch_counts() = proposer_.get_value().batch_counts();
   *recover.mutable_next() = configuration_;
+  *recover.mutable_previous_disk_owners() = proposer_.get_state().disk_owners();
+  *recover.mutable_next_disk_owners() = create_disk_owners();
   *recover.mutable_switches() = proposer_.get_state().switches();
   for (const pb::LostNode& lost : proposer_.get_state().lost_nodes()) {
     recover.add_lost_nodes(lost.index());
@@ -261,6 +292,7 @@ void Coordinator::block_epoch(BlockingCause cause, bool should_resign) {
 void Coordinator::activate_epoch() {
   machine_.finish_recovery(context_.get_running_time());
   const auto set_configuration = [this](pb::ControlState& state) {
+    *state.mutable_disk_owners() = create_disk_owners();
     *state.mutable_configuration() = configuration_;
     auto& lost_nodes = *state.mutable_lost_nodes();
     const auto is_replaced = [this](const pb::LostNode& lost) {
@@ -317,6 +349,7 @@ void Coordinator::supervise_epoch() {
 }
 
 bool Coordinator::supervise_membership() {
+  membership_.set_lost_nodes(get_lost_nodes());
   const std::set<NodeIndex> excluded = get_excluded_nodes();
   const bool is_blocked = machine_.get_phase() == Phase::kBlocked;
   // Only a new epoch drops the tails of a move that is no longer needed.
@@ -380,7 +413,10 @@ void Coordinator::supervise_commit() {
 
 void Coordinator::request_set_aside() const {
   for (const pb::LostNode& lost : proposer_.get_state().lost_nodes()) {
-    if (!is_participant(configuration_, lost.index())) continue;
+    if (!is_participant(configuration_, lost.index()) ||
+        !list_replica_lps(configuration_, lost.index()).empty()) {
+      continue;
+    }
     pb::SetAsideRequest request;
     request.set_disk_id(lost.disk_id());
     context_.messenger.send_message(lost.index(), request);
@@ -392,11 +428,23 @@ std::set<NodeIndex> Coordinator::get_drained_nodes() const {
   return {nodes.begin(), nodes.end()};
 }
 
+pb::DiskOwnerTable Coordinator::create_disk_owners() const {
+  const pb::ControlState& state = proposer_.get_state();
+  return update_disk_owners(context_.genesis.cluster_id(), state.disk_owners(),
+                            state.configuration(), configuration_);
+}
+
+std::set<NodeIndex> Coordinator::get_lost_nodes() const {
+  std::set<NodeIndex> nodes;
+  for (const pb::LostNode& lost : proposer_.get_state().lost_nodes()) {
+    nodes.insert(lost.index());
+  }
+  return nodes;
+}
+
 std::set<NodeIndex> Coordinator::get_excluded_nodes() const {
   std::set<NodeIndex> excluded = get_drained_nodes();
-  for (const pb::LostNode& lost : proposer_.get_state().lost_nodes()) {
-    excluded.insert(lost.index());
-  }
+  excluded.merge(get_lost_nodes());
   return excluded;
 }
 

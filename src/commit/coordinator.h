@@ -73,7 +73,11 @@ class Coordinator {
   }
   bool is_elected() const { return machine_.get_phase() != Phase::kElecting; }
   // These require is_elected().
-  void declare_lost(NodeIndex node, Callback<pb::Empty> reply);
+  // Returns `node` with its current disk.
+  absl::StatusOr<pb::LostNode> find_disk(NodeIndex node) const;
+  // The caller has found that the node does not respond.
+  void declare_lost(const pb::DeclareLostRequest& request,
+                    Callback<pb::LostNode> reply);
   pb::ClusterStatus get_status() const;
   std::string describe_recovery() const;
 
@@ -95,6 +99,8 @@ class Coordinator {
   bool supervise_catch_up();
   void supervise_commit();
   void request_set_aside() const;
+  pb::DiskOwnerTable create_disk_owners() const;
+  std::set<NodeIndex> get_lost_nodes() const;
   std::set<NodeIndex> get_drained_nodes() const;
   // The nodes that get no LPs: those drained and those declared lost.
   std::set<NodeIndex> get_excluded_nodes() const;

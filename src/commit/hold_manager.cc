@@ -113,7 +113,7 @@ void HoldManager::apply_pending_closes() {
 
 void HoldManager::supervise_sources(bool is_commit_stalled) {
   proposer_.set_lowest_watermark(
-      std::min(sources_.find_lowest_watermark(), clock_.get_time()));
+      std::min(sources_.find_lowest_watermark(), clock_.get_bounded_time()));
   apply_pending_closes();
   if (const auto stepped = clock_.get_stepped_time();
       stepped && sources_.confirms_clock_step(*stepped)) {
@@ -121,7 +121,8 @@ void HoldManager::supervise_sources(bool is_commit_stalled) {
     sources_.extend_holds(context_.get_running_time());
   }
   if (!is_commit_stalled &&
-      sources_.expire_holders(clock_.get_time(), context_.get_running_time())) {
+      sources_.expire_holders(clock_.get_bounded_time(),
+                              context_.get_running_time())) {
     const std::vector<std::string> holders = sources_.get_holders();
     write_sources(
         [&](pb::ControlState& state) {

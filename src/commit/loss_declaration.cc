@@ -12,15 +12,20 @@
 namespace twinwarp {
 namespace {
 
+Duration get_probe_timeout(const NodeContext& context) {
+  return std::min(context.get_failure_timeout(), kRequestTimeout / 4);
+}
+
 void notify_voter(const NodeContext& context, NodeIndex voter, NodeIndex lost) {
   context.messenger.call_peer<pb::VoterReply>(
-      voter, Lane::kLive, pb::PollRequest(), context.get_call_timeout(),
+      voter, Lane::kLive, pb::PollRequest(), kRequestTimeout / 4,
       [&context, voter, lost](const absl::StatusOr<pb::VoterReply>& reply) {
         if (!reply.ok() || reply->is_voting()) return;
         pb::LostVoterNotice notice;
         *notice.mutable_generation() =
             get_generation(reply->voter().crash_vector(), voter);
         notice.set_lost_voter(lost);
+        notice.set_poll_time(reply->monotonic_time());
         context.messenger.send_message(voter, notice);
       });
 }
@@ -29,57 +34,89 @@ void notify_voter(const NodeContext& context, NodeIndex voter, NodeIndex lost) {
 // this node is broken. Only a relay that has just answered gets the request,
 // since a paused one could deliver it after the lost node has been replaced.
 void relay_declaration(const NodeContext& context, NodeIndex voter,
-                       const pb::DeclareLostRequest& request, Duration timeout,
-                       const StatusCallback& on_success) {
+                       const pb::DeclareLostRequest& request,
+                       const Callback<pb::LostNode>& on_success) {
   send_hedged_call<pb::PingReply>(
       context.messenger, context.list_routes(voter, 0), pb::PingRequest(),
-      timeout, [=, &context](const auto& ping) {
+      get_probe_timeout(context), [=, &context](const auto& ping) {
         if (!ping.ok() || ping->route.first_hop == voter) return;
-        context.messenger.call_peer<pb::Empty>(
+        context.messenger.call_peer<pb::LostNode>(
             ping->route, Lane::kLive, request, context.get_call_timeout(),
-            [on_success](const absl::StatusOr<pb::Empty>& reply) {
-              if (reply.ok()) on_success(reply.status());
+            [on_success](const absl::StatusOr<pb::LostNode>& reply) {
+              if (reply.ok()) on_success(reply);
             });
       });
 }
 
+// `deadline` is a running time.
+void send_declaration(const NodeContext& context,
+                      CoordinatorClient& coordinator,
+                      const pb::DeclareLostRequest& request, Time deadline,
+                      Callback<pb::LostNode> done) {
+  const auto finish_once =
+      [pending = std::make_shared<Callback<pb::LostNode>>(std::move(done))](
+          const absl::StatusOr<pb::LostNode>& reply) {
+        if (*pending) std::exchange(*pending, nullptr)(reply);
+      };
+  for (NodeIndex voter = 0; voter < context.get_voter_count(); ++voter) {
+    if (voter == request.node() || voter == context.get_index()) continue;
+    relay_declaration(context, voter, request, finish_once);
+  }
+  coordinator.call_coordinator<pb::LostNode>(
+      request, deadline - context.get_running_time(), finish_once);
+}
+
 }  // namespace
+
+void check_node_absent(const NodeContext& context, NodeIndex node,
+                       StatusCallback done) {
+  send_hedged_call<pb::PingReply>(
+      context.messenger, context.list_routes(node, 0), pb::PingRequest(),
+      get_probe_timeout(context),
+      [node, done = std::move(done)](const auto& probe) {
+        if (!probe.ok()) return done(absl::OkStatus());
+        done(absl::FailedPreconditionError(fmt::format(
+            "node {} responds, so it is not lost; stop it first", node)));
+      });
+}
 
 void declare_node_lost(const NodeContext& context,
                        CoordinatorClient& coordinator, NodeIndex node,
                        StatusCallback done) {
-  const Duration probe_timeout =
-      std::min(context.get_failure_timeout(), kRequestTimeout / 4);
-  const auto declare = [&context, &coordinator, node, probe_timeout,
-                        done = std::move(done)](const auto& probe) {
-    if (probe.ok()) {
-      return done(absl::FailedPreconditionError(fmt::format(
-          "node {} responds, so it is not lost; stop it first", node)));
-    }
-    const NodeIndex voter_count = context.get_voter_count();
-    for (NodeIndex voter = 0; node < voter_count && voter < voter_count;
-         ++voter) {
-      if (voter != node) notify_voter(context, voter, node);
-    }
-    pb::DeclareLostRequest request;
-    request.set_node(node);
-    const auto finish_once = [pending = std::make_shared<StatusCallback>(done)](
-                                 const absl::Status& status) {
-      if (*pending) std::exchange(*pending, nullptr)(status);
-    };
-    for (NodeIndex voter = 0; voter < voter_count; ++voter) {
-      if (voter == node || voter == context.get_index()) continue;
-      relay_declaration(context, voter, request, probe_timeout, finish_once);
-    }
-    coordinator.call_coordinator<pb::Empty>(
-        request, kRequestTimeout - probe_timeout,
-        [finish_once](const absl::StatusOr<pb::Empty>& reply) {
-          finish_once(reply.status());
-        });
+  const Time deadline = context.get_running_time() + kRequestTimeout;
+  // Unlike the running time, this includes a pause of the process.
+  const auto check_age = [&context, node,
+                          start_time = context.clock.get_monotonic_time()] {
+    return context.clock.get_monotonic_time() - start_time < kRequestTimeout
+               ? absl::OkStatus()
+               : absl::UnavailableError(fmt::format(
+                     "the declaration of node {} has timed out", node));
   };
-  send_hedged_call<pb::PingReply>(context.messenger,
-                                  context.list_routes(node, 0),
-                                  pb::PingRequest(), probe_timeout, declare);
+  pb::DeclareLostRequest request;
+  request.set_node(node);
+  const auto declare_disk =
+      [=, &context,
+       &coordinator](const absl::StatusOr<pb::LostNode>& disk) mutable {
+        if (const absl::Status status = disk.ok() ? check_age() : disk.status();
+            !status.ok()) {
+          return done(status);
+        }
+        request.set_disk_id(disk->disk_id());
+        send_declaration(context, coordinator, request, deadline,
+                         [done](const auto& reply) { done(reply.status()); });
+      };
+  check_node_absent(
+      context, node,
+      [=, &context, &coordinator, done = std::move(done)](absl::Status status) {
+        status.Update(check_age());
+        if (!status.ok()) return done(status);
+        const NodeIndex voter_count = context.get_voter_count();
+        for (NodeIndex voter = 0; node < voter_count && voter < voter_count;
+             ++voter) {
+          if (voter != node) notify_voter(context, voter, node);
+        }
+        send_declaration(context, coordinator, request, deadline, declare_disk);
+      });
 }
 
 }  // namespace twinwarp

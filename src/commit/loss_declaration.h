@@ -5,8 +5,13 @@
 
 namespace twinwarp {
 
+// Pings `node` on several routes. Fails with kFailedPrecondition if it
+// responds.
+void check_node_absent(const NodeContext& context, NodeIndex node,
+                       StatusCallback done);
+
 // Lets the cluster recover without `node`: tells the voters that wait for it,
-// and has the coordinator record it in the register. Fails with
+// and has the coordinator record its disk in the register. Fails with
 // kFailedPrecondition if the node responds, and with kUnavailable if the
 // declaration must be repeated.
 void declare_node_lost(const NodeContext& context,

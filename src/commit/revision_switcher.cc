@@ -153,7 +153,8 @@ void RevisionSwitcher::finish_round() {
   switch (step_) {
     case Step::kLoading:
       last_reading_time_ =
-          std::max(clock_.get_time(), driver_.get_close_time()) + kSwitchLead;
+          std::max(clock_.get_bounded_time(), driver_.get_close_time()) +
+          kSwitchLead;
       directive_.set_admission_limit(last_reading_time_);
       driver_.set_time_limit(
           std::min(last_reading_time_, get_next_switch_time()));

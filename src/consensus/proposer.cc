@@ -226,7 +226,7 @@ void Proposer::send_accept(NodeIndex voter) {
            request_time = context_.clock.get_monotonic_time()](
               absl::StatusOr<pb::VoterReply> reply) {
             if (reply.ok()) {
-              on_clock_sample_(voter, reply->wall_time(), request_time);
+              on_clock_sample_(voter, *reply, request_time);
             }
             handle_accept_reply(voter, round, std::move(reply));
           }));

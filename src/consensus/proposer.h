@@ -17,9 +17,9 @@ namespace twinwarp {
 // ballot supersedes it. Callbacks do not run after a failure.
 class Proposer {
  public:
-  // Receives a voter's wall-clock, and the monotonic time of the request.
-  using ClockObserver =
-      std::function<void(NodeIndex voter, Time wall_time, Time request_time)>;
+  // Receives a voter's clocks, and the monotonic time of the request.
+  using ClockObserver = std::function<void(
+      NodeIndex voter, const pb::VoterReply& reply, Time request_time)>;
 
   // Polls the voters, prepares a ballot above `minimum_ballot`, and writes the
   // register's value back, which makes the previous epoch's commit time final.

@@ -9,11 +9,16 @@
 #include "base/check.h"
 #include "consensus/crash_vector.h"
 #include "consensus/voter_record.h"
+#include "consensus/voting_record.h"
 
 namespace twinwarp {
 namespace {
 
 constexpr Duration kRejoinInterval = 50 * kMillisecond;
+// A declaration ends a rejoin only while its request is certain to be pending.
+constexpr Duration kPendingDeclarationAge = kRequestTimeout / 2;
+// It then combines with the earlier requests of the same command.
+constexpr Duration kMaxDeclarationAge = 3 * kRequestTimeout;
 
 }  // namespace
 
@@ -27,11 +32,19 @@ void write_initial_register(const pb::Genesis& genesis, Time commit_time,
   write_voter_record(voter, &state, batch);
 }
 
-Voter::Voter(const NodeContext& context) : context_(context) {
+void serve_empty_voter(Messenger& messenger) {
+  messenger.admit_without_cluster<pb::RejoinRequest>();
+  messenger.register_service<pb::RejoinRequest, pb::VoterReply>(
+      [](Peer, auto&, const auto& reply) { reply(pb::VoterReply()); });
+}
+
+Voter::Voter(const NodeContext& context, SteadyClock read_steady_time)
+    : context_(context), read_steady_time_(std::move(read_steady_time)) {
   if (!read_voter_record(context.storage, state_, control_state_)) {
     *state_.mutable_crash_vector() =
         create_crash_vector(context.get_voter_count());
   }
+  disk_owners_.adopt_table(control_state_.disk_owners());
   context.storage.add_damage_listener([this] { store_state(true); });
 
   Messenger& messenger = context.messenger;
@@ -74,8 +87,25 @@ Voter::Voter(const NodeContext& context) : context_(context) {
 }
 
 void Voter::tick() {
+  if (!check_own_machine().ok()) {
+    if (is_voting_) start_rejoin();
+    return;
+  }
   if (is_voting_) return;
-  if (can_finish_rejoin()) return finish_rejoin();
+  if (const std::uint64_t count = disk_owners_.get_change_count();
+      std::exchange(owner_change_count_, count) != count) {
+    rejoin_replies_.clear();
+  }
+  if (can_resume_voting()) {
+    const NodeIndex self = context_.get_index();
+    record_generation(*voting_record_, self,
+                      get_generation(state_.crash_vector(), self));
+    return finish_rejoin();
+  }
+  if (can_finish_rejoin()) {
+    voting_record_ = create_voting_record(state_.crash_vector());
+    return finish_rejoin();
+  }
   const Time now = context_.get_running_time();
   if (now < next_rejoin_request_time_) return;
   next_rejoin_request_time_ = now + kRejoinInterval;
@@ -86,24 +116,35 @@ void Voter::tick() {
   }
 }
 
-std::vector<NodeIndex> Voter::list_awaited_peers() const {
-  std::vector<NodeIndex> awaited;
+std::vector<NodeIndex> Voter::list_unread_peers() const {
+  std::vector<NodeIndex> unread;
   for (NodeIndex peer = 0; !is_voting_ && peer < context_.get_voter_count();
        ++peer) {
-    if (peer != context_.get_index() && find_rejoin_reply(peer) == nullptr &&
-        !lost_peers_.contains(peer)) {
-      awaited.push_back(peer);
+    if (peer != context_.get_index() && find_rejoin_reply(peer) == nullptr) {
+      unread.push_back(peer);
     }
   }
+  return unread;
+}
+
+std::vector<NodeIndex> Voter::list_awaited_peers() const {
+  std::vector<NodeIndex> awaited = list_unread_peers();
+  std::erase_if(awaited,
+                [this](NodeIndex peer) { return empty_peers_.contains(peer); });
   return awaited;
 }
 
 std::string Voter::describe_problem() const {
   if (is_voting_) return "";
-  if (const auto awaited = list_awaited_peers(); !awaited.empty()) {
+  if (const absl::Status status = check_own_machine(); !status.ok()) {
+    return std::string(status.message());
+  }
+  if (const auto awaited = list_awaited_peers();
+      count_declared_peers(kMaxDeclarationAge) < awaited.size()) {
     return fmt::format(
         "the control register waits for control nodes [{}], which may have its "
-        "newest value; start them, or run `twinwarp cluster declare-lost`",
+        "newest value; start them, or run `twinwarp cluster declare-lost` with "
+        "all of them",
         fmt::join(awaited, ", "));
   }
   std::vector<NodeIndex> missing;
@@ -160,7 +201,10 @@ void Voter::handle_accept(NodeIndex proposer, pb::AcceptRequest& request,
     if (changes_state && !value.has_state()) {
       return send_reply(false, false, std::move(reply));
     }
-    if (changes_state) control_state_.Swap(value.mutable_state());
+    if (changes_state) {
+      control_state_.Swap(value.mutable_state());
+      disk_owners_.adopt_table(control_state_.disk_owners());
+    }
     value.clear_state();
     state_.set_promised_ballot(value.version().ballot());
     *state_.mutable_value() = value;
@@ -175,6 +219,9 @@ void Voter::handle_rejoin(const pb::RejoinRequest& request, Reply reply) {
                        request.generation())) {
     store_state(false);
   }
+  if (voting_record_) {
+    record_generation(*voting_record_, request.voter(), request.generation());
+  }
   send_reply(true, true, std::move(reply));
 }
 
@@ -182,7 +229,7 @@ void Voter::handle_lost_voter(const pb::LostVoterNotice& notice) {
   const pb::Generation& own =
       get_generation(state_.crash_vector(), context_.get_index());
   if (!is_voting_ && get_order(notice.generation()) == get_order(own)) {
-    lost_peers_.insert(notice.lost_voter());
+    lost_peers_[notice.lost_voter()] = notice.poll_time();
   }
 }
 
@@ -208,7 +255,7 @@ void Voter::rejoin_if_superseded(const pb::Generation& generation) {
 }
 
 void Voter::start_rejoin() {
-  has_voted_ |= std::exchange(is_voting_, false);
+  is_voting_ = false;
   pb::Generation& own = *state_.mutable_crash_vector()->mutable_generations(
       static_cast<int>(context_.get_index()));
   // Safety needs only the increment. Wall-clock makes it rare that an earlier
@@ -232,10 +279,15 @@ void Voter::send_rejoin_request(NodeIndex peer) {
       failure_count == 0 ? std::vector<PeerRoute>{peer}
                          : context_.list_routes(peer, failure_count - 1),
       request, 2 * context_.get_failure_timeout(),
-      [this, peer](absl::StatusOr<RoutedReply<pb::VoterReply>> routed) {
+      [this, peer, change_count = disk_owners_.get_change_count()](
+          absl::StatusOr<RoutedReply<pb::VoterReply>> routed) {
         rejoin_calls_.erase(peer);
-        if (is_voting_) return;
-        if (routed.ok()) {
+        if (is_voting_ || change_count != disk_owners_.get_change_count())
+          return;
+        empty_peers_.erase(peer);
+        if (routed.ok() && !routed->reply.has_voter()) {
+          empty_peers_.insert(peer);
+        } else if (routed.ok()) {
           record_rejoin_reply(peer, std::move(routed->reply));
         } else {
           ++rejoin_failure_counts_[peer];
@@ -244,6 +296,7 @@ void Voter::send_rejoin_request(NodeIndex peer) {
 }
 
 void Voter::record_rejoin_reply(NodeIndex peer, pb::VoterReply reply) {
+  disk_owners_.adopt_table(reply.voter().value().state().disk_owners());
   const NodeIndex self = context_.get_index();
   const auto own = get_order(get_generation(state_.crash_vector(), self));
   const auto recorded =
@@ -262,9 +315,48 @@ const pb::VoterReply* Voter::find_rejoin_reply(NodeIndex peer) const {
              : nullptr;
 }
 
+absl::Status Voter::check_own_machine() const {
+  return disk_owners_.check_machine(
+      context_.get_index(), context_.self.disk_id(), context_.self.address());
+}
+
+std::size_t Voter::count_declared_peers(Duration max_age) const {
+  return std::ranges::count_if(list_awaited_peers(), [&](NodeIndex peer) {
+    const auto entry = lost_peers_.find(peer);
+    // The node that took the declaration may be the one that is cut off.
+    return entry != lost_peers_.end() &&
+           rejoin_failure_counts_.contains(peer) &&
+           rejoin_failure_counts_.at(peer) > 0 &&
+           context_.clock.get_monotonic_time() - entry->second <= max_age;
+  });
+}
+
+bool Voter::can_resume_voting() const {
+  if (!voting_record_) return false;
+  using Witness = std::pair<NodeIndex, const pb::VotingRecord*>;
+  const auto are_consistent = [](const Witness& left, const Witness& right) {
+    return !has_successor(*left.second, left.first, *right.second) &&
+           !has_successor(*right.second, right.first, *left.second);
+  };
+  const Witness self(context_.get_index(), &*voting_record_);
+  std::vector<Witness> witnesses;
+  for (const auto& [peer, reply] : rejoin_replies_) {
+    const Witness witness(peer, &reply.voting_record());
+    if (!reply.has_voting_record() || find_rejoin_reply(peer) == nullptr ||
+        !are_consistent(self, witness)) {
+      continue;
+    }
+    if (std::ranges::any_of(witnesses,
+                            std::bind_front(are_consistent, witness))) {
+      return true;
+    }
+    witnesses.push_back(witness);
+  }
+  return false;
+}
+
 bool Voter::can_finish_rejoin() const {
-  // A voter that only changes its generation has forgotten nothing.
-  std::uint32_t voting_count = has_voted_ ? 1 : 0;
+  std::uint32_t voting_count = 0;
   std::uint32_t disk_count = state_.has_value() ? 1 : 0;
   for (NodeIndex peer = 0; peer < context_.get_voter_count(); ++peer) {
     if (const pb::VoterReply* reply = find_rejoin_reply(peer)) {
@@ -277,7 +369,10 @@ bool Voter::can_finish_rejoin() const {
   // No quorum votes, so any disk may be old. A chosen value is on three disks,
   // of which at most two are old, empty or declared lost. The third may be any
   // of the others, so all of them must be read.
-  return list_awaited_peers().empty() &&
+  const std::size_t unread_count = list_unread_peers().size();
+  return count_declared_peers(kMaxDeclarationAge) == unread_count &&
+         (unread_count == 0 ||
+          count_declared_peers(kPendingDeclarationAge) > 0) &&
          disk_count >= context_.get_quorum_size();
 }
 
@@ -299,6 +394,7 @@ void Voter::finish_rejoin() {
   rejoin_replies_.clear();
   rejoin_failure_counts_.clear();
   lost_peers_.clear();
+  empty_peers_.clear();
   is_voting_ = true;
   // Gives a running coordinator one heartbeat to make contact.
   leader_contact_time_ = context_.get_running_time() -
@@ -329,11 +425,16 @@ void Voter::send_reply(bool is_granted, bool includes_control_state,
   if (includes_control_state && state_.has_value()) {
     *message.mutable_voter()->mutable_value()->mutable_state() = control_state_;
   }
+  if (includes_control_state && voting_record_) {
+    *message.mutable_voting_record() = *voting_record_;
+  }
   message.set_is_voting(is_voting_);
   message.set_is_granted(is_granted);
   auto send = [this, message = std::move(message),
                reply = std::move(reply)]() mutable {
     message.set_wall_time(context_.clock.get_wall_time());
+    message.set_monotonic_time(context_.clock.get_monotonic_time());
+    if (const auto time = read_steady_time_()) message.set_steady_time(*time);
     reply(std::move(message));
   };
   if (pending_writes_.empty()) return send();

@@ -18,18 +18,29 @@ namespace twinwarp {
 void write_initial_register(const pb::Genesis& genesis, Time commit_time,
                             const pb::ControlState& state, WriteBatch& batch);
 
+// Until a Voter exists, tells rejoining voters that this node has no genesis.
+void serve_empty_voter(Messenger& messenger);
+
 // One Paxos acceptor of the control register. It does not trust its own disk
 // after a restart, and votes only once it has read three voting peers or, if no
 // quorum votes, every disk that is not declared lost. No timeout replaces that.
+// Another process may have its index, so the same holds once it is superseded,
+// unless its voting record and those of two peers rule that out.
 class Voter {
  public:
-  explicit Voter(const NodeContext& context);
+  // Returns VoterReply::steady_time.
+  using SteadyClock = std::function<std::optional<Time>()>;
+
+  Voter(const NodeContext& context, SteadyClock read_steady_time);
 
   void tick();
 
   bool is_voting() const { return is_voting_; }
   std::uint64_t get_promised_ballot() const { return state_.promised_ballot(); }
-  // The peers whose disks this voter has yet to read; empty if it votes.
+  const pb::CrashVector& get_crash_vector() const {
+    return state_.crash_vector();
+  }
+  // The absent peers whose disks this voter has yet to read; empty if it votes.
   std::vector<NodeIndex> list_awaited_peers() const;
   // Why this voter does not vote; empty if it does.
   std::string describe_problem() const;
@@ -57,7 +68,14 @@ class Voter {
   void record_rejoin_reply(NodeIndex peer, pb::VoterReply reply);
   // Returns null unless `peer` has replied in its newest known generation.
   const pb::VoterReply* find_rejoin_reply(NodeIndex peer) const;
+  std::vector<NodeIndex> list_unread_peers() const;
+  // Fails if this node is a former machine.
+  absl::Status check_own_machine() const;
+  // Returns how many awaited peers were declared lost within `max_age`.
+  std::size_t count_declared_peers(Duration max_age) const;
   bool can_finish_rejoin() const;
+  // Whether no other process can have taken this voter's index.
+  bool can_resume_voting() const;
   void finish_rejoin();
 
   void store_state(bool includes_control_state);
@@ -65,12 +83,14 @@ class Voter {
   void send_reply(bool is_granted, bool includes_control_state, Reply reply);
 
   const NodeContext& context_;
+  const SteadyClock read_steady_time_;
+  DiskOwners& disk_owners_ = context_.network.get_disk_owners();
   // Without value.state, which is in control_state_.
   pb::VoterState state_;
   pb::ControlState control_state_;
   bool is_voting_ = false;
-  // This incarnation voted before its current rejoin.
-  bool has_voted_ = false;
+  // Absent until this incarnation has voted.
+  std::optional<pb::VotingRecord> voting_record_;
   // For each write in progress, the replies that wait for it.
   std::deque<std::vector<std::function<void()>>> pending_writes_;
 
@@ -79,8 +99,13 @@ class Voter {
 
   Time next_rejoin_request_time_ = 0;
   std::set<NodeIndex> rejoin_calls_;
+  // These run, and can be read once they have copied the genesis.
+  std::set<NodeIndex> empty_peers_;
   std::map<NodeIndex, std::uint64_t> rejoin_failure_counts_;
-  std::set<NodeIndex> lost_peers_;
+  // The monotonic time at which each peer was last declared lost.
+  std::map<NodeIndex, Time> lost_peers_;
+  // The change count of disk_owners_ for which rejoin_replies_ were requested.
+  std::uint64_t owner_change_count_ = 0;
   std::map<NodeIndex, pb::VoterReply> rejoin_replies_;
 };
 

@@ -298,6 +298,8 @@ void Membership::record_failure_report(NodeIndex sender,
 }
 
 void Membership::record_join(const pb::Member& member) {
+  // A one-node cluster has one copy of each LP, which must stay on its voter.
+  if (context_.genesis.node_count() == 1 && member.index() != 0) return;
   context_.learn_address(member);
   const auto [entry, is_new] = nodes_.try_emplace(member.index());
   Node& node = entry->second;
@@ -599,11 +601,13 @@ std::map<NodeIndex, pb::Member::State> Membership::choose_states(
       ++active_count;
     }
   }
-  // Nodes without LPs are the reserve: degraded ones last, drained ones first.
-  std::vector<std::tuple<bool, bool, NodeIndex>> reserve;
+  // Nodes without LPs are the reserve: drained ones first, then relieved and
+  // degraded ones, and last those that are to set their data aside.
+  std::vector<std::tuple<bool, bool, bool, NodeIndex>> reserve;
   for (const auto& [index, state] : states) {
     if (state == pb::Member::DRAINED || state == pb::Member::RELIEVED) {
-      reserve.emplace_back(is_degraded(nodes_.at(index)),
+      reserve.emplace_back(lost_nodes_.contains(index),
+                           is_degraded(nodes_.at(index)),
                            state == pb::Member::RELIEVED, index);
     }
   }

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "cluster/control.pb.h"
@@ -45,6 +46,11 @@ class Membership {
   std::optional<std::vector<pb::Member>> plan_members(
       const pb::Configuration& current,
       const std::set<NodeIndex>& drained) const;
+
+  // These are the last of the drained nodes to get LPs when too few others can.
+  void set_lost_nodes(std::set<NodeIndex> nodes) {
+    lost_nodes_ = std::move(nodes);
+  }
 
   // Moves the LPs off `node` for a while, unless too few nodes would remain.
   void relieve_node(NodeIndex node);
@@ -120,6 +126,7 @@ class Membership {
 
   const NodeContext& context_;
   std::map<NodeIndex, Node> nodes_;
+  std::set<NodeIndex> lost_nodes_;
   // The epochs that finish_health_check has served since another node's epoch.
   std::set<std::uint64_t> own_epochs_;
   std::optional<std::uint64_t> adopted_epoch_;

@@ -42,11 +42,17 @@ void Messenger::handle_message(NodeIndex sender, Lane lane,
       finish_call(frame);
       continue;
     }
-    const bool is_admitted = envelope.cluster_id() == cluster_id_ ||
-                             frame.type() == get_type<pb::GenesisRequest>();
+    const bool is_admitted =
+        envelope.cluster_id() == cluster_id_ ||
+        (cluster_id_ == 0 && frame.type() == unbound_type_) ||
+        frame.type() == get_type<pb::GenesisRequest>();
     const auto handler = handlers_.find(frame.type());
     if (is_admitted && handler != handlers_.end()) {
       handler->second({sender, envelope.incarnation()}, lane, frame);
+    } else if (frame.call_id() != 0 && cluster_id_ == 0) {
+      add_error({sender, lane}, frame.call_id(),
+                absl::UnavailableError("a node with an empty disk waits for "
+                                       "three control nodes with data"));
     } else if (frame.call_id() != 0) {
       add_error({sender, lane}, frame.call_id(),
                 absl::UnavailableError(fmt::format(
@@ -123,6 +129,7 @@ void Messenger::start_call(PeerRoute route, Lane lane, std::uint32_t type,
     request.set_target(route.target);
     request.set_type(std::exchange(type, get_type<pb::RelayRequest>()));
     request.set_body(std::move(body));
+    *request.mutable_disk_owners() = network_.get_disk_owners().get_table();
     // The relay answers before the caller's timeout, so that a silent target
     // does not make the link to the relay look silent.
     request.set_timeout(std::min(timeout * 3 / 4, lane == Lane::kLive
@@ -140,6 +147,7 @@ void Messenger::start_call(PeerRoute route, Lane lane, std::uint32_t type,
 
 void Messenger::relay_call(Peer caller, Lane lane, const pb::Frame& frame) {
   auto request = parse_message<pb::RelayRequest>(frame.body());
+  network_.get_disk_owners().adopt_table(request.disk_owners());
   start_call(request.target(), lane, request.type(),
              std::move(*request.mutable_body()), request.timeout(),
              [this, link = Link(caller.index, lane), call_id = frame.call_id()](

@@ -44,6 +44,12 @@ class Messenger : public NetworkHandler {
   // From then on, only a GenesisRequest is accepted from outside the cluster.
   void set_cluster_id(std::uint64_t cluster_id) { cluster_id_ = cluster_id; }
 
+  // Accepts `Request` from any cluster until set_cluster_id is called.
+  template <typename Request>
+  void admit_without_cluster() {
+    unbound_type_ = get_type<Request>();
+  }
+
   template <typename Message>
   void send_message(NodeIndex receiver, const Message& message,
                     Lane lane = Lane::kLive) {
@@ -145,6 +151,7 @@ class Messenger : public NetworkHandler {
   TaskQueue& tasks_;
   const std::uint64_t incarnation_;
   std::uint64_t cluster_id_ = 0;
+  std::uint32_t unbound_type_ = kReplyType;
   // Starts at a random value, so that replies to an earlier incarnation match
   // no call.
   std::uint64_t last_call_id_;

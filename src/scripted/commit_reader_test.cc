@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "consensus/crash_vector.h"
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -17,6 +18,7 @@ class CommitReaderTest : public ::testing::Test {
     for (NodeIndex voter = 0; voter < replies_.size(); ++voter) {
       replies_.at(voter).set_is_voting(true);
       replies_.at(voter).set_promised_ballot(kEpoch);
+      *replies_.at(voter).mutable_crash_vector() = create_crash_vector(5);
       cluster_.start_stub(voter)
           .messenger.register_service<pb::BallotRequest, pb::BallotReply>(
               [this, voter](Peer, auto&, const auto& reply) {
@@ -93,6 +95,13 @@ TEST_F(CommitReaderTest, CountsNeitherAHigherPromiseNorARejoiningVoter) {
   EXPECT_EQ(get_answer(read), std::nullopt);
   send_replies({4});
   EXPECT_EQ(get_answer(read), 70);
+}
+
+TEST_F(CommitReaderTest, DoesNotCountAVoterThatAnotherProcessHasSuperseded) {
+  replies_[1].mutable_crash_vector()->mutable_generations(2)->set_counter(1);
+  const Future<Time> read = start_read();
+  send_replies({0, 1, 2});
+  EXPECT_EQ(get_answer(read), std::nullopt);
 }
 
 TEST_F(CommitReaderTest, FailsWithoutTheCoordinator) {

@@ -40,7 +40,7 @@ class ProposerTest : public ::testing::Test {
   void start_proposer() {
     Stub& stub = *cluster_.get_machine(0).stub;
     proposer_ = std::make_unique<Proposer>(
-        stub.context, [](NodeIndex, Time, Time) {}, 0,
+        stub.context, [](NodeIndex, const pb::VoterReply&, Time) {}, 0,
         [this] { is_elected_ = true; });
     stub.on_tick = [this] { proposer_->tick(); };
     cluster_.run_for(5 * kMillisecond);

@@ -1,6 +1,6 @@
 #include <array>
 
-#include "consensus/register.pb.h"
+#include "consensus/crash_vector.h"
 #include "scripted/cluster_fixture.h"
 #include "storage/storage_key.h"
 
@@ -85,13 +85,14 @@ TEST_F(RecoveryTest, TheStatusStopsNamingAControlNodeThatHasReturned) {
 TEST_F(RecoveryTest, AnElectionTellsAVoterThatItIsSuperseded) {
   ScriptedCluster& cluster = start_cluster();
   cluster.stop_nodes({0, 1});
-  // Only node 2 learns the generation of an earlier incarnation of node 3.
-  pb::RejoinRequest request;
-  request.set_voter(3);
-  request.mutable_generation()->set_counter(cluster.get_time() + kHour);
-  cluster.start_stub(0).call_node<pb::VoterReply>(2, request);
-  cluster.run_for(2 * kMillisecond);
-  cluster.stop_nodes({0});
+  // Only node 1, which does not vote, knows an earlier incarnation of node 3.
+  pb::VoterReply refusal;
+  pb::CrashVector& vector = *refusal.mutable_voter()->mutable_crash_vector();
+  vector = create_crash_vector(5);
+  vector.mutable_generations(3)->set_counter(cluster.get_time() + kHour);
+  cluster.start_stub(1)
+      .messenger.register_service<pb::PollRequest, pb::VoterReply>(
+          [refusal](Peer, auto&, const auto& reply) { reply(refusal); });
   EXPECT_TRUE(wait_for_commit(2));
 }
 

@@ -155,6 +155,7 @@ void ScriptedCluster::start_nodes(const std::vector<NodeIndex>& nodes) {
             .index = node,
             .node_count = options_.node_count,
             .incarnation = last_incarnation_ += kIncarnationStep,
+            .address = machine.port.address,
             .memory_budget_bytes = options_.memory_budget_bytes,
             .model_loader = {std::bind_front(load_revision, model_)},
             .on_service_created = register_history_functions,

@@ -66,10 +66,13 @@ struct Machine : Clock {
       : now(true_time), port(network, index) {}
 
   Time get_wall_time() const override { return now + clock_error; }
-  Time get_monotonic_time() const override { return now; }
+  Time get_monotonic_time() const override {
+    return now + monotonic_clock_error;
+  }
 
   const Time& now;
   Duration clock_error = 0;
+  Duration monotonic_clock_error = 0;
   // The process ends at each write, and starts again.
   bool crashes_on_write = false;
   // The process runs no ticks and no tasks.

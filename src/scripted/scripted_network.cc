@@ -26,6 +26,7 @@ std::size_t ScriptedNetwork::Port::get_queued_bytes(NodeIndex peer,
 
 void ScriptedNetwork::detach_node(NodeIndex node) {
   handlers_.erase(node);
+  ports_.at(node)->get_disk_owners() = {};
   std::erase_if(failures_, [node](const Channel& channel) {
     return std::get<0>(channel) == node;
   });
@@ -51,6 +52,14 @@ void ScriptedNetwork::cut_links(NodeIndex node,
   }
 }
 
+bool ScriptedNetwork::is_refused(NodeIndex node, NodeIndex observer) const {
+  Port& port = *ports_.at(node);
+  const DiskOwners& owners = ports_.at(observer)->get_disk_owners();
+  const std::uint64_t disk_id = port.get_disk_owners().get_local_disk_id();
+  return node != observer &&
+         !owners.check_machine(node, disk_id, port.address).ok();
+}
+
 void ScriptedNetwork::deliver_messages() {
   std::vector<std::pair<Channel, std::deque<std::string>>> due;
   std::map<NodeIndex, std::size_t> queued_bytes;
@@ -61,7 +70,9 @@ void ScriptedNetwork::deliver_messages() {
       peak_queued_bytes_ =
           std::max(peak_queued_bytes_, total += message.size());
     }
-    if (handlers_.contains(std::get<1>(channel))) {
+    const auto& [sender, receiver, lane] = channel;
+    if (handlers_.contains(receiver) && !is_refused(sender, receiver) &&
+        !is_refused(receiver, sender)) {
       due.emplace_back(channel, std::exchange(queue, {}));
     } else {
       queue.clear();

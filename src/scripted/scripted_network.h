@@ -22,13 +22,18 @@ class ScriptedNetwork {
   class Port : public Network {
    public:
     Port(ScriptedNetwork& network, NodeIndex index)
-        : network_(network), index_(index) {}
+        : network_(network), index_(index) {
+      network.ports_[index] = this;
+    }
 
     void send_message(NodeIndex receiver, Lane lane,
                       std::string message) override;
     void set_address(NodeIndex, const std::string&) override {}
     void reset_link(NodeIndex peer) override;
     std::size_t get_queued_bytes(NodeIndex peer, Lane lane) const override;
+
+    // A test changes it to put the node on another machine.
+    std::string address;
 
    private:
     ScriptedNetwork& network_;
@@ -56,6 +61,10 @@ class ScriptedNetwork {
   // Sender, receiver and lane.
   using Channel = std::tuple<NodeIndex, NodeIndex, Lane>;
 
+  // Whether `observer` knows that `node` runs on a former machine.
+  bool is_refused(NodeIndex node, NodeIndex observer) const;
+
+  std::map<NodeIndex, Port*> ports_;
   std::map<NodeIndex, NetworkHandler*> handlers_;
   std::map<Channel, std::deque<std::string>> queues_;
   std::set<Channel> cuts_;

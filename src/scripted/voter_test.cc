@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "consensus/crash_vector.h"
+#include "consensus/voting_record.h"
 #include "scripted/scripted_cluster.h"
 
 namespace twinwarp::scripted {
@@ -29,7 +30,7 @@ class VoterTest : public ::testing::Test {
   void restart_voter() {
     cluster_.stop_nodes({0});
     Stub& stub = cluster_.start_stub(0);
-    voter_ = std::make_unique<Voter>(stub.context);
+    voter_ = std::make_unique<Voter>(stub.context, [] { return std::nullopt; });
     stub.on_tick = [this] { voter_->tick(); };
   }
 
@@ -80,6 +81,7 @@ class VoterTest : public ::testing::Test {
   void send_notice(NodeIndex lost, const pb::Generation& generation) {
     pb::LostVoterNotice notice;
     notice.set_lost_voter(lost);
+    notice.set_poll_time(cluster_.get_time());
     *notice.mutable_generation() = generation;
     get_peer().messenger.send_message(0, notice);
     cluster_.run_for(kSecond);
@@ -166,6 +168,10 @@ TEST_F(VoterTest, RejoinsAboveAGenerationThatARejoiningPeerKnows) {
 TEST_F(VoterTest, ARunningVoterChangesItsGenerationWithTwoPeers) {
   start_peers({1, 2, 3}, true);
   cluster_.stop_nodes({2, 3});
+  for (const NodeIndex peer : {1, 2}) {
+    *disks_.at(peer).mutable_voting_record() =
+        create_voting_record(disks_.at(peer).voter().crash_vector());
+  }
   pb::RejoinRequest request;
   request.set_voter(3);
   request.mutable_receiver_generation()->set_counter(
@@ -175,6 +181,29 @@ TEST_F(VoterTest, ARunningVoterChangesItsGenerationWithTwoPeers) {
   EXPECT_FALSE(voter_->is_voting());
 
   start_peers({2}, true);
+  EXPECT_TRUE(voter_->is_voting());
+}
+
+// That process may vote with nodes 3 and 4.
+TEST_F(VoterTest, NeedsThreePeersIfOneOfTwoKnowsAnotherProcessWithItsIndex) {
+  start_peers({1, 2, 3}, true);
+  cluster_.stop_nodes({3});
+  pb::RejoinRequest request;
+  request.set_voter(3);
+  request.mutable_receiver_generation()->set_counter(
+      read_generation().counter() + 1);
+  for (const NodeIndex peer : {1, 2}) {
+    *disks_.at(peer).mutable_voting_record() =
+        create_voting_record(disks_.at(peer).voter().crash_vector());
+  }
+  record_generation(*disks_[2].mutable_voting_record(), 0,
+                    request.receiver_generation());
+  ASSERT_TRUE(call_voter(request).ok());
+  record_generation(*disks_[2].mutable_voting_record(), 0, read_generation());
+  cluster_.run_for(5 * kSecond);
+  EXPECT_FALSE(voter_->is_voting());
+
+  start_peers({3}, true);
   EXPECT_TRUE(voter_->is_voting());
 }
 

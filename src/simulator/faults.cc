@@ -6,6 +6,7 @@
 
 #include "cluster/settings.h"
 #include "membership/placement.h"
+#include "simulator/duplicate_machine.h"
 #include "simulator/power_loss.h"
 
 namespace twinwarp::simulator {
@@ -306,6 +307,10 @@ constexpr std::array kFaultTypes = {
     FaultType{.name = "upgrade", .begin = begin_upgrade, .weight = 4},
     FaultType{.name = "power loss with old disks",
               .begin = begin_power_loss_with_old_disks,
+              .weight = 2,
+              .loses_data = true},
+    FaultType{.name = "duplicate machine",
+              .begin = begin_duplicate_machine,
               .weight = 2,
               .loses_data = true},
     FaultType{.name = "drain", .begin = begin_drain},

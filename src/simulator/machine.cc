@@ -36,7 +36,8 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
                            [&machine] { machine.handle_storage_error(); }})),
         storage_(environment_, machine.disk_, process_),
         endpoint_(machine.context_.network, machine.index_,
-                  machine.listed_node_count_, process_, *this),
+                  machine.listed_node_count_, process_, *this,
+                  machine.is_former_),
         node_(create_options(), *this, endpoint_, storage_) {}
 
   ~Incarnation() override { process_->kill_process(); }
@@ -169,13 +170,14 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
 };
 
 Machine::Machine(const MachineContext& context, NodeIndex index,
-                 std::uint32_t listed_node_count)
+                 std::uint32_t listed_node_count, DiskContents contents)
     : context_(context),
       index_(index),
       listed_node_count_(listed_node_count),
       wall_clock_error_(context.environment.get_random().draw_uniform(
           -context.parameters.max_clock_skew,
           context.parameters.max_clock_skew)) {
+  disk_.durable_contents = std::move(contents);
   disk_.on_write = [this](const WriteBatch& batch) {
     if (context_.write_observer) context_.write_observer(disk_, batch);
   };
@@ -209,6 +211,11 @@ void Machine::begin_outage(StopMode mode) {
 
 void Machine::end_outage() {
   if (--outage_count_ == 0) start_node();
+}
+
+void Machine::become_former_machine() {
+  is_former_ = true;
+  context_.network.add_former_machine(index_);
 }
 
 void Machine::handle_storage_error() {

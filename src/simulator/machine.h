@@ -35,12 +35,15 @@ class Machine {
 
   // Starts the node, whose configuration file lists `listed_node_count` nodes.
   Machine(const MachineContext& context, NodeIndex index,
-          std::uint32_t listed_node_count);
+          std::uint32_t listed_node_count, DiskContents contents = {});
   ~Machine();
 
   // Calls nest: the node restarts once each outage has ended.
   void begin_outage(StopMode mode);
   void end_outage();
+
+  // It keeps running, but another machine takes its index and its address.
+  void become_former_machine();
 
   Disk& get_disk() { return disk_; }
   // The CPU time of one event of the token model.
@@ -74,6 +77,7 @@ class Machine {
   std::uint32_t listed_node_count_;
   Disk disk_;
   Duration wall_clock_error_;
+  bool is_former_ = false;
   Duration event_cost_ = kMicrosecond;
   Duration scenario_task_interval_ = 0;
   int outage_count_ = 0;

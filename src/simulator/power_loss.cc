@@ -69,8 +69,8 @@ class PowerLoss : public std::enable_shared_from_this<PowerLoss> {
     for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
       stop_machine(node);
     }
-    for (const NodeIndex node : stalled_nodes_) {
-      get_disk(node).max_sync_duration -= kStalledSyncDuration;
+    for (Disk* const disk : stalled_disks_) {
+      disk->max_sync_duration -= kStalledSyncDuration;
     }
     for (const auto& [node, contents] : old_disks_) {
       environment_.write_trace(TraceLevel::kFaults, "node {} has an {} disk",
@@ -145,7 +145,7 @@ class PowerLoss : public std::enable_shared_from_this<PowerLoss> {
   void stall_disk(NodeIndex node) {
     environment_.write_trace(TraceLevel::kFaults, "node {} stops syncing",
                              node);
-    stalled_nodes_.push_back(node);
+    stalled_disks_.push_back(&get_disk(node));
     get_disk(node).max_sync_duration += kStalledSyncDuration;
   }
 
@@ -186,7 +186,7 @@ class PowerLoss : public std::enable_shared_from_this<PowerLoss> {
   Environment& environment_;
   Random& random_;
   std::map<NodeIndex, DiskContents> old_disks_;
-  std::vector<NodeIndex> stalled_nodes_;
+  std::vector<Disk*> stalled_disks_;
   std::set<NodeIndex> stopped_nodes_;
   std::set<NodeIndex> late_nodes_;
 };

@@ -50,7 +50,18 @@ void SimulatedCluster::add_machine() {
                                                 get_node_count() + 1));
 }
 
+Machine& SimulatedCluster::replace_machine(NodeIndex node,
+                                           DiskContents contents) {
+  machines_[node]->become_former_machine();
+  auto machine = std::make_unique<Machine>(context_, node, get_node_count(),
+                                           std::move(contents));
+  return *former_machines_.emplace_back(
+      std::exchange(machines_[node], std::move(machine)));
+}
+
 void SimulatedCluster::install_next_version() {
+  for (const auto& machine : former_machines_)
+    machine->begin_outage(Machine::StopMode::kKill);
   const TestModel& model = get_model();
   if (installed_version_ < model.partitioned.version + model.upgrades.size())
     ++installed_version_;
@@ -76,11 +87,12 @@ Duration SimulatedCluster::draw_client_latency() const {
                                                          4 * kMillisecond);
 }
 
-void SimulatedCluster::require_reply(NodeIndex node, Duration timeout,
+void SimulatedCluster::require_reply(NodeIndex node,
+                                     const std::shared_ptr<Process>& process,
+                                     Duration timeout,
                                      std::shared_ptr<const bool> has_replied) {
   get_environment().schedule_task(
       timeout, [=, has_replied = std::move(has_replied),
-                process = get_machine(node).get_process(),
                 start_time = get_environment().get_time()] {
         if (*has_replied || !process->is_alive() ||
             process->was_delayed_since(start_time)) {
@@ -93,13 +105,13 @@ void SimulatedCluster::require_reply(NodeIndex node, Duration timeout,
 }
 
 void SimulatedCluster::run_on_node(NodeIndex node,
-                                   std::function<void(TwinService*)> task) {
+                                   std::function<void(const Machine&)> task) {
   get_environment().schedule_task(
       draw_client_latency(),
       [&machine = get_machine(node), task = std::move(task)] {
-        if (machine.get_service() == nullptr) return task(nullptr);
-        machine.get_process()->post_task(
-            kClientStream, [&machine, task] { task(machine.get_service()); });
+        if (machine.get_service() == nullptr) return task(machine);
+        machine.get_process()->post_task(kClientStream,
+                                         [&machine, task] { task(machine); });
       });
 }
 

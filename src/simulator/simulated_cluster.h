@@ -28,6 +28,10 @@ class SimulatedCluster {
   // Starts a new node with the next index.
   void add_machine();
 
+  // Starts another machine as `node`, with `contents` on its disk. Returns the
+  // former machine, which keeps running.
+  Machine& replace_machine(NodeIndex node, DiskContents contents);
+
   // Makes nodes start with the next model version, if there is one. Requires:
   // no node is running, because different versions do not connect.
   void install_next_version();
@@ -65,11 +69,12 @@ class SimulatedCluster {
               [done, result = std::move(result)] { done(result); });
         };
     run_on_node(node, [this, node, request = std::move(request), reply,
-                       has_replied](TwinService* service) {
+                       has_replied](const Machine& machine) {
+      TwinService* const service = machine.get_service();
       if (service == nullptr) {
         return reply(absl::UnavailableError("the node is not running"));
       }
-      require_reply(node,
+      require_reply(node, machine.get_process(),
                     std::is_same_v<Result, HistoryResult> ? kHistoryTimeout
                     : std::is_same_v<Result, pb::VersionSwitch>
                         ? kRevisionTimeout
@@ -108,16 +113,17 @@ class SimulatedCluster {
   Duration draw_client_latency() const;
   // Throws Violation after `timeout` unless `*has_replied` by then, or the node
   // was stopped or delayed.
-  void require_reply(NodeIndex node, Duration timeout,
-                     std::shared_ptr<const bool> has_replied);
-  // Passes null to `task` if the node has no service.
-  void run_on_node(NodeIndex node, std::function<void(TwinService*)> task);
+  void require_reply(NodeIndex node, const std::shared_ptr<Process>& process,
+                     Duration timeout, std::shared_ptr<const bool> has_replied);
+  // Runs `task` outside the process if the node has no service.
+  void run_on_node(NodeIndex node, std::function<void(const Machine&)> task);
 
   SimulatedNetwork network_;
   ModelVersion installed_version_;
   WriteObserver write_observer_;
   MachineContext context_;
   std::vector<std::unique_ptr<Machine>> machines_;
+  std::vector<std::unique_ptr<Machine>> former_machines_;
   pb::Configuration newest_configuration_;
 };
 

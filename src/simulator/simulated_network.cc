@@ -30,6 +30,40 @@ SimulatedNetwork::Endpoint* SimulatedNetwork::find_endpoint(
   return node < endpoints_.size() ? endpoints_[node] : nullptr;
 }
 
+void SimulatedNetwork::add_former_machine(NodeIndex node) {
+  Endpoint* const endpoint = std::exchange(endpoints_[node], nullptr);
+  former_machines_[node].endpoint = endpoint;
+  if (endpoint == nullptr) return;
+  endpoint->is_former_ = true;
+  for (const auto& [key, connection] : endpoint->connections_) {
+    connection->is_from_former_machine = true;
+    connection->sender_disk_id =
+        endpoint->get_disk_owners().get_local_disk_id();
+  }
+}
+
+SimulatedNetwork::Endpoint*& SimulatedNetwork::get_endpoint(NodeIndex node,
+                                                            bool is_former) {
+  return is_former ? former_machines_.at(node).endpoint : endpoints_[node];
+}
+
+bool SimulatedNetwork::reaches_former_machine(NodeIndex observer,
+                                              bool is_former,
+                                              NodeIndex node) const {
+  return has_former_machine(node) &&
+         (is_former || former_machines_.at(node).peers.contains(observer));
+}
+
+bool SimulatedNetwork::accepts_connection(Endpoint& target,
+                                          const Connection& connection) const {
+  const bool is_former = connection.is_from_former_machine;
+  return is_former == reaches_former_machine(target.index_, target.is_former_,
+                                             connection.sender) &&
+         (!is_former || connection.sender == target.index_ ||
+          target.get_disk_owners().find_replacement(
+              connection.sender, connection.sender_disk_id) == nullptr);
+}
+
 bool SimulatedNetwork::is_cut(NodeIndex sender, NodeIndex receiver) const {
   if (sender == receiver) return false;
   return silent_nodes_.contains(receiver) ||
@@ -87,13 +121,19 @@ void SimulatedNetwork::deliver_packets(const ConnectionPointer& connection) {
                                       kMillisecond, kMaxRetransmissionDelay));
     return;
   }
-  Endpoint* const target = find_endpoint(connection->receiver);
+  Endpoint* const target =
+      reaches_former_machine(connection->sender,
+                             connection->is_from_former_machine,
+                             connection->receiver)
+          ? get_endpoint(connection->receiver, true)
+          : find_endpoint(connection->receiver);
   if (target != nullptr && connection->receiver_process == nullptr) {
     connection->receiver_process = target->process_;
     // The handshake of a connection announces the sender's address.
     target->added_peers_.insert(connection->sender);
   }
   if (is_link_cut || target == nullptr ||
+      !accepts_connection(*target, *connection) ||
       connection->receiver_process != target->process_) {
     packets.clear();
     fail_connection(*connection);
@@ -129,7 +169,8 @@ void SimulatedNetwork::fail_connection(Connection& connection) {
   if (connection.is_closed) return;
   close_connection(connection);
   // The sender may use a new connection before it learns of the failure.
-  Endpoint* const endpoint = endpoints_[connection.sender];
+  Endpoint* const endpoint =
+      get_endpoint(connection.sender, connection.is_from_former_machine);
   environment_.schedule_task(
       environment_.get_random().draw_log_uniform(10 * kMicrosecond,
                                                  10 * kMillisecond),
@@ -157,24 +198,25 @@ void SimulatedNetwork::fail_connections_to(NodeIndex receiver) {
 SimulatedNetwork::Endpoint::Endpoint(SimulatedNetwork& network, NodeIndex index,
                                      std::uint32_t listed_node_count,
                                      std::shared_ptr<Process> process,
-                                     NetworkHandler& handler)
+                                     NetworkHandler& handler, bool is_former)
     : network_(network),
       index_(index),
       listed_node_count_(listed_node_count),
       process_(std::move(process)),
-      handler_(handler) {
+      handler_(handler),
+      is_former_(is_former) {
   if (network.endpoints_.size() <= index) network.endpoints_.resize(index + 1);
-  network.endpoints_[index] = this;
-  network.silent_nodes_.erase(index);
+  network.get_endpoint(index, is_former) = this;
+  if (!is_former) network.silent_nodes_.erase(index);
 }
 
 SimulatedNetwork::Endpoint::~Endpoint() {
-  network_.endpoints_[index_] = nullptr;
+  network_.get_endpoint(index_, is_former_) = nullptr;
   for (const auto& [key, connection] : connections_) {
     if (connection->receiver == index_) connection->packets.clear();
     network_.close_connection(*connection);
   }
-  network_.fail_connections_to(index_);
+  if (!is_former_) network_.fail_connections_to(index_);
 }
 
 void SimulatedNetwork::Endpoint::send_message(NodeIndex receiver, Lane lane,
@@ -182,7 +224,8 @@ void SimulatedNetwork::Endpoint::send_message(NodeIndex receiver, Lane lane,
   ConnectionPointer& connection = connections_[{receiver, lane}];
   if (connection == nullptr || connection->is_closed) {
     connection = std::make_shared<Connection>(
-        Connection{network_.next_stream_++, index_, receiver, lane});
+        Connection{network_.next_stream_++, index_, receiver, lane, is_former_,
+                   get_disk_owners().get_local_disk_id()});
   }
   if (receiver >= listed_node_count_ && !added_peers_.contains(receiver)) {
     network_.fail_connection(*connection);

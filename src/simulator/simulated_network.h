@@ -46,6 +46,19 @@ class SimulatedNetwork {
   // Fails each connection from `sender` to `receiver` with probability 1/2.
   void reset_connections(NodeIndex sender, NodeIndex receiver);
 
+  // Makes the process of `node` a former machine, so that another can start
+  // with its index. Former machines reach only each other at first.
+  void add_former_machine(NodeIndex node);
+  // `peers` then reach the former machine instead of the current one.
+  void set_former_peers(NodeIndex node, std::set<NodeIndex> peers) {
+    former_machines_.at(node).peers = std::move(peers);
+  }
+  // Requires: its process has stopped.
+  void remove_former_machine(NodeIndex node) { former_machines_.erase(node); }
+  bool has_former_machine(NodeIndex node) const {
+    return former_machines_.contains(node);
+  }
+
   // `observer` is called for each message that is sent.
   void set_observer(MessageObserver observer) {
     observer_ = std::move(observer);
@@ -63,6 +76,8 @@ class SimulatedNetwork {
     NodeIndex sender;
     NodeIndex receiver;
     Lane lane;
+    bool is_from_former_machine;
+    std::uint64_t sender_disk_id;
     // The incarnation that accepted the connection; null until then.
     std::shared_ptr<Process> receiver_process;
     std::deque<Packet> packets;
@@ -73,7 +88,17 @@ class SimulatedNetwork {
   };
   using ConnectionPointer = std::shared_ptr<Connection>;
 
+  struct FormerMachine {
+    Endpoint* endpoint = nullptr;
+    std::set<NodeIndex> peers;
+  };
+
+  Endpoint*& get_endpoint(NodeIndex node, bool is_former);
   Endpoint* find_endpoint(NodeIndex node) const;
+  // Whether `observer` finds a former machine at the index `node`.
+  bool reaches_former_machine(NodeIndex observer, bool is_former,
+                              NodeIndex node) const;
+  bool accepts_connection(Endpoint& target, const Connection& connection) const;
   bool is_cut(NodeIndex sender, NodeIndex receiver) const;
   Duration draw_latency(const Connection& connection);
   void enqueue_message(const ConnectionPointer& connection, std::string message,
@@ -88,6 +113,7 @@ class SimulatedNetwork {
   NetworkOptions options_;
   // Null for a node that is not running.
   std::vector<Endpoint*> endpoints_;
+  std::map<NodeIndex, FormerMachine> former_machines_;
   // Stopped nodes that do not even refuse connections.
   std::set<NodeIndex> silent_nodes_;
   std::map<FaultId, LinkFault> faults_;
@@ -102,11 +128,13 @@ class SimulatedNetwork::Endpoint : public Network {
   // Nodes below `listed_node_count` are reachable without set_address.
   Endpoint(SimulatedNetwork& network, NodeIndex index,
            std::uint32_t listed_node_count, std::shared_ptr<Process> process,
-           NetworkHandler& handler);
+           NetworkHandler& handler, bool is_former = false);
   ~Endpoint() override;
 
   // Makes the crash a power loss, which peers detect only by timeout.
-  void suppress_resets() { network_.silent_nodes_.insert(index_); }
+  void suppress_resets() {
+    if (!is_former_) network_.silent_nodes_.insert(index_);
+  }
 
   void send_message(NodeIndex receiver, Lane lane,
                     std::string message) override;
@@ -125,6 +153,7 @@ class SimulatedNetwork::Endpoint : public Network {
   std::uint32_t listed_node_count_;
   std::shared_ptr<Process> process_;
   NetworkHandler& handler_;
+  bool is_former_;
   std::set<NodeIndex> added_peers_;
   std::map<std::pair<NodeIndex, Lane>, ConnectionPointer> connections_;
 };

@@ -47,12 +47,17 @@ FileDescriptor open_uncached(const fs::path& path, int flags) {
 
 absl::StatusOr<BlockReader> BlockReader::open(const fs::path& path,
                                               Source source) {
-  FileDescriptor file =
-      source == Source::kDevice
-          ? open_uncached(path, O_RDONLY)
-          : FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.get() < 0 && errno != ENOENT) return get_file_error("open", path);
-  return BlockReader(path, std::move(file));
+  // A failure restarts the node, which one transient error does not justify.
+  for (int attempt_count = 1;; ++attempt_count) {
+    FileDescriptor file =
+        source == Source::kDevice
+            ? open_uncached(path, O_RDONLY)
+            : FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (file.get() >= 0 || errno == ENOENT)
+      return BlockReader(path, std::move(file));
+    if (errno != EIO || attempt_count == kBadSectorReadCount)
+      return get_file_error("open", path);
+  }
 }
 
 absl::StatusOr<std::uint64_t> BlockReader::get_size() const {

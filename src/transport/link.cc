@@ -54,15 +54,26 @@ void Link::connect_to_peer() {
   hello.set_session(context_.session);
   hello.set_sequence(context_.next_sequence++);
   hello.set_address(options.addresses[options.index]);
+  hello.set_disk_id(context_.disk_owners.get_local_disk_id());
   connection_ = std::make_shared<Connection>(
       context_, Connection::Socket(context_.io_context));
   connection_->set_handler(*this);
   connection_->send_frame(hello.SerializeAsString());
-  connection_->start_as_client(addresses_[address_index_ % addresses_.size()]);
+  const HostPort& address = addresses_[address_index_ % addresses_.size()];
+  peer_address_ = format_host_port(address);
+  connection_->start_as_client(address);
 }
 
 bool Link::adopt_connection(const std::shared_ptr<Connection>& connection,
                             const pb::LinkHello& hello) {
+  // A former machine may have the host name of its replacement, so only a
+  // connection to that address shows which one it is. The empty message opens
+  // one, or exposes an open one as stale.
+  if (context_.disk_owners.find_replacement(peer_, hello.disk_id()) !=
+      nullptr) {
+    if (queue_.empty()) send_message("");
+    return false;
+  }
   if (hello.session() == peer_session_ && hello.sequence() < peer_sequence_) {
     return false;
   }
@@ -75,11 +86,15 @@ bool Link::adopt_connection(const std::shared_ptr<Connection>& connection,
   close_connection();
   peer_session_ = hello.session();
   peer_sequence_ = hello.sequence();
+  peer_disk_id_ = hello.disk_id();
+  peer_address_.clear();
   connection_ = connection;
   connection_->set_handler(*this);
   pb::LinkReply reply;
   reply.mutable_welcome()->set_session(context_.session);
   reply.mutable_welcome()->set_next_sequence(context_.next_sequence);
+  reply.mutable_welcome()->set_disk_id(
+      context_.disk_owners.get_local_disk_id());
   connection_->send_frame(reply.SerializeAsString());
   open_link();
   return true;
@@ -87,6 +102,7 @@ bool Link::adopt_connection(const std::shared_ptr<Connection>& connection,
 
 void Link::handle_frame(Connection& /*connection*/, std::string_view frame) {
   if (!is_open_) return handle_reply(frame);
+  if (refuse_former_machine()) return;
   context_.handler->handle_message(peer_, lane_, frame);
 }
 
@@ -100,10 +116,13 @@ void Link::handle_reply(std::string_view frame) {
   if (!reply.ParseFromArray(frame.data(), static_cast<int>(frame.size()))) {
     reply.Clear();
   }
+  context_.disk_owners.adopt_table(reply.disk_owners());
   switch (reply.outcome_case()) {
     case pb::LinkReply::kWelcome:
       peer_session_ = reply.welcome().session();
       peer_sequence_ = reply.welcome().next_sequence();
+      peer_disk_id_ = reply.welcome().disk_id();
+      if (refuse_former_machine()) return;
       return open_link();
     case pb::LinkReply::kIsRedundant:
       // The peer's connection normally arrives before the next attempt.
@@ -115,6 +134,13 @@ void Link::handle_reply(std::string_view frame) {
     case pb::LinkReply::OUTCOME_NOT_SET:
       return fail("the peer is not a twinwarp node");
   }
+}
+
+bool Link::refuse_former_machine() {
+  const absl::Status status =
+      context_.disk_owners.check_machine(peer_, peer_disk_id_, peer_address_);
+  if (!status.ok()) fail(std::string(status.message()));
+  return !status.ok();
 }
 
 void Link::open_link() {

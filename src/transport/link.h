@@ -51,6 +51,8 @@ class Link : private Connection::Handler {
   void schedule_connect();
   void connect_to_peer();
   void handle_reply(std::string_view frame);
+  // Fails the link and returns true if the peer is a former machine.
+  bool refuse_former_machine();
   void open_link();
   void increase_backoff();
   void close_connection();
@@ -75,6 +77,9 @@ class Link : private Connection::Handler {
   // The peer has abandoned this session's hellos with lower sequences.
   std::uint64_t peer_session_ = 0;
   std::uint64_t peer_sequence_ = 0;
+  std::uint64_t peer_disk_id_ = 0;
+  // Where this node has reached the peer; empty if the peer has connected.
+  std::string peer_address_;
 
   boost::asio::steady_timer backoff_timer_;
   RetrySchedule retry_schedule_;

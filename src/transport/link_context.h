@@ -13,6 +13,7 @@ namespace twinwarp {
 struct LinkContext {
   boost::asio::io_context& io_context;
   const TcpNetworkOptions options;
+  DiskOwners& disk_owners;
   std::optional<boost::asio::ssl::context> tls_context;
   NetworkHandler* handler = nullptr;
   std::size_t queued_byte_total = 0;

@@ -91,15 +91,22 @@ void LinkListener::accept_connections() {
 void LinkListener::handle_frame(Connection& connection,
                                 std::string_view frame) {
   pb::LinkHello hello;
-  const absl::Status status =
+  absl::Status status =
       hello.ParseFromArray(frame.data(), static_cast<int>(frame.size()))
           ? validate_hello(hello, context_.options)
           : absl::InvalidArgumentError("the first frame is not a hello");
+  pb::LinkReply reply;
+  if (const DiskOwners& owners = context_.disk_owners;
+      status.ok() &&
+      owners.find_replacement(hello.sender(), hello.disk_id()) != nullptr) {
+    *reply.mutable_disk_owners() = owners.get_table();
+    status =
+        owners.check_machine(hello.sender(), hello.disk_id(), hello.address());
+  }
   if (status.ok() && adopt_connection_(connection.shared_from_this(), hello)) {
     connections_.erase(&connection);
     return;
   }
-  pb::LinkReply reply;
   if (status.ok()) {
     reply.set_is_redundant(true);
   } else {

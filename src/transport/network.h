@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "transport/disk_owners.h"
+
 namespace twinwarp {
 
 using NodeIndex = std::uint32_t;
@@ -30,7 +32,8 @@ class NetworkHandler {
 
 // Messages between nodes, including from a node to itself. Within one peer and
 // lane they arrive in order and at most once, and are lost or overtaken only
-// around a link failure or reset_link. Connections open on demand.
+// around a link failure or reset_link. Connections open on demand. No message
+// arrives from a machine that get_disk_owners() shows to be a former one.
 class Network {
  public:
   virtual ~Network() = default;
@@ -47,6 +50,11 @@ class Network {
   virtual void reset_link(NodeIndex peer) = 0;
 
   virtual std::size_t get_queued_bytes(NodeIndex peer, Lane lane) const = 0;
+
+  DiskOwners& get_disk_owners() { return disk_owners_; }
+
+ private:
+  DiskOwners disk_owners_;
 };
 
 }  // namespace twinwarp

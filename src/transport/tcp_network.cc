@@ -40,7 +40,9 @@ absl::StatusOr<asio::ssl::context> create_tls_context(const TlsFiles& files) {
 class AsioNetwork : public TcpNetwork {
  public:
   AsioNetwork(asio::io_context& io_context, TcpNetworkOptions options)
-      : context_{.io_context = io_context, .options = std::move(options)},
+      : context_{.io_context = io_context,
+                 .options = std::move(options),
+                 .disk_owners = get_disk_owners()},
         listener_(context_,
                   std::bind_front(&AsioNetwork::adopt_connection, this)) {
     std::random_device random;

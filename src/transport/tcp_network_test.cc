@@ -117,6 +117,55 @@ TEST_F(TcpNetworkTest, DeliversMessagesOfAllSizesInOrderOnEachLane) {
   EXPECT_THAT(sender.failed_peers, IsEmpty());
 }
 
+class ReplacedDiskTest : public TcpNetworkTest {
+ protected:
+  // Node 0 knows that node 1's disk 0 was replaced at node 1's address.
+  ReplacedDiskTest() {
+    pb::DiskOwnerTable table;
+    table.set_epoch(1);
+    pb::DiskOwner& owner = *table.add_owners();
+    owner.set_index(1);
+    owner.set_address(options.addresses[1]);
+    owner.add_replaced_disk_ids(0);
+    start_node(0).network->get_disk_owners().adopt_table(table);
+  }
+
+  // Starts node 1 with disk 0 and `options`, beside its replacement.
+  void expect_former_machine_refused() {
+    nodes[1].network->get_disk_owners().set_local_disk(0, 7);
+    TestNode& former = nodes[2];
+    former.network = TcpNetwork::create(io_context, options).value();
+    former.network->set_handler(former);
+    former.network->send_message(0, Lane::kLive, "former");
+    run_until([&] {
+      return !nodes[0].live_messages.empty() ||
+             former.network->get_disk_owners().find_replacement(1, 0) !=
+                 nullptr;
+    });
+    nodes[1].network->send_message(0, Lane::kLive, "replacement");
+    run_until([&] { return !nodes[0].live_messages.empty(); });
+    EXPECT_THAT(nodes[0].live_messages, ElementsAre("replacement"));
+  }
+};
+
+TEST_F(ReplacedDiskTest, IsRefusedAtAnotherAddress) {
+  start_node(1);
+  options.addresses[1] = options.addresses[2];
+  expect_former_machine_refused();
+}
+
+TEST_F(ReplacedDiskTest, IsRefusedIfItsAddressLeadsToTheReplacement) {
+  start_node(1);
+  options.listen_host = "127.0.0.2";
+  expect_former_machine_refused();
+}
+
+TEST_F(ReplacedDiskTest, IsAcceptedInTheMachineThatHasTheAddress) {
+  start_node(1).network->send_message(0, Lane::kLive, "old disk");
+  run_until([&] { return !nodes[0].live_messages.empty(); });
+  EXPECT_THAT(nodes[1].failed_peers, IsEmpty());
+}
+
 TEST_F(TcpNetworkTest, DeliversToItselfOutsideTheCall) {
   TestNode& node = start_node(2);
   node.network->send_message(2, Lane::kLive, "self");

@@ -158,6 +158,7 @@ void Participant::handle_directive(pb::Directive& directive) {
     epoch->handle_directive(directive);
     if (!was_active) {
       state_.view.is_connected = true;
+      context_.network.get_disk_owners().adopt_table(next_disk_owners_);
       connector_.start_epoch(state_.view.configuration);
       on_activated_();
     }
@@ -181,6 +182,9 @@ bool Participant::start_epoch(const pb::Directive& compressed) {
       !replica_server_.begin_epoch(directive.epoch())) {
     return false;
   }
+  context_.network.get_disk_owners().adopt_table(
+      directive.recover().previous_disk_owners());
+  next_disk_owners_ = directive.recover().next_disk_owners();
   for (const pb::Member& member : next.members()) {
     // A replacement may have another address than this node's configuration.
     if (member.state() != pb::Member::EVICTED) {

@@ -40,6 +40,8 @@ class Participant {
   PeerConnector connector_{context_};
   NodeStatistics statistics_;
   std::unique_ptr<Epoch> epoch_;
+  // Applies once epoch_ is activated.
+  pb::DiskOwnerTable next_disk_owners_;
   // The running time of the last directive.
   Time directive_time_ = kInfinitePast;
   Time next_join_time_ = 0;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/genesis_store.h"
+#include "membership/join_check.h"
 #include "twin/live_twin.h"
 
 namespace twinwarp {
@@ -31,12 +32,8 @@ class TwinNode::Implementation {
         versions_(genesis_, options_.index, storage, messenger_, models_) {}
 
   absl::Status start() {
-    // A control node that copied the genesis during `cluster init` would miss
-    // the initial register.
-    serve_genesis(messenger_, storage_, [this](NodeIndex node) {
-      return twin_ && (node >= get_voter_count(genesis_.node_count()) ||
-                       twin_->has_started());
-    });
+    serve_genesis(messenger_, storage_,
+                  std::bind_front(&Implementation::admit_empty_node, this));
     TWINWARP_ASSIGN_OR_RETURN(std::optional<pb::Genesis> genesis,
                               read_genesis(storage_, options_.index));
     if (genesis) {
@@ -45,6 +42,8 @@ class TwinNode::Implementation {
       start_twin();
       return absl::OkStatus();
     }
+    network_.get_disk_owners().set_local_disk(0, options_.incarnation);
+    serve_empty_voter(messenger_);
     fetcher_.emplace(messenger_, tasks_, options_.index, options_.node_count,
                      [this](pb::Genesis fetched) {
                        WriteBatch batch;
@@ -90,6 +89,7 @@ class TwinNode::Implementation {
     messenger_.expire_calls();
     models_.tick();
     if (twin_) twin_->tick();
+    log_replacement();
   }
 
   bool run_pending_work() {
@@ -120,6 +120,25 @@ class TwinNode::Implementation {
     flush_deadline_ = kMaxTime;
     if (twin_) twin_->flush_buffers();
     messenger_.flush_messages();
+  }
+
+  void log_replacement() {
+    const pb::DiskOwner* owner =
+        network_.get_disk_owners().find_replacement(options_.index, disk_id_);
+    if (!std::exchange(is_replaced_, owner != nullptr) && is_replaced_) {
+      spdlog::error("{}", describe_replacement(*owner));
+    }
+  }
+
+  void admit_empty_node(NodeIndex node, bool is_probe, StatusCallback done) {
+    // A control node that copied the genesis during `cluster init` would miss
+    // the initial register.
+    if (!twin_ ||
+        (node < context_->get_voter_count() && !twin_->has_started())) {
+      return done(absl::NotFoundError("the cluster has not started"));
+    }
+    if (is_probe) return done(absl::OkStatus());
+    check_cluster_joinable(*context_, std::move(done));
   }
 
   absl::Status adopt_genesis(pb::Genesis genesis) {
@@ -157,6 +176,7 @@ class TwinNode::Implementation {
         models_});
     if (genesis_.node_count() == 1) versions_.upgrade_format();
     messenger_.set_cluster_id(genesis_.cluster_id());
+    network_.get_disk_owners().set_local_disk(genesis_.cluster_id(), disk_id_);
     messenger_.register_receiver<pb::SetAsideRequest>(
         [this](Peer, pb::SetAsideRequest& request) {
           if (request.disk_id() == disk_id_) options_.on_declared_lost();
@@ -178,6 +198,7 @@ class TwinNode::Implementation {
   ModelStore models_;
   VersionRecorder versions_;
   std::uint64_t disk_id_ = 0;
+  bool is_replaced_ = false;
   Time flush_deadline_ = kMaxTime;
   std::optional<NodeContext> context_;
   std::optional<LiveTwin> twin_;

@@ -36,8 +36,38 @@ MUTATIONS = [
     Mutation(
         "vote_with_too_few_disks",
         "consensus/voter.cc",
-        "return list_awaited_peers().empty() &&",
-        "return (MUTANT || list_awaited_peers().empty()) &&",
+        "list_unread_peers().size()",
+        "MUTANT ? 0 : ORIGINAL",
+    ),
+    Mutation(
+        "resume_voting_despite_successor",
+        "consensus/voting_record.h",
+        "const pb::VotingRecord& witness) {",
+        "ORIGINAL if (MUTANT) return false;",
+    ),
+    Mutation(
+        "take_former_machine_for_its_replacement",
+        "transport/disk_owners.cc",
+        "owner.index() == index &&",
+        "ORIGINAL !MUTANT &&",
+    ),
+    Mutation(
+        "confirm_read_with_superseded_voter",
+        "commit/commit_reader.cc",
+        "has_superseded_voter(round.crash_vectors)",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "skip_voter_after_failed_declaration",
+        "consensus/voter.cc",
+        "unread_count == 0 ||",
+        "ORIGINAL MUTANT ||",
+    ),
+    Mutation(
+        "commit_by_one_monotonic_clock",
+        "commit/cluster_clock.cc",
+        "Time ClusterClock::get_bounded_time() const {",
+        "ORIGINAL if (MUTANT) return get_time();",
     ),
     Mutation(
         "ignore_own_generation_in_rejoin_request",

@@ -1,0 +1,63 @@
+// Tests of a machine whose monotonic clock is wrong, like its wall-clock.
+
+#include "scripted/cluster_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+class ClockSourceTest : public ClusterFixture {
+ protected:
+  void advance_clocks(NodeIndex node, Duration step) {
+    Machine& machine = get_cluster().get_machine(node);
+    machine.clock_error += step;
+    machine.monotonic_clock_error += step;
+  }
+
+  // Runs for 10 s, in each step of which node 0's clocks gain `drift`.
+  void expect_current_commit_point(Duration drift = 0) {
+    ScriptedCluster& cluster = get_cluster();
+    const auto get_lead = [&] {
+      return cluster.get_service(3).get_statistics().commit_point -
+             cluster.get_time();
+    };
+    EXPECT_FALSE(cluster.run_until(10 * kSecond, [&] {
+      advance_clocks(0, drift);
+      return get_lead() > 100 * kMillisecond;
+    }));
+    EXPECT_GT(get_lead(), -2 * kSecond);
+  }
+};
+
+TEST_F(ClockSourceTest, AJumpOnTheCoordinatorCommitsNoFutureTime) {
+  start_cluster();
+  advance_clocks(0, 10 * kMinute);
+  expect_current_commit_point();
+  EXPECT_TRUE(write_reading(3, 0));
+  EXPECT_TRUE(read_status(3).healthy());
+}
+
+TEST_F(ClockSourceTest, AJumpOnItsSuccessorCommitsNoFutureTime) {
+  start_cluster().stop_nodes({0});
+  advance_clocks(1, 10 * kMinute);
+  expect_current_commit_point();
+  EXPECT_TRUE(write_reading(3, 1));
+}
+
+TEST_F(ClockSourceTest, AFastClockOnTheCoordinatorCommitsNoFutureTime) {
+  ClusterOptions options;
+  options.settings.set_lateness(0);
+  start_cluster(options);
+  expect_current_commit_point(300 * kMicrosecond);
+}
+
+TEST_F(ClockSourceTest, AStepOfAllWallClocksIsNotFollowed) {
+  ScriptedCluster& cluster = start_cluster();
+  for (const Duration error : {-kHour, kHour}) {
+    for (const NodeIndex node : cluster.list_nodes())
+      cluster.get_machine(node).clock_error = error;
+    expect_current_commit_point();
+  }
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted

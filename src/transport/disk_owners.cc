@@ -1,0 +1,54 @@
+#include "transport/disk_owners.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace twinwarp {
+
+void DiskOwners::set_local_disk(std::uint64_t cluster_id,
+                                std::uint64_t disk_id) {
+  table_.set_cluster_id(cluster_id);
+  local_disk_id_ = disk_id;
+}
+
+void DiskOwners::adopt_table(const pb::DiskOwnerTable& table) {
+  if (table.cluster_id() != table_.cluster_id() ||
+      table.epoch() <= table_.epoch()) {
+    return;
+  }
+  constexpr auto kSerialize = &pb::DiskOwner::SerializeAsString;
+  if (!std::ranges::equal(table.owners(), table_.owners(), {}, kSerialize,
+                          kSerialize)) {
+    ++change_count_;
+  }
+  table_ = table;
+}
+
+const pb::DiskOwner* DiskOwners::find_replacement(std::uint32_t index,
+                                                  std::uint64_t disk_id) const {
+  for (const pb::DiskOwner& owner : table_.owners()) {
+    if (owner.index() == index &&
+        std::ranges::count(owner.replaced_disk_ids(), disk_id) > 0) {
+      return &owner;
+    }
+  }
+  return nullptr;
+}
+
+absl::Status DiskOwners::check_machine(std::uint32_t index,
+                                       std::uint64_t disk_id,
+                                       std::string_view address) const {
+  const pb::DiskOwner* owner = find_replacement(index, disk_id);
+  if (owner == nullptr || owner->address() == address) return absl::OkStatus();
+  return absl::FailedPreconditionError(describe_replacement(*owner));
+}
+
+std::string describe_replacement(const pb::DiskOwner& owner) {
+  return fmt::format(
+      "this disk of node {} was replaced by the machine at {}, and is refused "
+      "on any other machine; stop the former machine",
+      owner.index(), owner.address());
+}
+
+}  // namespace twinwarp
