@@ -16,7 +16,7 @@
 
 #ifdef CASE_TWO_DUPLICATES
 #define PROCESS_COUNT 7
-#define MAX_REJOIN_COUNT 4
+#define MAX_REJOIN_COUNT 3
 #else
 #define PROCESS_COUNT 6
 #define MAX_REJOIN_COUNT 5

@@ -13,7 +13,7 @@ constexpr Duration kReservedInputInterval = 200 * kMillisecond;
 }  // namespace
 
 void InputSequencer::issue_time(Callback<pb::InputTimeReply> reply) {
-  const Time now = clock_.get_time();
+  const Time now = clock_.get_bounded_time();
   const Time limit = proposer_.get_state().input_time_limit();
   Time time = std::max(now, last_time_.value_or(limit) + 1);
   // Only a wrong clock issues such a time, and the primaries would refuse it.

@@ -2,6 +2,7 @@
 
 #include "cluster/genesis_store.h"
 #include "consensus/register.pb.h"
+#include "membership/join_check.h"
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -156,6 +157,17 @@ TEST_F(IdentityTest, AnEmptyNodeDoesNotJoinAClusterWithoutAQuorum) {
   cluster.start_nodes({4});
   replace_machine(3);
   EXPECT_THAT(list_members(0, pb::Member::EVICTED), testing::ElementsAre(4));
+}
+
+TEST_F(IdentityTest, AOneNodeClusterRefusesAnotherNode) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 1});
+  cluster.stop_nodes({0});
+  Stub& stub = cluster.start_stub(0);
+  stub.messenger.register_service<pb::PingRequest, pb::PingReply>(
+      [](Peer, auto&, const auto& reply) { reply(pb::PingReply()); });
+  EXPECT_TRUE(absl::IsFailedPrecondition(run_command([&](StatusCallback done) {
+    check_cluster_joinable(stub.context, std::move(done));
+  })));
 }
 
 }  // namespace
