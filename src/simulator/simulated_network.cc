@@ -216,7 +216,7 @@ SimulatedNetwork::Endpoint::~Endpoint() {
     if (connection->receiver == index_) connection->packets.clear();
     network_.close_connection(*connection);
   }
-  if (!is_former_) network_.fail_connections_to(index_);
+  network_.fail_connections_to(index_);
 }
 
 void SimulatedNetwork::Endpoint::send_message(NodeIndex receiver, Lane lane,
