@@ -180,6 +180,30 @@ def test_forecast_is_renewed_after_a_short_catch_up(start_cluster, tmp_path):
     )
 
 
+def test_forecast_does_not_answer_for_the_time_after_a_pending_edit(
+    start_cluster, tmp_path
+):
+    plant = create_lines(1)
+    plant["sensors"] = [{"name": "current", "object": "cell-0", "kind": "analog"}]
+    path = tmp_path / "plant.json"
+    path.write_text(json.dumps(plant))
+    cluster = start_cluster(plant=path)
+    cluster.get_json("/v1/forecast")
+    # The edit takes effect after this reading.
+    reading = {"sensor": "current", "time": time.time_ns() + 5 * SECOND, "value": 1}
+    cluster.send_until_decided("POST", "/v1/readings", {"readings": [reading]})
+    plant["objects"][2]["cycle_time"] = "6m"
+    edit = cluster.send_until_decided("POST", "/v1/plant", plant)
+
+    def count_shipped(hours):
+        at = parse_time(edit.json["after"]) + hours * 3600 * SECOND
+        return cluster.get_json(f"/v1/summary?consistency=speculative&at={at}")[
+            "parts"
+        ]["shipped"]
+
+    assert count_shipped(2) - count_shipped(1) == 10
+
+
 def test_changeovers_of_an_edited_plant_take_little_memory(start_api):
     api = start_api(create_lines(1))
     plant = {**create_lines(1500), "variants": {f"v{index}": 1 for index in range(200)}}

@@ -121,7 +121,9 @@ void Forecaster::refresh_forecast() {
       current_ != nullptr &&
       (current_->find_retained_run() == nullptr ||
        (now >= min_refresh_time_ &&
-        (live_changes_.get_last_change_time() >
+        (context_.definition->find_revision(commit_point) !=
+             current_->get_request().revision() ||
+         live_changes_.get_last_change_time() >
              current_->get_request().fork_time() ||
          commit_point > current_->get_request().fork_time() + kRefreshPeriod)));
   // A catch-up would pass the forecast before it is finished.
@@ -210,6 +212,14 @@ bool Forecaster::advance_query(Query& query) {
         specify_query_run(*current_, query.query,
                           context_.twin.get_statistics().commit_point);
     if (!specification.ok()) return complete_query(specification.status());
+    if (const std::uint32_t revision =
+            context_.definition->find_revision(query.query.time());
+        revision != current_->get_request().revision()) {
+      return complete_query(absl::UnavailableError(
+          fmt::format("at={} has revision={} of the plant, which the forecast "
+                      "will have once that edit is committed",
+                      format_time(query.query.time()), revision)));
+    }
     query.forecast = current_;
     query.run = std::make_unique<RunMonitor>(context_, *specification,
                                              kForecastQueryTimeout);
