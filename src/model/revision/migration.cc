@@ -221,7 +221,10 @@ class ObjectRevision {
   // lowered do, as they did before the revision.
   std::uint32_t get_part_limit() const {
     if (!entry_.can_hold_parts()) return 0;
-    const std::uint32_t capacity = step_.get_parameters().capacity;
+    // The bypass of an object that is out of service has another capacity.
+    const auto* const record = step_.get_view().find_record<OverrideRecord>();
+    const std::uint32_t capacity =
+        (record != nullptr ? record->parameters : entry_.parameters).capacity;
     return entry_.type != former_entry_.type ||
                    entry_.parameters.capacity !=
                        former_entry_.parameters.capacity
