@@ -156,6 +156,33 @@ TEST(RevisionTest, ASmallerCapacityWithdrawsTheNewestParts) {
   EXPECT_EQ(line.get_totals().withdrawn, 3);
 }
 
+TEST(RevisionTest, AnObjectOutOfServiceKeepsThePartsThatFitItsCapacity) {
+  for (const auto& [fields, withdrawn_count] :
+       {std::pair(R"({"capacity":6})", 0), std::pair(R"({"capacity":3})", 1),
+        std::pair(R"({"type":"conveyor","travel_time":"1m"})", 0)}) {
+    EditedPlant line = start_line();
+    line.apply_changes(R"([{"object":"queue","remove":true}])");
+    line.get_entry("queue").update(json::parse(fields));
+    line.apply_file();
+    EXPECT_EQ(line.get_totals().withdrawn, withdrawn_count) << fields;
+  }
+}
+
+TEST(RevisionTest, TheFirstReaderGivesBodiesTheAttributesOfEarlierOrders) {
+  EditedPlant line = start_line();
+  line.file["colors"] = {{"white", 1}, {"red", 0}};
+  line.apply_file();
+  line.apply_changes(
+      R"([{"orders":[{"id":"V1","sequence":1,"color":"red"}]}])");
+  line.file["sensors"].push_back(
+      {{"name", "weld.id"}, {"object", "weld"}, {"kind", "body_id"}});
+  line.apply_file();
+  line.run_for(kSecond);
+  line.apply_reading("weld.id", Value::from_string("V1"));
+  EXPECT_EQ(line.get_state("weld")["parts"][0]["id"], "V1");
+  EXPECT_EQ(line.get_state("weld")["parts"][0]["color"], "red");
+}
+
 TEST(RevisionTest, ARenameKeepsTheStateAndMayStayInTheFile) {
   EditedPlant line = start_line();
   line.apply_reading("gun.fault", Value::from_number(1));

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "absl/container/flat_hash_set.h"
 #include "plant/model/jobs.h"
 #include "plant/model/tracking_hooks.h"
 
@@ -21,6 +22,12 @@ enum OrderMessageStep : std::uint16_t {
   kOrderFound,
   // Likewise, but the body still lacks the attributes.
   kOrderSighted,
+  // To the home object, which only records the source.
+  kOrderRegistration,
+  // From there to its other sources: the source `number` has got this order.
+  kOrderMoved,
+  // The reply to `number` if the order stays with the sender.
+  kOrderRejected,
 };
 
 // With readers, only a reading can give a part a real ID. A component has its
@@ -91,14 +98,25 @@ void mark_order_started(Step& step, const Order& started) {
   });
 }
 
-void send_order_query(Step& step, const Order& order, Duration delay) {
-  if (!has_directory(step) || step.get_object().is_feeder) return;
+void send_order_query(Step& step, const Order& order, Duration delay,
+                      bool is_new = false) {
+  if (step.get_object().is_feeder) return;
   step.send_message(
       get_home_object(step.get_plant(), order.id), delay,
       {.kind = MessageKind::kOrder,
+       .flag = is_new,
        .link = kOrderQuery,
        .part = {
            .id = order.id, .variant = order.variant, .color = order.color}});
+}
+
+// Keeps the source's next part from leaving in this instant.
+void delay_source_part(Step& step) {
+  if (step.get_core().part_count == 0 && !prepare_source_part(step)) return;
+  if (step.get_slot(0).part.unit_count > 0) return;
+  Slot& slot = step.modify_slot(0);
+  slot.stage = Stage::kInProgress;
+  slot.ready_clock = std::max(slot.ready_clock, step.get_core().work_clock + 1);
 }
 
 void upsert_order(Step& step, const OrderChange& change) {
@@ -113,24 +131,58 @@ void upsert_order(Step& step, const OrderChange& change) {
   if (order.status != OrderStatus::kStarted &&
       (former == nullptr || order.sequence != change.sequence)) {
     order = {.id = change.id,
+             .end_time = step.get_time(),
              .sequence = change.sequence,
              .variant = order.variant,
              .color = order.color,
              .status = OrderStatus::kPlanned};
   }
   copy_attributes(change, order);
-  if (order != previous) send_order_query(step, order, 0);
+  if (order != previous) send_order_query(step, order, 0, former == nullptr);
+  // Another source may reject the order in this instant.
+  if (former == nullptr && assigns_order_ids(step)) delay_source_part(step);
+}
+
+// Sends `message` from a home object to its sources, except `excluded`.
+void notify_order_sources(Step& step, ObjectIndex excluded,
+                          const Message& message) {
+  step.get_view().visit_records<OrderSourceRecord>(
+      [&](ObjectIndex source, const OrderSourceRecord&) {
+        if (source != excluded) step.send_message(source, 0, message);
+      });
+}
+
+// An ID has one source: the one that has started it, or else the last to get
+// its order. Within one instant, that is the one with the lowest index.
+void resolve_order_conflict(Step& step, const Order& order, Message message) {
+  if (order.status == OrderStatus::kStarted ||
+      (order.end_time == step.get_time() &&
+       step.get_index() < message.number)) {
+    message.link = kOrderRejected;
+    step.send_message(message.number, 0, message);
+  } else {
+    step.modify_record(&order) = {};
+  }
 }
 
 void answer_order_query(Step& step, ObjectIndex source, Message message) {
   step.upsert_record<OrderSourceRecord>(source);
-  const StateView state = step.get_view();
+  if (message.link == kOrderRegistration) return;
   const PartId id = message.part.id;
+  if (message.flag) {
+    notify_order_sources(step, source,
+                         {.kind = MessageKind::kOrder,
+                          .link = kOrderMoved,
+                          .number = source,
+                          .part = {.id = id}});
+  }
+  const StateView state = step.get_view();
   const auto* const entry = state.find_record_by_id<DirectoryRecord>(id);
   const auto* const departure = state.find_record_by_id<DepartureRecord>(id);
   if (entry != nullptr && entry->location != kNoObject) {
     message.link = kOrderAttributes;
-    step.send_message(entry->location, 0, message);
+    // A forecast has the locations from the time of its fork.
+    if (step.is_live()) step.send_message(entry->location, 0, message);
   } else if (departure == nullptr ||
              (departure->reason != DepartureReason::kShipped &&
               departure->reason != DepartureReason::kScrapped)) {
@@ -189,12 +241,19 @@ void update_source_part(Step& step) {
 }
 
 void begin_order_forecast(Step& step) {
-  if (step.get_core().part_count == 0 && !prepare_source_part(step)) return;
-  if (step.get_slot(0).part.unit_count > 0) return;
+  delay_source_part(step);
   update_source_part(step);
-  Slot& slot = step.modify_slot(0);
-  slot.stage = Stage::kInProgress;
-  slot.ready_clock = std::max(slot.ready_clock, step.get_core().work_clock + 1);
+}
+
+void register_orders(Step& step) {
+  if (step.get_object().is_feeder) return;
+  absl::flat_hash_set<ObjectIndex> homes;
+  visit_orders(step.get_view(), [&](const Order& order) {
+    const ObjectIndex home = get_home_object(step.get_plant(), order.id);
+    if (!homes.insert(home).second) return;
+    step.send_message(
+        home, 0, {.kind = MessageKind::kOrder, .link = kOrderRegistration});
+  });
 }
 
 Part start_order(Step& step, Part part) {
@@ -209,18 +268,13 @@ Part start_order(Step& step, Part part) {
 
 void report_new_id(Step& step, const PartId& id, ObjectIndex holder) {
   if (id.is_generated()) return;
-  step.get_view().visit_records<OrderSourceRecord>(
-      [&](ObjectIndex source, const OrderSourceRecord&) {
-        if (source == holder) return;
-        step.send_message(source, 0,
-                          {.kind = MessageKind::kOrder,
-                           .link = kOrderSighted,
-                           .part = {.id = id}});
-      });
+  notify_order_sources(
+      step, holder,
+      {.kind = MessageKind::kOrder, .link = kOrderSighted, .part = {.id = id}});
 }
 
 void handle_order_message(Step& step, ObjectIndex sender, Message message) {
-  if (message.link == kOrderQuery) {
+  if (message.link == kOrderQuery || message.link == kOrderRegistration) {
     return answer_order_query(step, sender, message);
   }
   if (message.link == kOrderAttributes) {
@@ -228,7 +282,14 @@ void handle_order_message(Step& step, ObjectIndex sender, Message message) {
   }
   const Order* const order = find_order(step.get_view(), message.part.id);
   if (order == nullptr) return;
-  mark_order_started(step, *order);
+  if (message.link == kOrderMoved) {
+    resolve_order_conflict(step, *order, message);
+  } else if (message.link == kOrderRejected) {
+    step.modify_record(order) = {};
+    record_discrepancy(step, Discrepancy::kRejectedChange, message.part.id);
+  } else {
+    mark_order_started(step, *order);
+  }
   // The body may still be moving in this instant.
   if (message.link == kOrderSighted)
     send_order_query(step, *order, kMicrosecond);

@@ -37,6 +37,9 @@ void update_source_part(Step& step);
 // Holds the next part for 1 ns, so that a what-if's orders apply to it.
 void begin_order_forecast(Step& step);
 
+// Makes this source known to the home objects of all its orders.
+void register_orders(Step& step);
+
 // Starts the order of `part`, which enters the plant at this source. Returns
 // the part with the order's attributes.
 Part start_order(Step& step, Part part);

@@ -129,6 +129,77 @@ TEST(OrdersTest, BodyThatOnlyALaterReaderSeesGetsItsAttributes) {
   EXPECT_EQ(count_orders(live, OrderStatus::kPlanned), 1);
 }
 
+// The source "in" is blocked by its second part, and "other" never is.
+std::string format_two_source_plant() {
+  return format_plant_file(
+      R"({"name":"in","type":"source","interval":"10s","next":["weld"]},
+         {"name":"weld","type":"station","cycle_time":"1h","next":["out"]},
+         {"name":"other","type":"source","interval":"10s","next":["store"]},
+         {"name":"store","type":"conveyor","capacity":99,"travel_time":"1h",
+          "next":["out"]},
+         {"name":"out","type":"sink"})");
+}
+
+void add_source_order(TestPlant& plant, std::string_view source) {
+  plant.add_changes(fmt::format(
+      R"({{"orders":[{{"id":"V1","sequence":1,"source":"{}"}}]}})", source));
+}
+
+std::size_t count_bodies(const TestPlant& plant, const std::string& id) {
+  return std::ranges::count(
+      list_parts(plant.get_definition(), plant.take_snapshot()), id,
+      &PartLocation::id);
+}
+
+TEST(OrdersTest, SecondSourceRejectsAStartedOrder) {
+  TestPlant plant(format_two_source_plant());
+  add_source_order(plant, "in");
+  // The order applies in the instant in which a part of "other" is due.
+  add_source_order(plant.run_until(20 * kSecond - 1), "other");
+
+  EXPECT_EQ(count_bodies(plant.run_until(kMinute), "V1"), 1);
+  EXPECT_EQ(plant.get_last_discrepancy("other"), "rejected_change");
+}
+
+TEST(OrdersTest, PlannedOrderMovesToASecondSource) {
+  TestPlant plant(format_two_source_plant());
+  add_source_order(plant, "in");
+  add_source_order(plant.run_until(kSecond), "other");
+
+  EXPECT_EQ(count_bodies(plant.run_until(kMinute), "V1"), 1);
+  EXPECT_EQ(plant.get_part_id("store"), "V1");
+}
+
+TEST(OrdersTest, OneOfTwoSimultaneousOrdersIsBuilt) {
+  TestPlant plant(format_two_source_plant());
+  add_source_order(plant, "other");
+  add_source_order(plant, "in");
+
+  EXPECT_EQ(count_bodies(plant.run_until(kMinute), "V1"), 1);
+}
+
+TEST(OrdersTest, OrderOfABodyThatOvertakesOthersIsStarted) {
+  TestPlant live(format_plant_file(
+      R"({"name":"in","type":"source","interval":"3s","next":["left","right"]},
+         {"name":"left","type":"station","cycle_time":"300ms","next":["merge"]},
+         {"name":"right","type":"station","cycle_time":"300ms","next":["merge"]},
+         {"name":"merge","type":"station","cycle_time":"200ms","next":["store"]},
+         {"name":"store","type":"conveyor","capacity":99,"travel_time":"1h",
+          "next":["out"]},
+         {"name":"out","type":"sink"})",
+      R"({"name":"left.id","object":"left","kind":"body_id"},
+         {"name":"merge.id","object":"merge","kind":"body_id"})",
+      kOrderMix));
+  live.add_changes(format_orders(1, 9));
+  live.add_reading(600 * kMillisecond, "left.id", "V1");
+  live.add_reading(1000 * kMillisecond, "left.id", "V2");
+  live.add_reading(1050 * kMillisecond, "merge.id", "V3");
+
+  EXPECT_EQ(count_orders(live.run_until(2 * kSecond), OrderStatus::kStarted),
+            3);
+  EXPECT_EQ(count_bodies(TestPlant(live, 2).run_until(kMinute), "V3"), 1);
+}
+
 TEST(OrdersTest, StateOfASourceIsBounded) {
   TestPlant plant(format_plant_file(
       R"({"name":"in","type":"source","interval":"1s","next":["out"]},
@@ -208,6 +279,40 @@ TEST(OrdersTest, RandomOrdersKeepIdsUniqueAndSurviveRollbacks) {
                                       live, create_fork_readings(plant, live),
                                       kOrderEndTime + 30 * kSecond)
                            .snapshot);
+  }
+}
+
+// Both sources get orders for the same IDs, in the twin and in its forecast.
+TEST(OrdersTest, OneIdIsOneBodyWithOrdersForAnySource) {
+  constexpr Duration kPhaseDuration = 2 * kMinute;
+  for (std::uint64_t seed = 1; seed <= 1000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    RandomPlant random(seed);
+    const auto plant = random.draw_definition();
+    Snapshot snapshot = create_initial_snapshot(
+        PlantModel(plant, seed, Mode::kLive), kTestStartTime);
+    for (const Mode mode : {Mode::kLive, Mode::kForecast}) {
+      SCOPED_TRACE(fmt::format("is_live={}", mode == Mode::kLive));
+      const PlantModel model(plant, seed, mode);
+      SequentialEngine engine(model, snapshot);
+      for (const Reading& reading :
+           mode == Mode::kLive
+               ? random.draw_readings(*plant, 100, kPhaseDuration)
+               : create_fork_readings(*plant, snapshot)) {
+        engine.add_reading(reading);
+      }
+      for (int count = 0; count < 20; ++count) {
+        const ObjectIndex source = random.draw_index(2);
+        engine.add_reading({snapshot.time + 2,
+                            get_parameter_sensor(source, Parameter::kOrder),
+                            static_cast<std::uint32_t>(random.draw_index(30)),
+                            Value::from_string(fmt::format(
+                                "VIN{} - 0", random.draw_index(16)))});
+        engine.run_until(snapshot.time + kPhaseDuration / 20);
+        snapshot = engine.take_snapshot();
+        ASSERT_NO_FATAL_FAILURE(check_parts(*plant, snapshot));
+      }
+    }
   }
 }
 

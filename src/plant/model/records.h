@@ -253,7 +253,7 @@ struct Order {
   bool operator==(const Order&) const = default;
 
   PartId id;
-  // When it was started or skipped.
+  // When it was planned, started or skipped.
   Time end_time = 0;
   std::uint32_t sequence = 0;
   std::uint8_t variant = kNoAttribute;

@@ -278,6 +278,11 @@ void apply_announcement(Step& step, Slot& arrival) {
 void rename_part(Step& step, std::uint32_t position, PartId id,
                  std::optional<DepartureReason> reason) {
   replace_id(step, Slot(step.get_slot(position)), id, reason);
+  // An exchange may take `id` away before the part leaves this source.
+  if (has_orders(step.get_view())) {
+    step.modify_slot(position).part =
+        start_order(step, step.get_slot(position).part);
+  }
 }
 
 bool name_anonymous_part(Step& step, PartId id) {
