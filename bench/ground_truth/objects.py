@@ -171,7 +171,23 @@ class Oven(PlantObject):
 
 
 class Buffer(PlantObject):
+    FIELDS = PlantObject.FIELDS | {"routing", "shares"}
+    # In `successors`, of the next part's receiver. Only with "routing".
+    _receiver_index = 0
+
+    def offers_part(self, receiver: PlantObject) -> bool:
+        is_selected = receiver is self.successors[self._receiver_index]
+        is_allowed = is_selected or "routing" not in self.entry
+        return is_allowed and super().offers_part(receiver)
+
     def release_part(self, receiver: PlantObject) -> Part:
+        indexes = range(len(self.successors))
+        if self.entry.get("routing") == "percentage":
+            shares = [self.entry["shares"][x.name] for x in self.successors]
+            generator = self.environment.generator
+            (self._receiver_index,) = generator.choices(indexes, shares)
+        else:
+            self._receiver_index = (self._receiver_index + 1) % len(indexes)
         ovens = (x for x in self.predecessors if isinstance(x, Oven))
         self.environment.receivers.extend(ovens)
         return super().release_part(receiver)

@@ -147,6 +147,28 @@ bool precedes_gates(const ObjectDefinitions& objects, ObjectIndex start,
   return true;
 }
 
+// Returns whether parts from `start` can pass a split, and then a merge or a
+// sink, without passing a gate. Rework links do not count.
+bool precedes_ungated_branch(const ObjectDefinitions& objects,
+                             ObjectIndex start) {
+  // Each object with whether a split precedes it.
+  std::vector<std::pair<ObjectIndex, bool>> queue = {{start, false}};
+  for (std::size_t next = 0; next < std::min(queue.size(), kMaxSectionSize);
+       ++next) {
+    const ObjectDefinition& object = objects[queue[next].first];
+    const std::size_t output_count = object.count_regular_outputs();
+    const bool is_branch = queue[next].second || output_count > 1;
+    for (std::size_t output = 0; output < output_count; ++output) {
+      const ObjectDefinition& peer = objects[object.outputs[output].peer];
+      if (has_gate(peer)) continue;
+      if (is_branch && (peer.outputs.empty() || !find_only_input(peer)))
+        return true;
+      queue.emplace_back(object.outputs[output].peer, is_branch);
+    }
+  }
+  return false;
+}
+
 bool has_sensor_kind(const PlantDefinition& plant,
                      const ObjectDefinition& object, SensorKind kind) {
   return std::ranges::any_of(object.sensors, [&](SensorIndex sensor) {
@@ -156,8 +178,10 @@ bool has_sensor_kind(const PlantDefinition& plant,
 
 Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
   const ObjectDefinitions& objects = plant.objects;
-  Section section = {.is_between_gates = precedes_gates(objects, end, false),
-                     .precedes_readers = precedes_gates(objects, end, true)};
+  Section section = {
+      .is_between_gates = precedes_gates(objects, end, false),
+      .precedes_readers = precedes_gates(objects, end, true),
+      .precedes_ungated_branch = precedes_ungated_branch(objects, end)};
   bool has_split = false;
   // Each object with the travel time from its entry to `end`.
   std::vector<std::pair<ObjectIndex, Duration>> queue = {{end, 0}};
@@ -310,6 +334,7 @@ void mark_final_loop(PlantDefinition& plant, ObjectIndex inspection) {
 void find_gate_dependents(PlantDefinition& plant) {
   ObjectDefinitions& objects = plant.objects;
   mark_side_branches(objects);
+  assign_flow_ranks(objects);
   for (const SensorDefinition& sensor : plant.sensors) {
     if (is_gate(sensor.kind) || sensor.kind == SensorKind::kCount) {
       objects[sensor.object].section = measure_section(plant, sensor.object);

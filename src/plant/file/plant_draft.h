@@ -57,6 +57,8 @@ void link_objects(PlantDraft& draft);
 // These require that there are no errors.
 void check_flow(PlantDraft& draft);
 void find_gate_dependents(PlantDefinition& plant);
+// Requires ObjectDefinition::is_in_side_branch.
+void assign_flow_ranks(ObjectDefinitions& objects);
 void assign_lps(PlantDraft& draft);
 void assign_positions(PlantDraft& draft);
 

@@ -79,6 +79,7 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kWithdrawal:
     case MessageKind::kReferenceCount:
     case MessageKind::kLevelProbe:
+    case MessageKind::kReaderVacancy:
     case MessageKind::kGateStatus:
     case MessageKind::kUpstreamSearch:
     case MessageKind::kDownstreamSearch:

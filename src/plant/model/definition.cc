@@ -28,6 +28,8 @@ ObjectIndex find_main_neighbor(const ObjectDefinitions& objects,
                                bool is_upstream) {
   for (const Link& link : is_upstream ? object.inputs : object.outputs) {
     if (is_upstream && link.credit_mode == CreditMode::kComponent) continue;
+    if (!can_forward_correction(object, objects[link.peer], is_upstream))
+      continue;
     if (object.is_in_side_branch || !objects[link.peer].is_in_side_branch) {
       return link.peer;
     }

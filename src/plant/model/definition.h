@@ -217,6 +217,8 @@ struct Section {
   bool is_counted = true;
   // Whether every path from the object to a sink passes a reader.
   bool precedes_readers = false;
+  // Whether a split before the next gates has a branch without a gate.
+  bool precedes_ungated_branch = false;
 
   // Of a counter: the object before the first station of its line, unless the
   // supply is unlimited.
@@ -331,6 +333,8 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   bool is_unavoidable_reader = false;
   // Likewise, except for bodies that go to rework.
   bool is_main_flow_reader = false;
+  // Indexed by is_upstream; see can_forward_correction.
+  std::array<std::uint32_t, 2> flow_ranks{};
   std::vector<GateDependent> gate_dependents;
   Section section;
 
@@ -367,8 +371,17 @@ struct alignas(kCacheLineSize) ObjectDefinition {
 // Returns the one link that supplies `object` with bodies, or null.
 const Link* find_only_input(const ObjectDefinition& object);
 
+// Whether a correction may pass from `object` to its neighbor `peer`. The links
+// for which this holds form no cycle, so no message visits an object twice.
+inline bool can_forward_correction(const ObjectDefinition& object,
+                                   const ObjectDefinition& peer,
+                                   bool is_upstream) {
+  return peer.flow_ranks[is_upstream] > object.flow_ranks[is_upstream];
+}
+
 // Returns the neighbor from which (`is_upstream`) or to which the main flow
-// leads, or kNoObject. Of several, it returns the first.
+// leads, or kNoObject. Of those that satisfy can_forward_correction, it returns
+// the first.
 ObjectIndex find_main_neighbor(const HugePageVector<ObjectDefinition>& objects,
                                const ObjectDefinition& object,
                                bool is_upstream);

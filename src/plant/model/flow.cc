@@ -227,6 +227,9 @@ std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
 void finish_event(AnyStep auto& step) {
   release_shared_credits(step);
   grant_credits(step);
+  if (step.is_tracked()) [[unlikely]] {
+    report_reader_vacancy(step);
+  }
   update_activity_and_timer(step);
 }
 

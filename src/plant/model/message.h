@@ -95,6 +95,8 @@ enum class MessageKind : std::uint8_t {
   // Asks the gates around the level of the object `number` whether they are
   // settled. `flag` is whether it goes upstream, and `link` limits its hops.
   kLevelProbe,
+  // See plant/tracking/splits.h.
+  kReaderVacancy,
   // See plant/estimation/observations.h. Section::supplier returns the first
   // with `flag` unless it has a part waiting.
   kSupplyQuery = 80,

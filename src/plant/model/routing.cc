@@ -55,6 +55,7 @@ std::optional<std::size_t> select_free_output(AnyStep auto& step) {
     if (acquire_credit(step, output, output + 1 < output_count)) return output;
     // The reply arrives in this instant, and decides whether to look further.
     if (step.get_output(output).request == Request::kSent) break;
+    if (step.is_tracked() && await_sighting(step, output)) break;
   }
   return std::nullopt;
 }

@@ -129,6 +129,15 @@ bool reconcile_evidence(Step& step);
 // got must not be revoked before the part has used it.
 bool has_served_push(const Step& step);
 
+// Defined in plant/tracking/splits.cc.
+
+// Tells the splits before this object whether its closed reader has a free
+// slot.
+void report_reader_vacancy(Step& step);
+// Returns whether the next part waits for the reader at `output`, which has
+// granted no credit, instead of leaving by a later output.
+bool await_sighting(Step& step, std::size_t output);
+
 // Defined in plant/tracking/statuses.cc.
 
 bool has_sensor_kind(const Step& step, SensorKind kind);

@@ -260,6 +260,14 @@ struct OvertimeRecord {
   Time work_end_time = kMinTime;
 };
 
+// Evidence has ended a job whose part the model had supplied too late.
+struct SkippedWorkRecord {
+  static constexpr std::uint16_t kKind = 112;
+
+  // Until then the station counts as working instead of starved.
+  Time work_end_time = kMinTime;
+};
+
 // A part that has passed this object's reader and has not been sighted.
 struct PassageRecord {
   static constexpr std::uint16_t kKind = 32;
@@ -435,6 +443,25 @@ struct ClosedGateRecord {
   static constexpr std::uint16_t kKind = 36;
 
   std::uint64_t output = kNoIndex;
+};
+
+// On a reader that has reported a free slot; see plant/tracking/splits.h.
+struct VacancyReportRecord {
+  static constexpr std::uint16_t kKind = 110;
+
+  std::uint64_t reserved = 0;
+};
+
+// On a split that has received that report. The key is the reader's object.
+struct VacantReaderRecord {
+  static constexpr std::uint16_t kKind = 111;
+
+  // If no sighting pulls a part that has waited this long, the reader's branch
+  // counts as stopped until one does.
+  Duration timeout = 0;
+  // The end of that wait, and OutputState::sent_count when it began.
+  Time deadline = kMaxTime;
+  std::uint64_t sent_count = 0;
 };
 
 // What a reader can exchange between two parts.

@@ -12,6 +12,7 @@
 #include "plant/tracking/outages.h"
 #include "plant/tracking/pacing.h"
 #include "plant/tracking/signals.h"
+#include "plant/tracking/splits.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -205,9 +206,13 @@ bool apply_completions(Step& step, const SensorDefinition& sensor,
   }
   GateRecord& gate = modify_gate(step, kCompletionGate);
   const bool is_edge = !is_counter && value != 0 && gate.value == 0;
-  // A pull into a repair branch forces an inspection, until the body returns.
+  // A part that the model has sent into the wrong branch leaves a debt, until
+  // a body takes that branch. So does a pull into a repair branch, until the
+  // body returns.
   const std::int64_t offset =
-      std::max(detect_offset(sensor, gate, increase),
+      std::max(step.get_object().section.precedes_ungated_branch
+                   ? 0
+                   : detect_offset(sensor, gate, increase),
                step.get_object().has_rework_output
                    ? 0
                    : detect_baseline_error(gate, increase));
@@ -599,6 +604,7 @@ void end_tracking(Step& step) {
           departed;
     }
   }
+  erase_vacancies(step);
   step.erase_all_records<RecallRecord>();
   step.erase_all_records<OutageRecord>();
   step.erase_all_records<GateRecord>();

@@ -149,8 +149,7 @@ void count_missed_read(Step& step) {
 
 bool is_surplus_part(const Step& step, const PartId& id) {
   const StateView state = step.get_view();
-  if (!step.get_object().is_main_flow_reader ||
-      !is_real_id(step.get_plant(), state.copy_record<SightingRecord>().id)) {
+  if (!is_real_id(step.get_plant(), state.copy_record<SightingRecord>().id)) {
     return false;
   }
   // If it was in repair after all, its next sighting recalls it.
@@ -158,6 +157,7 @@ bool is_surplus_part(const Step& step, const PartId& id) {
       state.get_slot(state.get_core().part_count - 1).part.is_reworked) {
     return true;
   }
+  if (!step.get_object().is_main_flow_reader) return false;
   const bool is_anonymous = !is_real_id(step.get_plant(), id);
   if (is_anonymous && is_order_fixed(step)) return true;
   const auto* const record = state.find_record_by_id<OvertakenRecord>(id);

@@ -1,6 +1,7 @@
 #include "plant/tracking/outages.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "plant/model/jobs.h"
 #include "plant/tracking/contents.h"
@@ -39,8 +40,7 @@ struct WithdrawalMessage {
   MessageKind kind = MessageKind::kWithdrawal;
   Direction direction = Direction::kDownstream;
   std::uint16_t link = 0;
-  // The objects that it may still pass.
-  std::uint16_t remaining_count = 4096;
+  std::uint16_t reserved = 0;
   // Selects the input of a merge.
   std::uint8_t turn = 0;
   // With kToReader: the kind of ID that the withdrawn part had.
@@ -125,11 +125,11 @@ void add_skipped_counts(Step& step, int skipped_count) {
 void forward_upstream(Step& step, WithdrawalMessage message) {
   Links links;
   for (const Link& link : step.get_object().inputs) {
-    if (link.credit_mode != CreditMode::kComponent &&
-        !step.get_plant().objects[link.peer].is_in_side_branch)
+    const ObjectDefinition& peer = step.get_plant().objects[link.peer];
+    if (link.credit_mode != CreditMode::kComponent && !peer.is_in_side_branch &&
+        can_forward_correction(step.get_object(), peer, true))
       links.push_back(link);
   }
-  if (message.remaining_count-- == 0) return;
   std::int64_t count = message.count;
   for (auto index = std::ssize(links); index > 0; --index) {
     const Link& link = links[(index + message.turn) % links.size()];
@@ -189,23 +189,29 @@ void handle_upstream_withdrawal(Step& step, const WithdrawalMessage& message) {
   }
 }
 
-// Divides message.count among the regular outputs as the parts were.
+// Divides message.count among the regular outputs as the parts were. A part
+// that took a loop has since left by another output.
 void forward_withdrawal(Step& step, WithdrawalMessage message) {
   const ObjectDefinition& object = step.get_object();
   std::int64_t count = message.count;
-  if (count == 0 || message.remaining_count-- == 0) return;
+  if (count == 0) return;
   if (object.type == ObjectType::kSink) return recall_shipments(step, count);
   uncount_completions(step, count);
   for (std::uint32_t input = 0; input < object.inputs.size(); ++input) {
     if (object.inputs[input].credit_mode == CreditMode::kComponent)
       step.upsert_record<ComponentDebtRecord>(input).count -= count;
   }
+  std::vector<std::size_t> outputs;
   std::int64_t total = 0;
   for (std::size_t output = 0; output < object.count_regular_outputs();
        ++output) {
+    const ObjectIndex peer = object.outputs[output].peer;
+    if (!can_forward_correction(object, step.get_plant().objects[peer], false))
+      continue;
+    outputs.push_back(output);
     total += count_departures(step.get_view(), output) + 1;
   }
-  for (std::size_t output = 0; total > 0; ++output) {
+  for (const std::size_t output : outputs) {
     const std::int64_t departed = count_departures(step.get_view(), output);
     message.count = count * (departed + 1) / total;
     message.link = object.outputs[output].peer_link;

@@ -14,6 +14,7 @@
 #include "plant/tracking/outages.h"
 #include "plant/tracking/pacing.h"
 #include "plant/tracking/search.h"
+#include "plant/tracking/splits.h"
 #include "plant/tracking/statuses.h"
 
 namespace twinwarp::plant {
@@ -662,6 +663,7 @@ bool serve_evidence(Step& step) {
     return serve_sighting(step);
   }
   if (can_complete) {
+    count_skipped_work(step);
     force_job_end(step);
     // Whatever the calendar or a fault bit says.
     if (!step.get_core().is_running()) {
@@ -726,6 +728,9 @@ void handle_tracking_message(Step& step, const Event& event,
                                     event.payload.decode<ReferenceMessage>());
     case MessageKind::kRecall:
       return correct_shipments(step, message);
+    case MessageKind::kReaderVacancy:
+      return update_reader_vacancy(step, event.sender,
+                                   event.payload.decode<VacancyMessage>());
     case MessageKind::kGateStatus:
       return update_gate_dependent(step, event.sender, message);
     default:

@@ -3,9 +3,11 @@
 #include "plant/model/availability.h"
 #include "plant/model/ideal_time.h"
 #include "plant/model/jobs.h"
+#include "plant/model/orders.h"
 #include "plant/model/removal.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/gates.h"
+#include "plant/tracking/splits.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -69,6 +71,7 @@ void resume_tracking(Step& step, const ResumptionMessage& message) {
   send_deferred_events(step);
   remove_surplus_parts(step, message.slot_count);
   notify_devices(step);
+  register_orders(step);
   if (!step.is_live()) return;
   step.get_view().visit_records<InTransitRecord>(
       [&](auto, const InTransitRecord& record) {
@@ -88,6 +91,7 @@ void revise_tracking(Step& step, const ObjectDefinition& former) {
   // The migration has dropped the messages of all searches.
   step.set_tracking_flag(kIsLocked, false);
   erase_sensor_records(step);
+  erase_vacancies(step);
   const bool had_dependency = has_closed_dependency(step, kNoIndex);
   step.erase_records<ClosedGateRecord>([&](ObjectIndex gate,
                                            const ClosedGateRecord& record) {

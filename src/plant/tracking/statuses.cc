@@ -22,9 +22,7 @@ void forward_probe(Step& step, SilenceProbe probe) {
   const ObjectIndex neighbor =
       find_main_neighbor(step.get_plant().objects, step.get_object(),
                          probe.cause == Activity::kStarved);
-  if (neighbor == kNoObject || neighbor == probe.origin ||
-      probe.remaining_count-- == 0)
-    return;
+  if (neighbor == kNoObject || probe.remaining_count-- == 0) return;
   step.send_message(neighbor, 0, probe);
 }
 
@@ -150,6 +148,13 @@ Outlook revise_outlook(Step& step, Outlook outlook) {
   outlook.activity = core.part_count == 0
                          ? Activity::kStarved
                          : classify_job(step, *gate, outlook.activity);
+  const Time work_end_time =
+      step.get_view().copy_record<SkippedWorkRecord>().work_end_time;
+  if (outlook.activity == Activity::kStarved &&
+      step.get_time() < work_end_time) {
+    outlook = {Activity::kWorking,
+               std::min(outlook.delay, work_end_time - step.get_time())};
+  }
   if (outlook.activity != Activity::kDown) {
     step.erase_all_records<SilenceRecord>();
     return outlook;
@@ -176,6 +181,20 @@ bool is_only_not_running(const Step& step) {
 bool is_idle_gate(const Step& step) {
   return find_closed_gate(step.get_view(), kCompletionGate) != nullptr &&
          is_only_not_running(step);
+}
+
+void count_skipped_work(Step& step) {
+  const auto gate = step.get_view().copy_record<GateRecord>(kCompletionGate);
+  // Between rare samples, the station has counted as working already.
+  if (!step.is_station() || !step.is_running() || gate.sampling_interval > 0)
+    return;
+  const Slot& slot = step.get_slot(0);
+  const Duration cycle_time = step.get_object().scale_by_variant(
+      step.get_parameters().process_time.mean, slot.part.variant);
+  const Time end_time = slot.arrival_time + cycle_time;
+  // A smaller difference may be the variation of the cycle time.
+  if (end_time - step.get_time() > cycle_time / 4)
+    step.upsert_record<SkippedWorkRecord>().work_end_time = end_time;
 }
 
 void count_overtime_job(Step& step) {

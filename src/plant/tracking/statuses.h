@@ -23,4 +23,8 @@ struct SilenceProbe {
 
 void handle_silence_probe(Step& step, SilenceProbe probe);
 
+// Called before this station's own gate ends the job at position 0. Activity
+// times only rise, so the work that the job skips is counted after its end.
+void count_skipped_work(Step& step);
+
 }  // namespace twinwarp::plant

@@ -185,5 +185,23 @@ TEST(StatusTest, RobotsWorkOnlyWhileTheirStationDoes) {
   }
 }
 
+TEST(StatusTest, CountedJobsAreWorkAlthoughTheModelSuppliesTheirPartsLate) {
+  for (const int minutes : {1, 2}) {
+    TestPlant plant(format_series(
+        {create_station("weld", minutes * kMinute), create_buffer("store", 10),
+         create_station("seal", kMinute)},
+        {create_sensor("seal", "counter")}));
+    add_counter_samples(plant, "seal.counter",
+                        {minutes * kMinute, 5 * kSecond, kMaxTime, 5 * kSecond},
+                        kShift);
+    const std::string bytes = plant.run_until(kShift).get_bytes("seal");
+    EXPECT_NEAR(
+        StateView(bytes)
+            .get_core()
+            .activity_times[static_cast<std::size_t>(Activity::kWorking)],
+        kShift / minutes, 5 * kMinute);
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

@@ -1,0 +1,26 @@
+#pragma once
+
+// A closed reader grants no credit, so Routing::kFirstFree would take it for
+// full and use the next output. The reader therefore reports its free slots to
+// the split, whose parts wait for their sightings.
+
+#include "plant/model/tracking_hooks.h"
+
+namespace twinwarp::plant {
+
+struct VacancyMessage {
+  MessageKind kind = MessageKind::kReaderVacancy;
+  bool is_vacant = false;
+  std::array<std::uint8_t, 6> reserved{};
+  // See VacantReaderRecord.
+  Duration timeout = 0;
+};
+
+void update_reader_vacancy(Step& step, ObjectIndex reader,
+                           const VacancyMessage& message);
+
+// Erases what this object has reported and received. Requires: all objects do
+// so in this instant.
+void erase_vacancies(Step& step);
+
+}  // namespace twinwarp::plant
