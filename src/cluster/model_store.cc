@@ -9,8 +9,12 @@ namespace {
 // A model that nothing uses stays at least and at most this long.
 constexpr Duration kMinIdleDuration = 5 * kSecond;
 constexpr Duration kMaxIdleDuration = 5 * kMinute;
-// Beyond this many objects in unused models, the oldest is freed early.
-constexpr std::size_t kMaxIdleObjectCount = 800'000;
+// Measured on the reference plant.
+constexpr std::size_t kModelBytesPerObject = 1024;
+// Queries keep unused models beyond the idle limit for this long, up to this
+// size.
+constexpr Duration kQueryRetentionDuration = kMinute;
+constexpr std::size_t kMaxQueriedBytes = 800'000 * kModelBytesPerObject;
 
 }  // namespace
 
@@ -62,6 +66,11 @@ void ModelStore::load_model(RevisionId id, Callback<SharedModel> done,
       });
 }
 
+void ModelStore::retain_queried_model(RevisionId id) {
+  entries_.at(id).query_deadline =
+      tasks_.get_running_time() + kQueryRetentionDuration;
+}
+
 void ModelStore::run_in_background(std::function<void()> work,
                                    std::function<void()> done) {
   if (loader_.run_in_background) {
@@ -74,24 +83,41 @@ void ModelStore::run_in_background(std::function<void()> work,
                    });
 }
 
+void ModelStore::retain_models_from(Time time) {
+  for (VersionIndex version = find_version(genesis_, time);
+       version < get_newest_version(genesis_); ++version) {
+    find_model(get_switch(genesis_, version).revision_id());
+  }
+}
+
 void ModelStore::tick() {
   if (entries_.size() <= 1) return;
   const Time now = tasks_.get_running_time();
-  std::size_t idle_object_count = 0;
+  std::size_t idle_bytes = 0;
+  // The last unused revision may be one side of a switch in progress.
+  Time last_revision_use_time = kMinTime;
   for (auto& [id, entry] : entries_) {
     if (entry.model.use_count() > 1) {
       entry.use_time = now;
-    } else {
-      idle_object_count += entry.model->object_lps.size();
+      continue;
     }
+    idle_bytes += entry.model->object_lps.size() * kModelBytesPerObject;
+    if (id == 0 || find_revision(genesis_, id) != nullptr)
+      last_revision_use_time = std::max(last_revision_use_time, entry.use_time);
   }
-  const auto oldest = std::ranges::min_element(
-      entries_, {}, [](const auto& entry) { return entry.second.use_time; });
-  if (now - oldest->second.use_time < (idle_object_count > kMaxIdleObjectCount
-                                           ? kMinIdleDuration
-                                           : kMaxIdleDuration)) {
-    return;
-  }
+  const auto is_expired = [&](const Entry& entry) {
+    const bool is_excess =
+        idle_bytes > kMaxQueriedBytes ||
+        (idle_bytes > idle_limit_bytes_ && now > entry.query_deadline &&
+         entry.use_time != last_revision_use_time);
+    return now - entry.use_time >=
+           (is_excess ? kMinIdleDuration : kMaxIdleDuration);
+  };
+  const auto oldest =
+      std::ranges::min_element(entries_, {}, [&](const auto& entry) {
+        return std::pair(!is_expired(entry.second), entry.second.use_time);
+      });
+  if (!is_expired(oldest->second)) return;
   run_in_background(
       [model = std::move(entries_.extract(oldest).mapped().model)]() mutable {
         model.reset();

@@ -48,16 +48,24 @@ class ModelStore {
   // selects an edit of the revision, which the genesis need not have.
   void load_model(RevisionId id, Callback<SharedModel> done,
                   const std::string& delta = "");
+  // Keeps a model for a minute even beyond the idle limit. Requires: it is in
+  // memory.
+  void retain_queried_model(RevisionId id);
 
   void run_in_background(std::function<void()> work,
                          std::function<void()> done);
 
+  // Sets the memory for models that nothing uses.
+  void set_idle_limit(std::size_t bytes) { idle_limit_bytes_ = bytes; }
+  // Counts as a use of the revisions that apply at `time` or later.
+  void retain_models_from(Time time);
   void tick();
 
  private:
   struct Entry {
     SharedModel model;
     Time use_time = 0;
+    Time query_deadline = kMinTime;
   };
 
   absl::StatusOr<SharedModel> find_or_load_model(RevisionId id);
@@ -67,6 +75,7 @@ class ModelStore {
   const pb::Genesis& genesis_;
   const ModelLoader loader_;
   TaskQueue& tasks_;
+  std::size_t idle_limit_bytes_ = SIZE_MAX;
   SharedModel newest_;
   PartitionedModel newest_copy_;
   std::map<RevisionId, Entry> entries_;

@@ -69,10 +69,13 @@ class ReadingChunk {
                                      : packed_->columns.size());
   }
 
+  // Caches nothing. Requires: is_packed().
+  std::vector<Reading> decode_readings() const;
+
   // Requires: not empty, and not packed.
   // Spills it too, unless `storage` is null.
   void pack_in_place(Storage* storage);
-  void drop_cache() {
+  void drop_cache() const {
     if (!readings_.empty() && packed_) readings_ = std::vector<Reading>();
   }
   // How many readings this thread has decoded into caches so far.
@@ -87,7 +90,6 @@ class ReadingChunk {
     std::unique_ptr<SpilledBytes> spilled_columns;
   };
 
-  std::vector<Reading> decode_readings() const;
   void fill_cache() const;
 
   // While packed, this is the cache and may be empty.

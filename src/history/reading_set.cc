@@ -85,6 +85,40 @@ std::size_t ReadingSet::count_before(const_iterator position) const {
   return count;
 }
 
+void ReadingSet::search_backward(
+    Time time, absl::FunctionRef<bool(SensorIndex)> is_selected,
+    absl::FunctionRef<bool(const Reading&)> visit_reading) const {
+  // The selected entries of packed_times_, from the first packed chunk on.
+  std::optional<std::vector<std::pair<SensorIndex, std::pair<Time, Time>>>>
+      bounds;
+  std::vector<Reading> decoded;
+  for (std::size_t index = chunks_.size(); index-- > 0;) {
+    const Chunk& chunk = chunks_[index];
+    const Time first_time =
+        index == 0 ? kMinTime : chunks_[index - 1].back().time;
+    if (first_time > time) continue;
+    if (chunk.is_packed()) {
+      if (!bounds) bounds.emplace(packed_times_.begin(), packed_times_.end());
+      std::erase_if(*bounds, [&](const auto& entry) {
+        return entry.second.first > chunk.back().time ||
+               !is_selected(entry.first);
+      });
+      if (std::ranges::none_of(*bounds, [&](const auto& entry) {
+            return entry.second.second >= first_time;
+          })) {
+        continue;
+      }
+      decoded = chunk.decode_readings();
+    }
+    const auto& readings = chunk.is_packed() ? decoded : chunk.get_readings();
+    for (auto entry = readings.rbegin(); entry != readings.rend(); ++entry) {
+      if (entry->time <= time && is_selected(entry->sensor) &&
+          !visit_reading(*entry))
+        return;
+    }
+  }
+}
+
 std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
     const Reading& reading) {
   const const_iterator next = lower_bound(reading);
@@ -103,21 +137,21 @@ std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
   }
   auto chunk = chunks_.begin() + (next.chunk_ - chunks_.data());
   std::size_t index = next.index_;
-  if (chunk->size() == kChunkCapacity) {
-    constexpr std::size_t kSplitIndex = kChunkCapacity / 2;
+  if (chunk->size() >= kChunkCapacity) {
+    const std::size_t split_index = chunk->size() / 2;
     Chunk upper_half;
     std::vector<Reading>& lower_half = modify_chunk(chunk);
     upper_half.modify_readings().reserve(kChunkCapacity);
-    upper_half.modify_readings().assign(lower_half.begin() + kSplitIndex,
+    upper_half.modify_readings().assign(lower_half.begin() + split_index,
                                         lower_half.end());
-    lower_half.resize(kSplitIndex);
+    lower_half.resize(split_index);
     chunk->cache_totals();
     upper_half.cache_totals();
     chunk = chunks_.insert(chunk + 1, std::move(upper_half));
-    if (index < kSplitIndex) {
+    if (index < split_index) {
       --chunk;
     } else {
-      index -= kSplitIndex;
+      index -= split_index;
     }
   }
   if (chunk->is_packed()) packed_chunk_count_ = 0;
@@ -178,6 +212,13 @@ ReadingSet::PackedSize ReadingSet::pack_through(Time time,
       if (chunk_allowance == 0 || chunk.back().time > time) break;
       chunk_allowance -= merge_chunks(
           count, std::min(chunk_allowance, kMaxMergedChunkCount), time);
+      for (const Reading& reading : chunk.get_readings()) {
+        auto& [first, last] =
+            packed_times_.try_emplace(reading.sensor, kMaxTime, kMinTime)
+                .first->second;
+        first = std::min(first, reading.time);
+        last = std::max(last, reading.time);
+      }
       chunk.pack_in_place(storage);
     }
     packed_size_.reading_count += chunk.size();

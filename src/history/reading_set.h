@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
 #include "history/reading_chunk.h"
 
 namespace twinwarp {
@@ -85,6 +87,12 @@ class ReadingSet {
   // Takes time proportional to the number of chunks.
   std::size_t count_before(const_iterator position) const;
   bool contains(const Reading& key) const { return find(key) != end(); }
+  // Visits the readings through `time` of the selected sensors, newest first,
+  // until `visit_reading` returns false. The selection may shrink meanwhile.
+  // Caches nothing, and decodes only where those sensors have readings.
+  void search_backward(
+      Time time, absl::FunctionRef<bool(SensorIndex)> is_selected,
+      absl::FunctionRef<bool(const Reading&)> visit_reading) const;
 
   std::pair<const_iterator, bool> insert(const Reading& reading);
   template <typename Iterator>
@@ -106,8 +114,9 @@ class ReadingSet {
   // Returns the size of the packed prefix.
   PackedSize pack_through(Time time, std::size_t& chunk_allowance,
                           Storage* storage = nullptr);
-  void drop_caches() {
-    for (Chunk& chunk : chunks_) chunk.drop_cache();
+  // Invalidates references to readings, but no iterator.
+  void drop_caches() const {
+    for (const Chunk& chunk : chunks_) chunk.drop_cache();
   }
 
  private:
@@ -124,6 +133,8 @@ class ReadingSet {
   // Of a prefix of chunks_. Valid only if its last chunk is packed.
   std::size_t packed_chunk_count_ = 0;
   PackedSize packed_size_;
+  // Bounds for the first and the last time of each sensor in packed chunks.
+  absl::flat_hash_map<SensorIndex, std::pair<Time, Time>> packed_times_;
   // Undefined while chunks_ is empty, which keeps a moved-from set valid.
   std::size_t size_ = 0;
 };

@@ -138,6 +138,37 @@ std::vector<Reading> restore_last_readings(const Segment& segment, Time time) {
   return readings;
 }
 
+std::vector<Reading> restore_last_readings(
+    const Segment& segment, Time time,
+    absl::FunctionRef<bool(SensorIndex)> is_selected) {
+  ReadingSet newest;
+  absl::flat_hash_set<SensorIndex> valid_sensors;
+  // Their earlier readings with bad quality are superseded.
+  absl::flat_hash_set<SensorIndex> bad_sensors;
+  segment.readings.search_backward(
+      time,
+      [&](SensorIndex sensor) {
+        return is_selected(sensor) && !valid_sensors.contains(sensor);
+      },
+      [&](const Reading& reading) {
+        if (!has_bad_quality(reading)) {
+          valid_sensors.insert(reading.sensor);
+        } else if (bad_sensors.contains(reading.sensor)) {
+          return true;
+        } else if (!reading.value.is_resent()) {
+          bad_sensors.insert(reading.sensor);
+        }
+        newest.insert(reading);
+        return true;
+      });
+  std::vector<Reading> readings;
+  std::ranges::copy_if(segment.checkpoint.last_readings,
+                       std::back_inserter(readings), is_selected,
+                       &Reading::sensor);
+  update_last_readings({newest.begin(), newest.end()}, readings);
+  return readings;
+}
+
 LpState restore_lp(const Segment& segment, Time time) {
   return {restore_snapshot(segment, time),
           restore_last_readings(segment, time)};

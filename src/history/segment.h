@@ -73,6 +73,10 @@ LpState restore_lp(const Segment& segment, Time time);
 Snapshot restore_snapshot(const Segment& segment, Time time);
 // LpState::last_readings alone.
 std::vector<Reading> restore_last_readings(const Segment& segment, Time time);
+// The same for some sensors, which reads only the readings that matter.
+std::vector<Reading> restore_last_readings(
+    const Segment& segment, Time time,
+    absl::FunctionRef<bool(SensorIndex)> is_selected);
 // Replaces the history through `time` by a checkpoint.
 void advance_checkpoint(Segment& segment, Time time);
 // The parts of a snapshot that do not depend on the readings.

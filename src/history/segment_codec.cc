@@ -15,6 +15,8 @@ namespace {
 
 // journal/sealing.md has the time and the compression ratio of a part.
 constexpr std::size_t kPartReadingCount = 2048;
+// About 6 MiB of readings.
+constexpr std::size_t kMaxUnpackedPartCount = 64;
 constexpr std::size_t kReservedBytesPerReading = 24;
 // No zstd frame starts with it.
 constexpr std::string_view kLinkMagic = "link";
@@ -150,6 +152,8 @@ std::string SegmentEncoder::encode_entry_part(const EntryLog<Entry>& entries,
 }
 
 bool SegmentEncoder::encode_part(const Segment& segment) {
+  if ((part_count_ + 1) % kMaxUnpackedPartCount == 0)
+    segment.readings.drop_caches();
   std::string frame = encode_reading_part(segment);
   if (frame.empty()) frame = encode_entry_part(segment.changes, change_index_);
   if (frame.empty()) frame = encode_entry_part(segment.events, event_index_);
@@ -224,7 +228,8 @@ std::string encode_segment(const Segment& segment, Time end_time) {
   return encoder.finish_encoding(segment);
 }
 
-absl::StatusOr<Segment> decode_segment(std::string_view encoded) {
+absl::StatusOr<Segment> decode_segment(std::string_view encoded,
+                                       Storage* spill_storage) {
   SegmentReader reader;
   TWINWARP_RETURN_IF_ERROR(reader.open_segment(encoded));
   Segment segment{.checkpoint = reader.unpack_checkpoint(),
@@ -232,6 +237,11 @@ absl::StatusOr<Segment> decode_segment(std::string_view encoded) {
   for (std::size_t index = 0; index < reader.get_part_count(); ++index) {
     TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
     unpack_part_readings(*part, kMinTime, kMaxTime, segment.readings);
+    if (spill_storage != nullptr && index >= kMaxUnpackedPartCount &&
+        reader.is_reading_part(index)) {
+      std::size_t chunk_allowance = SIZE_MAX;
+      segment.readings.pack_through(kMaxTime, chunk_allowance, spill_storage);
+    }
     if (part == &reader.get_last_part()) {
       decode_changes(part->changes(), [&](const StateChange& change) {
         segment.changes.push_back(change);
@@ -270,6 +280,14 @@ EncodedSegmentScan::~EncodedSegmentScan() = default;
 absl::StatusOr<VersionIndex> EncodedSegmentScan::open_segment() {
   TWINWARP_RETURN_IF_ERROR(state_->reader.open_segment(state_->encoded));
   return state_->reader.get_last_part().version();
+}
+
+bool EncodedSegmentScan::is_span() const {
+  return state_->reader.get_last_part().has_packed_history();
+}
+
+std::string EncodedSegmentScan::take_encoded() {
+  return std::move(state_->encoded);
 }
 
 absl::StatusOr<bool> EncodedSegmentScan::scan_part(SegmentVisitor& visitor) {

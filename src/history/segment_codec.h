@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -37,6 +38,8 @@ class SegmentEncoder {
 
   // Returns false, and does nothing, if less than a full part remains.
   bool encode_part(const Segment& segment);
+  // Returns the frames so far, which finish_encoding then omits.
+  std::string take_frames() { return std::exchange(encoded_, {}); }
   // Must be the last call.
   std::string finish_encoding(const Segment& segment);
 
@@ -63,7 +66,9 @@ class SegmentEncoder {
 // Runs all steps of a SegmentEncoder.
 std::string encode_segment(const Segment& segment, Time end_time);
 
-absl::StatusOr<Segment> decode_segment(std::string_view encoded);
+// Spills the readings of a large segment, unless `spill_storage` is null.
+absl::StatusOr<Segment> decode_segment(std::string_view encoded,
+                                       Storage* spill_storage = nullptr);
 
 // Visits an encoded segment, one frame in each step.
 class EncodedSegmentScan {
@@ -75,6 +80,9 @@ class EncodedSegmentScan {
   absl::StatusOr<VersionIndex> open_segment();
   // Returns whether another step must follow.
   absl::StatusOr<bool> scan_part(SegmentVisitor& visitor);
+  bool is_span() const;
+  // Must be the last call.
+  std::string take_encoded();
 
  private:
   struct State;

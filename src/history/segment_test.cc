@@ -212,6 +212,39 @@ TEST(SegmentTest, LastReadingsAreTheLastValidOneAndALaterBadOne) {
   }
 }
 
+TEST(SegmentTest, LastReadingsOfSomeSensorsFillNoCache) {
+  std::mt19937_64 random(4);
+  Segment original = draw_large_segment(random);
+  constexpr SensorIndex kFirstRareSensor = 100;
+  for (std::uint32_t sequence = 0; sequence < 60; ++sequence) {
+    const Time time = 10 + static_cast<Time>(random() % 90);
+    const Value value =
+        sequence % 3 == 0 ? Value::from_number(1) : Value::from_bad_quality();
+    original.readings.insert(
+        {time, kFirstRareSensor + sequence % 10, sequence,
+         random() % 2 == 0 ? value : value.with_original_time(time - 9)});
+  }
+  advance_checkpoint(original, 20);
+  Segment tail = original;
+  std::size_t allowance = SIZE_MAX;
+  tail.readings.pack_through(90, allowance);
+  const std::size_t fill_count = ReadingChunk::get_cache_fill_count();
+  for (Time time = 20; time <= kEndTime; ++time) {
+    const auto all_readings = restore_last_readings(original, time);
+    for (const SensorIndex first :
+         {40U, kFirstRareSensor, kFirstRareSensor + 9}) {
+      const auto is_selected = [first](SensorIndex sensor) {
+        return sensor >= first;
+      };
+      std::vector<Reading> expected;
+      std::ranges::copy_if(all_readings, std::back_inserter(expected),
+                           is_selected, &Reading::sensor);
+      ASSERT_EQ(restore_last_readings(tail, time, is_selected), expected);
+    }
+  }
+  EXPECT_EQ(ReadingChunk::get_cache_fill_count(), fill_count);
+}
+
 TEST(SegmentTest, ScanInStepsRestoresEveryStateWhileTheTailChanges) {
   constexpr Time kCommitTime = 80;
   std::mt19937_64 random(2);

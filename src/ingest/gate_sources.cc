@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/container/flat_hash_set.h"
 #include "membership/placement.h"
 #include "storage/storage_key.h"
 
@@ -83,7 +84,15 @@ ReadingSet GateSources::create_outage_readings(
     };
     const Segment& tail = replicas.find_replica(lp)->tail;
     std::ranges::for_each(tail.checkpoint.last_readings, record_last);
-    std::for_each(tail.readings.begin(), tail.readings.end(), record_last);
+    absl::flat_hash_set<SensorIndex> pending;
+    for (const auto& gate : gates) pending.insert(gate.first);
+    tail.readings.search_backward(
+        kMaxTime, [&](SensorIndex sensor) { return pending.contains(sensor); },
+        [&](const Reading& reading) {
+          record_last(reading);
+          pending.erase(reading.sensor);
+          return !pending.empty();
+        });
     for (const auto& [sensor, last] : gates) {
       if (last.value.get_type() == Value::Type::kBadQuality) continue;
       outages.insert({std::max(closed_time, last.time) + 1, sensor,

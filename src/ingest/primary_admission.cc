@@ -245,11 +245,21 @@ bool PrimaryAdmission::store_resends(Request& request) {
       resend_planner_.select_candidates(readings, request.admissions,
                                         request.resend_options);
   if (candidates.empty()) return false;
+  std::map<LpIndex, std::vector<Reading>> lp_candidates;
+  for (const std::uint32_t index : candidates) {
+    lp_candidates[context_.model.get_sensor_lp(readings[index].sensor)]
+        .push_back(readings[index]);
+  }
+  SensorHistories histories;
+  for (const auto& [lp, selected] : lp_candidates)
+    histories.merge(
+        search_histories(selected, replicas_.find_replica(lp)->tail));
   ReadingSet admitted;
   for (const std::uint32_t index : candidates) {
     const Segment& tail = get_tail(readings[index].sensor);
     const std::optional<Reading> resend = ResendPlanner::plan_resend(
-        readings[index], request.admissions[index], tail, get_frozen_time());
+        readings[index], request.admissions[index],
+        histories[readings[index].sensor], get_frozen_time());
     if (!resend ||
         (resend->time > get_frozen_time() && !is_admissible(*resend)))
       continue;

@@ -9,39 +9,8 @@
 namespace twinwarp {
 namespace {
 
-// What an LP has stored for the sensor of a candidate.
-struct SensorHistory {
-  std::optional<Reading> last;
-  // The last that a source sent, which has the latest original time.
-  std::optional<Reading> newest;
-  // The last resend of the candidate.
-  std::optional<Reading> resend;
-};
-
 bool has_bad_quality(const Reading& reading) {
   return reading.value.get_type() == Value::Type::kBadQuality;
-}
-
-SensorHistory search_history(const Reading& candidate, const Segment& tail) {
-  const Value resent_value = candidate.value.with_original_time(candidate.time);
-  SensorHistory history;
-  // Returns whether older readings are irrelevant.
-  const auto search_readings = [&](const auto& readings) {
-    for (auto entry = readings.end(); entry != readings.begin();) {
-      const Reading& stored = *--entry;
-      if (stored.sensor != candidate.sensor) continue;
-      if (!history.last) history.last = stored;
-      if (is_outage_reading(stored)) continue;
-      if (!history.newest) history.newest = stored;
-      if (stored.value == resent_value) history.resend = stored;
-      if (history.resend || stored.time < candidate.time) return true;
-    }
-    return false;
-  };
-  if (!search_readings(tail.readings)) {
-    search_readings(tail.checkpoint.last_readings);
-  }
-  return history;
 }
 
 // Returns the first resend of `reading` at or after `time` that follows `last`.
@@ -61,6 +30,36 @@ Reading create_resend(const Reading& reading, Time time,
 }
 
 }  // namespace
+
+SensorHistories search_histories(std::span<const Reading> candidates,
+                                 const Segment& tail) {
+  SensorHistories histories;
+  // The candidates for which older readings still matter.
+  absl::flat_hash_map<SensorIndex, Reading> pending;
+  for (const Reading& candidate : candidates)
+    pending[candidate.sensor] = candidate;
+  const auto is_pending = [&](SensorIndex sensor) {
+    return pending.contains(sensor);
+  };
+  const auto record_reading = [&](const Reading& stored) {
+    const Reading& candidate = pending.at(stored.sensor);
+    SensorHistory& history = histories[stored.sensor];
+    if (!history.last) history.last = stored;
+    if (is_outage_reading(stored)) return true;
+    if (!history.newest) history.newest = stored;
+    if (stored.value == candidate.value.with_original_time(candidate.time))
+      history.resend = stored;
+    if (history.resend || stored.time < candidate.time)
+      pending.erase(stored.sensor);
+    return !pending.empty();
+  };
+  tail.readings.search_backward(kMaxTime, is_pending, record_reading);
+  const std::vector<Reading>& older = tail.checkpoint.last_readings;
+  for (auto stored = older.rbegin(); stored != older.rend(); ++stored) {
+    if (is_pending(stored->sensor)) record_reading(*stored);
+  }
+  return histories;
+}
 
 std::vector<std::uint32_t> ResendPlanner::select_candidates(
     std::span<const Reading> readings, std::span<const Admission> admissions,
@@ -89,9 +88,9 @@ std::vector<std::uint32_t> ResendPlanner::select_candidates(
 
 std::optional<Reading> ResendPlanner::plan_resend(const Reading& candidate,
                                                   Admission admission,
-                                                  const Segment& tail,
+                                                  const SensorHistory& history,
                                                   Time closed_time) {
-  const auto [last, newest, resend] = search_history(candidate, tail);
+  const auto& [last, newest, resend] = history;
   if (newest && newest->get_original_time() > candidate.time) return resend;
   const bool is_duplicate = admission == Admission::kDuplicate;
   if (newest && newest->get_original_time() == candidate.time) {

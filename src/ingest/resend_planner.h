@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "history/segment.h"
 #include "ingest/batch.h"
 #include "model/partitioned_model.h"
@@ -16,6 +17,21 @@ namespace twinwarp {
 // Resends count from this sequence, so that none takes the identity of a
 // measurement.
 inline constexpr std::uint32_t kFirstResendSequence = 0xff000000;
+
+// What an LP has stored for the sensor of a candidate.
+struct SensorHistory {
+  std::optional<Reading> last;
+  // The last that a source sent, which has the latest original time.
+  std::optional<Reading> newest;
+  // The last resend of the candidate.
+  std::optional<Reading> resend;
+};
+using SensorHistories = absl::flat_hash_map<SensorIndex, SensorHistory>;
+
+// Searches `tail` once for all `candidates`, which have distinct sensors. Omits
+// the sensors without a reading.
+SensorHistories search_histories(std::span<const Reading> candidates,
+                                 const Segment& tail);
 
 // Decides, on a sensor's primary, when a value that was refused because of its
 // time is stored again, so that the twin does not keep an old state. A resend
@@ -32,11 +48,11 @@ class ResendPlanner {
       ResendOptions options) const;
 
   // Returns the resend of `candidate`, which an earlier attempt may have put in
-  // `tail`, or nothing if that has a newer value. A new one is after
+  // `history`, or nothing if that has a newer value. A new one is after
   // `closed_time`.
   static std::optional<Reading> plan_resend(const Reading& candidate,
                                             Admission admission,
-                                            const Segment& tail,
+                                            const SensorHistory& history,
                                             Time closed_time);
 
   // Records a stored resend whose time is not closed.

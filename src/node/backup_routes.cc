@@ -1,5 +1,6 @@
 #include "node/backup_routes.h"
 
+#include "absl/strings/str_join.h"
 #include "api/routes.h"
 #include "history/segment_codec.h"
 #include "http/request_parsing.h"
@@ -8,26 +9,58 @@ namespace twinwarp {
 namespace {
 
 // Encodes a segment through the query's time, without the rest of its span.
-class BackupMapper : public SegmentMapper {
+class BackupMapper : public SegmentMapper, private SegmentCopier {
  public:
   explicit BackupMapper(const MapArguments& arguments)
-      : copier_(SegmentSelection{.to = arguments.to,
-                                 .compacted_time = arguments.begin_time}),
+      : SegmentCopier(SegmentSelection{.to = arguments.to,
+                                       .compacted_time = arguments.begin_time}),
         encoder_(arguments.to) {
-    copier_.get_copy().version = arguments.version;
+    get_copy().version = arguments.version;
   }
 
-  SegmentVisitor& get_visitor() override { return copier_; }
+  SegmentVisitor& get_visitor() override { return *this; }
   std::optional<std::string> finish_mapping() override {
-    advance_checkpoint(copier_.get_copy(),
-                       copier_.get_selection().compacted_time);
-    if (encoder_.encode_part(copier_.get_copy())) return std::nullopt;
-    return encoder_.finish_encoding(copier_.get_copy());
+    Segment& copy = get_copy();
+    copy.readings.insert(unencoded_.readings.begin(),
+                         unencoded_.readings.end());
+    unencoded_.readings.clear();
+    advance_checkpoint(copy, get_selection().compacted_time);
+    if (encode_part(copy)) return std::nullopt;
+    frames_.push_back(encoder_.finish_encoding(copy));
+    return absl::StrJoin(std::exchange(frames_, {}), "");
   }
 
  private:
-  SegmentCopier copier_;
+  // Keeps less than one part of the readings decoded.
+  void visit_readings(ReadingRange readings) override {
+    const ReadingRange earlier{
+        readings.first,
+        std::ranges::find_if(readings, [this](const Reading& reading) {
+          return reading.time > get_selection().compacted_time;
+        })};
+    if (earlier.first != earlier.last) {
+      LpState& checkpoint = get_copy().checkpoint;
+      checkpoint.snapshot.reading_digest += hash_readings(earlier);
+      update_last_readings(earlier, checkpoint.last_readings);
+    }
+    unencoded_.readings.insert(earlier.last, readings.last);
+    while (encode_part(unencoded_)) {
+    }
+    unencoded_.readings.erase_prefix(
+        encoder_.get_remaining_readings(unencoded_).first);
+  }
+
+  bool encode_part(const Segment& segment) {
+    if (!encoder_.encode_part(segment)) return false;
+    frames_.push_back(encoder_.take_frames());
+    return true;
+  }
+
+  // Has only readings.
+  Segment unencoded_;
   SegmentEncoder encoder_;
+  // Joined once, because a growing string would take three times their size.
+  std::vector<std::string> frames_;
 };
 
 absl::Status get_genesis(ApiContext& context, HttpRequest& /*request*/,
@@ -71,7 +104,8 @@ void add_backup_routes(ApiContext& context) {
                       [](const MapArguments& arguments) {
                         return std::make_unique<BackupMapper>(arguments);
                       },
-                  .needs_model = false});
+                  .needs_model = false,
+                  .returns_encoded_segment = true});
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/cluster",
                             .handler = bind_context(context, get_genesis)});

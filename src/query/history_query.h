@@ -74,6 +74,9 @@ struct HistoryFunction {
   bool caches_results = false;
   // Keeps the model of each segment's revision in memory while it is mapped.
   bool needs_model = true;
+  // The mapper only encodes the segment. A whole sealed one that is no span is
+  // so returned as it is stored.
+  bool returns_encoded_segment = false;
   // If set, the function reads no history. It has one result for each node,
   // which is empty if the node did not answer.
   std::function<std::string(std::string_view argument)> map_node;

@@ -32,11 +32,20 @@ void LocalEvaluation::start_next_item() {
   if (!function_.definition.needs_model) return post_step();
   const NodeContext& node = context_.node;
   item_.is_loading = true;
-  node.models.load_model(
+  const RevisionId revision_id =
       get_switch(node.genesis, node.get_layout().get_version(item_.id))
-          .revision_id(),
-      lifetime_.guard_callback([this](absl::StatusOr<SharedModel> model) {
+          .revision_id();
+  // The query returns to each revision for every LP, and the ModelStore keeps
+  // only two by itself.
+  const bool has_many_revisions =
+      find_version(node.genesis, header_.to()) >
+      find_version(node.genesis, header_.from()) + 1;
+  node.models.load_model(
+      revision_id,
+      lifetime_.guard_callback([=, this](absl::StatusOr<SharedModel> model) {
         if (!model.ok()) return finish_item(model.status());
+        if (has_many_revisions)
+          context_.node.models.retain_queried_model(revision_id);
         item_.is_loading = false;
         model_ = *std::move(model);
         post_step();
@@ -126,6 +135,11 @@ void LocalEvaluation::scan_sealed_segment() {
     const absl::StatusOr<VersionIndex> version =
         item_.encoded_scan->open_segment();
     if (!version.ok()) return load_segment();
+    if (function_.definition.returns_encoded_segment &&
+        !item_.encoded_scan->is_span() &&
+        item_.arguments.to == context_.node.get_layout().get_end_time(id)) {
+      return finish_item(item_.encoded_scan->take_encoded());
+    }
     create_mapper(*version);
     return post_step();
   }

@@ -176,6 +176,18 @@ TEST_F(ReplicaDurabilityTest, LostRecordsLeaveEachReplicaInOneOfItsPastStates) {
   }
 }
 
+TEST_F(ReplicaDurabilityTest, UncommittedReadingsDoNotPreventTruncation) {
+  node.model.sensor_lps = {0};
+  pb::Append append;
+  for (Time time = kHour; time < kHour + 100; ++time)
+    append_reading({.time = time}, *append.mutable_readings());
+  node.replicas->append_history(std::move(append));
+
+  run_steps(600);
+
+  EXPECT_GT(node.replicas->find_replica(0)->base_sequence, 300);
+}
+
 TEST_F(ReplicaDurabilityTest, ATailIsLoggedAgainOnceItsSegmentIsDurable) {
   seal_in_steps(1);
   EXPECT_EQ(node.replicas->find_replica(0)->base_sequence, 0);

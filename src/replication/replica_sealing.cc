@@ -99,11 +99,15 @@ bool ReplicaStore::has_sealing_step(LpIndex lp,
 }
 
 // Logging the tail again lets the log be truncated. While a long backlog is
-// committed, doing so for every segment would take quadratic time.
+// committed, doing so for every segment would take quadratic time. But a tail
+// also holds back the records of all other LPs, so it is logged once those
+// outweigh the readings of all tails.
 bool ReplicaStore::should_log_tail(LpIndex lp) const {
   const Replica* replica = find_replica(lp);
   return replica != nullptr && replica->sealed_segment_count > 0 &&
-         replica->sealed_reading_count >= replica->tail.readings.size();
+         (replica->sealed_reading_count >= replica->tail.readings.size() ||
+          (log_offset_ - replica->base_offset) / kSpanBytesPerReading >=
+              2 * reading_count_);
 }
 
 // A record that replaces or drops a tail leaves the segments that were sealed

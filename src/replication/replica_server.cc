@@ -10,8 +10,7 @@
 namespace twinwarp {
 namespace {
 
-// Bounds the pages that wait for the disk.
-constexpr Duration kMaxPageWriteDelay = 100 * kMillisecond;
+constexpr int kMaxSealingStepsPerTask = 8;
 
 }  // namespace
 
@@ -46,26 +45,49 @@ void ReplicaServer::register_recovery_service(
     void (ReplicaServer::*serve)(Request&, Callback<Reply>)) {
   context_.messenger.register_service<Request, Reply>(
       [this, serve](Peer, Request& received, Callback<Reply> reply) {
-        context_.tasks.post_task(
-            WorkClass::kRecovery, [this, serve, request = std::move(received),
-                                   reply = std::move(reply)]() mutable {
-              const pb::RecoveryTarget& target = request.target();
-              const bool is_addressed =
-                  target.incarnation() == context_.self.incarnation() ||
-                  (target.incarnation() == 0 &&
-                   std::is_same_v<Request, pb::FenceRequest>);
-              if (!is_addressed || !begin_epoch(target.epoch())) {
-                return reply(get_epoch_error(target.epoch()));
-              }
-              if (absl::Status status =
-                      context_.versions.record_switches(target.switches());
-                  !status.ok()) {
-                return reply(std::move(status));
-              }
-              replicas_.assign_missing_ids();
-              (this->*serve)(request, std::move(reply));
-            });
+        post_request(serve, std::move(received), std::move(reply));
       });
+}
+
+template <typename Request, typename Reply>
+void ReplicaServer::post_request(void (ReplicaServer::*serve)(Request&,
+                                                              Callback<Reply>),
+                                 Request request, Callback<Reply> reply) {
+  context_.tasks.post_task(
+      WorkClass::kRecovery, [this, serve, request = std::move(request),
+                             reply = std::move(reply)]() mutable {
+        const pb::RecoveryTarget& target = request.target();
+        const bool is_addressed =
+            target.incarnation() == context_.self.incarnation() ||
+            (target.incarnation() == 0 &&
+             std::is_same_v<Request, pb::FenceRequest>);
+        if (!is_addressed || !begin_epoch(target.epoch())) {
+          return reply(get_epoch_error(target.epoch()));
+        }
+        if (absl::Status status =
+                context_.versions.record_switches(target.switches());
+            !status.ok()) {
+          return reply(std::move(status));
+        }
+        replicas_.assign_missing_ids();
+        (this->*serve)(request, std::move(reply));
+      });
+}
+
+template <auto kServe, typename Request, typename Reply>
+void ReplicaServer::seal_and_serve(Request& request, Callback<Reply> reply) {
+  const pb::RecoveryTarget& target = request.target();
+  if (find_valid_replica(target) != nullptr) {
+    for (int count = 1;
+         replicas_.advance_sealing(target.lp(), target.previous()); ++count) {
+      if (count < kMaxSealingStepsPerTask) continue;
+      return post_request(
+          &ReplicaServer::seal_and_serve<kServe, Request, Reply>,
+          std::move(request), std::move(reply));
+    }
+    replicas_.seal_segments(target.lp(), target.previous());
+  }
+  (this->*kServe)(request, std::move(reply));
 }
 
 void ReplicaServer::serve_append(pb::Append& append,
@@ -103,17 +125,25 @@ void ReplicaServer::serve_prefetch(pb::PrefetchRequest& request,
 
 void ReplicaServer::serve_fence(pb::FenceRequest& request,
                                 Callback<pb::FenceReply> reply) {
+  // An installation needs a migrated tail that is not being sealed, and has
+  // the state at the commit time. Other sealing waits until commit continues.
+  if (const Replica* replica = find_valid_replica(request.target());
+      replica != nullptr &&
+      (replica->sealer || !replica->spans.empty() ||
+       replica->tail.version != get_newest_version(context_.genesis))) {
+    return seal_and_serve<&ReplicaServer::describe_replica>(request,
+                                                            std::move(reply));
+  }
+  describe_replica(request, std::move(reply));
+}
+
+void ReplicaServer::describe_replica(pb::FenceRequest& request,
+                                     Callback<pb::FenceReply> reply) {
   const pb::RecoveryTarget& target = request.target();
   pb::FenceReply result;
   result.set_incarnation(context_.self.incarnation());
   result.set_announced_time(replicas_.get_commit_time());
   if (const Replica* replica = find_valid_replica(target)) {
-    // An installation needs a migrated tail that is not being sealed, and has
-    // the state at the commit time. Other sealing waits until commit continues.
-    if (replica->sealer || !replica->spans.empty() ||
-        replica->tail.version != get_newest_version(context_.genesis)) {
-      replicas_.seal_segments(target.lp(), target.previous());
-    }
     result.set_is_valid(true);
     result.set_is_trusted(replica->is_trusted);
     result.set_has_log_gap(replica->has_log_gap);
@@ -128,17 +158,20 @@ void ReplicaServer::serve_fence(pb::FenceRequest& request,
 
 void ReplicaServer::serve_tail(pb::TailRequest& request,
                                Callback<pb::TailReply> reply) {
+  if (!request.includes_history()) return send_page(request, std::move(reply));
+  // The next epoch's replicas copy only the tail.
+  seal_and_serve<&ReplicaServer::send_page>(request, std::move(reply));
+}
+
+void ReplicaServer::send_page(pb::TailRequest& request,
+                              Callback<pb::TailReply> reply) {
   const Replica* replica = find_valid_replica(request.target());
   if (replica == nullptr) {
     return reply(get_epoch_error(request.target().epoch()));
   }
   const Segment& tail = replica->tail;
   pb::TailReply result;
-  if (request.includes_history()) {
-    // The next epoch's replicas copy only the tail.
-    replicas_.seal_segments(request.target().lp(), request.target().previous());
-    read_history_page(tail, request, result);
-  }
+  if (request.includes_history()) read_history_page(tail, request, result);
   if (!result.has_next_history_cursor())
     read_page(tail.readings, request, result);
   reply(std::move(result));

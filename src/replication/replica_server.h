@@ -26,10 +26,20 @@ class ReplicaServer {
   template <typename Request, typename Reply>
   void register_recovery_service(void (ReplicaServer::*serve)(Request&,
                                                               Callback<Reply>));
+  template <typename Request, typename Reply>
+  void post_request(void (ReplicaServer::*serve)(Request&, Callback<Reply>),
+                    Request request, Callback<Reply> reply);
+  // Seals a valid replica through the commit time, in several tasks if it is
+  // large, and then calls `kServe`.
+  template <auto kServe, typename Request, typename Reply>
+  void seal_and_serve(Request& request, Callback<Reply> reply);
   void serve_append(pb::Append& append, Callback<pb::Empty> reply);
   void serve_prefetch(pb::PrefetchRequest& request, Callback<pb::Empty> reply);
   void serve_fence(pb::FenceRequest& request, Callback<pb::FenceReply> reply);
+  void describe_replica(pb::FenceRequest& request,
+                        Callback<pb::FenceReply> reply);
   void serve_tail(pb::TailRequest& request, Callback<pb::TailReply> reply);
+  void send_page(pb::TailRequest& request, Callback<pb::TailReply> reply);
   void serve_install(pb::InstallRequest& request, Callback<pb::Empty> reply);
   void apply_page(pb::InstallRequest& request);
   const Replica* find_valid_replica(const pb::RecoveryTarget& target) const;

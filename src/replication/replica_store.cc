@@ -85,6 +85,7 @@ void ReplicaStore::replay_log() {
       limit_memory();
     }
     ++sequence_;
+    log_offset_ += value.size();
     return true;
   };
   context_.storage.scan(encode_key(kLogPrefix, {}), get_prefix_end(kLogPrefix),
@@ -128,6 +129,9 @@ void ReplicaStore::install_replica(pb::Reset reset) {
 
 void ReplicaStore::extend_replica(pb::Reset reset) {
   apply_reset(reset);
+  // Pages can arrive faster than the ticks pack them.
+  if (reset.readings().headers_size() > 0 || !reset.history_page().empty())
+    limit_memory();
   *record_.add_entries()->mutable_reset() = std::move(reset);
 }
 
@@ -161,6 +165,7 @@ void ReplicaStore::log_tail(LpIndex lp) {
   Replica& replica = *replicas_[lp];
   replica.sealed_reading_count = replica.sealed_segment_count = 0;
   replica.base_sequence = sequence_;
+  replica.base_offset = log_offset_;
   pb::Reset& reset = *record_.add_entries()->mutable_reset();
   reset.set_lp(lp);
   reset.set_epoch(replica.synced_epoch);
@@ -181,6 +186,7 @@ void ReplicaStore::flush_log() {
                        !depends_on_unsynced_segment(record_)};
   batch.put(encode_key(kLogPrefix, {sequence_}), record_.SerializeAsString());
   untruncated_bytes_ += record_.GetCachedSize();
+  log_offset_ += record_.GetCachedSize();
   truncate_log(batch);
   ++sequence_;
   record_.clear_entries();
@@ -229,19 +235,24 @@ void ReplicaStore::apply_append(const pb::Append& append) {
 void ReplicaStore::apply_reset(const pb::Reset& reset) {
   std::optional<Replica>& replica = replicas_[reset.lp()];
   if (!reset.tail().empty()) {
-    absl::StatusOr<Segment> tail = decode_segment(reset.tail());
+    absl::StatusOr<Segment> tail =
+        decode_segment(reset.tail(), tail_memory_.find_spill_storage());
     std::optional<Replica> old = erase_replica(reset.lp());
     if (!tail.ok()) return;
     std::uint64_t base_sequence = sequence_;
+    std::size_t base_offset = log_offset_;
     if (reset.keeps_readings()) {
       if (!old) return;
       base_sequence = old->base_sequence;
+      base_offset = old->base_offset;
       tail->readings = std::move(old->tail.readings);
       tail->readings.erase_prefix(
           find_reading_after(tail->readings, tail->checkpoint.snapshot.time));
     }
     reading_count_ += tail->readings.size();
-    replica = {.tail = *std::move(tail), .base_sequence = base_sequence};
+    replica = {.tail = *std::move(tail),
+               .base_sequence = base_sequence,
+               .base_offset = base_offset};
     assign_missing_id(reset.lp());
   }
   if (!replica) return;

@@ -42,6 +42,8 @@ struct Replica {
   bool has_log_gap = false;
   // The first log record that is needed to rebuild the tail.
   std::uint64_t base_sequence = 0;
+  // The bytes that had been logged before that record.
+  std::size_t base_offset = 0;
   // The numbers of readings and segments sealed since that record.
   std::size_t sealed_reading_count = 0;
   std::size_t sealed_segment_count = 0;
@@ -92,7 +94,9 @@ class ReplicaStore {
 
   // Does one short step of TailMemory, and returns the bytes of the tails.
   std::size_t limit_memory() {
-    tail_memory_.pack_excess(reading_count_, get_commit_time());
+    tail_memory_.pack_excess(
+        reading_count_, get_commit_time(),
+        [this](LpIndex lp) { return replicas_[lp]->synced_epoch == 0; });
     return tail_memory_.get_used_bytes(reading_count_);
   }
 
@@ -154,6 +158,8 @@ class ReplicaStore {
   // The next record, and who waits for it.
   pb::LogRecord record_;
   std::uint64_t sequence_ = 0;
+  // The size of all records that were replayed or written before it.
+  std::size_t log_offset_ = 0;
   std::vector<std::function<void()>> waiters_;
   std::deque<Time> write_start_times_;
   std::uint64_t first_sequence_ = 0;

@@ -107,12 +107,25 @@ pb::SegmentReply SegmentLoader::read_segments(
     const pb::SegmentRequest& request) {
   pb::SegmentReply reply;
   reply.set_next_index(request.begin_index());
+  if (const SegmentId id{request.lp(), request.begin_index()};
+      paged_segments_.contains(id)) {
+    add_page(id, request, reply);
+    return reply;
+  }
   std::size_t size = 0;
   segments_.read_encoded_segments(
       {request.lp(), request.begin_index()}, request.end_index(),
       [&](SegmentIndex index, std::optional<std::string> encoded) {
         reply.set_next_index(index + 1);
         if (!encoded) return true;
+        if (encoded->size() > request.max_bytes()) {
+          const SegmentId id{request.lp(), index};
+          const std::uint64_t checksum = hash_bytes(*encoded, index);
+          paged_segments_[id] = {*std::move(encoded), checksum};
+          schedule_expiry(id);
+          add_page(id, request, reply);
+          return false;
+        }
         size += encoded->size();
         pb::SegmentReply::Copy& copy = *reply.add_copies();
         copy.set_index(index);
@@ -121,6 +134,31 @@ pb::SegmentReply SegmentLoader::read_segments(
         return size < request.max_bytes();
       });
   return reply;
+}
+
+void SegmentLoader::add_page(SegmentId id, const pb::SegmentRequest& request,
+                             pb::SegmentReply& reply) {
+  PagedSegment& segment = paged_segments_.at(id);
+  segment.use_time = context_.get_running_time();
+  pb::SegmentReply::Copy& copy = *reply.add_copies();
+  copy.set_index(id.index);
+  copy.set_checksum(segment.checksum);
+  if (id.index == request.begin_index())
+    copy.set_offset(std::min(request.offset(), segment.bytes.size()));
+  copy.set_segment(segment.bytes.substr(copy.offset(), request.max_bytes()));
+  copy.set_has_more(copy.offset() + request.max_bytes() < segment.bytes.size());
+  reply.set_next_index(copy.has_more() ? id.index : id.index + 1);
+  if (!copy.has_more()) paged_segments_.erase(id);
+}
+
+void SegmentLoader::schedule_expiry(SegmentId id) {
+  context_.tasks.schedule_timer(kCopyTimeout, [this, id] {
+    const auto segment = paged_segments_.find(id);
+    if (segment == paged_segments_.end()) return;
+    if (context_.get_running_time() - segment->second.use_time < kCopyTimeout)
+      return schedule_expiry(id);
+    paged_segments_.erase(segment);
+  });
 }
 
 std::vector<PeerRoute> SegmentLoader::list_candidates(SegmentId id) const {
@@ -180,6 +218,7 @@ void SegmentLoader::request_segments(const std::shared_ptr<Transfer>& transfer,
                                      SegmentIndex begin) {
   const auto [lp, first_index] = transfer->first;
   SegmentIndexSet missing = segments_.find_missing(lp, begin, transfer->end);
+  if (!boost::icl::contains(missing, begin)) transfer->received_bytes.clear();
   if (missing.empty()) {
     transfer->candidates.pop_back();
     missing = segments_.find_missing(lp, first_index, transfer->end);
@@ -190,6 +229,7 @@ void SegmentLoader::request_segments(const std::shared_ptr<Transfer>& transfer,
   request.set_begin_index(boost::icl::first(missing));
   request.set_end_index(boost::icl::last_next(*missing.begin()));
   request.set_max_bytes(get_max_reply_bytes());
+  request.set_offset(transfer->received_bytes.size());
   context_.messenger.call_peer<pb::SegmentReply>(
       transfer->candidates.back(), Lane::kBulk, request, kCopyTimeout,
       [this, transfer](absl::StatusOr<pb::SegmentReply> reply) {
@@ -204,12 +244,20 @@ void SegmentLoader::store_segments(const std::shared_ptr<Transfer>& transfer,
   std::map<SegmentIndex, std::string> copies;
   std::size_t size = 0;
   for (pb::SegmentReply::Copy& copy : *reply.mutable_copies()) {
+    if (copy.offset() > 0 || copy.has_more()) {
+      transfer->received_bytes.resize(copy.offset());
+      transfer->received_bytes += copy.segment();
+      if (copy.has_more()) break;
+      copy.set_segment(std::exchange(transfer->received_bytes, {}));
+    }
     if (!segments_.contains_segment({lp, copy.index()}) &&
         hash_bytes(copy.segment(), copy.index()) == copy.checksum()) {
       size += copy.segment().size();
       copies[copy.index()] = std::move(*copy.mutable_segment());
     }
   }
+  if (reply.copies().empty() || !reply.copies().rbegin()->has_more())
+    transfer->received_bytes.clear();
   if (copies.empty()) return request_segments(transfer, reply.next_index());
   if (const NodeIndex node = transfer->candidates.back().target;
       is_replica(view_.configuration, lp, node)) {

@@ -48,9 +48,21 @@ class SegmentLoader {
     // The last is being asked, and the others are next.
     std::vector<PeerRoute> candidates;
     std::function<void()> done;
+    // The pages of the next segment that have arrived.
+    std::string received_bytes;
+  };
+  // A segment that is being sent in pages.
+  struct PagedSegment {
+    std::string bytes;
+    std::uint64_t checksum = 0;
+    Time use_time = 0;
   };
 
   pb::SegmentReply read_segments(const pb::SegmentRequest& request);
+  // Requires: `id` is in paged_segments_.
+  void add_page(SegmentId id, const pb::SegmentRequest& request,
+                pb::SegmentReply& reply);
+  void schedule_expiry(SegmentId id);
   std::vector<PeerRoute> list_candidates(SegmentId id) const;
   absl::Status get_missing_error(SegmentId id) const;
   // Returns how long a transfer that has received `size` bytes must pause.
@@ -67,6 +79,7 @@ class SegmentLoader {
   // The calls of load_segment that wait for a copy.
   std::map<SegmentId, std::vector<Callback<std::shared_ptr<const Segment>>>>
       loads_;
+  std::map<SegmentId, PagedSegment> paged_segments_;
   // For each LP, the former replica that sent its last copy.
   std::map<LpIndex, NodeIndex> last_holders_;
   // The size of the copies that are not durable yet.

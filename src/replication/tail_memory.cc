@@ -15,6 +15,8 @@ constexpr std::size_t kMaxChunksPerStep = 100;
 constexpr std::size_t kMaxLpsPerStep = 4;
 // About 8 MiB. A query of the whole plant decodes every chunk.
 constexpr std::size_t kMaxCachedReadingCount = 160'000;
+// The engine is about to read at least this much, so packing it gains nothing.
+constexpr std::size_t kMinUncommittedBytes = 16 << 20;
 // A chunk of changes or events takes about 200 bytes even when it is spilled.
 constexpr std::size_t kMinPackedChunkBytes = 2 << 10;
 
@@ -36,7 +38,13 @@ std::size_t TailMemory::get_used_bytes(std::size_t reading_count) const {
          total_size_.packed_bytes + total_size_.history_bytes;
 }
 
-void TailMemory::pack_excess(std::size_t reading_count, Time commit_time) {
+Storage* TailMemory::find_spill_storage() const {
+  return is_disk_nearly_full(context_.storage.get_space()) ? nullptr
+                                                           : &context_.storage;
+}
+
+void TailMemory::pack_excess(std::size_t reading_count, Time commit_time,
+                             absl::FunctionRef<bool(LpIndex)> is_being_copied) {
   limit_caches();
   // Packing costs CPU time, so only the excess is packed. Once most readings
   // are packed in the end, a lower limit adds little to the cost.
@@ -45,8 +53,11 @@ void TailMemory::pack_excess(std::size_t reading_count, Time commit_time) {
       reading_count * kBytesPerReading > 3 * fifth_bytes ? fifth_bytes
                                                          : 2 * fifth_bytes;
   const bool is_large = get_used_bytes(reading_count) > limit_bytes;
-  const bool spills =
-      is_large && !is_disk_nearly_full(context_.storage.get_space());
+  // Uncommitted readings stay unpacked until they have left no room in the
+  // MemoryAccount. That slows every source but the one that commit waits for.
+  const bool packs_uncommitted =
+      get_used_bytes(reading_count) >
+      std::max(4 * fifth_bytes, kMinUncommittedBytes);
   std::size_t chunk_allowance = is_large ? kMaxChunksPerStep : 0;
   // Admission does not slow the changes down, so packing must keep up with
   // them.
@@ -58,15 +69,17 @@ void TailMemory::pack_excess(std::size_t reading_count, Time commit_time) {
           : 0;
   const std::size_t min_chunk_bytes =
       std::max(kMinPackedChunkBytes, context_.memory_budget_bytes >> 14);
-  Storage* const storage = spills ? &context_.storage : nullptr;
+  Storage* const storage = is_large ? find_spill_storage() : nullptr;
   std::size_t visited_count = 0;
   for (std::size_t step = 0;
        step < sizes_.size() && visited_count < kMaxLpsPerStep; ++step) {
     TailSize size;
     if (Segment* const tail = find_tail_(next_lp_)) {
       ++visited_count;
-      const auto packed =
-          tail->readings.pack_through(commit_time, chunk_allowance, storage);
+      const auto packed = tail->readings.pack_through(
+          packs_uncommitted || is_being_copied(next_lp_) ? kMaxTime
+                                                         : commit_time,
+          chunk_allowance, storage);
       tail->changes.pack_through(commit_time, min_chunk_bytes, weight_allowance,
                                  storage);
       tail->events.pack_through(commit_time, min_chunk_bytes, weight_allowance,

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "cluster/node_context.h"
 #include "history/segment.h"
 
@@ -21,8 +22,12 @@ class TailMemory {
         find_tail_(std::move(find_tail)),
         sizes_(context.model.lp_count) {}
 
-  // Does one short step. The tails have `reading_count` readings.
-  void pack_excess(std::size_t reading_count, Time commit_time);
+  // Does one short step. The tails have `reading_count` readings. A tail that
+  // is being copied to this node gets no live readings, so all may be packed.
+  void pack_excess(std::size_t reading_count, Time commit_time,
+                   absl::FunctionRef<bool(LpIndex)> is_being_copied);
+  // Returns null if the disk lacks the space.
+  Storage* find_spill_storage() const;
   std::size_t get_used_bytes(std::size_t reading_count) const;
 
  private:

@@ -12,6 +12,9 @@ namespace twinwarp {
 
 using ReadingRuns = google::protobuf::RepeatedPtrField<pb::ReadingRun>;
 
+// Bounds the pages that wait for the disk.
+inline constexpr Duration kMaxPageWriteDelay = 100 * kMillisecond;
+
 // Keeps the pages in flight far below the limit of the send queues, which is a
 // share of memory_budget too.
 struct PageLimits {

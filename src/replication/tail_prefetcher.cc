@@ -95,7 +95,10 @@ void TailPrefetcher::fetch_page(Job& job, NodeIndex source,
     if (!page.has_next_key()) return start_next_tail(job);
     pb::TailRequest next = request;
     *next.mutable_first_key() = page.next_key();
-    fetch_page(job, source, next);
+    if (replicas_.get_write_delay() < kMaxPageWriteDelay)
+      return fetch_page(job, source, next);
+    replicas_.await_durable(job.lifetime.guard_callback(
+        [this, &job, source, next] { fetch_page(job, source, next); }));
   };
   context_.messenger.call_peer<pb::TailReply>(
       source, Lane::kBulk, request, 2 * context_.get_call_timeout(),

@@ -1,3 +1,5 @@
+#include <random>
+
 #include "replication/replication.pb.h"
 #include "scripted/cluster_fixture.h"
 #include "storage/storage_key.h"
@@ -95,6 +97,35 @@ TEST_F(CopyReleaseTest, AStaggeredPowerCutAndAnEmptyDiskLoseNoSegment) {
   cluster.get_disk(1).hides_segments = false;
   cluster.start_nodes(cluster.list_nodes());
   expect_repaired_segment();
+}
+
+TEST_F(CopyReleaseTest, ALargeSegmentIsCopiedInPages) {
+  constexpr std::size_t kBudgetBytes = 1 << 20;
+  ScriptedCluster& cluster =
+      start_cluster({.memory_budget_bytes = kBudgetBytes});
+  std::mt19937_64 random(1);
+  for (int count = 0; count < 60; ++count) {
+    IngestBatch batch;
+    for (std::uint32_t sequence = 0; sequence < 1000; ++sequence) {
+      batch.readings.push_back(
+          {cluster.get_time(), 0, sequence,
+           Value::from_number(static_cast<double>(random()))});
+    }
+    ASSERT_TRUE(write_batch(0, batch).ok());
+    cluster.run_for(200 * kMillisecond);
+  }
+  ASSERT_TRUE(wait_for_commit(0, 30 * kSecond));
+  const std::string key = encode_key(kSegmentPrefix, {0, 0});
+  const std::string expected = cluster.get_disk(1).image.at(key);
+  ASSERT_GT(expected.size(), kBudgetBytes / 4);
+
+  cluster.stop_nodes({1});
+  cluster.get_disk(1).image.clear();
+  cluster.start_nodes({1});
+  cluster.run_for(20 * kSecond);
+
+  EXPECT_TRUE(cluster.get_disk(1).image.at(key) == expected);
+  EXPECT_LT(cluster.get_network().get_peak_queued_bytes(), kBudgetBytes / 4);
 }
 
 TEST_F(CopyReleaseTest, RepairReachesTheLastCopyOnAnEvictedNode) {

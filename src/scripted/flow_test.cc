@@ -38,6 +38,23 @@ TEST_F(FlowTest, TheSourceThatLimitsTheCommitPointIsAlwaysAdmitted) {
   EXPECT_EQ(result.value().admissions.at(0), Admission::kAccepted);
 }
 
+TEST_F(FlowTest, TheReadingsOfAStalledLimitingSourceAreSpilled) {
+  ScriptedCluster& cluster = start_cluster({.memory_budget_bytes = 24 << 20});
+  send_heartbeat();
+  cluster.run_for(2 * kSecond);
+  for (int count = 0; count < 50; ++count) {
+    IngestBatch batch = create_burst(cluster.get_time() + count, 10'000);
+    batch.source = "gateway";
+    batch.is_holding = true;
+    ASSERT_TRUE(write_batch(0, batch).ok());
+  }
+  cluster.run_for(200 * kMillisecond);
+  TwinService& replica = cluster.get_service(1);
+  EXPECT_FALSE(replica.get_memory_account().is_exhausted());
+  // Other writers are still slowed down.
+  EXPECT_FALSE(replica.get_memory_account().has_room());
+}
+
 TEST_F(FlowTest, AWatermarkAdvancesOverTheDecidedPrefixOfAWaitingRequest) {
   ScriptedCluster& cluster = start_without_memory();
   send_heartbeat("silent");

@@ -356,11 +356,12 @@ pb::SpeculativeReply LiveTimeline::read_state(ObjectIndex object) const {
   reply.set_version(version_);
   reply.set_state(engine_.copy_state(object, time));
   const Segment& tail = replicas_.find_replica(model.object_lps[object])->tail;
-  for (const Reading& reading : restore_last_readings(tail, time)) {
-    if (model.model->get_reading_receiver(reading.sensor) == object) {
-      append_reading(reading, *reply.mutable_last_readings());
-    }
-  }
+  const auto is_own_sensor = [&](SensorIndex sensor) {
+    return model.model->get_reading_receiver(sensor) == object;
+  };
+  for (const Reading& reading :
+       restore_last_readings(tail, time, is_own_sensor))
+    append_reading(reading, *reply.mutable_last_readings());
   return reply;
 }
 

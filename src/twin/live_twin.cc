@@ -45,6 +45,9 @@ void LiveTwin::tick() {
   router_.tick();
   state_.memory.set_usage(MemoryConsumer::kTails,
                           state_.replicas.limit_memory());
+  context_.models.retain_models_from(state_.replicas.get_commit_time());
+  context_.models.set_idle_limit(std::min(state_.memory.get_room_bytes(),
+                                          context_.memory_budget_bytes / 4));
   state_.gate_sources.tick();
   state_.queries.tick(TwinNode::kTickInterval);
   coordinator_.tick();
