@@ -16,15 +16,17 @@ Duration get_probe_timeout(const NodeContext& context) {
   return std::min(context.get_failure_timeout(), kRequestTimeout / 4);
 }
 
-void notify_voter(const NodeContext& context, NodeIndex voter, NodeIndex lost) {
+void notify_voter(const NodeContext& context, NodeIndex voter, NodeIndex lost,
+                  std::uint64_t command_id) {
   context.messenger.call_peer<pb::VoterReply>(
       voter, Lane::kLive, pb::PollRequest(), kRequestTimeout / 4,
-      [&context, voter, lost](const absl::StatusOr<pb::VoterReply>& reply) {
+      [=, &context](const absl::StatusOr<pb::VoterReply>& reply) {
         if (!reply.ok() || reply->is_voting()) return;
         pb::LostVoterNotice notice;
         *notice.mutable_generation() =
             get_generation(reply->voter().crash_vector(), voter);
         notice.set_lost_voter(lost);
+        notice.set_command_id(command_id);
         notice.set_poll_time(reply->monotonic_time());
         context.messenger.send_message(voter, notice);
       });
@@ -82,22 +84,16 @@ void check_node_absent(const NodeContext& context, NodeIndex node,
 
 void declare_node_lost(const NodeContext& context,
                        CoordinatorClient& coordinator, NodeIndex node,
-                       StatusCallback done) {
+                       std::uint64_t command_id,
+                       const RequestCheck& check_awaited, StatusCallback done) {
   const Time deadline = context.get_running_time() + kRequestTimeout;
-  // Unlike the running time, this includes a pause of the process.
-  const auto check_age = [&context, node,
-                          start_time = context.clock.get_monotonic_time()] {
-    return context.clock.get_monotonic_time() - start_time < kRequestTimeout
-               ? absl::OkStatus()
-               : absl::UnavailableError(fmt::format(
-                     "the declaration of node {} has timed out", node));
-  };
   pb::DeclareLostRequest request;
   request.set_node(node);
   const auto declare_disk =
       [=, &context,
        &coordinator](const absl::StatusOr<pb::LostNode>& disk) mutable {
-        if (const absl::Status status = disk.ok() ? check_age() : disk.status();
+        if (const absl::Status status =
+                disk.ok() ? check_awaited() : disk.status();
             !status.ok()) {
           return done(status);
         }
@@ -108,12 +104,12 @@ void declare_node_lost(const NodeContext& context,
   check_node_absent(
       context, node,
       [=, &context, &coordinator, done = std::move(done)](absl::Status status) {
-        status.Update(check_age());
+        status.Update(check_awaited());
         if (!status.ok()) return done(status);
         const NodeIndex voter_count = context.get_voter_count();
         for (NodeIndex voter = 0; node < voter_count && voter < voter_count;
              ++voter) {
-          if (voter != node) notify_voter(context, voter, node);
+          if (voter != node) notify_voter(context, voter, node, command_id);
         }
         send_declaration(context, coordinator, request, deadline, declare_disk);
       });

@@ -2,6 +2,7 @@
 
 #include "cluster/node_context.h"
 #include "commit/coordinator_client.h"
+#include "flow/request_control.h"
 
 namespace twinwarp {
 
@@ -16,6 +17,7 @@ void check_node_absent(const NodeContext& context, NodeIndex node,
 // declaration must be repeated.
 void declare_node_lost(const NodeContext& context,
                        CoordinatorClient& coordinator, NodeIndex node,
-                       StatusCallback done);
+                       std::uint64_t command_id,
+                       const RequestCheck& check_awaited, StatusCallback done);
 
 }  // namespace twinwarp

@@ -229,7 +229,13 @@ void Voter::handle_lost_voter(const pb::LostVoterNotice& notice) {
   const pb::Generation& own =
       get_generation(state_.crash_vector(), context_.get_index());
   if (!is_voting_ && get_order(notice.generation()) == get_order(own)) {
-    lost_peers_[notice.lost_voter()] = notice.poll_time();
+    // Another command may have failed.
+    std::erase_if(lost_peers_, [&notice](const auto& entry) {
+      return entry.second.command_id() != notice.command_id() &&
+             notice.poll_time() - entry.second.poll_time() >
+                 kPendingDeclarationAge;
+    });
+    lost_peers_[notice.lost_voter()] = notice;
   }
 }
 
@@ -327,7 +333,8 @@ std::size_t Voter::count_declared_peers(Duration max_age) const {
     return entry != lost_peers_.end() &&
            rejoin_failure_counts_.contains(peer) &&
            rejoin_failure_counts_.at(peer) > 0 &&
-           context_.clock.get_monotonic_time() - entry->second <= max_age;
+           context_.clock.get_monotonic_time() - entry->second.poll_time() <=
+               max_age;
   });
 }
 

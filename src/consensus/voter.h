@@ -102,8 +102,8 @@ class Voter {
   // These run, and can be read once they have copied the genesis.
   std::set<NodeIndex> empty_peers_;
   std::map<NodeIndex, std::uint64_t> rejoin_failure_counts_;
-  // The monotonic time at which each peer was last declared lost.
-  std::map<NodeIndex, Time> lost_peers_;
+  // The last notice for each peer.
+  std::map<NodeIndex, pb::LostVoterNotice> lost_peers_;
   // The change count of disk_owners_ for which rejoin_replies_ were requested.
   std::uint64_t owner_change_count_ = 0;
   std::map<NodeIndex, pb::VoterReply> rejoin_replies_;

@@ -11,6 +11,7 @@
 #include "base/system_clock.h"
 #include "node/credentials.h"
 #include "node/genesis.h"
+#include "node/secrets.h"
 
 namespace twinwarp {
 namespace {
@@ -247,12 +248,16 @@ absl::Status declare_nodes_lost(HttpClient& client,
                                 const std::vector<NodeIndex>& nodes,
                                 Duration timeout) {
   // The register may need all of the declarations before it can record one.
+  const std::uint64_t command_id = generate_random_id();
   return retry_until_available(
       [&] {
         absl::Status outcome;
         for (const NodeIndex node : nodes) {
           absl::Status status =
-              client.request_json("PUT", fmt::format("/v1/nodes/{}/lost", node))
+              client
+                  .request_json("PUT",
+                                fmt::format("/v1/nodes/{}/lost?command_id={}",
+                                            node, command_id))
                   .status();
           if (!status.ok() && !absl::IsUnavailable(status)) return status;
           outcome.Update(status);

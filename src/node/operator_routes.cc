@@ -110,14 +110,20 @@ absl::Status set_drained(TwinNode& twin, const HttpRequest& request,
 
 absl::Status declare_lost(TwinNode& twin, const HttpRequest& request,
                           const Responder& responder) {
+  TWINWARP_ASSIGN_OR_RETURN(
+      const auto command_id,
+      parse_integer_parameter(request, "command_id", 0, UINT64_MAX));
   return change_node(twin, request, [&](TwinService& service, NodeIndex node) {
-    service.declare_lost(node, [responder](const absl::Status& status) {
-      // kFailedPrecondition would have the code not_committed.
-      respond_with_status(responder)(
-          absl::IsFailedPrecondition(status)
-              ? absl::InvalidArgumentError(status.message())
-              : status);
-    });
+    service.declare_lost(
+        node,
+        [responder](const absl::Status& status) {
+          // kFailedPrecondition would have the code not_committed.
+          respond_with_status(responder)(
+              absl::IsFailedPrecondition(status)
+                  ? absl::InvalidArgumentError(status.message())
+                  : status);
+        },
+        command_id.value_or(0), responder.get_client()->check_awaited);
   });
 }
 
@@ -163,6 +169,7 @@ void add_operator_routes(Router& router, NodeIndex index,
   }
   router.add_route({.method = "PUT",
                     .pattern = "/v1/nodes/{index}/lost",
+                    .query_parameters = {"command_id"},
                     .confirmation = Confirmation::kNone,
                     .handler = bind_twin(declare_lost)});
 }

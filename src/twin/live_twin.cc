@@ -218,8 +218,11 @@ void LiveTwin::set_drained(NodeIndex node, bool is_drained, StatusCallback done,
       std::move(check_awaited));
 }
 
-void LiveTwin::declare_lost(NodeIndex node, StatusCallback done) {
-  declare_node_lost(context_, operator_client_, node, std::move(done));
+void LiveTwin::declare_lost(NodeIndex node, StatusCallback done,
+                            std::uint64_t command_id,
+                            RequestCheck check_awaited) {
+  declare_node_lost(context_, operator_client_, node, command_id, check_awaited,
+                    std::move(done));
 }
 
 template <typename Request>
@@ -242,6 +245,11 @@ void LiveTwin::send_own_status(const absl::Status& error,
   status.set_now(state_.clock.get_time());
   status.set_holding_commit(std::string(error.message()));
   if (context_.get_replica_count() == 1) status.add_warnings(kOneNodeWarning);
+  if (const pb::DiskOwner* owner =
+          context_.network.get_disk_owners().find_replacement(
+              context_.get_index(), context_.self.disk_id())) {
+    status.add_warnings(describe_replacement(*owner));
+  }
   std::vector<PeerRoute> voters;
   for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
     voters.emplace_back(voter);

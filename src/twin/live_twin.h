@@ -72,7 +72,9 @@ class LiveTwin : public TwinService {
                        RequestCheck check_awaited) override;
   void set_drained(NodeIndex node, bool is_drained, StatusCallback done,
                    RequestCheck check_awaited) override;
-  void declare_lost(NodeIndex node, StatusCallback done) override;
+  void declare_lost(NodeIndex node, StatusCallback done,
+                    std::uint64_t command_id,
+                    RequestCheck check_awaited) override;
   void set_missing_record_count(std::uint64_t count) override {
     state_.missing_record_count = count;
   }

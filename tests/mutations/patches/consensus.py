@@ -64,6 +64,24 @@ MUTATIONS = [
         "ORIGINAL MUTANT ||",
     ),
     Mutation(
+        "declare_loss_of_later_disk",
+        "commit/coordinator.cc",
+        "lost->disk_id() != request.disk_id()",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "prefer_lost_node_as_reserve",
+        "membership/membership.cc",
+        "lost_nodes_.contains(index)",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "serve_genesis_without_quorum",
+        "twin/twin_node.cc",
+        "if (is_probe",
+        "ORIGINAL || MUTANT",
+    ),
+    Mutation(
         "commit_by_one_monotonic_clock",
         "commit/cluster_clock.cc",
         "Time ClusterClock::get_bounded_time() const {",
