@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <list>
+#include <set>
 #include <utility>
 
 #include "base/compression.h"
@@ -51,6 +52,11 @@ bool is_undecided(const ClientResponse& response) {
 }
 
 }  // namespace
+
+bool is_rejection(const absl::StatusOr<ClientResponse>& response) {
+  return response.ok() ? response->status == 401 || response->status == 403
+                       : absl::IsInvalidArgument(response.status());
+}
 
 class ClusterClient::HedgedRequest final : public PendingRequest {
  public:
@@ -137,19 +143,25 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
       client_.release_connection(attempt.endpoint,
                                  std::move(attempt.connection));
     }
-    const bool is_decided =
-        response.ok() ? !is_undecided(*response)
-                      : attempt.endpoint < client_.options_.urls.size() &&
-                            absl::IsInvalidArgument(response.status());
+    bool is_decided = response.ok()
+                          ? !is_undecided(*response)
+                          : attempt.endpoint < client_.options_.urls.size() &&
+                                absl::IsInvalidArgument(response.status());
+    if (is_rejection(response)) {
+      rejecting_endpoints_.insert(attempt.endpoint);
+      is_decided &= is_rejection_final(rejecting_endpoints_.size(),
+                                       client_.endpoints_.size());
+    }
     if (!is_decided) {
       client_.last_error_ =
           response.ok() ? convert_to_status(*response) : response.status();
       if (response.ok() && response->retry_after > 0) {
         return back_off(attempt.endpoint, response->retry_after);
       }
-      client_.eject_endpoint(attempt.endpoint, response.ok()
-                                                   ? kErrorEjectionDuration
-                                                   : kTimeoutEjectionDuration);
+      client_.eject_endpoint(attempt.endpoint,
+                             response.ok() && !is_rejection(response)
+                                 ? kErrorEjectionDuration
+                                 : kTimeoutEjectionDuration);
       // The schedule has no deadline, so it always yields a delay.
       schedule_attempt(retry_schedule_.take_next_delay(0).value_or(0));
       return;
@@ -168,6 +180,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
   ClientRequest request_;
   Callback<ClientResponse> done_;
   std::list<Attempt> attempts_;
+  std::set<Endpoint> rejecting_endpoints_;
   boost::asio::steady_timer timer_;
   std::shared_ptr<bool> timer_token_;
   Duration hedge_delay_;

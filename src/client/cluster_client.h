@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <chrono>
@@ -25,6 +26,16 @@ struct ClusterClientOptions {
   // node. See journal/writer-failover.md.
   Duration hedge_delay = 100 * kMillisecond;
 };
+
+// Whether a node has refused the token, or has an invalid URL or certificate.
+bool is_rejection(const absl::StatusOr<ClientResponse>& response);
+
+// Up to two nodes may have outdated credentials. So a rejection is final only
+// from three nodes, or from most of the `node_count` known ones.
+inline bool is_rejection_final(std::size_t rejection_count,
+                               std::size_t node_count) {
+  return rejection_count > std::min<std::size_t>(node_count / 2, 2);
+}
 
 // A request in progress. Destruction cancels it, and is allowed in its
 // callback.
@@ -57,8 +68,9 @@ class ClusterClient {
   Endpoint choose_endpoint();
 
   // Sends `request` to `endpoint`, and to other nodes after a connection
-  // failure, a status of 429 or 5xx, or a slow response. Fails only if the
-  // options are invalid. `done` never runs within this call.
+  // failure, a status of 429 or 5xx, a rejection that is not final, or a slow
+  // response. Fails only if the options are invalid. `done` never runs within
+  // this call.
   [[nodiscard]] std::unique_ptr<PendingRequest> send_until_decided(
       Endpoint endpoint, ClientRequest request, Callback<ClientResponse> done);
 

@@ -27,6 +27,11 @@ class HedgedFetch {
     do {
       io_context_.restart();
     } while (io_context_.run() > 0 && !is_decided());
+    if (!is_decided() && rejection_count_ > 0) {
+      result_.body = is_rejection_final(rejection_count_, options.urls.size())
+                         ? rejection_
+                         : absl::UnavailableError(rejection_.message());
+    }
     return std::move(result_);
   }
 
@@ -45,12 +50,16 @@ class HedgedFetch {
     };
     const auto record_result = [this,
                                 body](absl::StatusOr<ClientResponse> response) {
-      result_.has_response |= response.ok();
+      io_context_.stop();
       const absl::Status status =
           response.ok() ? convert_to_status(*response) : response.status();
+      if (is_rejection(response)) {
+        ++rejection_count_;
+        return rejection_.Update(status);
+      }
+      result_.has_response |= response.ok();
       result_.body = std::move(*body);
       if (!status.ok()) result_.body = status;
-      io_context_.stop();
     };
     clients_.emplace_back(io_context_, std::move(options))
         .send_request(
@@ -61,6 +70,8 @@ class HedgedFetch {
   boost::asio::io_context io_context_;
   std::list<AsyncHttpClient> clients_;
   HedgedFetchResult result_{absl::UnavailableError("options.urls is empty")};
+  absl::Status rejection_;
+  std::size_t rejection_count_ = 0;
   bool has_progress_ = false;
 };
 

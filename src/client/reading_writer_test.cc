@@ -6,10 +6,14 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <list>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
 #include <random>
 #include <set>
+#include <thread>
+
+#include "client/hedged_fetch.h"
 
 namespace twinwarp {
 namespace {
@@ -208,6 +212,38 @@ TEST_F(ReadingWriterTest, OverloadedPrimaryIsAskedAgainAfterRetryAfter) {
   EXPECT_EQ(asked_nodes, (std::vector{0, 0}));
   EXPECT_GE(std::chrono::steady_clock::now() - start_time,
             std::chrono::seconds(1));
+}
+
+TEST_F(ReadingWriterTest, NodeThatRejectsTheTokenIsBypassed) {
+  choose_status = [](int node) { return node == 1 ? 401 : 200; };
+
+  EXPECT_TRUE(write_readings(10).ok());
+
+  EXPECT_EQ(decided_count, 10);
+}
+
+TEST(HedgedFetchTest, OnlyAMajorityRejectsTheToken) {
+  boost::asio::io_context io_context;
+  std::map<int, std::string> urls;
+  std::list<MockNode> nodes;
+  for (const int status : {200, 401, 403, 503}) {
+    nodes.emplace_back(io_context, [status](const auto& /*request*/) {
+      return ClientResponse{status, "{}"};
+    });
+    urls[status] = nodes.back().get_url();
+  }
+  const std::jthread server([&] { io_context.run(); });
+  const auto fetch_status = [](std::vector<std::string> candidates) {
+    return fetch_with_hedging({.urls = std::move(candidates)}, "/")
+        .body.status();
+  };
+
+  EXPECT_TRUE(fetch_status({urls[401], urls[403], urls[200]}).ok());
+  EXPECT_TRUE(absl::IsUnavailable(fetch_status({urls[401], urls[503]})));
+  const absl::Status rejection =
+      fetch_status({urls[401], urls[403], urls[503]});
+  EXPECT_FALSE(rejection.ok() || absl::IsUnavailable(rejection));
+  io_context.stop();
 }
 
 TEST_F(ReadingWriterTest, PermanentErrorStopsTheWriter) {
