@@ -1,13 +1,14 @@
 """twinwarp mqtt-bridge through outages of the cluster, the broker and itself."""
 
 import contextlib
+import shutil
 import signal
 import time
 
 import pytest
 
 from ingest_support import INGEST_PLANT, SECOND, export_readings, get_future_time
-from local_cluster import parse_time, wait_until
+from local_cluster import parse_time, run_twinwarp, wait_until
 from mqtt_mocks import run_proxy, run_proxy_with_slow_backlog
 from test_mqtt_bridge import (
     CLUSTER_OPTIONS,
@@ -112,17 +113,37 @@ def test_broker_crash_repeats_no_acknowledged_message(cluster, broker, peer):
         assert bridge.stop()["duplicates"] >= 1
 
 
-def test_backlog_is_resolved_in_the_revision_of_its_time(cluster, broker, peer):
-    def apply_sensor(**fields):
-        sensor = {"object": "weld", "kind": "analog"} | fields
-        plant = INGEST_PLANT | {"sensors": [sensor]}
-        response = cluster.send_until_decided("POST", "/v1/plant", plant)
-        return parse_time(response.json["after"])
+def apply_sensor(cluster, **fields):
+    """Returns the time of the switch to a plant with only this sensor."""
+    sensor = {"object": "weld", "kind": "analog"} | fields
+    plant = INGEST_PLANT | {"sensors": [sensor]}
+    response = cluster.send_until_decided("POST", "/v1/plant", plant)
+    return parse_time(response.json["after"])
 
-    apply_sensor(name="weld/voltage")
+
+def test_follows_the_revisions_of_a_restored_cluster(cluster, broker, peer, tmp_path):
+    with run_bridge(cluster, broker):
+        run_twinwarp("backup", "--url", cluster.url, "--output", tmp_path / "backup")
+        cluster.wait_for_commit(apply_sensor(cluster, name="weld.force") + SECOND)
+        cluster.stop()
+        shutil.rmtree(cluster.nodes[0]["data_dir"])
+        run_twinwarp(
+            *("restore", "--config", cluster.directory / "node-config.json"),
+            *("--node", 0, "--backup", tmp_path / "backup", "--label", "first"),
+        )
+        cluster.start()
+        cluster.wait_for_commit(apply_sensor(cluster, name="weld.voltage") + SECOND)
+        t = get_future_time()
+        peer.publish("plant/weld/voltage", {"time": t, "value": 1})
+
+        assert_stored_once(cluster, [("weld.voltage", t, 1)])
+
+
+def test_backlog_is_resolved_in_the_revision_of_its_time(cluster, broker, peer):
+    apply_sensor(cluster, name="weld/voltage")
     with run_bridge(cluster, broker) as bridge:
         bridge.process.send_signal(signal.SIGSTOP)
-        t = apply_sensor(name="weld.voltage", renamed_from="weld/voltage")
+        t = apply_sensor(cluster, name="weld.voltage", renamed_from="weld/voltage")
         readings = [("weld/voltage", t, 1), ("weld.voltage", t + 1, 2)]
         wait_until(lambda: time.time_ns() > t)
         for _, time_ns, value in readings:

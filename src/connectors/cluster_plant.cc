@@ -95,7 +95,12 @@ absl::Status add_sensors(const std::string& body,
   const element document = parser.parse(body);
   replace_sensors(document["sensors"], catalog);
   catalog.revision = read_revision(document["revision"]);
-  if (switch_time) catalog.revision_end_times.push_back(*switch_time);
+  if (switch_time) {
+    catalog.revision_end_times.push_back(*switch_time);
+  } else {
+    catalog.revision_end_times.clear();
+    catalog.sensor_history = {};
+  }
   return absl::OkStatus();
 } catch (const std::exception& error) {
   return absl::InternalError(
@@ -143,13 +148,29 @@ void RevisionWatcher::handle_node(const std::string& body) {
   simdjson::dom::parser parser;
   const auto node = parser.parse(body);
   // A node that is still starting knows no revision.
-  if (node["cluster_id"].is_null()) return schedule_poll();
+  std::string_view cluster_id;
+  if (node["cluster_id"].get(cluster_id)) return schedule_poll();
+  needs_reset_ |= options_.reset_revisions && !cluster_id_.empty() &&
+                  cluster_id != cluster_id_;
+  cluster_id_ = cluster_id;
+  if (needs_reset_) {
+    // The newest revision may not have begun yet.
+    options_.revision = std::max(read_revision(node["revision"]), 1U) - 1;
+    return fetch_body(
+        fmt::format(fmt::runtime(options_.target), options_.revision),
+        &RevisionWatcher::handle_reset);
+  }
   if (read_revision(node["revision"]) <= options_.revision) {
     covered_time_ = poll_time_ + kMinRevisionLead;
     return schedule_poll();
   }
   if (!options_.fetches_switch_times) return fetch_revision();
   fetch_body("/v1/status", &RevisionWatcher::handle_status);
+}
+
+void RevisionWatcher::handle_reset(const std::string& body) {
+  needs_reset_ = !options_.reset_revisions(body).ok();
+  schedule_poll();
 }
 
 void RevisionWatcher::handle_status(const std::string& body) {

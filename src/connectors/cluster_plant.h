@@ -14,7 +14,8 @@ absl::StatusOr<std::shared_ptr<plant::PlantDefinition>> fetch_sensor_catalog(
     const ClusterClientOptions& options);
 
 // Adds the revision in `body`, a response to GET /v1/sensors. The previous
-// revision of `catalog`, if it has one, lasts through `switch_time`.
+// revision of `catalog`, if it has one, lasts through `switch_time`. Without
+// that, all earlier revisions are forgotten.
 absl::Status add_sensors(const std::string& body,
                          std::optional<Time> switch_time,
                          plant::PlantDefinition& catalog);
@@ -29,6 +30,9 @@ class RevisionWatcher {
     std::string target;
     std::function<absl::Status(const std::string& body)> add_revision;
     bool fetches_switch_times = false;
+    // If set, gets the first document after a restore, which reuses revision
+    // numbers.
+    std::function<absl::Status(const std::string& body)> reset_revisions;
   };
 
   RevisionWatcher(boost::asio::io_context& io_context, ClusterClient& client,
@@ -51,6 +55,7 @@ class RevisionWatcher {
   void schedule_poll();
   void fetch_body(std::string target, BodyHandler handler);
   void handle_node(const std::string& body);
+  void handle_reset(const std::string& body);
   void handle_status(const std::string& body);
   void fetch_revision();
   void handle_revision(const std::string& body);
@@ -59,6 +64,8 @@ class RevisionWatcher {
   Options options_;
   boost::asio::steady_timer timer_;
   ClusterClient::Endpoint endpoint_ = 0;
+  std::string cluster_id_;
+  bool needs_reset_ = false;
   Time switch_time_ = 0;
   Time poll_time_ = 0;
   Time covered_time_ = kMinTime;

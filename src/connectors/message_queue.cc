@@ -59,12 +59,17 @@ void MessageQueue::spread_backlog(Time commit_point) {
     return;
   std::set<std::pair<std::size_t, std::uint32_t>> contents;
   auto last = first;
+  bool has_equal_messages = false;
   while (last + 1 != entries_.end() && (last + 1)->message.was_queued) {
     const ReceivedMessage& message = (++last)->message;
-    contents.emplace(compute_content_hash(message), message.subscription_id);
+    if (last->is_marker) continue;
+    has_equal_messages |=
+        !contents
+             .emplace(compute_content_hash(message), message.subscription_id)
+             .second;
   }
   const std::ptrdiff_t count = last - first;
-  if (std::ssize(contents) == count) return;
+  if (!has_equal_messages) return;
   for (std::ptrdiff_t index = 0; index <= count; ++index) {
     first[index].arrival_time =
         begin_time + 1 + (end_time - begin_time - 1) / count * index;

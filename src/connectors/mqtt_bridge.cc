@@ -59,15 +59,14 @@ class MqttBridge {
                   std::bind_front(&MqttBridge::send_reading, this),
                   std::bind_front(&MqttBridge::report_drop, this)}),
         client_(io_context_, options.cluster),
-        revisions_(io_context_, client_,
-                   {plant.revision, "/v1/sensors?revision={}",
-                    [this, &plant](const std::string& body) {
-                      absl::Status status = add_sensors(
-                          body, revisions_.get_switch_time(), plant);
-                      client_.start_routing(list_sensor_lps(plant));
-                      return status;
-                    },
-                    /*fetches_switch_times=*/true}),
+        revisions_(
+            io_context_, client_,
+            {plant.revision, "/v1/sensors?revision={}",
+             [this](const std::string& body) {
+               return update_plant(revisions_.get_switch_time(), body);
+             },
+             /*fetches_switch_times=*/true,
+             std::bind_front(&MqttBridge::update_plant, this, std::nullopt)}),
         writer_(client_, options.source,
                 [this](const WriteResult& result) { handle_result(result); }) {
     if (const auto saved = reader_.get_saved_watermark();
@@ -98,6 +97,13 @@ class MqttBridge {
   }
 
  private:
+  absl::Status update_plant(std::optional<Time> switch_time,
+                            const std::string& body) {
+    absl::Status status = add_sensors(body, switch_time, plant_);
+    client_.start_routing(list_sensor_lps(plant_));
+    return status;
+  }
+
   bool is_running() const { return !is_stopping_ && writer_.get_status().ok(); }
 
   bool is_idle() const {
@@ -407,7 +413,7 @@ class MqttBridge {
   const BridgeOptions& options_;
   WriteStatistics& statistics_;
   std::string topic_prefix_;
-  const plant::PlantDefinition& plant_;
+  plant::PlantDefinition& plant_;
   absl::StatusOr<bool> delivers_copies_;
   SystemClock clock_;
   MessageReader reader_;

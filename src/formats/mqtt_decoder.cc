@@ -154,7 +154,7 @@ MqttDecoder::Result MqttDecoder::skip_message(const MqttMessage& message,
 }
 
 MqttDecoder::Result MqttDecoder::expire_messages(Time deadline, Times times) {
-  sparkplug_.expire_messages(deadline, times.arrival_time);
+  sparkplug_.expire_messages(deadline, times.earliest_time, times.arrival_time);
   tracker_.add_corrections(times.earliest_time);
   return take_result();
 }

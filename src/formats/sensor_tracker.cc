@@ -10,10 +10,21 @@
 namespace twinwarp {
 namespace {
 
+bool has_sensor_kind(const plant::PlantDefinition& plant, SensorIndex sensor,
+                     plant::SensorKind kind) {
+  return sensor < plant.sensors.size() && plant.sensors[sensor].kind == kind;
+}
+
 bool is_counter_sensor(const plant::PlantDefinition& plant,
                        SensorIndex sensor) {
-  return sensor < plant.sensors.size() &&
-         plant.sensors[sensor].kind == plant::SensorKind::kCounter;
+  return has_sensor_kind(plant, sensor, plant::SensorKind::kCounter);
+}
+
+bool is_cleared_completion(const plant::PlantDefinition& plant,
+                           SensorIndex sensor, const Value& value) {
+  return has_sensor_kind(plant, sensor, plant::SensorKind::kCycleComplete) &&
+         (value == Value::from_boolean(false) ||
+          value == Value::from_number(0));
 }
 
 bool has_good_value(const Reading& reading) {
@@ -34,13 +45,14 @@ void SensorTracker::record_measurement(const Reading& reading,
   const SensorIndex sensor = reading.sensor;
   SensorState& state = record_origin(sensor);
   if (reading.time > max_time_) return;
+  const plant::PlantDefinition& plant = builder_.get_plant();
+  state.is_level |= is_cleared_completion(plant, sensor, reading.value);
   if (!state.newest_reading || ReadingOrder()(*state.newest_reading, reading)) {
     state.newest_reading = reading;
     corrections_.erase(sensor);
   }
   if (is_historical || reading.time < state.measured_time) return;
   state.measured_time = reading.time;
-  const plant::PlantDefinition& plant = builder_.get_plant();
   const bool is_repeatable =
       !has_good_value(reading) ||
       !(is_event_sensor(plant, sensor) || is_counter_sensor(plant, sensor));
@@ -55,9 +67,11 @@ void SensorTracker::record_measurement(const Reading& reading,
 void SensorTracker::add_measurement(SensorIndex sensor, const Sample& sample,
                                     bool is_historical) {
   // Before a restated count, a higher one would make that look like a reset.
+  // A restated 0 after a bit's 1 would make its next sample a second edge.
   if (const auto restatement = find_overriding_reading(sensor, sample.time);
       restatement && has_good_value(*restatement) && !is_historical &&
-      is_counter_sensor(builder_.get_plant(), sensor) &&
+      (states_[sensor].is_level ||
+       is_counter_sensor(builder_.get_plant(), sensor)) &&
       sample.time >= states_[sensor].measured_time) {
     return add_restatement(sensor, sample, sample.time);
   }
@@ -74,6 +88,22 @@ void SensorTracker::add_restatement(SensorIndex sensor, const Sample& sample,
     state.measured_time = std::max(state.measured_time, change_time);
   }
   insert_sample(sensor, sample);
+}
+
+bool SensorTracker::add_event_restatement(SensorIndex sensor,
+                                          const Sample& sample) {
+  const plant::PlantDefinition& plant = builder_.get_plant();
+  const SensorState& state = record_origin(sensor);
+  const absl::StatusOr<Value> value =
+      sample.is_good ? convert_raw_value(plant, sensor, sample.value,
+                                         builder_.get_number_format())
+                     : Value::from_bad_quality();
+  const bool is_restated =
+      value.ok() && state.newest_reading &&
+      (*value == Value::from_bad_quality() ||
+       (state.is_level && is_cleared_completion(plant, sensor, *value)));
+  if (is_restated) insert_sample(sensor, sample);
+  return is_restated;
 }
 
 void SensorTracker::add_death(SensorIndex sensor, Time time) {
@@ -138,6 +168,7 @@ void SensorTracker::export_sensors(bool exports_all, pb::MqttState& state) {
     stored.set_topic(source.origin.topic);
     stored.set_has_qos_0(source.origin.has_qos_0);
     stored.set_is_dead(source.is_dead);
+    stored.set_is_level(source.is_level);
   }
 }
 
@@ -159,7 +190,8 @@ void SensorTracker::import_sensor(SensorIndex sensor,
       load_reading(stored.has_newest_reading(), stored.newest_reading()),
       stored.measured_time(),
       {stored.topic(), stored.has_qos_0()},
-      stored.is_dead()};
+      stored.is_dead(),
+      stored.is_level()};
 }
 
 SensorTracker::SensorState& SensorTracker::modify_state(SensorIndex sensor) {

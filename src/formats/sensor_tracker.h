@@ -44,6 +44,9 @@ class SensorTracker {
   // `change_time` is when the value was measured, or kMinTime.
   void add_restatement(SensorIndex sensor, const Sample& sample,
                        Time change_time);
+  // The same for an event sensor. Returns false, and adds nothing, if the value
+  // could count as an event or change how later ones count.
+  bool add_event_restatement(SensorIndex sensor, const Sample& sample);
   void add_death(SensorIndex sensor, Time time);
   // Skips sensors without a value since their last death. Returns the count.
   std::size_t add_deaths(absl::FunctionRef<bool(const Origin&)> is_affected,
@@ -66,6 +69,8 @@ class SensorTracker {
     Time measured_time = kMinTime;
     Origin origin;
     bool is_dead = false;
+    // Whether it is a completion bit that has had a measurement of 0.
+    bool is_level = false;
   };
 
   SensorState& modify_state(SensorIndex sensor);

@@ -122,11 +122,13 @@ class SparkplugDecoder::PayloadDecoder {
     const std::optional<SensorIndex> sensor = builder_.accept_series(series);
     if (!sensor) return;
     device_.sensors.insert(*sensor);
-    if (is_restated && is_event_sensor(builder_.get_plant(), *sensor)) {
-      return builder_.add_ignored("event that a Sparkplug birth repeats");
-    }
+    device_.missing_sensors.erase(*sensor);
     const absl::StatusOr<Sample> sample = create_sample(metric, *name, own);
-    if (!sample.ok()) {
+    if (is_restated && is_event_sensor(builder_.get_plant(), *sensor)) {
+      if (sample.ok() && tracker_.add_event_restatement(*sensor, *sample))
+        return;
+      builder_.add_ignored("event that a Sparkplug birth repeats");
+    } else if (!sample.ok()) {
       builder_.add_sample(*sensor, sample);
     } else if (is_restated) {
       // An edge node that has not polled a metric yet has no measurement.
@@ -258,7 +260,9 @@ void SparkplugDecoder::release_messages(const NodeId& id, bool skips_gaps,
   }
 }
 
-void SparkplugDecoder::expire_messages(Time deadline, Time now) {
+void SparkplugDecoder::expire_messages(Time deadline, Time earliest_time,
+                                       Time now) {
+  tracker_.start_message({}, now, now);
   std::set<NodeId> ids;
   for (const auto& [id, messages] : waiting_messages_) {
     for (const Message& message : messages) {
@@ -269,6 +273,11 @@ void SparkplugDecoder::expire_messages(Time deadline, Time now) {
   for (const NodeId& id : nodes_without_birth_) {
     request_rebirth(id, edge_nodes_[id], now);
   }
+  for (const auto& [id, time] : birth_deadlines_) {
+    if (time <= deadline) end_missing_sensors(edge_nodes_[id], earliest_time);
+  }
+  std::erase_if(birth_deadlines_,
+                [&](const auto& entry) { return entry.second <= deadline; });
 }
 
 Time SparkplugDecoder::get_earliest_waiting_time() const {
@@ -300,6 +309,9 @@ void SparkplugDecoder::apply_message(const NodeId& id, const Message& message,
   if (is_node_birth) {
     node.birth_sequence = find_birth_sequence(payload);
     nodes_without_birth_.erase(id);
+    birth_deadlines_[id] = now + kBirthTimeout;
+    for (auto& [device_id, device] : node.devices)
+      device.missing_sensors = device.sensors;
   }
   node.last_payload_hash = message.payload_hash;
   if (payload.has_seq()) node.last_sequence = payload.seq();
@@ -313,12 +325,17 @@ void SparkplugDecoder::apply_message(const NodeId& id, const Message& message,
                            ? time
                            : message.earliest_time);
   } else if (message.reads_metrics) {
-    if (is_birth) device = {.sensors = std::move(device.sensors)};
+    if (is_birth) {
+      device.alias_names.clear();
+      device.datatypes.clear();
+    }
     std::vector<PathSegment> path = {{id.first}, {id.second}};
     if (message.device_id) path.push_back({*message.device_id});
     needs_rebirth |=
         !PayloadDecoder(builder_, tracker_, device, std::move(path), is_birth)
              .decode_payload(payload);
+  } else if (is_birth) {
+    device.missing_sensors.clear();
   }
   if (needs_rebirth && message.reads_metrics) request_rebirth(id, node, now);
 }
@@ -337,7 +354,17 @@ void SparkplugDecoder::end_device(Device& device, Time time) {
   for (const SensorIndex sensor : device.sensors)
     tracker_.add_death(sensor, time);
   device.sensors.clear();
+  device.missing_sensors.clear();
   device.alias_names.clear();
+}
+
+void SparkplugDecoder::end_missing_sensors(EdgeNode& node, Time time) {
+  for (auto& [id, device] : node.devices) {
+    for (const SensorIndex sensor : std::exchange(device.missing_sensors, {})) {
+      tracker_.add_death(sensor, time);
+      device.sensors.erase(sensor);
+    }
+  }
 }
 
 void SparkplugDecoder::end_node(EdgeNode& node, Time time) {

@@ -38,6 +38,10 @@ class SparkplugDecoder {
   // How long a message waits for those with lower sequence numbers.
   static constexpr Duration kReorderTimeout = 250 * kMillisecond;
 
+  // How long after an NBIRTH a sensor that no birth has named keeps its
+  // quality.
+  static constexpr Duration kBirthTimeout = 2 * kSecond;
+
   // Both arguments must outlive this object.
   SparkplugDecoder(BatchBuilder& builder, SensorTracker& tracker)
       : builder_(builder), tracker_(tracker) {}
@@ -52,8 +56,8 @@ class SparkplugDecoder {
 
   // Decodes the messages that wait for a missing one and whose timeout ends at
   // or before `deadline`. One with QoS 1 has a timeout of 0. Also repeats
-  // the unanswered requests for rebirths.
-  void expire_messages(Time deadline, Time now);
+  // the unanswered requests for rebirths, and applies kBirthTimeout.
+  void expire_messages(Time deadline, Time earliest_time, Time now);
 
   // Returns the lowest `earliest_time` of a waiting message, or kMaxTime.
   Time get_earliest_waiting_time() const;
@@ -75,6 +79,8 @@ class SparkplugDecoder {
     absl::flat_hash_map<std::string, std::uint32_t> datatypes;
     // The sensors that a death affects.
     std::set<SensorIndex> sensors;
+    // Those of them that no message has named since the last NBIRTH.
+    std::set<SensorIndex> missing_sensors;
   };
 
   struct Message {
@@ -114,6 +120,7 @@ class SparkplugDecoder {
   void release_messages(const NodeId& id, bool skips_gaps, Time now);
   void apply_message(const NodeId& id, const Message& message, Time now);
   void end_device(Device& device, Time time);
+  void end_missing_sensors(EdgeNode& node, Time time);
   void end_node(EdgeNode& node, Time time);
   void apply_node_death(EdgeNode& node, std::optional<std::uint64_t> sequence,
                         Time time);
@@ -124,6 +131,7 @@ class SparkplugDecoder {
   SensorTracker& tracker_;
   std::map<NodeId, EdgeNode> edge_nodes_;
   std::set<NodeId> nodes_without_birth_;
+  std::map<NodeId, Time> birth_deadlines_;
   // No entry is empty.
   std::map<NodeId, std::vector<Message>> waiting_messages_;
   std::vector<MqttMessage> commands_;

@@ -244,6 +244,37 @@ TEST_F(SparkplugDecoderTest, RepeatsTheRequestUntilTheBirthArrives) {
   EXPECT_THAT(advance_interval(), IsEmpty());
 }
 
+TEST_F(SparkplugDecoderTest, BirthRestatesWhatIsNoEvent) {
+  const std::string birth =
+      R"(seq: 0 metrics {name: "done" boolean_value: false} timestamp: )";
+  // A 0 would turn a sensor that sends only completions into a level.
+  EXPECT_THAT(decode_payload("NBIRTH/n", birth + "200"), IsEmpty());
+  decode_payload("NDATA/n", R"(timestamp: 300 seq: 1
+      metrics {name: "done" boolean_value: false})");
+
+  EXPECT_THAT(decode_payload("NBIRTH/n", birth + "400"),
+              ElementsAre("done@400=false"));
+  EXPECT_THAT(decode_payload("NBIRTH/n", R"(timestamp: 500 seq: 0
+      metrics {name: "done" is_null: true})"),
+              ElementsAre("done@500=null"));
+}
+
+TEST_F(SparkplugDecoderTest, SensorThatANewSessionOmitsHasBadQuality) {
+  const std::string metric =
+      R"( metrics {name: "Temperature" double_value: 21})";
+  decode_payload("DBIRTH/n/oven", "timestamp: 200 seq: 1" + metric);
+  decode_payload("DBIRTH/n/seal", R"(timestamp: 200 seq: 2
+      metrics {name: "count" double_value: 5})");
+  decode_payload("NBIRTH/n", R"(timestamp: 300 seq: 0
+      metrics {name: "done" boolean_value: true})");
+  decode_payload("DBIRTH/n/oven", "timestamp: 300 seq: 1" + metric);
+
+  EXPECT_THAT(format_result(decoder.expire_messages(kSecond, times)),
+              IsEmpty());
+  EXPECT_THAT(format_result(decoder.expire_messages(5 * kSecond, times)),
+              ElementsAre("a@150=null", "seal.count@200#1=null"));
+}
+
 TEST_F(SparkplugDecoderTest, TwoDevicesDoNotShareASensor) {
   const std::string birth =
       R"(timestamp: 200 metrics {name: "Temperature" double_value: 21} seq: )";
