@@ -46,10 +46,26 @@ class RecordedCluster:
     def get_database_directory(self, node: int) -> Path:
         return Path(self.cluster.nodes[node]["data_dir"]) / "database"
 
-    def damage_segment(self, node: int, index: int) -> None:
+    def find_segment(self, node: int, index: int) -> tuple[Path, int]:
+        """Returns the segment's file and offset, which is 0 before it is sealed."""
         path = self.get_database_directory(node) / f"segments/{self.lp}/0"
         slot = path.read_bytes()[index * SLOT_SIZE :][:8]
-        flip_bit(path, int.from_bytes(slot, "little") + RECORD_HEADER_SIZE + 10)
+        return path, int.from_bytes(slot, "little")
+
+    def damage_segment(self, node: int, index: int) -> None:
+        path, offset = self.find_segment(node, index)
+        flip_bit(path, offset + RECORD_HEADER_SIZE + 10)
+
+    def stop_between_sealings(self) -> None:
+        """Stops the cluster while the LP's replicas have sealed the same segments."""
+        index = (time.time_ns() - self.times[0]) // SECOND_NS + 2
+        watermark = self.times[0] + index * SECOND_NS + SECOND_NS // 2
+        body = {"source": "gateway", "watermark": watermark, "readings": []}
+        response = self.cluster.send_until_decided("POST", "/v1/readings", body)
+        assert response.status == 200
+        wait_until(lambda: all(self.find_segment(node, index)[1] for node in range(3)))
+        self.cluster.wait_for_commit(watermark)
+        self.cluster.stop()
 
     def wait_for_redundancy(self) -> None:
         run_twinwarp("cluster", "wait", "--url", self.cluster.urls[3])
@@ -157,7 +173,8 @@ def test_node_keeps_its_history_whichever_file_is_damaged(
 ) -> None:
     cluster = recorded.cluster
     generator = random.Random(1)
-    cluster.stop()
+    # The damage would destroy every copy of a segment that only node 0 has sealed.
+    recorded.stop_between_sealings()
     patterns = [
         ("log/manifest", "log/*.log", "mirror"),
         ("genesis", "log/values/*", "log/*.log"),
