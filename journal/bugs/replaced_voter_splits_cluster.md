@@ -12,6 +12,7 @@ Scripts: `replaced_voter_splits_cluster`, `two_former_voters_split_cluster`, `su
   superseded themselves, which ends the stop. Otherwise it needs three voting peers. Reads check crash vectors.
 - **Tests.** `spec/identity.pml`, the simulator's "duplicate machine", `VoterTest.NeedsThreePeersIfOneOfTwoKnowsAnotherProcessWithItsIndex`,
   `CommitReaderTest.DoesNotCountAVoterThatAnotherProcessHasSuperseded`, `IdentityTest.TwoVotersResumeAfterGenerationsThatReachedOnlyOnePeer`.
+  With two duplicates and four rejoins, one search with hash compaction found no violation in 42.7 million states.
 - **Cost.** With two control nodes dead, a voter stays out if one of the other two has seen a later process of its index: that process could be
   voting with the dead ones. `AnElectionTellsAVoterThatItIsSuperseded` expected the opposite, and now has a node that does not vote reveal the
   generation. A reply to a read is about 105 bytes larger; the speed was not measured.

@@ -221,6 +221,14 @@ TEST_F(VoterTest, ADeclarationAppliesOnlyToTheGenerationThatItNames) {
   EXPECT_TRUE(voter_->is_voting());
 }
 
+TEST_F(VoterTest, ADeclarationHasNoEffectAfterItsRequestHasEnded) {
+  start_peers({1, 2}, false);
+  send_notice(4, read_generation());
+  cluster_.run_for(kRequestTimeout);
+  start_peers({3}, false);
+  EXPECT_FALSE(voter_->is_voting());
+}
+
 TEST_F(VoterTest, StopsIfThreeDisksAreEmptyOrDeclaredLost) {
   disks_[2].mutable_voter()->clear_value();
   disks_[3].mutable_voter()->clear_value();
