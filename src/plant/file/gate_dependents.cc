@@ -14,13 +14,31 @@ constexpr std::size_t kMaxSectionSize = 500;
 // Prevents an overflow.
 constexpr Duration kMaxTravelTime = 365 * kDay;
 
-bool is_side_output(const ObjectDefinition& object, std::size_t output) {
+// Returns whether every part that leaves `split` by `output` returns to it.
+bool is_loop_output(const ObjectDefinitions& objects, ObjectIndex split,
+                    std::size_t output) {
+  std::vector<ObjectIndex> queue = {objects[split].outputs[output].peer};
+  absl::flat_hash_set<ObjectIndex> visited = {split, queue[0]};
+  for (std::size_t next = 0; next < queue.size(); ++next) {
+    const Links& outputs = objects[queue[next]].outputs;
+    if (outputs.empty() || queue.size() > kMaxSectionSize) return false;
+    for (const Link& link : outputs) {
+      if (visited.insert(link.peer).second) queue.push_back(link.peer);
+    }
+  }
+  return true;
+}
+
+bool is_side_output(const ObjectDefinitions& objects, ObjectIndex index,
+                    std::size_t output) {
+  const ObjectDefinition& object = objects[index];
   if (output >= object.count_regular_outputs()) return true;
   if (object.routing != Routing::kPercentage) return false;
   const std::vector<double>& weights = object.output_weights;
   const double total = std::accumulate(weights.begin(), weights.end(), 0.0);
-  return weights[output] <
-         std::min(kMaxSideBranchShare * total, std::ranges::max(weights));
+  return weights[output] < std::ranges::max(weights) &&
+         (weights[output] < kMaxSideBranchShare * total ||
+          is_loop_output(objects, index, output));
 }
 
 void mark_side_branches(ObjectDefinitions& objects) {
@@ -33,7 +51,8 @@ void mark_side_branches(ObjectDefinitions& objects) {
     const ObjectDefinition& object = objects[queue[next]];
     for (std::size_t output = 0; output < object.outputs.size(); ++output) {
       const ObjectIndex peer = object.outputs[output].peer;
-      if (objects[peer].is_in_side_branch && !is_side_output(object, output)) {
+      if (objects[peer].is_in_side_branch &&
+          !is_side_output(objects, queue[next], output)) {
         objects[peer].is_in_side_branch = false;
         queue.push_back(peer);
       }
@@ -147,26 +166,77 @@ bool precedes_gates(const ObjectDefinitions& objects, ObjectIndex start,
   return true;
 }
 
-// Returns whether parts from `start` can pass a split, and then a merge or a
-// sink, without passing a gate. Rework links do not count.
-bool precedes_ungated_branch(const ObjectDefinitions& objects,
-                             ObjectIndex start) {
-  // Each object with whether a split precedes it.
-  std::vector<std::pair<ObjectIndex, bool>> queue = {{start, false}};
+// Whether branches of the main flow join at `object`.
+bool is_main_merge(const ObjectDefinitions& objects,
+                   const ObjectDefinition& object) {
+  return std::ranges::count_if(object.inputs, [&](const Link& link) {
+           return link.credit_mode != CreditMode::kComponent &&
+                  !objects[link.peer].is_in_side_branch;
+         }) > 1;
+}
+
+// Returns whether the main flow leads from `split` to a merge or a sink without
+// passing a gate.
+bool has_ungated_branch(const ObjectDefinitions& objects, ObjectIndex split) {
+  std::vector<ObjectIndex> queue = {split};
   for (std::size_t next = 0; next < std::min(queue.size(), kMaxSectionSize);
        ++next) {
-    const ObjectDefinition& object = objects[queue[next].first];
-    const std::size_t output_count = object.count_regular_outputs();
-    const bool is_branch = queue[next].second || output_count > 1;
-    for (std::size_t output = 0; output < output_count; ++output) {
+    const ObjectDefinition& object = objects[queue[next]];
+    for (std::size_t output = 0; output < object.count_regular_outputs();
+         ++output) {
       const ObjectDefinition& peer = objects[object.outputs[output].peer];
+      if (peer.is_in_side_branch) continue;
+      if (is_main_merge(objects, peer)) return true;
       if (has_gate(peer)) continue;
-      if (is_branch && (peer.outputs.empty() || !find_only_input(peer)))
-        return true;
-      queue.emplace_back(object.outputs[output].peer, is_branch);
+      if (peer.outputs.empty()) return true;
+      queue.push_back(object.outputs[output].peer);
     }
   }
   return false;
+}
+
+// Sets Section::precedes_ungated_branch of the gates before `split`. Returns
+// whether they count all its parts.
+bool mark_gates_before_split(ObjectDefinitions& objects, ObjectIndex split) {
+  bool is_counted = true;
+  std::vector<ObjectIndex> queue = {split};
+  absl::flat_hash_set<ObjectIndex> visited = {split};
+  for (std::size_t next = 0; next < queue.size(); ++next) {
+    if (next > kMaxSectionSize) return false;
+    ObjectDefinition& object = objects[queue[next]];
+    if (has_gate(object)) {
+      object.section.precedes_ungated_branch = true;
+      continue;
+    }
+    is_counted &= object.type != ObjectType::kSource;
+    for (const Link& link : object.inputs) {
+      if (link.credit_mode != CreditMode::kComponent &&
+          visited.insert(link.peer).second) {
+        queue.push_back(link.peer);
+      }
+    }
+  }
+  return is_counted;
+}
+
+// Sets Section::split of `gate`.
+void find_partly_gated_split(ObjectDefinitions& objects, ObjectIndex gate) {
+  ObjectIndex index = gate;
+  for (std::size_t length = 0; length < kMaxSectionSize; ++length) {
+    const ObjectDefinition& object = objects[index];
+    index = find_main_neighbor(objects, object, true);
+    if (index == kNoObject || is_main_merge(objects, object)) return;
+    if (objects[index].outputs.size() > 1 &&
+        has_ungated_branch(objects, index)) {
+      Section& section = objects[gate].section;
+      section.split = index;
+      section.split_output =
+          std::ranges::find(object.inputs, index, &Link::peer)->peer_link;
+      section.is_split_counted = mark_gates_before_split(objects, index);
+      return;
+    }
+    if (has_gate(objects[index])) return;
+  }
 }
 
 bool has_sensor_kind(const PlantDefinition& plant,
@@ -178,10 +248,8 @@ bool has_sensor_kind(const PlantDefinition& plant,
 
 Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
   const ObjectDefinitions& objects = plant.objects;
-  Section section = {
-      .is_between_gates = precedes_gates(objects, end, false),
-      .precedes_readers = precedes_gates(objects, end, true),
-      .precedes_ungated_branch = precedes_ungated_branch(objects, end)};
+  Section section = {.is_between_gates = precedes_gates(objects, end, false),
+                     .precedes_readers = precedes_gates(objects, end, true)};
   bool has_split = false;
   // Each object with the travel time from its entry to `end`.
   std::vector<std::pair<ObjectIndex, Duration>> queue = {{end, 0}};
@@ -275,8 +343,10 @@ void find_reference_counter(PlantDefinition& plant, ObjectIndex reader,
   }
 }
 
-// Sets Section::loop_sink around the repair loop of `inspection`.
-void mark_final_loop(PlantDefinition& plant, ObjectIndex inspection) {
+// Sets Section::loop_sink around the loop from `inspection`, or from a split,
+// through its successor `repair`.
+void mark_final_loop(PlantDefinition& plant, ObjectIndex inspection,
+                     ObjectIndex repair) {
   ObjectDefinitions& objects = plant.objects;
   std::vector<ObjectIndex> queue = {inspection};
   absl::flat_hash_set<ObjectIndex> visited = {inspection};
@@ -289,7 +359,6 @@ void mark_final_loop(PlantDefinition& plant, ObjectIndex inspection) {
     queue.push_back(next);
   }
   const ObjectIndex sink = queue.back();
-  const ObjectIndex repair = objects[inspection].outputs.back().peer;
   if (!visited.insert(repair).second) return;
   queue.push_back(repair);
   bool is_loop = false;
@@ -368,13 +437,19 @@ void find_gate_dependents(PlantDefinition& plant) {
         object.has_body_id_sensor && is_unavoidable(objects, index, false);
     objects[index].is_main_flow_reader =
         object.has_body_id_sensor && is_unavoidable(objects, index, true);
-    if (object.is_in_side_branch &&
-        (object.has_completion_sensor || object.has_body_id_sensor)) {
+    if (!has_gate(object)) continue;
+    if (object.is_in_side_branch) {
       add_branch_starts(objects, index);
+    } else {
+      find_partly_gated_split(objects, index);
     }
   }
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
-    if (objects[index].has_rework_output) mark_final_loop(plant, index);
+    const Links& outputs = objects[index].outputs;
+    for (std::size_t output = 0; output < outputs.size(); ++output) {
+      if (is_side_output(objects, index, output))
+        mark_final_loop(plant, index, outputs[output].peer);
+    }
   }
 }
 

@@ -217,8 +217,13 @@ struct Section {
   bool is_counted = true;
   // Whether every path from the object to a sink passes a reader.
   bool precedes_readers = false;
-  // Whether a split before the next gates has a branch without a gate.
+  // Whether a split before the next gates has branches with and without a gate.
   bool precedes_ungated_branch = false;
+  // Of the first gate in such a branch: whether gates count all parts before
+  // the split, the output that leads here, and the split.
+  bool is_split_counted = false;
+  std::uint16_t split_output = 0;
+  ObjectIndex split = kNoObject;
 
   // Of a counter: the object before the first station of its line, unless the
   // supply is unlimited.

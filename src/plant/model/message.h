@@ -97,6 +97,8 @@ enum class MessageKind : std::uint8_t {
   kLevelProbe,
   // See plant/tracking/splits.h.
   kReaderVacancy,
+  // `link` is the output of the receiver that leads to the sender.
+  kIdleBranch,
   // See plant/estimation/observations.h. Section::supplier returns the first
   // with `flag` unless it has a part waiting.
   kSupplyQuery = 80,

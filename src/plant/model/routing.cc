@@ -77,8 +77,8 @@ std::optional<std::size_t> select_output(AnyStep auto& step, const Slot& slot) {
           nullptr) {
     return select_free_output(step);
   }
-  if (!acquire_credit(step, output, false)) return std::nullopt;
-  return output;
+  if (acquire_credit(step, output, false)) return output;
+  return step.is_tracked() ? divert_part(step, slot, output) : std::nullopt;
 }
 
 std::uint32_t select_batch_part(const Step& step) {

@@ -137,6 +137,10 @@ void report_reader_vacancy(Step& step);
 // Returns whether the next part waits for the reader at `output`, which has
 // granted no credit, instead of leaving by a later output.
 bool await_sighting(Step& step, std::size_t output);
+// Returns another output with a credit if the part in `slot` waits for `output`
+// although that branch was idle.
+std::optional<std::size_t> divert_part(Step& step, const Slot& slot,
+                                       std::size_t output);
 
 // Defined in plant/tracking/statuses.cc.
 

@@ -464,6 +464,14 @@ struct VacantReaderRecord {
   std::uint64_t sent_count = 0;
 };
 
+// On a split: when the gate behind an output, which is the key, reported a part
+// after it had been idle.
+struct IdleBranchRecord {
+  static constexpr std::uint16_t kKind = 113;
+
+  Time time = kMinTime;
+};
+
 // What a reader can exchange between two parts.
 struct Identity {
   PartId id;

@@ -109,8 +109,10 @@ bool is_content_undetermined(const Step& step, GateKind kind) {
   const StateView state = step.get_view();
   const auto gate = state.copy_record<GateRecord>(kind);
   if (object.is_in_side_branch || is_recovering(step, kind)) return false;
-  return state.get_core().admitted_count == 0 ||
-         object.section.has_level_sensor ||
+  if (state.get_core().admitted_count == 0) return true;
+  // The model has more likely sent the missing part into the other branch.
+  if (object.section.split != kNoObject) return false;
+  return object.section.has_level_sensor ||
          object.section.loop_sink != kNoObject ||
          gate.passed_count < 2 * object.section.capacity ||
          (object.section.follows_source_reader && gate.written_off_count <= 0);

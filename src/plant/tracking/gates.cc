@@ -397,6 +397,7 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
          find_closed_gate(step.get_view(), kReaderGate) == nullptr)) {
       start_pacing(step);
     }
+    report_idle_branch(step, kind);
     count_increase(step, kind);
   } else if (gate.status != GateStatus::kContradicted) {
     set_gate_status(step, kind, GateStatus::kClosed);
@@ -604,7 +605,7 @@ void end_tracking(Step& step) {
           departed;
     }
   }
-  erase_vacancies(step);
+  erase_split_records(step);
   step.erase_all_records<RecallRecord>();
   step.erase_all_records<OutageRecord>();
   step.erase_all_records<GateRecord>();

@@ -731,6 +731,8 @@ void handle_tracking_message(Step& step, const Event& event,
     case MessageKind::kReaderVacancy:
       return update_reader_vacancy(step, event.sender,
                                    event.payload.decode<VacancyMessage>());
+    case MessageKind::kIdleBranch:
+      return record_idle_branch(step, message.link);
     case MessageKind::kGateStatus:
       return update_gate_dependent(step, event.sender, message);
     default:

@@ -91,7 +91,7 @@ void revise_tracking(Step& step, const ObjectDefinition& former) {
   // The migration has dropped the messages of all searches.
   step.set_tracking_flag(kIsLocked, false);
   erase_sensor_records(step);
-  erase_vacancies(step);
+  erase_split_records(step);
   const bool had_dependency = has_closed_dependency(step, kNoIndex);
   step.erase_records<ClosedGateRecord>([&](ObjectIndex gate,
                                            const ClosedGateRecord& record) {

@@ -410,7 +410,14 @@ std::optional<SearchResult> begin_step(Step& step, SearchRecord search) {
 }
 
 // A part that a search took past a reader could no longer get its ID.
-bool is_matching_sighting(const StateView& state) {
+bool is_matching_sighting(const StateView& state, SearchKind kind) {
+  // The reader may be waiting for this very pull to take its sighted part.
+  if (kind == SearchKind::kPull && state.get_core().part_count > 0 &&
+      state.find_record<ToleranceRecord>() != nullptr &&
+      state.find_record_by_id<PassageRecord>(state.get_slot(0).part.id) ==
+          nullptr) {
+    return false;
+  }
   return state.find_record<SightingRecord>() != nullptr &&
          state.copy_record<AttemptRecord>().failure_count < kMaxYieldCount;
 }
@@ -436,7 +443,7 @@ void handle_request(Step& step, const SearchMessage& request) {
     return send_reply(step, search, Outcome::kNotFound);
   }
   if (core.has_tracking_flag(kIsLocked) ||
-      is_matching_sighting(step.get_view())) {
+      is_matching_sighting(step.get_view(), search.kind)) {
     return send_reply(step, search, Outcome::kInconclusive);
   }
   begin_step(step, search);

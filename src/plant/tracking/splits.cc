@@ -51,7 +51,46 @@ bool await_sighting(Step& step, std::size_t output) {
   return true;
 }
 
-void erase_vacancies(Step& step) {
+void report_idle_branch(Step& step, GateKind kind) {
+  const Section& section = step.get_object().section;
+  if (!section.is_split_counted ||
+      step.get_plant().objects[section.split].routing != Routing::kPercentage)
+    return;
+  const auto gate = step.get_view().copy_record<GateRecord>(kind);
+  const Duration cycle_time = step.get_parameters().process_time.mean /
+                              std::max(step.get_capacity(), 1U);
+  if (gate.sampling_interval > 0 ||
+      step.get_time() - gate.increase_time < 2 * cycle_time)
+    return;
+  // The reading moves its own part first.
+  step.send_message(
+      section.split, kMillisecond,
+      {.kind = MessageKind::kIdleBranch, .link = section.split_output});
+}
+
+void record_idle_branch(Step& step, std::size_t output) {
+  step.set_tracking_flag(kIsTracked, true);
+  step.upsert_record<IdleBranchRecord>(output).time = step.get_time();
+}
+
+std::optional<std::size_t> divert_part(Step& step, const Slot& slot,
+                                       std::size_t output) {
+  const auto* const idle =
+      step.get_view().find_record<IdleBranchRecord>(output);
+  if (idle == nullptr || idle->time < slot.arrival_time) return std::nullopt;
+  const ObjectDefinition& object = step.get_object();
+  for (std::size_t other = 0; other < object.output_weights.size(); ++other) {
+    if (step.get_output(other).credit_count == 0 ||
+        step.get_plant().objects[object.outputs[other].peer].is_in_side_branch)
+      continue;
+    step.modify_record(idle) = {};
+    return other;
+  }
+  return std::nullopt;
+}
+
+void erase_split_records(Step& step) {
+  step.erase_all_records<IdleBranchRecord>();
   step.erase_all_records<VacancyReportRecord>();
   step.erase_all_records<VacantReaderRecord>();
 }

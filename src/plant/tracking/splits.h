@@ -3,6 +3,10 @@
 // A closed reader grants no credit, so Routing::kFirstFree would take it for
 // full and use the next output. The reader therefore reports its free slots to
 // the split, whose parts wait for their sightings.
+//
+// Routing::kPercentage samples another number of parts for a branch than its
+// gate reports. A queue for an idle gate consists of such parts, which are
+// diverted to the other branches.
 
 #include "plant/model/tracking_hooks.h"
 
@@ -19,8 +23,13 @@ struct VacancyMessage {
 void update_reader_vacancy(Step& step, ObjectIndex reader,
                            const VacancyMessage& message);
 
+// Called before the gate `kind` counts a reading that reports a part.
+void report_idle_branch(Step& step, GateKind kind);
+// Handles kIdleBranch.
+void record_idle_branch(Step& step, std::size_t output);
+
 // Erases what this object has reported and received. Requires: all objects do
 // so in this instant.
-void erase_vacancies(Step& step);
+void erase_split_records(Step& step);
 
 }  // namespace twinwarp::plant
