@@ -1,16 +1,20 @@
 """HTTP requests that any node of a cluster may answer."""
 
 import json
+import math
 import random
 import time
-from typing import Any, Mapping, Optional, Sequence
+from typing import Any, Mapping, NamedTuple, Optional, Sequence
 
 import urllib3
 
 from twinwarp.errors import ApiError, TwinwarpError, UnavailableError
 
 _EJECTION_SECONDS = 2.0
+_TIMEOUT_EJECTION_SECONDS = 10.0
 _CONNECT_TIMEOUT_SECONDS = 1.0
+# Fewer nodes may have outdated credentials.
+_MAX_REJECTION_COUNT = 3
 _MAX_RETRY_DELAY_SECONDS = 0.1
 _MAX_RETRY_AFTER_SECONDS = 5
 # A node that works answers within 3 s, even if it is overloaded.
@@ -25,6 +29,18 @@ def create_api_error(status: int, body: bytes) -> ApiError:
         return ApiError(status, "unknown", body[:200].decode(errors="replace"))
 
 
+def _is_timeout(error: Exception) -> bool:
+    # urllib3 derives the error of a refused connection from its TimeoutError.
+    return isinstance(error, urllib3.exceptions.TimeoutError) and not isinstance(
+        error, urllib3.exceptions.NewConnectionError
+    )
+
+
+class _Failure(NamedTuple):
+    time: float = -math.inf
+    is_timeout: bool = False
+
+
 class Transport:
     """Thread-safe."""
 
@@ -35,7 +51,9 @@ class Transport:
             raise ValueError(f"urls={urls!r} must be http:// or https:// URLs")
         self._given_urls = [url.rstrip("/") for url in urls]
         self._urls = self._given_urls
-        self._ejected_until: dict[str, float] = {}
+        self._default_url = self._urls[0]
+        # Of each URL whose last attempt failed.
+        self._failures: dict[str, _Failure] = {}
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
@@ -65,14 +83,22 @@ class Transport:
         Tries other nodes after a connection failure, a 5xx status or
         `attempt_timeout`, which then grows, until `timeout` has passed. With
         `retries_overload`, it also does so after 429. After a response with
-        Retry-After it waits that long, and tries the same node.
+        Retry-After it waits that long, and tries the same node. A token or
+        certificate error is raised once three nodes, or most, have caused one.
         """
         deadline = time.monotonic() + timeout
         delay = 0.005
+        overload_timeout = max(attempt_timeout, _OVERLOAD_ATTEMPT_TIMEOUT_SECONDS)
+        has_timed_out = False
+        rejecting_urls: set[str] = set()
         while True:
             url = self._choose_url(preferred_url)
             retry_after = ""
+            is_sent = False
             try:
+                if has_timed_out or self._get_failure(url).is_timeout:
+                    self._probe_node(url)
+                is_sent = True
                 response = self._pool.request(
                     method,
                     url + target,
@@ -86,26 +112,35 @@ class Transport:
                     ),
                 )
                 if response.status < 300 or response.status == 422:
+                    self._record_success(url)
                     return response
                 error: Exception = create_api_error(response.status, response.data)
                 is_overload = retries_overload and response.status == 429
-                if response.status < 500 and not is_overload:
+                if response.status in (401, 403):
+                    rejecting_urls.add(url)
+                elif response.status < 500 and not is_overload:
+                    self._record_success(url)
                     raise error
                 retry_after = response.headers.get("Retry-After", "")
+                attempt_timeout = min(attempt_timeout, overload_timeout)
             except urllib3.exceptions.HTTPError as failure:
-                if "CERTIFICATE_VERIFY_FAILED" in str(failure):
-                    raise TwinwarpError(f"{url}: {failure}; check ca_file") from failure
-                if isinstance(failure, urllib3.exceptions.ReadTimeoutError):
-                    attempt_timeout *= 1.5
                 error = failure
+                if "CERTIFICATE_VERIFY_FAILED" in str(failure):
+                    error = TwinwarpError(f"{url}: {failure}; check ca_file")
+                    rejecting_urls.add(url)
+                if is_sent and isinstance(failure, urllib3.exceptions.ReadTimeoutError):
+                    attempt_timeout *= 1.5
+                    has_timed_out = True
+            majority_count = len(self._urls) // 2 + 1
+            if len(rejecting_urls) >= min(_MAX_REJECTION_COUNT, majority_count):
+                raise error
             if retry_after.isdecimal() and int(retry_after) > 0:
                 delay = min(int(retry_after), _MAX_RETRY_AFTER_SECONDS)
                 delay *= random.uniform(1, 1.25)
-                attempt_timeout = max(
-                    attempt_timeout, _OVERLOAD_ATTEMPT_TIMEOUT_SECONDS
-                )
+                attempt_timeout = overload_timeout
+                self._failures.pop(url, None)
             else:
-                self._ejected_until[url] = time.monotonic() + _EJECTION_SECONDS
+                self._failures[url] = _Failure(time.monotonic(), _is_timeout(error))
             if time.monotonic() > deadline:
                 raise UnavailableError(
                     f"{method} {target} is undecided after timeout={timeout}s: {error}"
@@ -113,10 +148,30 @@ class Transport:
             time.sleep(delay)
             delay = min(2 * delay, _MAX_RETRY_DELAY_SECONDS)
 
+    def _probe_node(self, url: str) -> None:
+        """Raises unless `url` responds, so that a paused node gets no long attempt."""
+        self._pool.request(
+            "GET",
+            url + "/healthz",
+            retries=False,
+            redirect=False,
+            timeout=_CONNECT_TIMEOUT_SECONDS,
+        )
+
+    def _record_success(self, url: str) -> None:
+        self._failures.pop(url, None)
+        if self._default_url in self._failures:
+            self._default_url = url
+
+    def _get_failure(self, url: str) -> _Failure:
+        return self._failures.get(url, _Failure())
+
     def _choose_url(self, preferred_url: Optional[str]) -> str:
-        now = time.monotonic()
-        preferred_url = preferred_url or self._urls[0]
-        if self._ejected_until.get(preferred_url, 0) <= now:
-            return preferred_url
-        urls = random.sample(self._urls, len(self._urls))
-        return min(urls, key=lambda url: max(now, self._ejected_until.get(url, 0)))
+        for url in filter(None, (preferred_url, self._default_url)):
+            failure_time, is_timeout = self._get_failure(url)
+            duration = _TIMEOUT_EJECTION_SECONDS if is_timeout else _EJECTION_SECONDS
+            if failure_time + duration <= time.monotonic():
+                return url
+        urls = list(self._urls)
+        random.shuffle(urls)
+        return min(urls, key=self._get_failure)

@@ -4,12 +4,14 @@ import json
 import logging
 import math
 import operator
+import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 from time import monotonic, time_ns
 from typing import Callable, NamedTuple, Optional
 from urllib.parse import quote
 
+from twinwarp.backlog import BacklogTracker
 from twinwarp.client import Client
 from twinwarp.errors import RefusedError, TwinwarpError, UnavailableError
 from twinwarp.model import (
@@ -19,16 +21,22 @@ from twinwarp.model import (
     Value,
     convert_to_nanoseconds,
     convert_value,
+    parse_time,
 )
+from twinwarp.worker_pool import WorkerPool
 
 _LOGGER = logging.getLogger("twinwarp")
 _MAX_REQUEST_SIZE = 4000
+# Of the readings in a request; a node accepts a body of 16 MiB.
+_MAX_REQUEST_BYTES = 15 << 20
 # A primary with fewer readings in a round gets them through another node.
 _MIN_DIRECT_REQUEST_SIZE = 250
 _PARALLEL_REQUEST_COUNT = 4
 _ATTEMPT_TIMEOUT_SECONDS = 0.5
 _MAX_ATTEMPT_TIMEOUT_SECONDS = 3.5
 _ROUTING_INTERVAL_SECONDS = 10.0
+# After a smaller backward step of the clock, default times stay ascending.
+_MIN_CLOCK_STEP_NANOSECONDS = 10**9
 _encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
 
 
@@ -38,9 +46,22 @@ class _Entry(NamedTuple):
 
 
 def _create_entry(reading: Reading) -> _Entry:
+    """Raises ValueError if a node would reject a whole request with `reading`."""
     fields = reading._asdict()
     del fields["original_time"]
-    return _Entry(reading, _encode_json(fields).encode())
+    for name, value in fields.items():
+        if isinstance(value, int) and abs(value) > sys.float_info.max:
+            raise ValueError(
+                f"{name} of sensor={reading.sensor!r} is an integer of "
+                f"{value.bit_length()} bits, beyond the range of a double"
+            )
+    encoded = _encode_json(fields).encode()
+    if len(encoded) > _MAX_REQUEST_BYTES:
+        raise ValueError(
+            f"a reading of sensor={reading.sensor[:100]!r} has {len(encoded)} bytes; "
+            f"the limit is {_MAX_REQUEST_BYTES}"
+        )
+    return _Entry(reading, encoded)
 
 
 class Writer:
@@ -50,8 +71,8 @@ class Writer:
     watermark `max_disorder` seconds behind its newest reading, or behind the
     clock while there is none. None means that it does not hold.
 
-    Refusals go to `on_refusal`, on the background thread. Without it, the next
-    flush() or close() raises RefusedError.
+    Refusals go to `on_refusal`, on a thread of its own. Without it, or if it
+    raises, the next flush() or close() raises RefusedError.
 
     If the newest reading of a state, such as a fault, is refused as late, the
     cluster stores its value after the commit point, unless `resend_late` is false.
@@ -87,7 +108,9 @@ class Writer:
         self._resend_late = resend_late
         self._primaries = client.get_routing()
         self._routing_time = monotonic()
+        self._routing_refresh: Optional[Future[None]] = None
         self._main_url: Optional[str] = None
+        self._commit_point = 0
         self._watermark = 0
         self._decided_watermark = 0
         # Of the last request, in seconds.
@@ -98,14 +121,22 @@ class Writer:
         self._buffer: list[_Entry] = []
         self._written_count = 0
         self._decided_count = 0
+        # The decided readings for whose refusals on_refusal has returned.
+        self._reported_count = 0
         self._flushed_count = 0
+        self._backlogs = BacklogTracker()
+        self._last_readings: dict[str, Reading] = {}
         self._last_default_time = 0
         self._refusals: list[Refusal] = []
         self._refused_count = 0
         self._error: Optional[BaseException] = None
         self._is_closed = False
+        self._is_holding = max_disorder is not None
 
         self._send_request([], None, self._advance_watermark(time_ns()), client.timeout)
+        self._request_pool = WorkerPool(_PARALLEL_REQUEST_COUNT)
+        self._routing_pool = WorkerPool(1)
+        self._refusal_pool = WorkerPool(1)
         self._thread = threading.Thread(target=self._run_rounds, daemon=True)
         self._thread.start()
 
@@ -120,26 +151,33 @@ class Writer:
         sensor: str,
         value: Value,
         time: Optional[Instant] = None,
-        sequence: int = 0,
+        sequence: Optional[int] = None,
     ) -> Reading:
         """Buffers a reading; blocks while `max_pending_count` are undecided.
 
         `time` defaults to now. None or NaN as the value means bad quality.
+        By default, different values of one sensor and time get ascending sequences.
         """
+        if not isinstance(sensor, str):
+            raise TypeError(f"sensor={sensor!r} must be a string")
         with self._condition:
             self._raise_if_stopped()
+            now = time_ns()
             if time is None:
-                time = max(time_ns(), self._last_default_time + 1)
+                if self._is_from_stepped_clock(self._last_default_time, now):
+                    self._last_default_time = 0
+                time = max(now, self._last_default_time + 1)
                 self._last_default_time = time
-            reading = Reading(
-                sensor,
-                convert_to_nanoseconds(time),
-                convert_value(value),
-                operator.index(sequence),
-            )
+            time, value = convert_to_nanoseconds(time), convert_value(value)
+            if sequence is None:
+                sequence = self._get_next_sequence(sensor, time, value)
+            reading = Reading(sensor, time, value, operator.index(sequence))
             self._buffer.append(_create_entry(reading))
+            self._last_readings[sensor] = reading
+            self._backlogs.record_reading(time, now)
             self._written_count += 1
-            if self._written_count - self._decided_count > self._max_pending_count:
+            pending_count = self._written_count - self._get_completed_count()
+            if pending_count > self._max_pending_count:
                 self._wait_until_decided(None)
         return reading
 
@@ -159,20 +197,41 @@ class Writer:
     def close(self) -> None:
         """Flushes, and stops holding the commit point.
 
-        While readings are undecided it raises UnavailableError, and stays open.
+        After UnavailableError, call it again. The writer stays open while readings
+        are undecided.
         """
         with self._condition:
-            if self._is_closed:
-                return
-            while self._decided_count < self._written_count:
+            while self._get_completed_count() < self._written_count:
                 self._wait_until_decided(self._client.timeout)
             self._is_closed = True
             self._condition.notify_all()
-        # A heartbeat after the DELETE would open the source again.
         self._thread.join(self._client.timeout)
-        if self._max_disorder is not None:
+        if self._is_holding:
+            # A heartbeat after the DELETE would open the source again.
+            if self._thread.is_alive():
+                raise UnavailableError(
+                    f"a heartbeat of source={self._source!r} is undecided after "
+                    f"timeout={self._client.timeout}s"
+                )
             self._client.close_source(self._source)
+            self._is_holding = False
         self.flush()
+
+    def _get_next_sequence(self, sensor: str, time: int, value: Value) -> int:
+        last = self._last_readings.get(sensor)
+        if last is None or last.time != time:
+            return 0
+        return last.sequence + (last.value != value)
+
+    def _is_from_stepped_clock(self, earlier_time: int, now: int) -> bool:
+        # If `now` is already committed, it is the wrong one of the two.
+        return self._commit_point < now < earlier_time - _MIN_CLOCK_STEP_NANOSECONDS
+
+    def _get_completed_count(self) -> int:
+        # A call from on_refusal must not wait for its own return.
+        if self._refusal_pool.owns_current_thread():
+            return self._decided_count
+        return self._reported_count
 
     def _raise_if_stopped(self) -> None:
         if self._error:
@@ -183,12 +242,13 @@ class Writer:
     def _wait_until_decided(self, timeout: Optional[float]) -> None:
         count = self._flushed_count = self._written_count
         self._condition.notify_all()
-        self._condition.wait_for(
-            lambda: self._decided_count >= count or self._error, timeout
-        )
-        if self._decided_count < count:
+        with self._backlogs.record_wait():
+            self._condition.wait_for(
+                lambda: self._get_completed_count() >= count or self._error, timeout
+            )
+        if self._get_completed_count() < count:
             raise self._error or UnavailableError(
-                f"{count - self._decided_count} readings are undecided after "
+                f"{count - self._get_completed_count()} readings are undecided after "
                 f"timeout={timeout}s"
             )
 
@@ -200,18 +260,31 @@ class Writer:
             if len(self._refusals) < self.MAX_KEPT_REFUSAL_COUNT:
                 self._refusals.append(refusal)
 
+    def _report_refusals(self, refusals: list[Refusal], decided_count: int) -> None:
+        for refusal in refusals:
+            try:
+                self._on_refusal(refusal)
+            except BaseException:
+                _LOGGER.exception("on_refusal of source=%r failed", self._source)
+                self._keep_refusal(refusal)
+        with self._condition:
+            self._reported_count += decided_count
+            self._condition.notify_all()
+
     def _run_rounds(self) -> None:
         try:
-            with ThreadPoolExecutor(_PARALLEL_REQUEST_COUNT) as executor:
-                while self._run_round(executor):
-                    pass
+            while self._run_round():
+                pass
         except BaseException as error:
             _LOGGER.error("the writer of source=%r failed: %s", self._source, error)
             with self._condition:
                 self._error = error
                 self._condition.notify_all()
+        finally:
+            for pool in (self._request_pool, self._routing_pool, self._refusal_pool):
+                pool.stop_threads()
 
-    def _run_round(self, executor: ThreadPoolExecutor) -> bool:
+    def _run_round(self) -> bool:
         """Sends the buffer, and then its watermark. Returns False once closed."""
         with self._condition:
             self._condition.wait_for(
@@ -222,23 +295,25 @@ class Writer:
                 return False
             entries, self._buffer = self._buffer, []
             now = time_ns()
+            time_limit = self._backlogs.limit_time(now)
+        if self._is_from_stepped_clock(self._watermark, now):
+            self._watermark = self._decided_watermark = self._commit_point
         # After a stall the caller may still have a backlog, older than the clock.
         newest = max((entry.reading.time for entry in entries), default=now)
-        watermark = self._advance_watermark(min(newest, now))
-        refusals = self._send_oldest_first(executor, entries, watermark)
-        for refusal in refusals:
-            self._on_refusal(refusal)
+        watermark = self._advance_watermark(min(newest, time_limit))
+        refusals = self._send_oldest_first(entries, watermark)
         with self._condition:
             self._decided_count += len(entries)
             self._condition.notify_all()
-        self._refresh_routing()
+        if entries:
+            self._refusal_pool.submit_task(
+                self._report_refusals, refusals, len(entries)
+            )
+        self._start_routing_refresh()
         return True
 
     def _send_oldest_first(
-        self,
-        executor: ThreadPoolExecutor,
-        entries: list[_Entry],
-        watermark: Optional[int],
+        self, entries: list[_Entry], watermark: Optional[int]
     ) -> list[Refusal]:
         """Advances the watermark over each decided part of a backlog."""
         part_size = _MAX_REQUEST_SIZE * _PARALLEL_REQUEST_COUNT
@@ -251,7 +326,7 @@ class Writer:
             if watermark is not None and end < len(entries):
                 limit = min(watermark, entries[end].reading.time - 1)
                 limit = max(limit, self._decided_watermark)
-            refusals += self._send_entries(executor, entries[start:end], limit)
+            refusals += self._send_entries(entries[start:end], limit)
         return refusals
 
     def _create_flow_headers(
@@ -271,16 +346,16 @@ class Writer:
         }
 
     def _send_entries(
-        self,
-        executor: ThreadPoolExecutor,
-        entries: list[_Entry],
-        watermark: Optional[int] = None,
+        self, entries: list[_Entry], watermark: Optional[int] = None
     ) -> list[Refusal]:
         batches = self._partition_by_primary(entries)
         if len(batches) == 1:
             return self._send_request(*batches[0], watermark)
-        results = executor.map(lambda batch: self._send_request(*batch), batches)
-        refusals = [refusal for result in results for refusal in result]
+        futures = [
+            self._request_pool.submit_task(self._send_request, *batch)
+            for batch in batches
+        ]
+        refusals = [refusal for future in futures for refusal in future.result()]
         if watermark is not None:
             self._send_request([], self._main_url, watermark)
         return refusals
@@ -292,19 +367,27 @@ class Writer:
         self._watermark = max(self._watermark, watermark)
         return self._watermark
 
-    def _refresh_routing(self) -> None:
+    def _start_routing_refresh(self) -> None:
         if monotonic() < self._routing_time + _ROUTING_INTERVAL_SECONDS:
             return
-        self._routing_time = monotonic()
+        if self._routing_refresh is None or self._routing_refresh.done():
+            self._routing_time = monotonic()
+            self._routing_refresh = self._routing_pool.submit_task(
+                self._refresh_routing
+            )
+
+    def _refresh_routing(self) -> None:
         try:
             self._primaries = self._client.get_routing()
-        except UnavailableError as error:
+        except TwinwarpError as error:
             # Every node forwards, so an old routing only costs time.
             _LOGGER.warning("the routing is not refreshed: %s", error)
 
     def _partition_by_primary(
         self, entries: list[_Entry]
     ) -> list[tuple[list[_Entry], Optional[str]]]:
+        if self._main_url not in self._primaries:
+            self._main_url = None
         groups: dict[Optional[str], list[_Entry]] = {self._main_url: []}
         for entry in entries:
             lp = self._sensor_lps.get(entry.reading.sensor, 0)
@@ -313,10 +396,12 @@ class Writer:
         for url in list(groups):
             if url != self._main_url and len(groups[url]) < _MIN_DIRECT_REQUEST_SIZE:
                 groups[self._main_url] += groups.pop(url)
+        max_entry_bytes = max((len(entry.encoded) for entry in entries), default=1)
+        request_size = min(_MAX_REQUEST_SIZE, _MAX_REQUEST_BYTES // max_entry_bytes)
         return [
-            (group[start : start + _MAX_REQUEST_SIZE], url)
+            (group[start : start + request_size], url)
             for url, group in groups.items()
-            for start in range(0, len(group), _MAX_REQUEST_SIZE)
+            for start in range(0, len(group), request_size)
         ]
 
     def _send_request(
@@ -355,6 +440,8 @@ class Writer:
             # The placement has probably changed.
             self._routing_time = -math.inf
         result = json.loads(response.data)
+        if commit_point := result.get("commit_point"):
+            self._commit_point = parse_time(commit_point)
         refused = result["refused"]
         if result["accepted"] + result["duplicates"] + len(refused) != len(entries):
             raise TwinwarpError(f"the response does not account for {len(entries)=}")
