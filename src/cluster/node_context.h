@@ -36,6 +36,15 @@ struct NodeContext {
   }
   // For a call whose reply may wait for a disk or a queue.
   Duration get_call_timeout() const { return 2 * get_failure_timeout(); }
+  // Keeps a fixed `timeout` from reporting a failure before failure_timeout.
+  Duration extend_timeout(Duration timeout) const {
+    return std::max(timeout, 2 * get_settings().failure_timeout());
+  }
+  // The silence after which a connection counts as failed, even if it is new or
+  // carries a transfer.
+  Duration get_silent_link_timeout() const {
+    return extend_timeout(kSilentLinkTimeout);
+  }
   std::uint32_t get_voter_count() const {
     return twinwarp::get_voter_count(genesis.node_count());
   }

@@ -93,7 +93,8 @@ void CommitDriver::advance_round() {
   // always find messages in flight.
   const bool is_catching_up =
       target - final_time_ >
-      kSlowBacklog + context_.get_settings().round_interval();
+      std::min(kSlowBacklog + context_.get_settings().round_interval(),
+               kMaxCloseStep - kSlowBacklog);
   if (!is_catching_up) use_grants(target);
   if (is_catching_up
           ? may_repeat

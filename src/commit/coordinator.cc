@@ -365,8 +365,8 @@ bool Coordinator::supervise_membership() {
     return false;
   }
   if (!move_ || !move_->has_members(*members)) {
-    move_.emplace(context_, proposer_, *std::move(members),
-                  get_drained_nodes());
+    move_.emplace(context_, proposer_, membership_.get_links(),
+                  *std::move(members), get_drained_nodes());
   }
   return move_->is_prepared();
 }

@@ -59,6 +59,7 @@ void CoordinatorClient::send_call(Call call) {
   call.send(target, timeout, [this, target, call](const absl::Status& status) {
     if (!absl::IsUnavailable(status)) return set_coordinator(target);
     record_failure(status);
+    routes_.check_route(target);
     if (coordinator_ == target) {
       coordinator_ = (target + 1) % context_.get_voter_count();
     }

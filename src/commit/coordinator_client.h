@@ -3,9 +3,11 @@
 #include <deque>
 #include <functional>
 #include <string>
+#include <type_traits>
 #include <utility>
 
-#include "cluster/node_context.h"
+#include "cluster/revision.pb.h"
+#include "cluster/route_finder.h"
 
 namespace twinwarp {
 
@@ -27,8 +29,12 @@ class CoordinatorClient {
                         Callback<Reply> done) {
     const auto send = [this, request, done](NodeIndex target, Duration limit,
                                             StatusCallback on_reply) {
+      // All nodes fetch the revision of a SwitchRequest from its sender.
+      const PeerRoute route = std::is_same_v<Request, pb::SwitchRequest>
+                                  ? PeerRoute(target)
+                                  : routes_.choose_route(target);
       context_.messenger.call_peer<Reply>(
-          target, Lane::kLive, request, limit,
+          route, Lane::kLive, request, limit,
           [done, on_reply = std::move(on_reply)](absl::StatusOr<Reply> reply) {
             on_reply(reply.status());
             if (!absl::IsUnavailable(reply.status())) done(std::move(reply));
@@ -53,6 +59,7 @@ class CoordinatorClient {
   void send_call(Call call);
 
   const NodeContext& context_;
+  RouteFinder routes_{context_};
   NodeIndex coordinator_ = 0;
   std::deque<Call> waiting_calls_;
   bool is_searching_ = false;

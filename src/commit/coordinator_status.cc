@@ -96,6 +96,12 @@ void Coordinator::add_warnings(pb::ClusterStatus& status) const {
       status.add_warnings(fmt::format("node {} is declared lost", node));
     }
   }
+  if (const auto links = membership_.list_broken_links(); !links.empty()) {
+    status.add_warnings(fmt::format(
+        "nodes {} and {} run, but cannot exchange data; check their firewalls, "
+        "MTUs and file descriptor limits; broken_link_count={}",
+        links.front().first, links.front().second, links.size()));
+  }
   for (const pb::Member& member : configuration_.members()) {
     if (member.state() == pb::Member::RELIEVED) {
       status.add_warnings(fmt::format(

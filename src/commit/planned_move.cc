@@ -12,7 +12,7 @@
 namespace twinwarp {
 
 PlannedMove::PlannedMove(const NodeContext& context, const Proposer& proposer,
-                         std::vector<pb::Member> members,
+                         LinkMonitor& links, std::vector<pb::Member> members,
                          const std::set<NodeIndex>& drained_nodes)
     : members_(std::move(members)) {
   const pb::Configuration& current = proposer.get_state().configuration();
@@ -32,26 +32,33 @@ PlannedMove::PlannedMove(const NodeContext& context, const Proposer& proposer,
       tail.set_source_incarnation(find_member(current, source)->incarnation());
     }
   }
-  const auto send_request = [&](NodeIndex node, const auto& request) {
-    ++pending_count_;
-    context.messenger.call_peer<pb::Empty>(
-        node, Lane::kLive, request, kRecoveryTimeout,
-        lifetime_.guard_callback(
-            [this](const absl::StatusOr<pb::Empty>&) { --pending_count_; }));
-  };
   for (const pb::Member& member : members_) {
     const NodeIndex node = member.index();
-    if (is_participant(next, node) && !is_participant(current, node)) {
-      send_request(node,
-                   plan_connections(next, node, context.get_replica_count()));
-    }
+    if (!is_participant(next, node) || is_participant(current, node)) continue;
+    ++pending_count_;
+    context.messenger.call_peer<pb::ConnectionReport>(
+        node, Lane::kLive,
+        plan_connections(next, node, context.get_replica_count()),
+        kRecoveryTimeout,
+        lifetime_.guard_callback(
+            [this, &links,
+             node](const absl::StatusOr<pb::ConnectionReport>& report) {
+              --pending_count_;
+              if (!report.ok()) return;
+              for (const NodeIndex peer : report->unreachable_peers())
+                links.mark_broken(std::minmax(node, peer));
+            }));
   }
   for (auto& [node, request] : requests) {
     request.set_epoch(current.epoch());
     request.set_commit_time(proposer.get_commit_time());
     *request.mutable_epoch_ends() = current.epoch_ends();
     *request.mutable_switches() = context.genesis.switches();
-    send_request(node, request);
+    ++pending_count_;
+    context.messenger.call_peer<pb::Empty>(
+        node, Lane::kLive, request, kRecoveryTimeout,
+        lifetime_.guard_callback(
+            [this](const absl::StatusOr<pb::Empty>&) { --pending_count_; }));
   }
 }
 

@@ -7,6 +7,7 @@
 #include "base/lifetime.h"
 #include "cluster/node_context.h"
 #include "consensus/proposer.h"
+#include "membership/link_monitor.h"
 
 namespace twinwarp {
 
@@ -16,8 +17,9 @@ namespace twinwarp {
 class PlannedMove {
  public:
   // `proposer` has activated its epoch. `members` are expected in the next.
+  // `links` learns of the peers that a joining node cannot reach.
   PlannedMove(const NodeContext& context, const Proposer& proposer,
-              std::vector<pb::Member> members,
+              LinkMonitor& links, std::vector<pb::Member> members,
               const std::set<NodeIndex>& drained_nodes);
 
   bool has_members(const std::vector<pb::Member>& members) const;

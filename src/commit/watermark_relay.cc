@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "membership/placement.h"
+
 namespace twinwarp {
 namespace {
 
@@ -23,9 +25,15 @@ WatermarkRelay::WatermarkRelay(
             total[std::move(entry.first)].merge_report(entry.second);
           }) {
   context.messenger.register_receiver<pb::Watermarks>(
-      [this](Peer, pb::Watermarks& watermarks) {
+      [this](Peer peer, pb::Watermarks& watermarks) {
+        // A source that retries at an evicted node does not wait for the
+        // cluster, and would otherwise hold the commit point without limit.
+        const bool is_evicted =
+            !is_participant(view_.configuration, peer.index);
         for (const pb::Watermarks::Entry& entry : watermarks.entries()) {
-          unsent_.add_part({entry.source(), unpack_source_report(entry)});
+          SourceReport report = unpack_source_report(entry);
+          if (is_evicted) report.wait_duration = 0;
+          unsent_.add_part({entry.source(), report});
         }
       });
 }

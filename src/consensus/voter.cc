@@ -111,7 +111,7 @@ void Voter::tick() {
   next_rejoin_request_time_ = now + kRejoinInterval;
   for (NodeIndex peer = 0; peer < context_.get_voter_count(); ++peer) {
     if (peer != context_.get_index() && rejoin_calls_.insert(peer).second) {
-      send_rejoin_request(peer);
+      send_rejoin_request(peer, false);
     }
   }
 }
@@ -215,10 +215,16 @@ void Voter::handle_accept(NodeIndex proposer, pb::AcceptRequest& request,
 
 void Voter::handle_rejoin(const pb::RejoinRequest& request, Reply reply) {
   rejoin_if_superseded(request.receiver_generation());
+  // A voter that rejoins stores the generation before it votes, or learns it
+  // again after a restart. So a cold start can read a disk that takes no write.
   if (raise_generation(*state_.mutable_crash_vector(), request.voter(),
                        request.generation())) {
-    store_state(false);
+    if (is_voting_) store_state(false);
   }
+  // The caller may fail at its first write, which follows the last reply.
+  if (!is_voting_ && !request.is_reciprocal() &&
+      find_rejoin_reply(request.voter()) == nullptr)
+    send_rejoin_request(request.voter(), true);
   if (voting_record_) {
     record_generation(*voting_record_, request.voter(), request.generation());
   }
@@ -272,8 +278,9 @@ void Voter::start_rejoin() {
   rejoin_replies_.clear();
 }
 
-void Voter::send_rejoin_request(NodeIndex peer) {
+void Voter::send_rejoin_request(NodeIndex peer, bool is_reciprocal) {
   pb::RejoinRequest request;
+  request.set_is_reciprocal(is_reciprocal);
   request.set_voter(context_.get_index());
   *request.mutable_generation() =
       get_generation(state_.crash_vector(), context_.get_index());

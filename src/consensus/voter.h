@@ -64,7 +64,7 @@ class Voter {
   // `generation` is what another node knows of this voter.
   void rejoin_if_superseded(const pb::Generation& generation);
   void start_rejoin();
-  void send_rejoin_request(NodeIndex peer);
+  void send_rejoin_request(NodeIndex peer, bool is_reciprocal);
   void record_rejoin_reply(NodeIndex peer, pb::VoterReply reply);
   // Returns null unless `peer` has replied in its newest known generation.
   const pb::VoterReply* find_rejoin_reply(NodeIndex peer) const;

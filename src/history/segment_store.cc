@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/iterator/counting_iterator.hpp>
 #include <utility>
 
 #include "history/codec.h"
@@ -100,6 +101,19 @@ void SegmentStore::store_copies(LpIndex lp,
                  });
 }
 
+void SegmentStore::cache_copy(SegmentId id, std::string encoded) {
+  // The link that has led to a large segment must stay readable too.
+  constexpr std::size_t kMinCount = 2;
+  constexpr std::size_t kMaxCount = 256;
+  cached_copies_.emplace_front(id, std::move(encoded));
+  std::size_t count = 0;
+  std::size_t size = 0;
+  cached_copies_.remove_if([&](const auto& copy) {
+    size += copy.second.size();
+    return ++count > (size > kCacheSize ? kMinCount : kMaxCount);
+  });
+}
+
 void SegmentStore::await_durable(std::function<void()> done) {
   if (unsynced_.empty()) return done();
   storage_.write({}, std::move(done));
@@ -136,13 +150,21 @@ std::optional<std::string> SegmentStore::reconcile_read(
   return encoded;
 }
 
+std::optional<std::string> SegmentStore::read_stored_or_cached(SegmentId id) {
+  if (auto encoded = read_encoded_segment(id)) return encoded;
+  for (const auto& [cached_id, encoded] : cached_copies_) {
+    if (cached_id == id) return encoded;
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> SegmentStore::read_link_target(SegmentId& id) {
-  std::optional<std::string> encoded = read_encoded_segment(id);
+  std::optional<std::string> encoded = read_stored_or_cached(id);
   const auto target_index =
       encoded ? decode_segment_link(*encoded) : std::nullopt;
   if (!target_index) return encoded;
   id.index = *target_index;
-  return read_encoded_segment(id);
+  return read_stored_or_cached(id);
 }
 
 std::shared_ptr<const Segment> SegmentStore::read_segment(SegmentId id) {
@@ -195,6 +217,18 @@ SegmentIndexSet SegmentStore::find_missing(LpIndex lp, SegmentIndex begin,
     missing -= found->second;
   }
   return missing;
+}
+
+SegmentIndex SegmentStore::find_span_begin(SegmentId id) {
+  return *std::partition_point(
+      boost::counting_iterator<SegmentIndex>(0),
+      boost::counting_iterator<SegmentIndex>(id.index),
+      [&](SegmentIndex index) {
+        const auto encoded = contains_segment({id.lp, index})
+                                 ? read_encoded_segment({id.lp, index})
+                                 : std::nullopt;
+        return !encoded || decode_segment_link(*encoded).value_or(0) < id.index;
+      });
 }
 
 std::vector<LpIndex> SegmentStore::list_lps() const {

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "history/segment_layout.h"
@@ -35,6 +36,9 @@ class SegmentStore {
   // The same for segments that this node's log cannot recreate.
   void store_copies(LpIndex lp, std::map<SegmentIndex, std::string> segments,
                     std::function<void()> on_durable);
+  // Makes a copy for which the disk has no space readable by the functions that
+  // follow links, until later calls displace it. It does not count as stored.
+  void cache_copy(SegmentId id, std::string encoded);
   // The copies that are readable but not yet durable.
   std::size_t get_unsynced_copy_count() const { return unsynced_copy_count_; }
   bool has_unsynced_segment(LpIndex lp) const {
@@ -62,6 +66,9 @@ class SegmentStore {
   // Returns the indexes in [begin, end) that are not stored.
   SegmentIndexSet find_missing(LpIndex lp, SegmentIndex begin,
                                SegmentIndex end) const;
+  // Returns the first index of the span that contains the missing segment `id`,
+  // as far as the stored links show.
+  SegmentIndex find_span_begin(SegmentId id);
   std::vector<LpIndex> list_lps() const;
 
   // Erases all segments of the LPs in [begin, end), listed or not.
@@ -92,6 +99,7 @@ class SegmentStore {
   // Corrects the list by what Storage has returned, and that by unsynced_.
   std::optional<std::string> reconcile_read(SegmentId id,
                                             std::optional<std::string> encoded);
+  std::optional<std::string> read_stored_or_cached(SegmentId id);
   std::shared_ptr<const Segment> find_cached(SegmentId id);
   // Returns null for a damaged segment.
   std::shared_ptr<const Segment> decode_stored(SegmentId id,
@@ -111,6 +119,8 @@ class SegmentStore {
   // Most recently used first.
   std::list<CacheEntry> cache_;
   std::size_t cached_size_ = 0;
+  // See cache_copy. Newest first.
+  std::list<std::pair<SegmentId, std::string>> cached_copies_;
   std::size_t unsynced_copy_count_ = 0;
   std::uint64_t damaged_count_ = 0;
 };

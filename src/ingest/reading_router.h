@@ -8,7 +8,9 @@
 #include <string>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "base/retry_policy.h"
+#include "cluster/route_finder.h"
 #include "commit/grant_relay.h"
 #include "commit/hold_registrar.h"
 #include "commit/watermark_relay.h"
@@ -67,6 +69,9 @@ class ReadingRouter {
   };
 
   void start_submission(const std::shared_ptr<Submission>& submission);
+  void resend_parts(absl::FunctionRef<bool(NodeIndex primary)> should_resend);
+  void check_silent_primaries();
+  void record_request(NodeIndex primary);
   void route_part(Part part);
   void send_part(Part part);
   void handle_reply(Part part, const absl::StatusOr<pb::AdmitReply>& reply);
@@ -89,6 +94,10 @@ class ReadingRouter {
   std::deque<std::pair<Time, std::weak_ptr<Submission>>> wait_reports_;
   std::uint64_t last_part_id_ = 0;
   std::map<std::uint64_t, Part> sent_parts_;
+  RouteFinder routes_{context_};
+  // For each primary, the running time of the first request since its last
+  // reply, or of the last check of its route.
+  std::map<NodeIndex, Time> unanswered_since_;
 };
 
 }  // namespace twinwarp

@@ -43,8 +43,8 @@ pb::LoadReport LoadMeter::create_report(const PeerMonitor& monitor) const {
       context_.get_running_time() - idle_time_, kSlowBusyDuration);
   return create_load_report(
       {.node = context_.get_index(),
-       .slowness = std::max({monitor.get_slowness(), engine_slowness,
-                             stalls_.is_slow() ? 1.0 : 0.0}),
+       .slowness = std::max(
+           {monitor.get_slowness(), engine_slowness, stalls_.get_slowness()}),
        .is_ambiguous = monitor.has_single_peer(),
        .cpu_share = cpu_share_,
        .utilization = utilization_});

@@ -55,6 +55,7 @@ Membership::Membership(const NodeContext& context)
 }
 
 void Membership::start_health_check(const pb::Configuration& activated) {
+  links_.adopt_received_links();
   checked_nodes_ = {context_.get_index()};
   if (adopted_epoch_ != activated.epoch() &&
       !own_epochs_.contains(activated.epoch())) {
@@ -112,7 +113,7 @@ bool Membership::is_health_check_finished() const {
       continue;
     }
     if (node->second.probe_failure_time < start_time) return false;
-    ++absent_count;
+    absent_count += node->second.is_drained ? 0 : 1;
   }
   // More absences than the fault model allows usually mean that nodes are still
   // starting, or that this node's own connections are stale. After a long
@@ -175,6 +176,7 @@ std::vector<pb::Member> Membership::finish_health_check(
   for (const auto& [index, state] : choose_states(drained)) {
     members.push_back(nodes_[index].member);
     members.back().set_state(state);
+    nodes_[index].is_drained = state == pb::Member::DRAINED;
     nodes_[index].report.clear_suspects();
   }
   return members;
@@ -248,8 +250,7 @@ void Membership::relieve_node(NodeIndex node) {
 
 bool Membership::is_coordinator_cut_off() const {
   const NodeIndex self = context_.get_index();
-  std::vector<NodePair> links = links_.list_broken_links(
-      [this](NodeIndex index) { return is_responsive(index, true); });
+  std::vector<NodePair> links = list_broken_links();
   for (const auto& [index, node] : nodes_) {
     // Once could be a node that is slow, or that has just started.
     if (node.relay_only_count >= 2)
@@ -266,6 +267,11 @@ bool Membership::is_coordinator_cut_off() const {
   const auto best = find_cover(true);
   const auto own = find_cover(false);
   return best && (!own || best->cost / kNodeCost < own->cost / kNodeCost);
+}
+
+std::vector<NodePair> Membership::list_broken_links() const {
+  return links_.list_broken_links(
+      [this](NodeIndex index) { return is_responsive(index, true); });
 }
 
 bool Membership::has_suspects(std::uint64_t epoch) const {
@@ -327,6 +333,7 @@ void Membership::adopt_configuration(const pb::Configuration& configuration) {
     Node& node = nodes_[member.index()];
     node.member = member;
     node.is_evicted = member.state() == pb::Member::EVICTED;
+    node.is_drained = member.state() == pb::Member::DRAINED;
     if (member.state() == pb::Member::RELIEVED) relieve_node(member.index());
   }
 }
@@ -484,8 +491,10 @@ Duration Membership::get_absence_timeout() const {
 }
 
 bool Membership::is_responsive(NodeIndex index, bool ignores_quarantine) const {
-  const Node& node = nodes_.at(index);
-  return !node.is_evicted || can_join(node, ignores_quarantine);
+  // Only the previous coordinator may have heard of a new node.
+  const auto node = nodes_.find(index);
+  return node != nodes_.end() && (!node->second.is_evicted ||
+                                  can_join(node->second, ignores_quarantine));
 }
 
 void Membership::evict_node(NodeIndex index) {
@@ -509,7 +518,11 @@ void Membership::record_link_failures() {
   for (const auto& [index, node] : nodes_) {
     if (!has_kept_running(index) || !is_recent(node.report_time)) continue;
     for (const NodeIndex suspect : node.report.suspects()) {
-      if (has_kept_running(suspect)) {
+      if (!has_kept_running(suspect)) continue;
+      if (std::ranges::count(node.report.failed_transfer_peers(), suspect) >
+          0) {
+        links_.mark_broken(std::minmax(index, suspect));
+      } else {
         links.insert(std::minmax(index, suspect));
       }
     }
@@ -546,7 +559,7 @@ void Membership::relieve_degraded_nodes() {
   const Time now = context_.get_running_time();
   std::vector<NodeIndex> degraded;
   for (const auto& [index, node] : nodes_) {
-    if (is_degraded(node)) {
+    if (is_degraded(node) && !node.is_drained) {
       degraded.push_back(index);
     }
   }
@@ -578,7 +591,8 @@ bool Membership::is_degraded(const Node& node) const {
 std::size_t Membership::count_relieved() const {
   const Time now = context_.get_running_time();
   return std::ranges::count_if(nodes_, [now](const auto& entry) {
-    return !entry.second.is_evicted && entry.second.relief.end_time > now;
+    return !entry.second.is_evicted && !entry.second.is_drained &&
+           entry.second.relief.end_time > now;
   });
 }
 

@@ -59,6 +59,10 @@ class Membership {
   // evict, so that another control node should coordinate.
   bool is_coordinator_cut_off() const;
 
+  LinkMonitor& get_links() { return links_; }
+  // Returns the broken links whose ends both respond, newest failure first.
+  std::vector<NodePair> list_broken_links() const;
+
   // Whether some node has recently reported a failure in `epoch`.
   bool has_suspects(std::uint64_t epoch) const;
   // The highest epoch that a probed node has acted in.
@@ -70,6 +74,8 @@ class Membership {
     // The identity under which the node last took part in an epoch.
     pb::Member member;
     bool is_evicted = false;
+    // It was DRAINED in the last epoch, and so counts toward no fault limit.
+    bool is_drained = false;
     Time absent_since = 0;
     Time restart_time = kInfinitePast;
     Quarantine eviction;

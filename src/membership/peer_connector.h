@@ -31,6 +31,7 @@ class PeerConnector {
 
   void queue_links(const pb::ConnectionPlan& plan);
   void open_link(Link link);
+  void record_attempt(Link link, bool is_open);
 
   const NodeContext& context_;
   std::deque<Link> queued_links_;
@@ -39,7 +40,8 @@ class PeerConnector {
   std::size_t pending_count_ = 0;
   Time next_connection_time_ = 0;
   // The coordinators that wait for the queue to empty.
-  std::vector<Callback<pb::Empty>> waiters_;
+  std::vector<Callback<pb::ConnectionReport>> waiters_;
+  pb::ConnectionReport report_;
 };
 
 }  // namespace twinwarp

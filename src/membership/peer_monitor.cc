@@ -20,10 +20,13 @@ void PeerMonitor::watch_neighbor(NodeIndex peer) {
 }
 
 void PeerMonitor::probe_links() {
-  for (const NodeIndex peer : linked_peers_) {
-    watches_.try_emplace(peer, Watch{.reply_time = context_.get_running_time(),
-                                     .is_probe = true});
-  }
+  for (const NodeIndex peer : linked_peers_) probe_peer(peer);
+}
+
+void PeerMonitor::probe_peer(NodeIndex peer) {
+  if (!is_participant(configuration_, peer)) return;
+  watches_.try_emplace(
+      peer, Watch{.reply_time = context_.get_running_time(), .is_probe = true});
 }
 
 void PeerMonitor::record_reply(NodeIndex peer) {
@@ -41,6 +44,12 @@ void PeerMonitor::suspect_peer(NodeIndex peer) {
                  configuration_.epoch());
     next_report_time_ = 0;
   }
+}
+
+void PeerMonitor::report_failed_transfer(NodeIndex peer) {
+  if (!watches_.contains(peer)) return;
+  failed_transfer_peers_.insert(peer);
+  suspect_peer(peer);
 }
 
 void PeerMonitor::replace_connections() {
@@ -67,6 +76,8 @@ void PeerMonitor::tick(bool has_disk_problem) {
   pb::FailureReport report;
   report.set_epoch(configuration_.epoch());
   report.mutable_suspects()->Add(suspects_.begin(), suspects_.end());
+  report.mutable_failed_transfer_peers()->Add(failed_transfer_peers_.begin(),
+                                              failed_transfer_peers_.end());
   report.set_is_degraded(has_disk_problem);
   for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
     context_.messenger.send_message(voter, report);

@@ -31,10 +31,14 @@ class PeerMonitor {
   void watch_link(NodeIndex peer) { linked_peers_.insert(peer); }
   // Starts to watch the peers of watch_link, if a message may have been lost.
   void probe_links();
+  // Watches `peer`, if it takes part in the epoch, until it answers one ping.
+  void probe_peer(NodeIndex peer);
   // Notes a round trip with `peer`, which makes the next ping unnecessary.
   void record_reply(NodeIndex peer);
   // Has no effect on a peer that is not watched.
   void suspect_peer(NodeIndex peer);
+  // `peer` is watched and answers pings, but a transfer with it keeps failing.
+  void report_failed_transfer(NodeIndex peer);
   // For an evicted node that is reachable again. If it was cut off, TCP's
   // backoff would keep its other connections silent and stall the epoch that it
   // joins.
@@ -80,6 +84,7 @@ class PeerMonitor {
   std::map<NodeIndex, Watch> watches_;
   std::set<NodeIndex> linked_peers_;
   std::set<NodeIndex> suspects_;
+  std::set<NodeIndex> failed_transfer_peers_;
   // The monotonic time of the last tick.
   Time tick_time_ = context_.clock.get_monotonic_time();
   // Advances only while ticks are on time. A node whose own loop is late cannot

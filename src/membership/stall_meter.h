@@ -18,9 +18,19 @@ class StallMeter {
             : std::min(delay_share / kSlowDelayShare, kMaxSample);
     slowness_ += (sample - slowness_) / kWindowCount;
     is_slow_ = slowness_ >= (is_slow_ ? kRecoveredSlowness : 1);
+    quiet_window_count_ = sample >= kRecoveredSlowness
+                              ? 0
+                              : std::min(quiet_window_count_ + 1, kWindowCount);
   }
 
   bool is_slow() const { return is_slow_; }
+  // See NodeLoad::slowness. After a stall of all machines it falls below 1
+  // while the others are still nearly slow, so that none is slow alone.
+  double get_slowness() const {
+    return is_slow_ && quiet_window_count_ < kWindowCount / 2
+               ? 1
+               : std::min(slowness_, kRecoveredSlowness);
+  }
 
  private:
   static constexpr double kSlowDelayShare = 0.04;
@@ -31,6 +41,8 @@ class StallMeter {
 
   double slowness_ = 0;
   bool is_slow_ = false;
+  // The latest consecutive windows without a stall.
+  int quiet_window_count_ = 0;
 };
 
 }  // namespace twinwarp

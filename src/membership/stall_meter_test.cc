@@ -28,5 +28,19 @@ TEST(StallMeterTest, ReportsRepeatedSuspensionsUntilTheyEnd) {
   EXPECT_FALSE(meter.is_slow());
 }
 
+TEST(StallMeterTest, NoMachineIsSlowAloneAroundACommonStall) {
+  StallMeter worst;
+  StallMeter other;
+  for (int window = 0; window < 100; ++window) {
+    const bool is_stalling = window < 32;
+    record_windows(worst, 1, is_stalling ? 0.12 : 0);
+    record_windows(other, 1, is_stalling ? 0.07 : 0);
+    EXPECT_TRUE(worst.get_slowness() < 1 || other.get_slowness() >= 0.5)
+        << "window=" << window;
+  }
+  record_windows(worst, 8, 0.15);
+  EXPECT_EQ(worst.get_slowness(), 1);
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -41,6 +41,7 @@ class NodeIncarnation {
   }
   bool is_declared_lost() const { return is_declared_lost_; }
   bool is_salvaged() const { return storage_->is_salvaged(); }
+  DiskSpace get_space() const { return storage_->get_space(); }
   void add_metrics(MetricWriter& writer);
 
  private:

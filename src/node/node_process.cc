@@ -14,6 +14,7 @@
 #include "node/resource_metrics.h"
 #include "node/secrets.h"
 #include "node/task_timer.h"
+#include "replication/disk_health.h"
 
 namespace twinwarp {
 namespace {
@@ -120,22 +121,47 @@ class NodeProcess {
     has_found_damage_ = false;
     const absl::Status& failure = incarnation_->get_storage_failure();
     try {
-      bool has_work = true;
-      task_timer_.skip_interval();
-      while (!is_stopping_ && failure.ok() &&
-             !incarnation_->is_declared_lost()) {
-        if (!has_work) io_context_.run_one();
-        const Time deadline = task_timer_.finish_task() + kHandlerTimeSlice;
-        while (failure.ok() && io_context_.poll_one() != 0 &&
-               task_timer_.finish_task() < deadline) {
-        }
-        has_work = failure.ok() && incarnation_->get_twin().run_pending_work();
-        task_timer_.finish_task();
-      }
+      run_twin_while([&failure] { return failure.ok(); });
+      if (absl::IsUnavailable(failure)) serve_cold_start();
     } catch (const StorageError& error) {
       if (failure.ok()) return absl::UnavailableError(error.what());
     }
     return failure;
+  }
+
+  void run_twin_while(absl::FunctionRef<bool()> may_run) {
+    bool has_work = true;
+    task_timer_.skip_interval();
+    while (!is_stopping_ && may_run() && !incarnation_->is_declared_lost()) {
+      if (!has_work) io_context_.run_one();
+      const Time deadline = task_timer_.finish_task() + kHandlerTimeSlice;
+      while (may_run() && io_context_.poll_one() != 0 &&
+             task_timer_.finish_task() < deadline) {
+      }
+      has_work = may_run() && incarnation_->get_twin().run_pending_work();
+      task_timer_.finish_task();
+    }
+  }
+
+  // A cold start must read every copy of the register and of each tail. So a
+  // node whose disk is too full for a write keeps answering until the cluster
+  // commits. To the twin, the failed write is one that has not finished.
+  void serve_cold_start() {
+    TwinService* const service = incarnation_->get_twin().get_service();
+    if (service == nullptr) return;
+    const Time deadline = clock_.get_monotonic_time() + kRecoveryTimeout;
+    const auto is_reading = std::make_shared<bool>(false);
+    run_twin_while([&] {
+      if (has_cluster_committed_ || !is_disk_full(incarnation_->get_space()))
+        return false;
+      if (!std::exchange(*is_reading, true)) {
+        service->get_commit_point([this, is_reading](const auto& time) {
+          has_cluster_committed_ |= time.ok();
+          *is_reading = false;
+        });
+      }
+      return clock_.get_monotonic_time() < deadline;
+    });
   }
 
   absl::Status set_database_aside() const {
@@ -207,6 +233,8 @@ class NodeProcess {
   DiskStorage::EarlierLayout earlier_layout_ =
       DiskStorage::EarlierLayout::kKeepUntilWrite;
   bool has_found_damage_ = false;
+  // Known only after a failed write; see serve_cold_start.
+  bool has_cluster_committed_ = false;
   bool is_stopping_ = false;
 };
 

@@ -17,6 +17,16 @@ inline bool is_disk_full(const DiskSpace& space) {
   return space.free_bytes < get_reserved_bytes(space);
 }
 
+// The space that copies of history leave free, so that they never make a disk
+// full. `is_substituting`: some copies stand in for those of an absent node,
+// and so may not be needed for long.
+inline std::uint64_t get_repair_reserve_bytes(const DiskSpace& space,
+                                              bool is_substituting) {
+  const std::uint64_t reserved_bytes = get_reserved_bytes(space);
+  return is_substituting ? std::max(2 * reserved_bytes, space.total_bytes / 20)
+                         : reserved_bytes + space.total_bytes / 50;
+}
+
 inline bool is_disk_nearly_full(const DiskSpace& space) {
   return space.free_bytes <
          std::max(3 * get_reserved_bytes(space), space.total_bytes / 10);

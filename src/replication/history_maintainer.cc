@@ -134,20 +134,24 @@ SegmentIndexSet HistoryMaintainer::find_missing(LpIndex lp,
 
 void HistoryMaintainer::count_missing() {
   unverified_count_ = scrubber_.count_unverified_segments();
-  missing_count_ = segments_.get_unsynced_copy_count();
+  const std::uint64_t previous_count =
+      std::exchange(missing_count_, segments_.get_unsynced_copy_count());
   for (const LpIndex lp : lps_) missing_count_ += find_missing(lp, 0).size();
+  if (missing_count_ != previous_count) span_begins_.clear();
 }
 
 void HistoryMaintainer::copy_next_segments() {
-  while (copy_count_ < kMaxCopyCount) {
+  while (copy_count_ < kMaxCopyCount && loader_.has_space_for_copies()) {
     const std::optional<SegmentId> id = take_next_missing();
     if (!id) return;
     ++copy_count_;
     loader_.copy_segments(
         *id, next_index_,
         lifetime_.guard_callback([this, id, end = next_index_] {
-          unavailable_[id->lp] +=
-              segments_.find_missing(id->lp, id->index, end);
+          if (loader_.has_space_for_copies()) {
+            unavailable_[id->lp] +=
+                segments_.find_missing(id->lp, id->index, end);
+          }
           context_.tasks.post_task(WorkClass::kRepair,
                                    lifetime_.guard_callback([this] {
                                      --copy_count_;
@@ -203,6 +207,12 @@ void HistoryMaintainer::update_warnings() {
   warnings_.clear();
   add_unavailable_warning();
   const NodeIndex node = context_.get_index();
+  if (missing_count_ > 0 && !loader_.has_space_for_copies()) {
+    warnings_.push_back(fmt::format(
+        "node {} has no disk space to copy {} history segments; start the "
+        "absent nodes, enlarge its disk or shorten the retention",
+        node, missing_count_));
+  }
   if (scrubber_.is_overdue()) {
     warnings_.push_back(fmt::format(
         "the history on node {} does not count as a copy, because it was last "
@@ -228,10 +238,15 @@ void HistoryMaintainer::add_unavailable_warning() {
     segment_count += indexes.size();
     for (const auto& range : indexes) {
       if (ranges.size() > kMaxNamedRangeCount) break;
+      // The links to a missing segment are unreadable too.
+      const SegmentId first{lp, boost::icl::first(range)};
+      if (!span_begins_.contains(first))
+        span_begins_[first] = segments_.find_span_begin(first);
+      segment_count += first.index - span_begins_[first];
       ranges.push_back(ranges.size() == kMaxNamedRangeCount
                            ? "more"
                            : describe_segments(context_.get_layout(),
-                                               {lp, boost::icl::first(range)},
+                                               {lp, span_begins_[first]},
                                                boost::icl::last_next(range)));
     }
   }

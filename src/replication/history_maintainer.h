@@ -67,6 +67,8 @@ class HistoryMaintainer {
   std::uint64_t unverified_count_ = 0;
   // The missing segments whose last copy attempt failed.
   std::map<LpIndex, SegmentIndexSet> unavailable_;
+  // For the first segment of each named range, see find_span_begin.
+  std::map<SegmentId, SegmentIndex> span_begins_;
   std::vector<std::string> warnings_;
   bool has_released_ = false;
   // The position of the current pass over the missing segments.

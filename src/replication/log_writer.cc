@@ -98,7 +98,7 @@ void LogWriter::send_append(const std::vector<NodeIndex>& backups,
   undurable_bytes_ += write.byte_count;
   for (const NodeIndex node : backups) {
     context_.messenger.call_peer<pb::Empty>(
-        node, Lane::kLive, append, kAppendTimeout,
+        node, Lane::kLive, append, context_.extend_timeout(kAppendTimeout),
         lifetime_.guard_callback(
             [this, node, &write](const absl::StatusOr<pb::Empty>& reply) {
               if (!reply.ok()) return fail_writes(node, reply.status());

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <set>
 #include <utility>
 
 #include "base/lifetime.h"
@@ -47,33 +49,36 @@ class RecoveryClient {
   }
 
   // A call to a participant is repeated until it succeeds; the PeerMonitor ends
-  // the epoch if that node has failed. A call to an evicted node may fail.
+  // the epoch if that node or its link has failed. A call to an evicted node
+  // may fail.
   template <typename Reply, typename Request>
   void call_replica(LpIndex lp, const ReplicaAddress& address, Lane lane,
                     Request request, Callback<Reply> done) {
     set_target(lp, address.incarnation, *request.mutable_target());
     const PeerRoute route = address.route;
     if (!is_participant(get_plan().next(), route.target)) {
-      return context_.messenger.call_peer<Reply>(
-          route, lane, request, kRecoveryCallTimeout,
-          defer_callback(std::move(done)));
+      return call_evicted_replica(route, lane, request, std::move(done));
     }
     monitor_.watch_peer(route.target);
+    if (lane == Lane::kBulk) watch_bulk_lane(route.target);
     const Duration delay = context_.get_heartbeat_interval();
     run_with_retries<Reply>(
         context_.tasks, RetrySchedule({delay, delay}),
-        lifetime_.guard_callback(
-            [this, route, lane, request = std::move(request)](
-                Duration, int, Callback<Reply> reply) {
-              context_.messenger.call_peer<Reply>(
-                  route, lane, request, kRecoveryCallTimeout, std::move(reply));
-            }),
-        defer_callback<Reply>(
-            [done = std::move(done)](absl::StatusOr<Reply> reply) {
-              // A node that refuses is in a later epoch, or fails its next
-              // ping.
-              if (reply.ok()) done(std::move(reply));
-            }));
+        lifetime_.guard_callback([this, route, lane,
+                                  request = std::move(request),
+                                  start_time = context_.get_running_time()](
+                                     Duration, int, Callback<Reply> reply) {
+          check_call_duration(route.target, start_time);
+          context_.messenger.call_peer<Reply>(
+              route, lane, request, kRecoveryCallTimeout, std::move(reply));
+        }),
+        defer_callback<Reply>([this, route, lane, done = std::move(done)](
+                                  absl::StatusOr<Reply> reply) {
+          if (lane == Lane::kBulk) record_bulk_reply(route.target);
+          // A node that refuses is in a later epoch, or fails its next
+          // ping.
+          if (reply.ok()) done(std::move(reply));
+        }));
   }
 
   // Fences a node that is not in the epoch, through any route.
@@ -90,6 +95,35 @@ class RecoveryClient {
   }
 
  private:
+  // The connection to one participant on Lane::kBulk.
+  struct BulkLane {
+    std::size_t call_count = 0;
+    // The running time of the last reply, or of the first call after it.
+    Time silence_start_time = 0;
+    bool is_check_scheduled = false;
+  };
+
+  // It may have the only current copy, and be evicted for its bulk lane.
+  template <typename Reply, typename Request>
+  void call_evicted_replica(PeerRoute route, Lane lane, const Request& request,
+                            Callback<Reply> done) {
+    if (live_only_nodes_.contains(route.target)) lane = Lane::kLive;
+    context_.messenger.call_peer<Reply>(
+        route, lane, request, kRecoveryCallTimeout,
+        defer_callback<Reply>([=, this](absl::StatusOr<Reply> reply) {
+          if (lane == Lane::kLive || !absl::IsUnavailable(reply.status()))
+            return done(std::move(reply));
+          live_only_nodes_.insert(route.target);
+          call_evicted_replica(route, lane, request, done);
+        }));
+  }
+
+  void watch_bulk_lane(NodeIndex peer);
+  void record_bulk_reply(NodeIndex peer);
+  void schedule_lane_check(NodeIndex peer);
+  void check_bulk_lane(NodeIndex peer);
+  void check_call_duration(NodeIndex peer, Time start_time);
+
   void set_target(LpIndex lp, std::uint64_t incarnation,
                   pb::RecoveryTarget& target) const {
     target.set_epoch(directive_.epoch());
@@ -121,6 +155,8 @@ class RecoveryClient {
   PeerMonitor& monitor_;
   const PageLimits limits_{context_.memory_budget_bytes};
   AsyncSemaphore transfer_permits_{limits_.transfer_count};
+  std::map<NodeIndex, BulkLane> bulk_lanes_;
+  std::set<NodeIndex> live_only_nodes_;
   Lifetime lifetime_;
 };
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "membership/placement.h"
+#include "replication/disk_health.h"
 #include "storage/file_bytes.h"
 #include "storage/storage_key.h"
 
@@ -101,6 +102,17 @@ void SegmentLoader::copy_segments(SegmentId first, SegmentIndex end,
   request_segments(std::make_shared<Transfer>(Transfer{
                        first, end, std::move(candidates), std::move(done)}),
                    first.index);
+}
+
+bool SegmentLoader::has_space_for_copies() const {
+  const bool is_substituting = std::ranges::any_of(
+      view_.configuration.lps(), [this](const pb::LpPlacement& placement) {
+        return find_member(view_.configuration, placement.home())->state() !=
+               pb::Member::ACTIVE;
+      });
+  const DiskSpace space = context_.storage.get_space();
+  return space.free_bytes >=
+         get_repair_reserve_bytes(space, is_substituting) + unsynced_bytes_;
 }
 
 pb::SegmentReply SegmentLoader::read_segments(
@@ -264,6 +276,11 @@ void SegmentLoader::store_segments(const std::shared_ptr<Transfer>& transfer,
     last_holders_.erase(lp);
   } else {
     last_holders_[lp] = node;
+  }
+  if (!has_space_for_copies()) {
+    auto& [index, encoded] = *copies.begin();
+    segments_.cache_copy({lp, index}, std::move(encoded));
+    return transfer->done();
   }
   // The next reply travels while the disk syncs, unless too much waits for it.
   unsynced_bytes_ += size;

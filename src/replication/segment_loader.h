@@ -41,6 +41,9 @@ class SegmentLoader {
   // Late ticks show that the node is short of CPU time, and slow bulk copies.
   void tick();
 
+  // If not, copy_segments ends early, and load_segment stores nothing.
+  bool has_space_for_copies() const;
+
  private:
   struct Transfer {
     SegmentId first;

@@ -11,9 +11,6 @@
 namespace twinwarp {
 namespace {
 
-// A connection that stays silent this long is replaced, because TCP would
-// otherwise retransmit with exponential backoff long after a partition ends.
-constexpr Duration kSilentLinkTimeout = 3 * kSecond;
 // An envelope is sent at once after a frame of this size.
 constexpr std::size_t kLargeFrameSize = 64 << 10;
 
@@ -77,7 +74,7 @@ void Messenger::expire_calls() {
 
   std::vector<NodeIndex> silent_peers;
   for (const auto& [peer, since] : unanswered_since_) {
-    if (now - since > kSilentLinkTimeout) silent_peers.push_back(peer);
+    if (now - since > silent_link_timeout_) silent_peers.push_back(peer);
   }
   for (const NodeIndex peer : silent_peers) reset_link(peer);
 }

@@ -16,6 +16,10 @@
 
 namespace twinwarp {
 
+// A connection that stays silent this long is replaced, because TCP would
+// otherwise retransmit with exponential backoff long after a partition ends.
+inline constexpr Duration kSilentLinkTimeout = 3 * kSecond;
+
 struct Peer {
   NodeIndex index = 0;
   std::uint64_t incarnation = 0;
@@ -108,6 +112,11 @@ class Messenger : public NetworkHandler {
   bool has_buffered_messages(NodeIndex peer) const {
     return outbox_.contains({peer, Lane::kLive});
   }
+  // A peer that answers no call on Lane::kLive for this long gets reset_link.
+  void set_silent_link_timeout(Duration timeout) {
+    silent_link_timeout_ = timeout;
+    network_.set_min_acknowledgement_timeout(timeout);
+  }
   void expire_calls();
   // Closes the connections with `peer`, and handles that as a link failure.
   void reset_link(NodeIndex peer);
@@ -164,6 +173,7 @@ class Messenger : public NetworkHandler {
   // For each peer, the time of the first call on Lane::kLive since its last
   // reply.
   std::map<NodeIndex, Time> unanswered_since_;
+  Duration silent_link_timeout_ = kSilentLinkTimeout;
   std::map<Link, pb::Envelope> outbox_;
 };
 

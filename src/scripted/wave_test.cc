@@ -147,5 +147,15 @@ TEST_F(WaveTest, DoesNotRewriteSpeculativeHistoryForEachRequestOfABacklog) {
   EXPECT_LT(count_stored_bytes() - initial_bytes, 10 * batch_bytes);
 }
 
+using RoundIntervalTest = ClusterFixture;
+
+TEST_F(RoundIntervalTest, TheLagStaysBoundedWithALongInterval) {
+  ClusterOptions options;
+  options.settings.set_round_interval(10 * kSecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  cluster.run_for(kMinute);
+  EXPECT_GT(read_commit_point(0).value(), cluster.get_time() - 12 * kSecond);
+}
+
 }  // namespace
 }  // namespace twinwarp::scripted

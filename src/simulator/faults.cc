@@ -94,9 +94,10 @@ FaultEnd begin_slow_node(FaultContext& context, NodeIndex node) {
 }
 
 FaultEnd begin_link_fault(FaultContext& context, LinkPredicate is_affected,
-                          Duration max_delay = 0) {
+                          Duration max_delay = 0,
+                          std::optional<Lane> lane = std::nullopt) {
   SimulatedNetwork& network = context.cluster.get_network();
-  const auto id = network.add_fault({std::move(is_affected), max_delay});
+  const auto id = network.add_fault({std::move(is_affected), max_delay, lane});
   return [&network, id] { network.remove_fault(id); };
 }
 
@@ -174,6 +175,20 @@ FaultEnd begin_partial_cut(FaultContext& context, NodeIndex node) {
     return (sender == node && ((receivers >> (receiver % 64)) & 1U) != 0) ||
            (receiver == node && ((senders >> (sender % 64)) & 1U) != 0);
   });
+}
+
+// The node answers every ping, but transfers no tail to or from any peer, or to
+// or from each peer with probability 1/2.
+FaultEnd begin_bulk_lane_cut(FaultContext& context, NodeIndex node) {
+  const std::uint64_t peers = context.random.draw_one_in(2)
+                                  ? ~std::uint64_t{0}
+                                  : context.random.draw_bits();
+  const auto is_affected = [=](NodeIndex sender, NodeIndex receiver) {
+    const NodeIndex peer = sender == node ? receiver : sender;
+    return (sender == node || receiver == node) &&
+           ((peers >> (peer % 64)) & 1U) != 0;
+  };
+  return begin_link_fault(context, is_affected, 0, Lane::kBulk);
 }
 
 // The node still reaches its replicas, and does not learn of its eviction.
@@ -287,6 +302,7 @@ constexpr std::array kFaultTypes = {
     define_machine_fault("outbound cut", begin_outbound_cut, 1),
     define_machine_fault("inbound cut", begin_inbound_cut, 1),
     define_machine_fault("partial cut", begin_partial_cut, 3),
+    define_machine_fault("bulk lane cut", begin_bulk_lane_cut, 1),
     define_machine_fault("cut from coordinator", begin_cut_from_coordinator, 1),
     define_machine_fault("pair isolation", begin_pair_isolation, 1),
     define_machine_fault("network delay", begin_network_delay, 2),

@@ -64,11 +64,13 @@ bool SimulatedNetwork::accepts_connection(Endpoint& target,
               connection.sender, connection.sender_disk_id) == nullptr);
 }
 
-bool SimulatedNetwork::is_cut(NodeIndex sender, NodeIndex receiver) const {
+bool SimulatedNetwork::is_cut(NodeIndex sender, NodeIndex receiver,
+                              Lane lane) const {
   if (sender == receiver) return false;
   return silent_nodes_.contains(receiver) ||
          std::any_of(faults_.begin(), faults_.end(), [&](const auto& entry) {
            return entry.second.max_delay == 0 &&
+                  entry.second.lane.value_or(lane) == lane &&
                   entry.second.is_affected(sender, receiver);
          });
 }
@@ -114,7 +116,8 @@ void SimulatedNetwork::schedule_delivery(const ConnectionPointer& connection,
 void SimulatedNetwork::deliver_packets(const ConnectionPointer& connection) {
   const Time now = environment_.get_time();
   std::deque<Packet>& packets = connection->packets;
-  const bool is_link_cut = is_cut(connection->sender, connection->receiver);
+  const bool is_link_cut =
+      is_cut(connection->sender, connection->receiver, connection->lane);
   if (is_link_cut &&
       now < packets.front().send_time + options_.connection_timeout) {
     schedule_delivery(connection, environment_.get_random().draw_uniform(
@@ -185,8 +188,8 @@ void SimulatedNetwork::fail_connection(Connection& connection) {
 void SimulatedNetwork::fail_connections_to(NodeIndex receiver) {
   for (Endpoint* const endpoint : endpoints_) {
     if (endpoint == nullptr) continue;
-    const bool is_reset_lost =
-        silent_nodes_.contains(receiver) || is_cut(receiver, endpoint->index_);
+    const bool is_reset_lost = silent_nodes_.contains(receiver) ||
+                               is_cut(receiver, endpoint->index_, Lane::kLive);
     endpoint->visit_connections(receiver, [&](const ConnectionPointer& target) {
       environment_.schedule_task(
           is_reset_lost ? options_.connection_timeout : options_.max_latency,

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -26,6 +27,8 @@ struct LinkFault {
   std::function<bool(NodeIndex sender, NodeIndex receiver)> is_affected;
   // The largest added delay; 0 means that the link is cut.
   Duration max_delay = 0;
+  // Restricts a cut to this lane.
+  std::optional<Lane> lane;
 };
 
 // Connections between the nodes' Endpoints, with every loss and reordering that
@@ -99,7 +102,7 @@ class SimulatedNetwork {
   bool reaches_former_machine(NodeIndex observer, bool is_former,
                               NodeIndex node) const;
   bool accepts_connection(Endpoint& target, const Connection& connection) const;
-  bool is_cut(NodeIndex sender, NodeIndex receiver) const;
+  bool is_cut(NodeIndex sender, NodeIndex receiver, Lane lane) const;
   Duration draw_latency(const Connection& connection);
   void enqueue_message(const ConnectionPointer& connection, std::string message,
                        Time send_time);

@@ -129,10 +129,10 @@ absl::Status HoldingSource::add_derived_watermark(const TwinService& service,
   }
   batch.derived_watermark =
       derive_watermark(request, *now, service.get_genesis());
-  const Time true_time = get_cluster()
-                             .get_machine(service.get_node_index())
-                             .get_process()
-                             ->get_time();
+  // `service` may run on a former machine while the current one is off.
+  const auto process =
+      get_cluster().get_machine(service.get_node_index()).get_process();
+  const Time true_time = process ? process->get_time() : get_time();
   const Time limit =
       true_time + get_checker().get_clock_error() - request.max_disorder;
   if (batch.get_watermark() > limit) {

@@ -41,6 +41,7 @@ Connection::Connection(LinkContext& context, Socket socket)
       timer_(context.io_context),
       paced_executor_(context.io_context),
       queued_byte_total_(context.queued_byte_total),
+      min_acknowledgement_timeout_(context.min_acknowledgement_timeout),
       input_(kInitialBufferBytes, '\0') {
   if (context.tls_context) tls_stream_.emplace(socket_, *context.tls_context);
 }
@@ -80,8 +81,7 @@ void Connection::start_session(asio::ssl::stream_base::handshake_type role) {
   // An error here recurs in the first read.
   ErrorCode ignored;
   socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
-  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT,
-             &kAcknowledgementTimeoutMs, sizeof(kAcknowledgementTimeoutMs));
+  update_acknowledgement_timeout();
   if (!tls_stream_) return start_transfers();
   // A handshake takes milliseconds of CPU time, and a node that addresses the
   // whole cluster starts thousands at once.
@@ -166,6 +166,7 @@ void Connection::write_frames() {
     writing_.swap(pending_);
   }
   is_write_scheduled_ = !writing_.empty();
+  update_acknowledgement_timeout();
   // TLS sends each record by itself, which would make it a packet.
   if (const int is_corked = tls_stream_ && writing_.size() > kTlsRecordBytes;
       std::exchange(is_corked_, is_corked != 0) != (is_corked != 0)) {
@@ -184,6 +185,16 @@ void Connection::write_frames() {
   } else {
     socket_.async_write_some(buffer, std::move(handler));
   }
+}
+
+void Connection::update_acknowledgement_timeout() {
+  const int timeout_ms =
+      std::max(kAcknowledgementTimeoutMs,
+               static_cast<int>(min_acknowledgement_timeout_ / kMillisecond));
+  if (std::exchange(acknowledgement_timeout_ms_, timeout_ms) == timeout_ms)
+    return;
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT,
+             &timeout_ms, sizeof(timeout_ms));
 }
 
 void Connection::set_timeout(Duration timeout) {

@@ -70,6 +70,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read_frames();
   void deliver_frames();
   void write_frames();
+  void update_acknowledgement_timeout();
   void set_timeout(Duration timeout);
   void clear_timeout();
   void fail(const std::string& cause);
@@ -80,6 +81,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   boost::asio::steady_timer timer_;
   const PacedExecutor paced_executor_;
   std::size_t& queued_byte_total_;
+  const Duration& min_acknowledgement_timeout_;
+  int acknowledgement_timeout_ms_ = 0;
   Handler* handler_ = nullptr;
   bool is_connected_ = false;
   bool is_closed_ = false;

@@ -17,6 +17,7 @@ struct LinkContext {
   std::optional<boost::asio::ssl::context> tls_context;
   NetworkHandler* handler = nullptr;
   std::size_t queued_byte_total = 0;
+  Duration min_acknowledgement_timeout = 0;
   // As in pb::LinkHello.
   std::uint64_t session = 0;
   std::uint64_t next_sequence = 1;

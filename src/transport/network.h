@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.h"
 #include "transport/disk_owners.h"
 
 namespace twinwarp {
@@ -50,6 +51,9 @@ class Network {
   virtual void reset_link(NodeIndex peer) = 0;
 
   virtual std::size_t get_queued_bytes(NodeIndex peer, Lane lane) const = 0;
+
+  // No open connection fails for a shorter silence of its peer than `timeout`.
+  virtual void set_min_acknowledgement_timeout(Duration /*timeout*/) {}
 
   DiskOwners& get_disk_owners() { return disk_owners_; }
 

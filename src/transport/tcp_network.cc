@@ -99,6 +99,10 @@ class AsioNetwork : public TcpNetwork {
     }
   }
 
+  void set_min_acknowledgement_timeout(Duration timeout) override {
+    context_.min_acknowledgement_timeout = timeout;
+  }
+
   std::size_t get_queued_bytes(NodeIndex peer, Lane lane) const override {
     const auto found = peers_.find(peer);
     if (found == peers_.end()) return 0;

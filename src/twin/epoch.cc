@@ -150,6 +150,10 @@ absl::StatusOr<pb::SpeculativeReply> Epoch::read_state(
 }
 
 void Epoch::tick() {
+  for (const NodeIndex primary :
+       std::exchange(state_.view.unreachable_primaries, {})) {
+    monitor_.probe_peer(primary);
+  }
   // Overload delays writes on a disk that works.
   const Duration max_write_delay =
       context_.get_call_timeout() * (state_.view.flow ? 4 : 1);
@@ -295,7 +299,11 @@ void Epoch::report_wave(const Wave& wave) {
       active_->admission.create_flow_report(report.is_ingest_blocked());
   report.set_is_revocation_overdue(active_->grants.is_revocation_overdue());
   *report.mutable_max_delay() = monitor_.take_max_delay();
-  *report.mutable_load() = active_->load.create_report(monitor_);
+  // A drained node neither has LPs to lose nor gets those of a slow node.
+  if (find_member(get_configuration(), context_.get_index())->state() !=
+      pb::Member::DRAINED) {
+    *report.mutable_load() = active_->load.create_report(monitor_);
+  }
   add_warnings(report);
   // The maximum keeps the reports in order.
   reported_time_ = std::max(reported_time_, gvt.minimum_time);

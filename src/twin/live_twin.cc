@@ -177,9 +177,15 @@ void LiveTwin::read_speculative_state(ObjectIndex object,
   run_with_retries<pb::SpeculativeReply>(
       context_.tasks, context_.create_request_schedule(),
       [this, request, lp = context_.model.object_lps[object]](
-          Duration remaining_time, int, Callback<pb::SpeculativeReply> reply) {
+          Duration remaining_time, int failure_count,
+          Callback<pb::SpeculativeReply> reply) {
+        // Every second attempt is relayed, in case only the link has failed.
+        const std::vector<PeerRoute> routes =
+            context_.list_routes(get_primary(state_.view.configuration, lp), 0);
         context_.messenger.call_peer(
-            get_primary(state_.view.configuration, lp), Lane::kBulk, request,
+            failure_count % 2 == 0 ? routes.back()
+                                   : routes[failure_count / 2 % routes.size()],
+            Lane::kBulk, request,
             std::min(context_.get_call_timeout(), remaining_time),
             std::move(reply));
       },

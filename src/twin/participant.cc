@@ -29,6 +29,8 @@ void Participant::tick() {
   context_.backoff.set_recovering(!is_active());
   context_.backoff.set_objects_per_node(context_.model.object_lps.size() /
                                         context_.genesis.node_count());
+  context_.messenger.set_silent_link_timeout(
+      context_.get_silent_link_timeout());
   if (epoch_) epoch_->tick();
   connector_.tick();
   const Time now = context_.get_running_time();

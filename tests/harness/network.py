@@ -62,6 +62,20 @@ class Network:
     ) -> contextlib.AbstractContextManager[None]:
         return self._apply_action("filter hook input priority 0", links, "drop")
 
+    def drop_large_packets(
+        self, links: Iterable[Link]
+    ) -> contextlib.AbstractContextManager[None]:
+        """Acts like an MTU mismatch, which pings pass and transfers do not."""
+        action = "meta length > 1500 drop"
+        return self._apply_action("filter hook input priority 0", links, action)
+
+    def drop_connection_requests(
+        self, links: Iterable[Link]
+    ) -> contextlib.AbstractContextManager[None]:
+        """Acts like a stateful firewall, which leaves the open lanes working."""
+        action = "tcp flags == syn drop"
+        return self._apply_action("filter hook input priority 0", links, action)
+
     @contextlib.contextmanager
     def delay_packets(self, links: Iterable[Link], delay: float) -> Iterator[None]:
         """Routes packets through a TUN device, which works without sch_netem."""

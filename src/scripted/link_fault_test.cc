@@ -1,0 +1,150 @@
+#include "scripted/cluster_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+// Faults of single links and lanes, whose ends keep answering other nodes.
+class LinkFaultTest : public ClusterFixture {
+ protected:
+  void cut_bulk_lanes(NodeIndex node) {
+    for (const NodeIndex peer : get_cluster().list_nodes()) {
+      if (peer != node)
+        get_cluster().get_network().cut_lane(node, peer, Lane::kBulk);
+    }
+  }
+
+  // Returns how long `node` takes to learn that the current time is committed.
+  Duration measure_commit_delay(NodeIndex node) {
+    const Time start_time = get_cluster().get_time();
+    EXPECT_TRUE(wait_for_commit(node));
+    return get_cluster().get_time() - start_time;
+  }
+};
+
+TEST_F(LinkFaultTest, ANodeThatCannotTransferATailIsEvictedUntilItCan) {
+  // Node 0 coordinates, and both nodes gain LPs of node 5.
+  for (const NodeIndex node : {1, 0}) {
+    SCOPED_TRACE(::testing::Message() << "node=" << node);
+    ScriptedCluster& cluster = start_cluster({.node_count = 6});
+    cut_bulk_lanes(node);
+    cluster.stop_nodes({5});
+    ASSERT_LT(measure_commit_delay(3), 15 * kSecond);
+    expect_steady_progress(3);
+    EXPECT_THAT(list_members(3, pb::Member::EVICTED), ElementsAre(node, 5));
+    EXPECT_THAT(read_status(3).warnings(),
+                Contains(HasSubstr("cannot exchange data")));
+
+    cluster.get_network().heal_links();
+    cluster.run_for(5 * kSecond);
+    EXPECT_THAT(list_members(3, pb::Member::EVICTED), ElementsAre(5));
+  }
+}
+
+TEST_F(LinkFaultTest, ANodeWithoutBulkLanesDelaysNoCommitByAskingToJoin) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.stop_nodes({3});
+  ASSERT_TRUE(wait_for_commit(0, 3 * kSecond));
+  cut_bulk_lanes(3);
+  cluster.start_nodes({3});
+  for (int count = 0; count < 30; ++count)
+    ASSERT_LT(measure_commit_delay(0), 2 * kSecond);
+  EXPECT_THAT(list_members(0, pb::Member::EVICTED), ElementsAre(3));
+}
+
+TEST_F(LinkFaultTest, TheOnlyCopyOfATailIsReadWithoutItsBulkLane) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  ASSERT_TRUE(write_reading(0, 5));
+  cut_bulk_lanes(7);
+  cluster.stop_nodes({5, 6});
+  cluster.run_for(30 * kSecond);
+  ASSERT_TRUE(wait_for_commit(3));
+  EXPECT_EQ(count_readings(3, 5), 1);
+}
+
+TEST_F(LinkFaultTest, RequestsAreRelayedAroundAnUnwatchedLink) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  cluster.get_network().cut_links(2, {6});
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_TRUE(write_reading(2, 6));
+    cluster.run_for(kSecond);
+  }
+  const auto state = cluster.wait_for_result(
+      start_future<SpeculativeState>([&](Callback<SpeculativeState> done) {
+        cluster.get_service(2).read_speculative_state(6, std::move(done));
+      }));
+  EXPECT_TRUE(state.ok()) << state.status();
+  EXPECT_THAT(list_members(0, pb::Member::EVICTED), IsEmpty());
+
+  cluster.get_network().heal_links();
+  ASSERT_TRUE(wait_for_commit(0));
+  EXPECT_EQ(count_readings(0, 6), 10);
+}
+
+TEST_F(LinkFaultTest, ARouterWithoutAnyRouteToAPrimaryDoesNotStopCommit) {
+  // Node 3 is a child of node 19, and node 12 of node 0. Each keeps only the
+  // links to its parent and its replica partners.
+  ScriptedCluster& cluster = start_cluster({.node_count = 20});
+  const auto create_batch = [&] {
+    return IngestBatch{.source = "gateway",
+                       .watermark = cluster.get_time(),
+                       .readings = {{cluster.get_time(), 12}}};
+  };
+  ASSERT_TRUE(write_batch(3, create_batch()).ok());
+  for (const NodeIndex peer : cluster.list_nodes()) {
+    if (peer != 19 && (peer < 1 || peer > 5))
+      cluster.get_network().cut_links(3, {peer});
+    if (peer != 0 && (peer < 10 || peer > 14))
+      cluster.get_network().cut_links(12, {peer});
+  }
+  const Time cut_time = cluster.get_time();
+  IngestBatch batch = create_batch();
+  while (cluster.get_time() < cut_time + 40 * kSecond) {
+    if (write_batch(3, batch).ok()) batch = create_batch();
+    cluster.run_for(100 * kMillisecond);
+  }
+  EXPECT_GT(read_commit_point(7).value(), cluster.get_time() - 5 * kSecond);
+  EXPECT_THAT(list_members(7, pb::Member::EVICTED), SizeIs(::testing::Le(2)));
+}
+
+TEST_F(LinkFaultTest, CommandsAreRelayedToTheCoordinator) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  cluster.get_network().cut_links(6, {0});
+  cluster.run_for(4 * kSecond);
+  const absl::Status status = run_command([&](StatusCallback done) {
+    cluster.get_service(6).set_drained(6, true, std::move(done));
+  });
+  ASSERT_TRUE(status.ok()) << status;
+  EXPECT_THAT(read_status(6).drained_nodes(), ElementsAre(6));
+}
+
+TEST_F(LinkFaultTest, ANewCoordinatorKnowsTheBrokenLinks) {
+  // Each eviction brings the next cut link into use.
+  ScriptedCluster& cluster = start_cluster({.node_count = 16});
+  cluster.get_network().cut_links(10, {11, 14});
+  cluster.get_network().cut_links(9, {12});
+  ASSERT_LT(measure_commit_delay(6), 12 * kSecond);
+  cluster.run_for(kMinute);
+  cluster.stop_nodes(
+      {cluster.get_service(6).get_configuration().coordinator()});
+  EXPECT_LT(measure_commit_delay(6), 2 * kSecond);
+}
+
+TEST_F(LinkFaultTest, ALongFailureTimeoutOutlastsTheFixedTimeouts) {
+  ClusterOptions options{.node_count = 6};
+  options.settings.set_failure_timeout(12 * kSecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  cluster.get_network().cut_links(5, cluster.list_nodes());
+  cluster.run_for(11 * kSecond);
+  EXPECT_THAT(list_members(0, pb::Member::EVICTED), IsEmpty());
+  cluster.run_for(20 * kSecond);
+  EXPECT_THAT(list_members(0, pb::Member::EVICTED), ElementsAre(5));
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
