@@ -21,3 +21,10 @@ A chunk's boundaries are fixed when it is filled, so a scan or a transfer needs 
 The last 4 MiB stay unpacked, because revoking from a packed chunk decodes and encodes it.
 
 Each batch and each chunk has one full state of every object in it, and a chunk has at most 8 MiB of states. A state of several MiB so gains little.
+
+## The memory account
+
+Charging all changes and events repeated [an earlier mistake](tail-memory.md). The simulator's disks cannot spill, so with a budget of
+1 MiB the packed history took 680 KiB. The refusals that followed took one seed of about 6,000 (50005186) past 2 s of lag. Packing
+uncommitted chunks too left the size as it was. Changes and events now count only up to the tails' share, two fifths of the budget.
+With a nearly full disk, the excess stays in memory uncounted.

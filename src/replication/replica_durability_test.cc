@@ -188,6 +188,12 @@ TEST_F(ReplicaDurabilityTest, UncommittedReadingsDoNotPreventTruncation) {
   EXPECT_GT(node.replicas->find_replica(0)->base_sequence, 300);
 }
 
+TEST_F(ReplicaDurabilityTest, ChangesCountUpToTheShareOfTheTails) {
+  for (int step = 0; step < 20'000; ++step) node.append_step(0);
+  EXPECT_EQ(node.replicas->limit_memory(),
+            node.context.memory_budget_bytes / 5 * 2);
+}
+
 TEST_F(ReplicaDurabilityTest, ATailIsLoggedAgainOnceItsSegmentIsDurable) {
   seal_in_steps(1);
   EXPECT_EQ(node.replicas->find_replica(0)->base_sequence, 0);

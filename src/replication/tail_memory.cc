@@ -32,6 +32,12 @@ void TailMemory::limit_caches() {
 }
 
 std::size_t TailMemory::get_used_bytes(std::size_t reading_count) const {
+  const std::size_t total_bytes = get_total_bytes(reading_count);
+  return std::clamp(context_.memory_budget_bytes / 5 * 2,
+                    total_bytes - total_size_.history_bytes, total_bytes);
+}
+
+std::size_t TailMemory::get_total_bytes(std::size_t reading_count) const {
   return (reading_count -
           std::min(reading_count, total_size_.packed_reading_count)) *
              kBytesPerReading +
@@ -52,11 +58,11 @@ void TailMemory::pack_excess(std::size_t reading_count, Time commit_time,
   const std::size_t limit_bytes =
       reading_count * kBytesPerReading > 3 * fifth_bytes ? fifth_bytes
                                                          : 2 * fifth_bytes;
-  const bool is_large = get_used_bytes(reading_count) > limit_bytes;
+  const bool is_large = get_total_bytes(reading_count) > limit_bytes;
   // Uncommitted readings stay unpacked until they have left no room in the
   // MemoryAccount. That slows every source but the one that commit waits for.
   const bool packs_uncommitted =
-      get_used_bytes(reading_count) >
+      get_total_bytes(reading_count) >
       std::max(4 * fifth_bytes, kMinUncommittedBytes);
   std::size_t chunk_allowance = is_large ? kMaxChunksPerStep : 0;
   // Admission does not slow the changes down, so packing must keep up with

@@ -28,6 +28,9 @@ class TailMemory {
                    absl::FunctionRef<bool(LpIndex)> is_being_copied);
   // Returns null if the disk lacks the space.
   Storage* find_spill_storage() const;
+  // Changes and events count up to the tails' share of the budget, above which
+  // they are spilled. If that fails, refusals would only delay the commit that
+  // frees them.
   std::size_t get_used_bytes(std::size_t reading_count) const;
 
  private:
@@ -39,6 +42,7 @@ class TailMemory {
   };
 
   void limit_caches();
+  std::size_t get_total_bytes(std::size_t reading_count) const;
 
   const NodeContext& context_;
   const std::function<Segment*(LpIndex)> find_tail_;
