@@ -22,6 +22,9 @@ struct ResendOptions {
   bool resends_late_states = false;
   // A duplicate that changes the quality of the value at its timestamp.
   bool resends_quality_changes = false;
+  // The source sends one request at a time, and sequences restart in each. So
+  // of two states with one timestamp, the later arrival counts.
+  bool is_ordered_by_arrival = false;
 };
 
 struct IngestBatch {

@@ -179,6 +179,7 @@ void ReadingRouter::send_part(Part part) {
   const ResendOptions& options = part.submission->batch.resend_options;
   request.set_resends_late_states(options.resends_late_states);
   request.set_resends_quality_changes(options.resends_quality_changes);
+  request.set_is_ordered_by_arrival(options.is_ordered_by_arrival);
   for (const std::uint32_t position : part.positions) {
     append_reading(part.submission->batch.readings[position],
                    *request.mutable_readings());
