@@ -283,8 +283,12 @@ Time get_history_start(const ApiContext& context) {
       std::max(genesis.start_time(), genesis.settings().retention_floor());
   const Time commit_point = context.service.get_statistics().commit_point;
   if (retention == 0 || commit_point < start_time) return start_time;
-  return std::max(start_time, commit_point - retention +
-                                  std::min(retention / 4, kMaxRetentionMargin));
+  // The floor skips a downtime at once, so the margin applies to commit_point.
+  return std::max(
+      start_time,
+      get_retention_floor(
+          genesis.settings(),
+          commit_point + std::min(retention / 4, kMaxRetentionMargin)));
 }
 
 absl::Status confirm_interval(

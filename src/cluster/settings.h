@@ -43,9 +43,15 @@ inline Time get_retention_floor(const pb::Settings& settings,
                                 Time commit_time) {
   const Time floor =
       settings.has_retention_floor() ? settings.retention_floor() : kMinTime;
-  return settings.retention() == 0 || commit_time == kMinTime
-             ? floor
-             : std::max<Time>(floor, commit_time - settings.retention());
+  if (settings.retention() == 0 || commit_time == kMinTime) return floor;
+  Time time = commit_time - settings.retention();
+  for (auto downtime = settings.downtimes().rbegin();
+       downtime != settings.downtimes().rend() && time < downtime->end_time();
+       ++downtime) {
+    time -= std::min<Time>(downtime->end_time(), commit_time) -
+            std::min<Time>(downtime->begin_time(), commit_time);
+  }
+  return std::max(floor, time);
 }
 
 inline Duration get_max_hold(const pb::Settings& settings,

@@ -225,7 +225,6 @@ void Coordinator::start_recovery() {
   TWINWARP_CHECK(previous.epoch() < proposer_.get_ballot());
   configuration_.set_epoch(proposer_.get_ballot());
   configuration_.set_coordinator(context_.get_index());
-  *configuration_.mutable_settings() = context_.get_settings();
   membership_.set_lost_nodes(get_lost_nodes());
   std::uint32_t active_count = 0;
   for (pb::Member& member : membership_.finish_health_check(
@@ -255,6 +254,9 @@ void Coordinator::start_recovery() {
             fmt::join(proposer_.get_responsive_voters(), ", "))},
         true);
   }
+  *configuration_.mutable_settings() =
+      add_downtime(context_.get_settings(), proposer_.get_commit_time(),
+                   clock_.get_bounded_time());
   place_lps(previous, get_drained_nodes(), context_.model.lp_count,
             context_.get_replica_count(), configuration_);
   state_.balancer.apply_plan(configuration_);
@@ -294,6 +296,9 @@ void Coordinator::activate_epoch() {
   const auto set_configuration = [this](pb::ControlState& state) {
     *state.mutable_disk_owners() = create_disk_owners();
     *state.mutable_configuration() = configuration_;
+    if (configuration_.settings().version() > state.settings().version()) {
+      *state.mutable_settings() = configuration_.settings();
+    }
     auto& lost_nodes = *state.mutable_lost_nodes();
     const auto is_replaced = [this](const pb::LostNode& lost) {
       return is_participant(configuration_, lost.index()) &&
@@ -305,6 +310,7 @@ void Coordinator::activate_epoch() {
         lost_nodes.end());
   };
   proposer_.write_state(set_configuration, [this] {
+    context_.versions.record_settings(configuration_.settings());
     machine_.finish_activation(proposer_.get_commit_time(),
                                context_.get_running_time());
     spdlog::info("epoch {} is active: coordinator={} commit_time={} {}",

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -61,6 +62,30 @@ void activate_settings(const NodeContext& context, Proposer& proposer,
         context.versions.record_settings(settings);
         done();
       });
+}
+
+pb::Settings add_downtime(pb::Settings settings, Time commit_time, Time now) {
+  // These keep failovers out of the list, and so bound its length.
+  constexpr Duration kMinDowntime = 2 * kSecond;
+  constexpr int kRetentionDivisor = 100;
+  auto& downtimes = *settings.mutable_downtimes();
+  const Time last_end_time =
+      downtimes.empty() ? kMinTime : downtimes.rbegin()->end_time();
+  const Time end_time = now - settings.lateness();
+  if (settings.retention() == 0 ||
+      end_time - std::max(commit_time, last_end_time) <
+          std::max(kMinDowntime, settings.retention() / kRetentionDivisor)) {
+    return settings;
+  }
+  const Time floor = get_retention_floor(settings, commit_time);
+  if (commit_time > last_end_time) downtimes.Add()->set_begin_time(commit_time);
+  downtimes.rbegin()->set_end_time(end_time);
+  downtimes.erase(
+      downtimes.begin(),
+      std::ranges::upper_bound(downtimes, floor, {}, &pb::Downtime::end_time));
+  settings.set_version(settings.version() + 1);
+  settings.set_downtime_change_count(settings.downtime_change_count() + 1);
+  return settings;
 }
 
 const pb::Settings& get_newest_settings(const NodeContext& context,

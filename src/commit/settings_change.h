@@ -22,6 +22,10 @@ void request_settings(const NodeContext& context, Proposer& proposer,
 void activate_settings(const NodeContext& context, Proposer& proposer,
                        std::function<void()> done);
 
+// Returns the settings of an epoch that starts at `commit_time` and at the
+// wall-clock time `now`. If that is much later, they record it as downtime.
+pb::Settings add_downtime(pb::Settings settings, Time commit_time, Time now);
+
 // Includes a change that is not in effect yet.
 const pb::Settings& get_newest_settings(const NodeContext& context,
                                         const pb::ControlState& state);

@@ -89,6 +89,27 @@ TEST_F(SettingsTest, ALongerRetentionDoesNotClaimDeletedHistory) {
   EXPECT_TRUE(read_status(0).healthy());
 }
 
+TEST_F(SettingsTest, DowntimeDoesNotCountTowardRetention) {
+  ClusterOptions options;
+  options.settings.set_segment_duration(kSecond);
+  options.settings.set_retention(20 * kSecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  cluster.run_for(30 * kSecond);
+  const Time stop_time = read_commit_point(0).value();
+  for (int outage_count = 0; outage_count < 2; ++outage_count) {
+    cluster.stop_nodes(cluster.list_nodes());
+    cluster.run_for(40 * kSecond);
+    cluster.start_nodes(cluster.list_nodes());
+    ASSERT_TRUE(wait_for_commit(0));
+    cluster.run_for(3 * kSecond);
+    EXPECT_TRUE(query_instant(stop_time - 3 * kSecond).ok());
+    EXPECT_TRUE(absl::IsOutOfRange(query_instant(stop_time - 21 * kSecond)));
+  }
+  cluster.run_for(25 * kSecond);
+  EXPECT_TRUE(absl::IsOutOfRange(
+      query_instant(read_commit_point(0).value() - 21 * kSecond)));
+}
+
 // No repair copies them, so their damage would last.
 TEST_F(SettingsTest, NoSegmentStaysBelowARetentionFloorThatNoLongerMoves) {
   ClusterOptions options;
