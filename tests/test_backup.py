@@ -100,7 +100,9 @@ def test_restore_to_an_earlier_time(original, start_cluster):
     cluster.start()
     cluster.wait_for_commit(last_time)
     assert read_history(cluster, first_time, time)[0] == summaries[4:]
-    assert read_history(cluster, time, last_time)[1] == b""
+    assert read_history(cluster, time + 1, last_time)[1] == b""
+    outages = map(json.loads, read_history(cluster, time, time + 1)[1].splitlines())
+    assert {(x["value"], x["sequence"]) for x in outages} <= {(None, 2**32 - 1)}
 
 
 def test_restore_keeps_the_settings_of_cluster_set(start_cluster, tmp_path):
@@ -137,8 +139,11 @@ def flip_byte(path):
 
 
 def edit_manifest(directory, **changes):
+    """Writes the manifest as the formats 1 to 3 have it, without a checksum."""
     path = directory / "manifest.json"
-    path.write_text(json.dumps(json.loads(path.read_text()) | changes))
+    manifest = json.loads(path.read_text()) | changes
+    fields = ("format_version", "lp_count", "first_time", "last_time")
+    path.write_text(json.dumps({field: manifest[field] for field in fields}))
 
 
 @pytest.mark.parametrize(
@@ -175,10 +180,17 @@ def test_retention_expires_history_that_a_backup_keeps(start_cluster, tmp_path):
     command = ("backup", "--url", cluster.url, "--output", tmp_path / "old")
     assert "has expired" in run_twinwarp(*command, check=False).stderr
 
-    assert create_backup(cluster, tmp_path / "new")[0] > start_time
+    interval = create_backup(cluster, tmp_path / "new")
+    assert interval[0] > start_time
+    path = f"/v1/summary?at={interval[1]}"
+    expected = cluster.get_json(path)
     cluster.stop()
-    assert "retention=0 must be positive" in get_restore_error(
-        tmp_path / "new", tmp_path / "cluster", "--retention", "0s"
-    )
+    for retention in ("0s", "720h"):
+        restored = start_cluster(
+            "--retention", retention, backup=tmp_path / "new", node_count=1
+        )
+        assert restored.get_json(path) == expected
+        expired = restored.send_until_decided("GET", f"/v1/summary?at={start_time}")
+        assert expired.status == 410
     restored = start_cluster(backup=tmp_path / "new")
     wait_until(lambda: restored.get_json("/v1/status")["healthy"])

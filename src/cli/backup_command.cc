@@ -30,18 +30,16 @@ void add_backup_command(CLI::App& app) {
       ->capture_default_str();
   command.add_flag("--json", options->prints_json, "Print one JSON object");
   command.callback([options] {
-    const BackupInterval interval = get_or_throw(
+    const BackupArchive archive = get_or_throw(
         back_up_history(options->client, options->directory,
                         get_or_throw(parse_duration(options->timeout))));
-    const std::string first_time = format_time(interval.first_time);
-    const std::string last_time = format_time(interval.last_time);
+    print_gap_warnings(archive);
     if (options->prints_json) {
-      const nlohmann::json report = {{"first_time", first_time},
-                                     {"last_time", last_time}};
-      fmt::print("{}\n", report.dump());
+      fmt::print("{}\n", archive.describe_intervals().dump());
     } else {
       fmt::print("{} has the history from {} to {}\n", options->directory,
-                 first_time, last_time);
+                 format_time(archive.interval.first_time),
+                 format_time(archive.interval.last_time));
     }
   });
 }
@@ -76,10 +74,11 @@ void add_restore_command(CLI::App& app) {
       "--file-settings", options->restore.uses_file_settings,
       "Use the settings of --config although `cluster set` had changed them");
   command.callback([options] {
-    throw_if_error(restore_node(
-        get_or_throw(BackupArchive::open(options->directory)), options->restore,
-        get_or_throw(load_cluster_config(options->config_file)),
-        options->node));
+    const auto archive = get_or_throw(BackupArchive::open(options->directory));
+    const auto config = get_or_throw(load_cluster_config(options->config_file));
+    throw_if_error(
+        restore_node(archive, options->restore, config, options->node));
+    print_restore_warnings(archive, options->restore, config);
   });
 }
 

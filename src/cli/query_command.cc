@@ -41,6 +41,8 @@ void run_query(QueryOptions options) {
     target += fmt::format("{}{}={}", std::exchange(separator, '&'), name,
                           encode_url_component(value));
   }
+  // An export sends nothing while it searches history without readings.
+  if (options.report == "readings") options.client.timeout = kHour;
   HttpClient client(options.client);
   if (options.report == "readings") {
     return throw_if_error(client.stream_body(target, [](std::string_view text) {

@@ -85,7 +85,7 @@ void print_status(const json& status) {
              get_text(status, "commit_point"), status.at("epoch").dump(),
              status.at("object_count").dump(), status.at("lps").size());
   print_catch_up(status.value("catch_up", json()));
-  if (const json& nodes = status.at("absent_nodes"); !nodes.empty()) {
+  if (const json nodes = status.value("absent_nodes", json()); !nodes.empty()) {
     fmt::print("absent nodes: {}\n",
                fmt::join(nodes.get<std::vector<std::uint32_t>>(), ", "));
   }

@@ -59,8 +59,8 @@ void add_verify_command(CLI::App& app) {
         help);
   };
   add_time("--from", options->interval.from,
-           "Start from the committed state at this time; default: the start, "
-           "or the last model upgrade");
+           "Start from the committed state at this time; default: the start "
+           "of the retained history, or the last model upgrade");
   add_time("--at", options->interval.to,
            "Compare at this time; default: the commit point");
   command.add_flag("--json", options->prints_json, "Print one JSON object");

@@ -30,9 +30,8 @@ absl::StatusOr<Time> parse_time_field(const nlohmann::json& object,
   return parse_time(object.value(field, ""));
 }
 
-absl::StatusOr<pb::Genesis> fetch_revisions(HttpClient& client) {
-  TWINWARP_ASSIGN_OR_RETURN(const auto status,
-                            client.request_json("GET", "/v1/status"));
+absl::StatusOr<pb::Genesis> fetch_revisions(HttpClient& client,
+                                            const nlohmann::json& status) {
   if (const auto version = status.value("model_version", 0U);
       version != plant::kModelVersion) {
     return absl::FailedPreconditionError(
@@ -124,20 +123,26 @@ absl::Status replay_readings(HttpClient& client, const PartitionedModel& model,
   const plant::PlantDefinition& plant = model.get_plant().get_definition();
   SequentialEngine engine(*model.model, std::move(snapshot));
   std::string text;
-  TWINWARP_RETURN_IF_ERROR(client.stream_body(
-      fmt::format("/v1/readings?from={}&to={}", engine.get_time(), end_time),
-      [&](std::string_view piece) {
-        text += piece;
-        // 0 if there is no line break.
-        const std::size_t size = text.rfind('\n') + 1;
-        TWINWARP_ASSIGN_OR_RETURN(
-            const std::size_t count,
-            replay_lines({text.data(), size}, plant, engine));
-        result.reading_count += count;
-        text.erase(0, size);
-        return absl::OkStatus();
-      }));
-  engine.run_until(end_time);
+  const auto replay_piece = [&](std::string_view piece) {
+    text += piece;
+    // 0 if there is no line break.
+    const std::size_t size = text.rfind('\n') + 1;
+    TWINWARP_ASSIGN_OR_RETURN(const std::size_t count,
+                              replay_lines({text.data(), size}, plant, engine));
+    result.reading_count += count;
+    text.erase(0, size);
+    return absl::OkStatus();
+  };
+  // An export is silent while it finds no readings, and this client while it
+  // simulates. Short intervals keep both within the other side's timeout.
+  constexpr Duration kMaxExportLength = 5 * kMinute;
+  for (Time from = engine.get_time(); from < end_time;) {
+    const Time to = std::min(end_time, from + kMaxExportLength);
+    TWINWARP_RETURN_IF_ERROR(client.stream_body(
+        fmt::format("/v1/readings?from={}&to={}", from, to), replay_piece));
+    engine.run_until(to);
+    from = to;
+  }
   result.event_count += engine.get_event_count();
   snapshot = engine.take_snapshot();
   return absl::OkStatus();
@@ -160,8 +165,11 @@ absl::StatusOr<ReplayResult> replay_history(HttpClient& client,
                                                   format_time(result.time)));
   }
 
+  TWINWARP_ASSIGN_OR_RETURN(const auto status,
+                            client.request_json("GET", "/v1/status"));
   // A node that has answered a query knows every switch before its time.
-  TWINWARP_ASSIGN_OR_RETURN(const pb::Genesis genesis, fetch_revisions(client));
+  TWINWARP_ASSIGN_OR_RETURN(const pb::Genesis genesis,
+                            fetch_revisions(client, status));
   TWINWARP_RETURN_IF_ERROR(check_replayable(genesis, "at", result.time));
   std::optional<Time> from = interval.from;
   if (from) {
@@ -169,6 +177,12 @@ absl::StatusOr<ReplayResult> replay_history(HttpClient& client,
     TWINWARP_RETURN_IF_ERROR(check_replayable(genesis, "from", *from + 1));
   } else {
     from = find_model_end(genesis, plant::kModelVersion - 1);
+    TWINWARP_ASSIGN_OR_RETURN(const Time history_start,
+                              parse_time_field(status, "history_start"));
+    if (history_start > from.value_or(genesis.start_time()) &&
+        history_start <= result.time) {
+      from = history_start;
+    }
   }
   result.from = from.value_or(genesis.start_time());
 

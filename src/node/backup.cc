@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <atomic>
-#include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
 #include "cluster/settings.h"
+#include "node/backup_copier.h"
+#include "node/backup_reader.h"
 #include "node/cluster_operations.h"
 
 // journal/backup.md explains why a backup is not a copy of the nodes' disks.
@@ -17,34 +17,27 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Limits what a backup takes from the live twin.
-constexpr int kConnectionCount = 4;
 // The number of segments of each LP between two updates of the manifest.
 constexpr int kSegmentsPerStep = 20;
 // A first backup leaves out the history that could expire before it is copied.
 constexpr Duration kMaxExpiryMargin = 10 * kMinute;
 
-class RetryingClient {
- public:
-  RetryingClient(const ClientOptions& options, Duration retry_timeout)
-      : client_(options), retry_timeout_(retry_timeout) {}
-
-  absl::StatusOr<std::string> fetch_body(const std::string& target) {
-    ClientResponse response;
-    TWINWARP_RETURN_IF_ERROR(retry_until_available(
-        [&]() -> absl::Status {
-          TWINWARP_ASSIGN_OR_RETURN(response,
-                                    client_.send_request("GET", target));
-          return convert_to_status(response);
-        },
-        retry_timeout_));
-    return std::move(response.body);
+absl::StatusOr<std::vector<std::string>> fetch_drained_addresses(
+    const ClientOptions& options, Duration retry_timeout) {
+  HttpClient client(options);
+  nlohmann::json status;
+  TWINWARP_RETURN_IF_ERROR(retry_until_available(
+      [&]() -> absl::Status {
+        TWINWARP_ASSIGN_OR_RETURN(status, fetch_confirmed_status(client));
+        return absl::OkStatus();
+      },
+      retry_timeout));
+  std::vector<std::string> addresses;
+  for (const nlohmann::json& node : status.at("nodes")) {
+    if (node.at("drained") == true) addresses.push_back(node.at("address"));
   }
-
- private:
-  HttpClient client_;
-  Duration retry_timeout_;
-};
+  return addresses;
+}
 
 // Returns an archive of the cluster's retained history that is not written yet.
 absl::StatusOr<BackupArchive> describe_cluster(RetryingClient& client,
@@ -67,139 +60,174 @@ absl::StatusOr<BackupArchive> describe_cluster(RetryingClient& client,
   }
   TWINWARP_RETURN_IF_ERROR(
       check_format_version("the cluster", genesis.format_version()));
+  const Duration margin =
+      std::min<Duration>(genesis.settings().retention() / 2, kMaxExpiryMargin);
   archive.interval = {
-      std::max(genesis.start_time(), genesis.settings().retention_floor()),
+      std::max<Time>(
+          genesis.start_time(),
+          get_retention_floor(genesis.settings(), commit_point + margin)),
       commit_point};
-  if (const Duration retention = genesis.settings().retention()) {
-    archive.interval.first_time = std::max(
-        archive.interval.first_time,
-        commit_point - retention + std::min(retention / 2, kMaxExpiryMargin));
-  }
   return archive;
 }
 
-// Extends the file of `first` and the LPs after it with the history in `step`.
-absl::Status copy_file(RetryingClient& client, const BackupArchive& archive,
-                       SegmentId first, BackupInterval step) {
-  const SegmentLayout layout = archive.get_layout();
-  TWINWARP_ASSIGN_OR_RETURN(pb::BackupFile file, archive.read_segments(first));
-  const LpIndex end_lp =
-      std::min(first.lp + BackupArchive::kGroupSize, archive.lp_count);
-  bool has_changed = false;
-  for (SegmentId id = first; id.lp < end_lp; ++id.lp) {
-    if (id < layout.find_segment(id.lp, step.first_time) ||
-        id > layout.find_segment(id.lp, step.last_time)) {
-      continue;
-    }
-    const Time end_time = std::min(layout.get_end_time(id), step.last_time);
-    pb::BackupFile::Entry& entry = (*file.mutable_entries())[id.lp];
-    if (entry.end_time() >= end_time) continue;
-    entry.set_end_time(end_time);
-    TWINWARP_ASSIGN_OR_RETURN(*entry.mutable_segment(),
-                              client.fetch_body(fmt::format(
-                                  "/v1/segment?lp={}&at={}", id.lp, end_time)));
-    has_changed = true;
+absl::StatusOr<std::uint64_t> compute_backup_digest(
+    const BackupArchive& archive, Time time) {
+  BackupReader reader(archive);
+  std::uint64_t digest = 0;
+  for (LpIndex lp = 0; lp < archive.lp_count; ++lp) {
+    TWINWARP_ASSIGN_OR_RETURN(const Segment tail, reader.read_tail(lp, time));
+    digest += compute_digest(restore_snapshot(tail, time));
   }
-  return has_changed ? archive.write_segments(first, file) : absl::OkStatus();
+  return digest;
 }
 
-absl::Status copy_step(std::vector<RetryingClient>& clients,
-                       const BackupArchive& archive, BackupInterval step) {
-  const SegmentLayout layout = archive.get_layout();
-  const auto [first_index, last_index] =
-      layout.find_index_range(step.first_time, step.last_time);
-  std::vector<SegmentId> files;
-  for (SegmentIndex index = first_index; index <= last_index; ++index) {
-    for (LpIndex lp = 0; lp < archive.lp_count;
-         lp += BackupArchive::kGroupSize) {
-      files.push_back({lp, index});
-    }
-  }
-  std::atomic<std::size_t> next_file = 0;
-  const auto copy_files = [&](RetryingClient& client) {
-    absl::Status status;
-    for (std::size_t file = 0; (file = next_file++) < files.size();) {
-      status = copy_file(client, archive, files[file], step);
-      if (!status.ok()) next_file = files.size();
-    }
-    return status;
-  };
-  std::vector<std::future<absl::Status>> results;
-  results.reserve(clients.size());
-  for (RetryingClient& client : clients) {
-    results.push_back(
-        std::async(std::launch::async, copy_files, std::ref(client)));
-  }
-  absl::Status status;
-  for (auto& result : results) status.Update(result.get());
-  return status;
+absl::Status create_divergence_error(const BackupArchive& archive,
+                                     std::string_view evidence) {
+  return absl::FailedPreconditionError(fmt::format(
+      "the cluster does not continue the history that \"{}\" has through {}: "
+      "{}; if it runs on copied or older disks, start a backup in a new "
+      "directory",
+      archive.directory.string(), format_time(archive.interval.last_time),
+      evidence));
 }
 
-// Returns the backup that `cluster.directory` has, or begins one there.
-absl::StatusOr<BackupArchive> open_or_create(const BackupArchive& cluster) {
-  absl::StatusOr<BackupArchive> archive =
-      BackupArchive::open(cluster.directory);
-  if (absl::IsNotFound(archive.status())) {
-    archive = cluster;
-    archive->interval.last_time = cluster.interval.first_time;
-    TWINWARP_RETURN_IF_ERROR(archive->write_genesis());
+// Returns the time through which the files can stay: the end of the backup,
+// unless the last files are lost. Fails with kOutOfRange if that has expired.
+absl::StatusOr<Time> find_resume_time(RetryingClient& client,
+                                      const BackupArchive& archive) {
+  const Time first_time = archive.interval.first_time;
+  for (Time time = archive.interval.last_time; time >= first_time;
+       time -= archive.genesis.settings().segment_duration()) {
+    const absl::StatusOr<std::uint64_t> digest =
+        compute_backup_digest(archive, time);
+    if (absl::IsDataLoss(digest.status())) continue;
+    TWINWARP_RETURN_IF_ERROR(digest.status());
+    TWINWARP_ASSIGN_OR_RETURN(
+        const std::string summary,
+        client.fetch_body(fmt::format("/v1/summary?at={}", time)));
+    if (nlohmann::json::parse(summary).at("digest") == format_digest(*digest)) {
+      return time;
+    }
+    return create_divergence_error(
+        archive, "their digests differ at " + format_time(time));
   }
-  if (archive.ok() &&
-      archive->genesis.cluster_id() != cluster.genesis.cluster_id()) {
+  return first_time;
+}
+
+absl::Status check_same_cluster(const BackupArchive& archive,
+                                const BackupArchive& cluster) {
+  if (archive.genesis.cluster_id() != cluster.genesis.cluster_id()) {
     return absl::FailedPreconditionError(fmt::format(
         "\"{}\" is a backup of cluster {:016x}, not of cluster {:016x}",
-        cluster.directory.string(), archive->genesis.cluster_id(),
+        cluster.directory.string(), archive.genesis.cluster_id(),
         cluster.genesis.cluster_id()));
   }
-  // A switch is at or after every time that was backed up before it, so the
-  // existing files keep their meaning.
-  if (archive.ok() &&
-      (archive->genesis.format_version() < cluster.genesis.format_version() ||
-       archive->genesis.settings().version() <
-           cluster.genesis.settings().version() ||
-       get_newest_version(archive->genesis) <
-           get_newest_version(cluster.genesis))) {
-    archive->genesis = cluster.genesis;
-    TWINWARP_RETURN_IF_ERROR(archive->write_genesis());
+  const Time last_time = archive.interval.last_time;
+  if (cluster.interval.last_time < last_time) {
+    return create_divergence_error(
+        archive,
+        "it has commit_point=" + format_time(cluster.interval.last_time));
   }
-  return archive;
+  const auto list_switches = [last_time](const pb::Genesis& genesis) {
+    std::vector<std::pair<Time, RevisionId>> switches;
+    for (const pb::VersionSwitch& entry : genesis.switches()) {
+      if (entry.time() >= last_time) break;
+      switches.emplace_back(entry.time(), entry.revision_id());
+    }
+    return switches;
+  };
+  return list_switches(archive.genesis) == list_switches(cluster.genesis)
+             ? absl::OkStatus()
+             : create_divergence_error(archive,
+                                       "their plant edits or upgrades differ");
+}
+
+// Copies the history after `time`, and writes the manifest after each step.
+// Changes `archive` only as far as that is written.
+absl::Status copy_history(BackupCopier& copier, const BackupArchive& cluster,
+                          Time time, BackupArchive& archive) {
+  const Duration step_length =
+      kSegmentsPerStep * cluster.genesis.settings().segment_duration();
+  bool is_first_step = true;
+  do {
+    const Time end_time =
+        std::clamp(cluster.interval.last_time, time, time + step_length);
+    TWINWARP_RETURN_IF_ERROR(
+        copier.copy_step({archive.interval.first_time, time}, end_time));
+    // A new switch is at or after the end of the backup, so the existing files
+    // keep their meaning.
+    if (std::exchange(is_first_step, false)) {
+      archive.genesis = cluster.genesis;
+      TWINWARP_RETURN_IF_ERROR(archive.write_genesis());
+    }
+    archive.interval.last_time = time = end_time;
+    archive.drained_addresses = cluster.drained_addresses;
+    TWINWARP_RETURN_IF_ERROR(archive.write_manifest());
+  } while (time < cluster.interval.last_time);
+  return absl::OkStatus();
+}
+
+absl::Status extend_backup(RetryingClient& client, BackupCopier& copier,
+                           const BackupArchive& cluster,
+                           BackupArchive& archive) {
+  TWINWARP_RETURN_IF_ERROR(check_same_cluster(archive, cluster));
+  const absl::StatusOr<Time> time = find_resume_time(client, archive);
+  absl::Status status =
+      time.ok() ? copy_history(copier, cluster, *time, archive) : time.status();
+  const Time retained_time = cluster.interval.first_time;
+  if (!absl::IsOutOfRange(status) ||
+      retained_time <= archive.interval.last_time) {
+    return status;
+  }
+  archive.interval.retention = archive.genesis.settings().retention();
+  archive.earlier_intervals.push_back(
+      std::exchange(archive.interval, {retained_time, retained_time}));
+  return copy_history(copier, cluster, retained_time, archive);
 }
 
 }  // namespace
 
-absl::StatusOr<BackupInterval> back_up_history(
+absl::StatusOr<BackupArchive> back_up_history(
     const ClientOptions& client_options, const fs::path& directory,
     Duration retry_timeout) {
-  std::vector<RetryingClient> clients;
-  clients.reserve(kConnectionCount);
-  while (clients.size() < kConnectionCount) {
-    clients.emplace_back(client_options, retry_timeout);
-  }
   TWINWARP_RETURN_IF_ERROR(create_directories_durably(directory));
   TWINWARP_ASSIGN_OR_RETURN(const FileDescriptor lock,
                             lock_directory(directory, 0));
-  TWINWARP_ASSIGN_OR_RETURN(const BackupArchive cluster,
-                            describe_cluster(clients[0], directory));
-  TWINWARP_ASSIGN_OR_RETURN(BackupArchive archive, open_or_create(cluster));
-  const Duration step_length =
-      kSegmentsPerStep * cluster.genesis.settings().segment_duration();
-  Time& last_time = archive.interval.last_time;
-  do {
-    const BackupInterval step = {
-        last_time, std::clamp(cluster.interval.last_time, last_time,
-                              last_time + step_length)};
-    const absl::Status status = copy_step(clients, archive, step);
-    if (absl::IsOutOfRange(status)) {
-      return absl::OutOfRangeError(fmt::format(
-          "the backup ends at {}, and the history after that has expired; "
-          "start a backup in a new directory",
-          format_time(last_time)));
-    }
-    TWINWARP_RETURN_IF_ERROR(status);
-    last_time = step.last_time;
-    TWINWARP_RETURN_IF_ERROR(archive.write_manifest());
-  } while (last_time < cluster.interval.last_time);
-  return archive.interval;
+  RetryingClient client(client_options, retry_timeout);
+  TWINWARP_ASSIGN_OR_RETURN(BackupArchive cluster,
+                            describe_cluster(client, directory));
+  TWINWARP_ASSIGN_OR_RETURN(
+      cluster.drained_addresses,
+      fetch_drained_addresses(client_options, retry_timeout));
+  BackupCopier copier(client_options, retry_timeout, cluster);
+  absl::StatusOr<BackupArchive> archive = BackupArchive::open(directory);
+  absl::Status status = archive.status();
+  if (absl::IsNotFound(status)) {
+    archive = cluster;
+    status =
+        copy_history(copier, cluster, cluster.interval.first_time, *archive);
+  } else if (status.ok()) {
+    status = extend_backup(client, copier, cluster, *archive);
+  }
+  TWINWARP_RETURN_IF_ERROR(status);
+  status = copier.repair_files(*archive);
+  status.Update(archive->write_manifest());
+  TWINWARP_RETURN_IF_ERROR(status);
+  return archive;
+}
+
+void print_gap_warnings(const BackupArchive& archive) {
+  const std::vector<BackupInterval> intervals = archive.list_intervals();
+  for (std::size_t index = 1; index < intervals.size(); ++index) {
+    const BackupInterval& earlier = intervals[index - 1];
+    fmt::print(stderr,
+               "warning: the backup lacks the history from {0} to {1}, which "
+               "has expired; `restore --at {0}` restores the interval that "
+               "begins at {2}\n",
+               format_time(earlier.last_time),
+               format_time(intervals[index].first_time),
+               format_time(earlier.first_time));
+  }
 }
 
 }  // namespace twinwarp

@@ -9,10 +9,14 @@ namespace twinwarp {
 
 // Creates or extends the backup in `directory`, through the current commit
 // point. An interrupted call leaves a valid backup through an earlier time.
+// If the history after its end has expired, begins another interval.
 // Each request is repeated for `retry_timeout` while the cluster is
 // unavailable.
-absl::StatusOr<BackupInterval> back_up_history(
+absl::StatusOr<BackupArchive> back_up_history(
     const ClientOptions& client_options, const std::filesystem::path& directory,
     Duration retry_timeout);
+
+// Writes to standard error.
+void print_gap_warnings(const BackupArchive& archive);
 
 }  // namespace twinwarp

@@ -7,7 +7,9 @@
 #include "base/compression.h"
 #include "base/files.h"
 #include "cluster/settings.h"
+#include "node/backup_reader.h"
 #include "node/cluster_config.h"
+#include "node/secrets.h"
 
 namespace twinwarp {
 namespace {
@@ -56,15 +58,22 @@ absl::StatusOr<BackupArchive> BackupArchive::open(const fs::path& directory) {
   }
   TWINWARP_RETURN_IF_ERROR(
       check_format_version(path.string(), manifest["format_version"]));
-  const auto read_time = [&](const char* field) {
-    const json& value = manifest[field];
+  // Releases that write the formats 1 to 3 store only four fields.
+  constexpr std::size_t kOriginalFieldCount = 4;
+  const bool has_checksum = manifest.size() > kOriginalFieldCount;
+  const json checksum = manifest["sha256"];
+  manifest.erase("sha256");
+  if (has_checksum && checksum != compute_sha256(manifest.dump())) {
+    return create_damage_error(path);
+  }
+  const auto read_time = [](const json& value) {
     return parse_time(value.is_string() ? value.get<std::string>() : "");
   };
-  const absl::StatusOr<Time> first_time = read_time("first_time");
-  const absl::StatusOr<Time> last_time = read_time("last_time");
+  const absl::StatusOr<Time> first_time = read_time(manifest["first_time"]);
+  const absl::StatusOr<Time> last_time = read_time(manifest["last_time"]);
   const json& lp_count = manifest["lp_count"];
   if (!first_time.ok() || !last_time.ok() || !lp_count.is_number_unsigned() ||
-      lp_count.get<LpIndex>() == 0) {
+      lp_count.get<LpIndex>() == 0 || *first_time > *last_time) {
     return create_damage_error(path);
   }
   BackupArchive archive{.directory = directory,
@@ -72,7 +81,56 @@ absl::StatusOr<BackupArchive> BackupArchive::open(const fs::path& directory) {
                         .interval = {*first_time, *last_time}};
   TWINWARP_RETURN_IF_ERROR(
       read_message(directory / kGenesisFile, archive.genesis));
+  if (*first_time < archive.genesis.start_time()) {
+    return create_damage_error(path);
+  }
+  if (!has_checksum) {
+    // Damage may have shortened the interval. A longer one lacks its files.
+    archive.interval = BackupReader(archive).extend_interval(archive.interval);
+    return archive;
+  }
+  for (const json& interval : manifest.at("earlier_intervals")) {
+    archive.earlier_intervals.push_back(
+        {read_time(interval.at("first_time")).value(),
+         read_time(interval.at("last_time")).value(),
+         parse_duration(interval.at("retention").get<std::string>()).value()});
+  }
+  manifest.at("drained_addresses").get_to(archive.drained_addresses);
+  manifest.at("next_verified_index").get_to(archive.next_verified_index);
   return archive;
+}
+
+std::vector<BackupInterval> BackupArchive::list_intervals() const {
+  std::vector<BackupInterval> intervals = earlier_intervals;
+  intervals.push_back(interval);
+  return intervals;
+}
+
+json BackupArchive::describe_intervals() const {
+  const auto describe_interval = [](BackupInterval times) {
+    return json{{"first_time", format_time(times.first_time)},
+                {"last_time", format_time(times.last_time)}};
+  };
+  json description = describe_interval(interval);
+  json& earlier = description["earlier_intervals"] = json::array();
+  for (const BackupInterval times : earlier_intervals) {
+    earlier.emplace_back(describe_interval(times))["retention"] =
+        format_duration(times.retention.value_or(0));
+  }
+  return description;
+}
+
+pb::BackupFile BackupArchive::create_empty_file(SegmentIndex index) const {
+  pb::BackupFile file;
+  file.set_cluster_id(genesis.cluster_id());
+  file.set_index(index);
+  return file;
+}
+
+absl::Status BackupArchive::create_missing_error(SegmentId id) const {
+  return absl::DataLossError(fmt::format(
+      "the backup lacks segment {} of LP {}: \"{}\" is missing or outdated",
+      id.index, id.lp, get_file_path(id).string()));
 }
 
 fs::path BackupArchive::get_file_path(SegmentId id) const {
@@ -85,14 +143,10 @@ absl::StatusOr<pb::BackupFile> BackupArchive::read_segments(
     SegmentId id) const {
   pb::BackupFile file;
   const fs::path path = get_file_path(id);
-  if (!fs::exists(path)) {
-    file.set_cluster_id(genesis.cluster_id());
-    file.set_index(id.index);
-    return file;
-  }
+  if (!fs::exists(path)) return create_empty_file(id.index);
   TWINWARP_RETURN_IF_ERROR(read_message(path, file));
   if (file.cluster_id() != genesis.cluster_id() || file.index() != id.index) {
-    return absl::DataLossError(fmt::format(
+    return absl::FailedPreconditionError(fmt::format(
         "\"{}\" belongs to another backup or has been renamed", path.string()));
   }
   return file;
@@ -108,10 +162,13 @@ absl::Status BackupArchive::write_genesis() const {
 }
 
 absl::Status BackupArchive::write_manifest() const {
-  const json manifest = {{"format_version", genesis.format_version()},
-                         {"lp_count", lp_count},
-                         {"first_time", format_time(interval.first_time)},
-                         {"last_time", format_time(interval.last_time)}};
+  json manifest = describe_intervals();
+  manifest.update({{"format_version", genesis.format_version()},
+                   {"lp_count", lp_count},
+                   {"drained_addresses", drained_addresses},
+                   {"next_verified_index", next_verified_index}});
+  const std::string checksum = compute_sha256(manifest.dump());
+  manifest["sha256"] = checksum;
   return write_file_durably(directory / kManifestFile, manifest.dump(2) + "\n");
 }
 

@@ -1,7 +1,11 @@
 #pragma once
 
 #include <filesystem>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "cluster/version_history.h"
@@ -13,7 +17,18 @@ namespace twinwarp {
 struct BackupInterval {
   Time first_time = 0;
   Time last_time = 0;
+  // Of an interval before a gap, which a shorter one may have caused.
+  std::optional<Duration> retention;
 };
+
+inline bool contains_segment(const SegmentLayout& layout,
+                             BackupInterval interval, SegmentId id) {
+  return id >= layout.find_segment(id.lp, interval.first_time) &&
+         id <= layout.find_segment(id.lp, interval.last_time);
+}
+
+// In GET /v1/segment, precedes a later_segment_count and an encoded span.
+inline constexpr std::string_view kSpanResponsePrefix = "span";
 
 // The files of a backup directory; docs/operations.md lists them. A file
 // changes only by an atomic replacement that extends its history. Thread-safe.
@@ -29,9 +44,17 @@ struct BackupArchive {
     return create_segment_layout(genesis, lp_count);
   }
 
+  // Oldest first; the last one is `interval`.
+  std::vector<BackupInterval> list_intervals() const;
+  // Returns first_time, last_time and earlier_intervals.
+  nlohmann::json describe_intervals() const;
+
+  pb::BackupFile create_empty_file(SegmentIndex index) const;
   // These address the file that has, or would have, the segment `id`.
   std::filesystem::path get_file_path(SegmentId id) const;
-  // Returns a file without entries if there is none.
+  absl::Status create_missing_error(SegmentId id) const;
+  // Returns a file without entries if there is none, and kDataLoss for a
+  // damaged one.
   absl::StatusOr<pb::BackupFile> read_segments(SegmentId id) const;
   absl::Status write_segments(SegmentId id, const pb::BackupFile& file) const;
 
@@ -42,7 +65,14 @@ struct BackupArchive {
   std::filesystem::path directory;
   pb::Genesis genesis;
   LpIndex lp_count = 0;
+  // The newest one.
   BackupInterval interval;
+  // Each is followed by history that expired before it was copied.
+  std::vector<BackupInterval> earlier_intervals;
+  // The peer addresses of the nodes that were drained during the last run.
+  std::vector<std::string> drained_addresses;
+  // See BackupCopier::repair_files.
+  SegmentIndex next_verified_index = 0;
 };
 
 }  // namespace twinwarp

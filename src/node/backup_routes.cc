@@ -2,8 +2,10 @@
 
 #include "absl/strings/str_join.h"
 #include "api/routes.h"
+#include "base/record_codec.h"
 #include "history/segment_codec.h"
 #include "http/request_parsing.h"
+#include "node/backup_archive.h"
 
 namespace twinwarp {
 namespace {
@@ -79,12 +81,14 @@ absl::Status get_segment(ApiContext& context, HttpRequest& request,
       const auto lp,
       parse_integer_parameter(request, "lp", 0,
                               context.service.get_model().lp_count - 1));
+  TWINWARP_ASSIGN_OR_RETURN(const auto span,
+                            parse_integer_parameter(request, "span", 0, 1));
   if (!lp || !time) {
     return absl::InvalidArgumentError(
         "the query parameters lp and at are required");
   }
   context.service.query_history(
-      {.function = "segment",
+      {.function = span == 1U ? "span" : "segment",
        .from = *time,
        .to = *time,
        .lps = {static_cast<LpIndex>(*lp)},
@@ -99,19 +103,24 @@ absl::Status get_segment(ApiContext& context, HttpRequest& request,
 }  // namespace
 
 void add_backup_routes(ApiContext& context) {
-  context.service.register_history_function(
-      "segment", {.create_mapper =
-                      [](const MapArguments& arguments) {
-                        return std::make_unique<BackupMapper>(arguments);
-                      },
-                  .needs_model = false,
-                  .returns_encoded_segment = true});
+  HistoryFunction function = {
+      .create_mapper =
+          [](const MapArguments& arguments) {
+            return std::make_unique<BackupMapper>(arguments);
+          },
+      .needs_model = false,
+      .returns_encoded_segment = true};
+  context.service.register_history_function("segment", function);
+  function.map_span = [](const std::string& span, SegmentIndex later_count) {
+    return std::string(kSpanResponsePrefix) + encode_record(later_count) + span;
+  };
+  context.service.register_history_function("span", std::move(function));
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/cluster",
                             .handler = bind_context(context, get_genesis)});
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/segment",
-                            .query_parameters = {"lp", "at"},
+                            .query_parameters = {"lp", "at", "span"},
                             .confirmation = Confirmation::kBeforeRefusal,
                             .handler = bind_context(context, get_segment)});
 }

@@ -1,6 +1,7 @@
 #include "node/cluster_operations.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
 
 #include <future>
 #include <nlohmann/json.hpp>
@@ -27,11 +28,7 @@ absl::Status annotate_node_error(const ClusterConfig& config, NodeIndex node,
 
 // Returns kUnavailable unless the coordinator answers and no copy is missing.
 absl::StatusOr<json> fetch_repaired_status(HttpClient& client) {
-  TWINWARP_ASSIGN_OR_RETURN(json status,
-                            client.request_json("GET", "/v1/status"));
-  if (status.at("confirmed") != true) {
-    return absl::UnavailableError("the coordinator does not answer");
-  }
+  TWINWARP_ASSIGN_OR_RETURN(json status, fetch_confirmed_status(client));
   if (status.at("missing_segment_count") != 0) {
     return absl::UnavailableError(fmt::format(
         "missing_segment_count={}", status.at("missing_segment_count").dump()));
@@ -39,15 +36,27 @@ absl::StatusOr<json> fetch_repaired_status(HttpClient& client) {
   return status;
 }
 
+// A node is absent until failure_timeout has passed, and evicted afterwards.
+bool is_node_down(const json& node) {
+  return node.at("state") == "absent" || node.at("state") == "evicted";
+}
+
+absl::Status create_node_down_error(const json& node) {
+  return absl::UnavailableError(
+      fmt::format("node {} is {}", node.at("index").dump(),
+                  node.at("state").get<std::string>()));
+}
+
 absl::Status check_full_redundancy(HttpClient& client) {
   TWINWARP_ASSIGN_OR_RETURN(const json status, fetch_repaired_status(client));
+  // The upgrade runs this against release 0.1.0, which lacks the field.
+  const json lost_nodes = status.value("lost_nodes", json::array());
   for (const json& node : status.at("nodes")) {
-    if (node.at("state") == "evicted" && node.at("drained") != true) {
-      return absl::UnavailableError(
-          fmt::format("node {} is evicted", node.at("index").dump()));
+    if (is_node_down(node) && node.at("drained") != true) {
+      return create_node_down_error(node);
     }
     if (node.at("state") != "evicted" &&
-        std::ranges::count(status.at("lost_nodes"), node.at("index")) > 0) {
+        std::ranges::count(lost_nodes, node.at("index")) > 0) {
       return absl::UnavailableError(fmt::format(
           "node {} is declared lost and has yet to set its data aside",
           node.at("index").dump()));
@@ -62,6 +71,11 @@ absl::Status check_full_redundancy(HttpClient& client) {
 
 absl::Status check_node_has_no_lp(HttpClient& client, NodeIndex node) {
   TWINWARP_ASSIGN_OR_RETURN(const json status, fetch_repaired_status(client));
+  for (const json& member : status.at("nodes")) {
+    if (is_node_down(member) && member.at("replica_count") != 0) {
+      return create_node_down_error(member);
+    }
+  }
   for (const json& lp : status.at("lps")) {
     const json& replicas = lp.at("replicas");
     if (std::find(replicas.begin(), replicas.end(), node) != replicas.end()) {
@@ -76,7 +90,7 @@ absl::Status check_node_has_no_lp(HttpClient& client, NodeIndex node) {
 // a change, because a status may still describe the previous epoch.
 absl::Status wait_until_stable(const std::function<absl::Status()>& check,
                                Duration timeout) {
-  constexpr Duration kStableDuration = kSecond;
+  constexpr Duration kStableDuration = 1250 * kMillisecond;
   const SystemClock clock;
   Time last_failure_time = clock.get_monotonic_time();
   return retry_until_available(
@@ -97,6 +111,51 @@ absl::StatusOr<Duration> fetch_lateness(HttpClient& client) {
                             client.request_json("GET", "/v1/status"));
   return parse_duration(
       status.at("settings").at("lateness").get<std::string>());
+}
+
+absl::Status create_membership_error(const ClusterConfig& config,
+                                     NodeIndex node, const json& state) {
+  return annotate_node_error(
+      config, node,
+      absl::AlreadyExistsError("it already belongs to cluster " +
+                               state.at("cluster_id").dump()));
+}
+
+// Returns the genesis that an interrupted `cluster init` has left, if any.
+// Fails if a node belongs to another cluster, or to one that has started:
+// there, an empty control node must not get the initial register.
+absl::StatusOr<std::optional<pb::Genesis>> find_pending_genesis(
+    const ClusterConfig& config) {
+  std::optional<pb::Genesis> pending;
+  for (NodeIndex node = 0; node < config.nodes.size(); ++node) {
+    TWINWARP_ASSIGN_OR_RETURN(const json state, fetch_node_state(config, node));
+    if (state.at("cluster_id").is_null()) continue;
+    TWINWARP_ASSIGN_OR_RETURN(const ClientOptions options,
+                              get_admin_client_options(config, node));
+    TWINWARP_ASSIGN_OR_RETURN(
+        const ClientResponse response,
+        HttpClient(options).send_request("GET", "/v1/cluster/pending"));
+    pb::Genesis genesis;
+    if (response.status != 200 || !genesis.ParseFromString(response.body) ||
+        (pending && pending->cluster_id() != genesis.cluster_id())) {
+      return create_membership_error(config, node, state);
+    }
+    pending = std::move(genesis);
+  }
+  return pending;
+}
+
+absl::Status adopt_pending_genesis(const pb::Genesis& pending,
+                                   pb::Genesis& genesis) {
+  genesis.set_cluster_id(pending.cluster_id());
+  genesis.set_start_time(pending.start_time());
+  if (google::protobuf::util::MessageDifferencer::Equals(genesis, pending)) {
+    return absl::OkStatus();
+  }
+  return absl::AlreadyExistsError(fmt::format(
+      "an interrupted `cluster init` began cluster {:016x} with another plant "
+      "or configuration; repeat it with those, or empty each node's data_dir",
+      pending.cluster_id()));
 }
 
 }  // namespace
@@ -135,6 +194,13 @@ absl::StatusOr<json> fetch_node_state(const ClusterConfig& config,
   return state;
 }
 
+absl::StatusOr<json> fetch_confirmed_status(HttpClient& client) {
+  TWINWARP_ASSIGN_OR_RETURN(json status,
+                            client.request_json("GET", "/v1/status"));
+  if (status.at("confirmed") == true) return status;
+  return absl::UnavailableError("the coordinator does not answer");
+}
+
 absl::Status check_nodes_are_empty(const ClusterConfig& config,
                                    Duration timeout) {
   NodeIndex node = 0;
@@ -144,10 +210,7 @@ absl::Status check_nodes_are_empty(const ClusterConfig& config,
           TWINWARP_ASSIGN_OR_RETURN(const json state,
                                     fetch_node_state(config, node));
           if (state.at("cluster_id").is_null()) continue;
-          return annotate_node_error(
-              config, node,
-              absl::AlreadyExistsError("it already belongs to cluster " +
-                                       state.at("cluster_id").dump()));
+          return create_membership_error(config, node, state);
         }
         return absl::OkStatus();
       },
@@ -191,9 +254,18 @@ absl::Status initialize_cluster(const ClusterConfig& config, Duration timeout) {
   }
   TWINWARP_ASSIGN_OR_RETURN(const std::string plant_text,
                             read_file(config.plant_file));
-  TWINWARP_RETURN_IF_ERROR(check_nodes_are_empty(config, timeout));
-  TWINWARP_ASSIGN_OR_RETURN(const pb::Genesis genesis,
+  std::optional<pb::Genesis> pending;
+  TWINWARP_RETURN_IF_ERROR(retry_until_available(
+      [&]() -> absl::Status {
+        TWINWARP_ASSIGN_OR_RETURN(pending, find_pending_genesis(config));
+        return absl::OkStatus();
+      },
+      timeout));
+  TWINWARP_ASSIGN_OR_RETURN(pb::Genesis genesis,
                             create_genesis(config, plant_text));
+  if (pending) {
+    TWINWARP_RETURN_IF_ERROR(adopt_pending_genesis(*pending, genesis));
+  }
   TWINWARP_RETURN_IF_ERROR(send_genesis(config, genesis, timeout));
   TWINWARP_ASSIGN_OR_RETURN(const ClientOptions options,
                             get_admin_client_options(config, 0));

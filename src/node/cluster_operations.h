@@ -19,6 +19,9 @@ absl::Status retry_until_available(const std::function<absl::Status()>& attempt,
 absl::StatusOr<nlohmann::json> fetch_node_state(const ClusterConfig& config,
                                                 NodeIndex node);
 
+// Returns kUnavailable unless the coordinator answers GET /v1/status.
+absl::StatusOr<nlohmann::json> fetch_confirmed_status(HttpClient& client);
+
 // Waits for every configured node, and fails if one belongs to a cluster.
 absl::Status check_nodes_are_empty(const ClusterConfig& config,
                                    Duration timeout);
@@ -27,14 +30,15 @@ absl::Status check_nodes_are_empty(const ClusterConfig& config,
 absl::Status send_genesis(const ClusterConfig& config,
                           const pb::Genesis& genesis, Duration timeout);
 
-// Creates a cluster on running, empty nodes, and waits until it commits.
+// Creates a cluster on running, empty nodes, or finishes an interrupted call.
+// Waits until the cluster commits.
 absl::Status initialize_cluster(const ClusterConfig& config, Duration timeout);
 
 // The commit point stands still for `lateness` after a start. If that is long,
 // waits only for an active epoch.
 absl::Status wait_for_commit_advance(HttpClient& client, Duration timeout);
 
-// Waits until one more node may be stopped: only drained nodes are evicted,
+// Waits until one more node may be stopped: only drained nodes are down,
 // every control node votes, and all history has its copies.
 absl::Status wait_for_full_redundancy(HttpClient& client, Duration timeout);
 

@@ -34,6 +34,12 @@ fs::path get_token_path(const fs::path& directory, const std::string& name) {
   return directory / "tokens" / (name + ".token");
 }
 
+// Commands read files and write them back, so they must run one at a time.
+absl::StatusOr<FileDescriptor> lock_credentials(const fs::path& directory) {
+  constexpr int kTimeoutMs = 120'000;
+  return lock_directory(directory, kTimeoutMs);
+}
+
 // Returns {NAME: {"role", "sha256"}}.
 absl::StatusOr<json> read_token_hashes(const fs::path& directory) {
   const fs::path path = directory / kTokenHashesFile;
@@ -149,6 +155,7 @@ absl::StatusOr<Time> check_certificate_expiry(const fs::path& path) {
 
 absl::Status renew_certificates(const ClusterConfig& config) {
   const fs::path& directory = config.credentials_directory.value();
+  TWINWARP_ASSIGN_OR_RETURN(const auto lock, lock_credentials(directory));
   TWINWARP_ASSIGN_OR_RETURN(const CertifiedKey authority,
                             load_authority(directory));
   TWINWARP_ASSIGN_OR_RETURN(const std::string certificate,
@@ -161,10 +168,19 @@ absl::Status renew_certificates(const ClusterConfig& config) {
 absl::Status create_credentials(const ClusterConfig& config) {
   const fs::path& directory = config.credentials_directory.value();
   TWINWARP_RETURN_IF_ERROR(create_directories_durably(directory));
+  TWINWARP_ASSIGN_OR_RETURN(const auto lock, lock_credentials(directory));
   TWINWARP_RETURN_IF_ERROR(create_missing_authority(directory));
   TWINWARP_RETURN_IF_ERROR(
       issue_node_certificates(config, /*replaces_valid_ones=*/false));
   if (fs::exists(directory / kTokenHashesFile)) return absl::OkStatus();
+  // A token file shows neither its role nor whether it was revoked.
+  if (const fs::path path = get_token_path(directory, "").parent_path();
+      fs::exists(path) && !fs::is_empty(path)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "\"{}\" has tokens but no {}; copy that file from a node, or move "
+        "\"{}\" away to replace all tokens",
+        directory.string(), kTokenHashesFile, path.string()));
+  }
   json tokens;
   for (const auto& [role, unused] : get_roles()) {
     TWINWARP_RETURN_IF_ERROR(write_token(directory, role, role, tokens));
@@ -184,6 +200,7 @@ absl::Status add_token(const fs::path& directory, const std::string& name,
     return absl::InvalidArgumentError(
         fmt::format("--role=\"{}\" must be ingest, read, plan or admin", role));
   }
+  TWINWARP_ASSIGN_OR_RETURN(const auto lock, lock_credentials(directory));
   TWINWARP_ASSIGN_OR_RETURN(json tokens, read_token_hashes(directory));
   if (tokens.contains(name)) {
     return absl::AlreadyExistsError(
@@ -194,6 +211,7 @@ absl::Status add_token(const fs::path& directory, const std::string& name,
 }
 
 absl::Status revoke_token(const fs::path& directory, const std::string& name) {
+  TWINWARP_ASSIGN_OR_RETURN(const auto lock, lock_credentials(directory));
   TWINWARP_ASSIGN_OR_RETURN(json tokens, read_token_hashes(directory));
   if (tokens.erase(name) == 0) {
     return absl::NotFoundError(

@@ -42,15 +42,24 @@ absl::Status restore_cluster(LocalNodes& nodes,
   TWINWARP_RETURN_IF_ERROR(create_config(nodes, std::move(document), options));
   const RestoreOptions restore = {.label = generate_token(),
                                   .uses_file_settings = true};
+  // An interrupted call leaves no data directory, so it can be repeated.
+  const fs::path data_directory = nodes.get_directory() / "data";
+  const fs::path temporary = nodes.get_directory() / "pending-data";
+  fs::remove_all(temporary);
+  ClusterConfig config = nodes.get_config();
   for (const NodeIndex node : nodes.list_nodes()) {
-    absl::Status status =
-        restore_node(archive, restore, nodes.get_config(), node);
+    fs::path& path = config.nodes[node].data_directory;
+    path = temporary / path.filename();
+    absl::Status status = restore_node(archive, restore, config, node);
     if (status.ok()) continue;
-    fs::remove_all(nodes.get_directory() / "data");
+    fs::remove_all(temporary);
     return status;
   }
-  return write_file_durably(nodes.get_directory() / kPlantHashFile,
-                            "unknown, because it came from a backup");
+  print_restore_warnings(archive, restore, config);
+  TWINWARP_RETURN_IF_ERROR(
+      write_file_durably(nodes.get_directory() / kPlantHashFile,
+                         "unknown, because it came from a backup"));
+  return rename_durably(temporary, data_directory);
 }
 
 absl::Status prepare_new_cluster(LocalNodes& nodes,
@@ -77,6 +86,15 @@ absl::Status prepare_new_cluster(LocalNodes& nodes,
                                               compute_sha256(plant_text)));
   return write_file_durably(directory / kPendingGenesisFile,
                             genesis.SerializeAsString());
+}
+
+// Returns the options of `cluster up` that a node reads when it starts.
+auto get_startup_options(const ClusterConfig& config) {
+  return std::tie(config.credentials_directory, config.tag_map_file,
+                  config.memory_budget_bytes, config.scenario_thread_count,
+                  config.forecast_horizon, config.baseline_threshold,
+                  config.slow_lp.lp, config.slow_lp.event_time,
+                  config.has_unbounded_optimism);
 }
 
 absl::Status prepare_restart(LocalNodes& nodes,
@@ -115,6 +133,18 @@ absl::Status prepare_restart(LocalNodes& nodes,
   if (requested.seed != stored.seed) {
     return reject_option(fmt::format("--seed={}", requested.seed),
                          fmt::format("has seed {}", stored.seed));
+  }
+  if (requested.initial_downtime != stored.initial_downtime) {
+    return reject_option(
+        "--initial-downtime=" + format_duration(requested.initial_downtime),
+        "was created with " + format_duration(stored.initial_downtime));
+  }
+  if (get_startup_options(requested) != get_startup_options(stored) &&
+      std::ranges::all_of(nodes.list_nodes(), [&](NodeIndex node) {
+        return nodes.is_running(node);
+      })) {
+    return reject_option("an option in " + options.config_changes.dump(),
+                         "is running; run `twinwarp cluster down` first");
   }
   for (const SettingField& field : kSettingFields) {
     const Duration value = get_setting(requested.settings, field);

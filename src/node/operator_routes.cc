@@ -14,8 +14,14 @@ namespace {
 
 constexpr std::size_t kMaxGenesisBytes = 64 << 20;
 
-StatusCallback respond_with_status(const Responder& responder) {
-  return [responder](const absl::Status& status) {
+StatusCallback respond_with_status(
+    const Responder& responder,
+    absl::StatusCode refusal_code = absl::StatusCode::kAlreadyExists) {
+  return [responder, refusal_code](const absl::Status& status) {
+    // kFailedPrecondition would have the code not_committed.
+    if (absl::IsFailedPrecondition(status)) {
+      return responder.send_error(absl::Status(refusal_code, status.message()));
+    }
     if (!status.ok()) return responder.send_error(status);
     responder.send_response({.status = 204});
   };
@@ -60,6 +66,18 @@ absl::Status create_cluster(TwinNode& twin, const HttpRequest& request,
 absl::StatusOr<TwinService*> get_joined_service(TwinNode& twin) {
   if (TwinService* service = twin.get_service()) return service;
   return absl::UnavailableError("this node has not joined a cluster");
+}
+
+absl::Status get_pending_genesis(TwinNode& twin, const HttpRequest& /*request*/,
+                                 const Responder& responder) {
+  if (twin.get_service() == nullptr || twin.has_started()) {
+    return absl::NotFoundError(
+        "this node has no cluster that has yet to start");
+  }
+  responder.send_response(
+      {.content_type = "application/x-protobuf",
+       .body = twin.get_service()->get_genesis().SerializeAsString()});
+  return absl::OkStatus();
 }
 
 absl::Status change_settings(TwinNode& twin, const HttpRequest& request,
@@ -116,13 +134,7 @@ absl::Status declare_lost(TwinNode& twin, const HttpRequest& request,
   return change_node(twin, request, [&](TwinService& service, NodeIndex node) {
     service.declare_lost(
         node,
-        [responder](const absl::Status& status) {
-          // kFailedPrecondition would have the code not_committed.
-          respond_with_status(responder)(
-              absl::IsFailedPrecondition(status)
-                  ? absl::InvalidArgumentError(status.message())
-                  : status);
-        },
+        respond_with_status(responder, absl::StatusCode::kInvalidArgument),
         command_id.value_or(0), responder.get_client()->check_awaited);
   });
 }
@@ -157,6 +169,10 @@ void add_operator_routes(Router& router, NodeIndex index,
                     .confirmation = Confirmation::kNone,
                     .allows_late_execution = true,
                     .handler = bind_twin(create_cluster)});
+  router.add_route({.method = "GET",
+                    .pattern = "/v1/cluster/pending",
+                    .confirmation = Confirmation::kNone,
+                    .handler = bind_twin(get_pending_genesis)});
   router.add_route({.method = "PATCH",
                     .pattern = "/v1/settings",
                     .confirmation = Confirmation::kNone,

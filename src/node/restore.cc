@@ -12,8 +12,11 @@
 #include "consensus/voter.h"
 #include "history/codec.h"
 #include "history/segment_store.h"
+#include "ingest/gate_sources.h"
 #include "membership/placement.h"
 #include "model/live_plant.h"
+#include "node/backup.h"
+#include "node/backup_reader.h"
 #include "node/secrets.h"
 #include "plant/model/plant_model.h"
 #include "replication/replica_store.h"
@@ -27,7 +30,27 @@ namespace fs = std::filesystem;
 // The restored disks are those of this epoch after a power cut.
 constexpr std::uint64_t kRestoredEpoch = 1;
 
+// Returns the history to restore.
+absl::StatusOr<BackupInterval> select_interval(const BackupArchive& archive,
+                                               const RestoreOptions& options) {
+  const Time time = options.time.value_or(archive.interval.last_time);
+  std::vector<std::string> descriptions;
+  for (BackupInterval interval : archive.list_intervals()) {
+    if (interval.first_time <= time && time <= interval.last_time) {
+      interval.last_time = time;
+      return interval;
+    }
+    descriptions.push_back(fmt::format("from {} to {}",
+                                       format_time(interval.first_time),
+                                       format_time(interval.last_time)));
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("--at={} is outside the backup, which is {}",
+                  format_time(time), fmt::join(descriptions, " and ")));
+}
+
 pb::Settings choose_restored_settings(const BackupArchive& archive,
+                                      BackupInterval interval,
                                       const RestoreOptions& options,
                                       pb::Settings settings) {
   const pb::Settings& saved = archive.genesis.settings();
@@ -35,22 +58,28 @@ pb::Settings choose_restored_settings(const BackupArchive& archive,
   settings.set_version(saved.version());
   // The configuration file has no such field.
   *settings.mutable_source_max_holds() = saved.source_max_holds();
-  if (saved.version() == 0 || options.uses_file_settings) return settings;
+  settings.set_downtime_change_count(saved.downtime_change_count());
+  for (const pb::Downtime& downtime : saved.downtimes()) {
+    if (downtime.begin_time() >= interval.last_time) break;
+    *settings.add_downtimes() = downtime;
+  }
+  if (interval.first_time > archive.genesis.start_time()) {
+    settings.set_retention_floor(interval.first_time);
+  }
+  if (saved.version() == saved.downtime_change_count() ||
+      options.uses_file_settings) {
+    return settings;
+  }
   settings.set_lateness(saved.lateness());
   settings.set_max_hold(saved.max_hold());
   settings.set_failure_timeout(saved.failure_timeout());
-  settings.set_retention(saved.retention());
+  settings.set_retention(interval.retention.value_or(saved.retention()));
   return settings;
 }
 
-absl::Status check_compatibility(const BackupArchive& archive, Time time,
-                                 const pb::Settings& settings) {
-  const auto [first_time, last_time] = archive.interval;
-  if (time < first_time || time > last_time) {
-    return absl::InvalidArgumentError(fmt::format(
-        "--at={} is outside the backup, which is from {} to {}",
-        format_time(time), format_time(first_time), format_time(last_time)));
-  }
+// Returns the model that follows `time`, if the backup fits `settings`.
+absl::StatusOr<PartitionedModel> load_compatible_model(
+    const BackupArchive& archive, Time time, const pb::Settings& settings) {
   const Duration duration = archive.genesis.settings().segment_duration();
   if (settings.segment_duration() != duration) {
     return absl::InvalidArgumentError(
@@ -58,25 +87,13 @@ absl::Status check_compatibility(const BackupArchive& archive, Time time,
                     format_duration(settings.segment_duration()),
                     format_duration(duration)));
   }
-  // The cluster would report the earlier history as lost.
-  const Duration age = SystemClock().get_wall_time() - first_time;
-  const Duration limit = std::max(age, archive.genesis.settings().retention());
-  if (first_time > std::max(archive.genesis.start_time(),
-                            archive.genesis.settings().retention_floor()) &&
-      settings.retention() != archive.genesis.settings().retention() &&
-      (settings.retention() == 0 || settings.retention() > limit)) {
-    return absl::InvalidArgumentError(fmt::format(
-        "retention={} must be positive and at most {}, because the backup "
-        "begins at {}",
-        format_duration(settings.retention()), format_duration(limit),
-        format_time(first_time)));
-  }
   TWINWARP_RETURN_IF_ERROR(
       check_model_support(archive.genesis, plant::kModelVersion));
   TWINWARP_ASSIGN_OR_RETURN(
-      const PartitionedModel model,
-      load_live_plant(create_model_source(archive.genesis, 0)));
-  if (model.lp_count == archive.lp_count) return absl::OkStatus();
+      PartitionedModel model,
+      load_live_plant(create_model_source(
+          archive.genesis, find_revision_id(archive.genesis, time))));
+  if (model.lp_count == archive.lp_count) return model;
   return absl::DataLossError(
       fmt::format("the backup's manifest has lp_count={}, but its plant has {}",
                   archive.lp_count, model.lp_count));
@@ -94,14 +111,11 @@ pb::Genesis create_restored_genesis(const BackupArchive& archive, Time time,
       genesis.switches().end());
   genesis.set_node_count(config.nodes.size());
   *genesis.mutable_settings() = settings;
-  if (archive.interval.first_time > genesis.start_time()) {
-    genesis.mutable_settings()->set_retention_floor(
-        archive.interval.first_time);
-  }
   // The order in which a map is serialized differs between processes.
   genesis.mutable_settings()->clear_source_max_holds();
-  const std::string hash = compute_sha256(
-      fmt::format("{} {} {}", time, label, genesis.SerializeAsString()));
+  const std::string hash = compute_sha256(fmt::format(
+      "{} {} {} {}", time, label, fmt::join(archive.drained_addresses, " "),
+      genesis.SerializeAsString()));
   genesis.set_cluster_id(std::stoull(hash.substr(0, 16), nullptr, 16) | 1);
   *genesis.mutable_settings()->mutable_source_max_holds() =
       settings.source_max_holds();
@@ -109,7 +123,9 @@ pb::Genesis create_restored_genesis(const BackupArchive& archive, Time time,
 }
 
 pb::ControlState create_control_state(const ClusterConfig& config,
-                                      LpIndex lp_count) {
+                                      const BackupArchive& archive) {
+  const std::uint32_t replica_count = get_replica_count(config.nodes.size());
+  std::set<NodeIndex> drained_nodes;
   pb::ControlState state;
   pb::Configuration& configuration = *state.mutable_configuration();
   configuration.set_epoch(kRestoredEpoch);
@@ -118,19 +134,50 @@ pb::ControlState create_control_state(const ClusterConfig& config,
     member.set_index(node);
     member.set_address(format_host_port(config.nodes[node].address));
     member.set_url(config.nodes[node].url);
+    // The entry of a removed node stays in the configuration file.
+    if (std::ranges::count(archive.drained_addresses, member.address()) > 0 &&
+        config.nodes.size() - drained_nodes.size() > replica_count) {
+      member.set_state(pb::Member::DRAINED);
+      drained_nodes.insert(node);
+      state.add_drained_nodes(node);
+    }
   }
-  place_lps({}, {}, lp_count, get_replica_count(config.nodes.size()),
-            configuration);
+  place_lps({}, drained_nodes, archive.lp_count, replica_count, configuration);
   return state;
+}
+
+// The backup lacks the readings after `time`, so the silence of a gate there is
+// an outage, as after a lost hold, and not a production stop.
+pb::Readings create_gap_readings(const Model& model, const Segment& tail,
+                                 Time time) {
+  std::map<SensorIndex, Value::Type> last_types;
+  for (const Reading& reading : restore_last_readings(tail, time)) {
+    last_types[reading.sensor] = reading.value.get_type();
+  }
+  pb::Readings readings;
+  for (const auto& [sensor, type] : last_types) {
+    if (type != Value::Type::kBadQuality && model.has_sensor(sensor) &&
+        model.is_silence_significant(sensor)) {
+      append_reading(
+          {time + 1, sensor, kLostHoldSequence, Value::from_bad_quality()},
+          readings);
+    }
+  }
+  return readings;
 }
 
 // Fills a new database with the history through one time.
 class HistoryWriter {
  public:
-  HistoryWriter(const BackupArchive& archive, Time time)
-      : archive_(archive), layout_(archive.get_layout()), time_(time) {
+  HistoryWriter(const BackupArchive& archive, BackupInterval interval,
+                const Model& model)
+      : archive_(archive),
+        layout_(archive.get_layout()),
+        interval_(interval),
+        time_(interval.last_time),
+        model_(model) {
     log_.set_epoch(kRestoredEpoch);
-    log_.set_commit_time(time);
+    log_.set_commit_time(time_);
   }
 
   // `lps` is sorted. `batch` is written last.
@@ -142,42 +189,65 @@ class HistoryWriter {
           boost::asio::post(io_context_, std::move(function));
         }));
     SegmentStore segments(*storage_);
-    const Time first_time = archive_.interval.first_time;
     const auto [first_index, last_index] =
-        layout_.find_index_range(first_time, time_);
+        layout_.find_index_range(interval_.first_time, time_);
     for (SegmentIndex index = first_index; index <= last_index; ++index) {
       for (const LpIndex lp : lps) {
         const SegmentId id = {lp, index};
-        if (id >= layout_.find_segment(lp, first_time) &&
-            id <= layout_.find_segment(lp, time_)) {
+        if (contains_segment(layout_, interval_, id)) {
           TWINWARP_RETURN_IF_ERROR(write_segment(id, segments));
         }
       }
       TWINWARP_RETURN_IF_ERROR(write_durably({}));
     }
+    file_.Clear();
+    BackupReader reader(archive_);
+    for (const LpIndex lp : lps) TWINWARP_RETURN_IF_ERROR(log_tail(lp, reader));
     write_initial_log(log_, batch);
     return write_durably(std::move(batch));
   }
 
  private:
+  struct PendingSpan {
+    SegmentId first;
+    pb::BackupFile::Entry entry;
+  };
+
   absl::Status write_segment(SegmentId id, SegmentStore& segments) {
     if (file_.index() != id.index || !file_.entries().contains(id.lp)) {
       TWINWARP_ASSIGN_OR_RETURN(file_, archive_.read_segments(id));
     }
     pb::BackupFile::Entry& entry = (*file_.mutable_entries())[id.lp];
-    if (entry.end_time() < std::min(layout_.get_end_time(id), time_)) {
-      return absl::DataLossError(fmt::format(
-          "the backup lacks segment {} of LP {}: \"{}\" is missing or outdated",
-          id.index, id.lp, archive_.get_file_path(id).string()));
+    const auto span = spans_.find(id.lp);
+    const bool is_in_span =
+        span != spans_.end() &&
+        id.index <=
+            span->second.first.index + span->second.entry.later_segment_count();
+    if (entry.end_time() < std::min(layout_.get_end_time(id), time_) ||
+        (entry.segment().empty() && !is_in_span)) {
+      return archive_.create_missing_error(id);
     }
-    if (id < layout_.find_segment(id.lp, time_)) {
+    const bool is_tail = id == layout_.find_segment(id.lp, time_);
+    if (entry.segment().empty() && !is_tail) return absl::OkStatus();
+    if (span != spans_.end()) {
+      segments.store_span(span->second.first, id.index - 1,
+                          std::move(*span->second.entry.mutable_segment()));
+      spans_.erase(span);
+    }
+    if (is_tail) return absl::OkStatus();
+    if (entry.later_segment_count() > 0) {
+      spans_[id.lp] = {id, std::move(entry)};
+    } else {
       segments.store_segment(id, std::move(*entry.mutable_segment()), {});
-      return absl::OkStatus();
     }
-    TWINWARP_ASSIGN_OR_RETURN(const Segment tail,
-                              decode_segment(entry.segment()));
+    return absl::OkStatus();
+  }
+
+  absl::Status log_tail(LpIndex lp, BackupReader& reader) {
+    TWINWARP_ASSIGN_OR_RETURN(const Segment tail, reader.read_tail(lp, time_));
     pb::Reset& reset = *log_.add_entries()->mutable_reset();
-    reset.set_lp(id.lp);
+    reset.set_lp(lp);
+    *reset.mutable_readings() = create_gap_readings(model_, tail, time_);
     reset.set_epoch(kRestoredEpoch);
     reset.set_covered_time(time_);
     reset.set_tail(encode_segment(tail, time_));
@@ -196,7 +266,11 @@ class HistoryWriter {
 
   const BackupArchive& archive_;
   const SegmentLayout layout_;
+  const BackupInterval interval_;
   const Time time_;
+  const Model& model_;
+  // Each is stored once its last segment is known.
+  std::map<LpIndex, PendingSpan> spans_;
   // The file that was read last.
   pb::BackupFile file_;
   pb::LogRecord log_;
@@ -210,10 +284,13 @@ absl::Status restore_node(const BackupArchive& archive,
                           const RestoreOptions& options,
                           const ClusterConfig& config, NodeIndex node) {
   TWINWARP_RETURN_IF_ERROR(check_node_index(config, node));
-  const Time time = options.time.value_or(archive.interval.last_time);
+  TWINWARP_ASSIGN_OR_RETURN(const BackupInterval interval,
+                            select_interval(archive, options));
+  const Time time = interval.last_time;
   const pb::Settings settings =
-      choose_restored_settings(archive, options, config.settings);
-  TWINWARP_RETURN_IF_ERROR(check_compatibility(archive, time, settings));
+      choose_restored_settings(archive, interval, options, config.settings);
+  TWINWARP_ASSIGN_OR_RETURN(const PartitionedModel model,
+                            load_compatible_model(archive, time, settings));
   const fs::path& data_directory = config.nodes[node].data_directory;
   TWINWARP_RETURN_IF_ERROR(create_directories_durably(data_directory));
   TWINWARP_ASSIGN_OR_RETURN(const FileDescriptor lock,
@@ -227,7 +304,7 @@ absl::Status restore_node(const BackupArchive& archive,
 
   const pb::Genesis genesis =
       create_restored_genesis(archive, time, options.label, config, settings);
-  pb::ControlState state = create_control_state(config, archive.lp_count);
+  pb::ControlState state = create_control_state(config, archive);
   *state.mutable_switches() = genesis.switches();
   WriteBatch batch;
   write_genesis(genesis, node, batch);
@@ -237,13 +314,28 @@ absl::Status restore_node(const BackupArchive& archive,
   const fs::path temporary = data_directory / "restoring";
   fs::remove_all(temporary);
   absl::Status status =
-      HistoryWriter(archive, time)
+      HistoryWriter(archive, interval, *model.model)
           .write_database(temporary,
                           list_replica_lps(state.configuration(), node),
                           std::move(batch));
   if (status.ok()) return rename_durably(temporary, target);
   fs::remove_all(temporary);
   return status;
+}
+
+void print_restore_warnings(const BackupArchive& archive,
+                            const RestoreOptions& options,
+                            const ClusterConfig& config) {
+  print_gap_warnings(archive);
+  const BackupInterval interval = select_interval(archive, options).value();
+  const pb::Settings settings =
+      choose_restored_settings(archive, interval, options, config.settings);
+  const Time floor = get_retention_floor(settings, interval.last_time);
+  if (floor <= interval.first_time) return;
+  fmt::print(stderr,
+             "warning: with retention={}, the restored cluster deletes its "
+             "history before {}\n",
+             format_duration(settings.retention()), format_time(floor));
 }
 
 }  // namespace twinwarp

@@ -27,4 +27,10 @@ absl::Status restore_node(const BackupArchive& archive,
                           const RestoreOptions& options,
                           const ClusterConfig& config, NodeIndex node);
 
+// Names on standard error the history that a restore leaves out or lets expire.
+// Requires: restore_node has succeeded with these arguments.
+void print_restore_warnings(const BackupArchive& archive,
+                            const RestoreOptions& options,
+                            const ClusterConfig& config);
+
 }  // namespace twinwarp

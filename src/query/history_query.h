@@ -77,6 +77,9 @@ struct HistoryFunction {
   // The mapper only encodes the segment. A whole sealed one that is no span is
   // so returned as it is stored.
   bool returns_encoded_segment = false;
+  // If set, it replaces the mapper for a segment of a stored span. It gets the
+  // encoded span, and the number of later segments in that.
+  std::function<std::string(std::string, std::uint64_t)> map_span;
   // If set, the function reads no history. It has one result for each node,
   // which is empty if the node did not answer.
   std::function<std::string(std::string_view argument)> map_node;

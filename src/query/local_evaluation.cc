@@ -135,6 +135,11 @@ void LocalEvaluation::scan_sealed_segment() {
     const absl::StatusOr<VersionIndex> version =
         item_.encoded_scan->open_segment();
     if (!version.ok()) return load_segment();
+    if (const auto& map_span = function_.definition.map_span;
+        map_span && item_.encoded_scan->is_span()) {
+      return finish_item(map_span(item_.encoded_scan->take_encoded(),
+                                  id.index - item_.id.index));
+    }
     if (function_.definition.returns_encoded_segment &&
         !item_.encoded_scan->is_span() &&
         item_.arguments.to == context_.node.get_layout().get_end_time(id)) {

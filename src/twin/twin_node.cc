@@ -75,6 +75,7 @@ class TwinNode::Implementation {
   }
 
   TwinService* get_service() { return twin_ ? &*twin_ : nullptr; }
+  bool has_started() const { return twin_ && twin_->has_started(); }
   Messenger& get_messenger() { return messenger_; }
 
   void handle_message(NodeIndex sender, Lane lane, std::string_view message) {
@@ -218,6 +219,8 @@ void TwinNode::create_cluster(const pb::Genesis& genesis, StatusCallback done) {
 }
 
 TwinService* TwinNode::get_service() { return implementation_->get_service(); }
+
+bool TwinNode::has_started() const { return implementation_->has_started(); }
 
 void TwinNode::handle_message(NodeIndex sender, Lane lane,
                               std::string_view message) {

@@ -64,6 +64,8 @@ class TwinNode : public NetworkHandler {
 
   // Null until the genesis is known.
   TwinService* get_service();
+  // Whether this node's disk has taken part in an epoch.
+  bool has_started() const;
 
   void handle_message(NodeIndex sender, Lane lane,
                       std::string_view message) override;

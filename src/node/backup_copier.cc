@@ -1,0 +1,200 @@
+#include "node/backup_copier.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <utility>
+
+#include "base/record_codec.h"
+#include "node/cluster_operations.h"
+
+namespace twinwarp {
+namespace {
+
+// Limits what a backup takes from the live twin.
+constexpr int kConnectionCount = 4;
+// Keeps the duration of a run independent of the backup's size.
+constexpr std::uintmax_t kMaxVerifiedBytes = std::uintmax_t{1} << 30;
+constexpr std::uint32_t kFirstFormatWithSpans = 4;
+
+}  // namespace
+
+absl::StatusOr<std::string> RetryingClient::fetch_body(
+    const std::string& target) {
+  ClientResponse response;
+  TWINWARP_RETURN_IF_ERROR(retry_until_available(
+      [&]() -> absl::Status {
+        TWINWARP_ASSIGN_OR_RETURN(response,
+                                  client_.send_request("GET", target));
+        return convert_to_status(response);
+      },
+      retry_timeout_));
+  return std::move(response.body);
+}
+
+BackupCopier::BackupCopier(const ClientOptions& options, Duration retry_timeout,
+                           BackupArchive cluster)
+    : cluster_(std::move(cluster)), layout_(cluster_.get_layout()) {
+  clients_.reserve(kConnectionCount);
+  while (clients_.size() < kConnectionCount) {
+    clients_.emplace_back(options, retry_timeout);
+  }
+}
+
+absl::Status BackupCopier::copy_step(BackupInterval interval, Time end_time) {
+  // A step that failed may have left one.
+  TWINWARP_RETURN_IF_ERROR(finish_write());
+  const auto [first_index, last_index] =
+      layout_.find_index_range(interval.last_time, end_time);
+  for (SegmentId id = {0, first_index}; id.index <= last_index; ++id.index) {
+    for (id.lp = 0; id.lp < cluster_.lp_count;
+         id.lp += BackupArchive::kGroupSize) {
+      TWINWARP_RETURN_IF_ERROR(
+          update_file(id, {interval.first_time, end_time}, interval.last_time));
+    }
+  }
+  return finish_write();
+}
+
+absl::Status BackupCopier::repair_files(BackupArchive& archive) {
+  const SegmentIndex start_index = archive.next_verified_index;
+  std::uintmax_t verified_bytes = 0;
+  absl::Status loss;
+  for (const BackupInterval interval : archive.list_intervals()) {
+    ranges_.clear();
+    const auto [first_index, last_index] =
+        layout_.find_index_range(interval.first_time, interval.last_time);
+    for (SegmentId id = {0, first_index}; id.index <= last_index; ++id.index) {
+      const bool reads_files =
+          id.index >= start_index && verified_bytes < kMaxVerifiedBytes;
+      if (reads_files) {
+        archive.next_verified_index = id.index + 1;
+      } else {
+        ranges_.clear();
+      }
+      for (id.lp = 0; id.lp < cluster_.lp_count;
+           id.lp += BackupArchive::kGroupSize) {
+        std::error_code error;
+        const std::uintmax_t size = file_size(archive.get_file_path(id), error);
+        if (!error && !reads_files) continue;
+        if (!error) verified_bytes += size;
+        absl::Status status = update_file(id, interval, kMaxTime);
+        if (status.ok()) continue;
+        if (!absl::IsOutOfRange(status)) return status;
+        loss.Update(absl::DataLossError(fmt::format(
+            "the new history is copied, but \"{}\" is missing, outdated or "
+            "damaged, and its history has expired; replace it by an intact "
+            "copy, or start a backup in a new directory",
+            archive.get_file_path(id).string())));
+      }
+    }
+    TWINWARP_RETURN_IF_ERROR(finish_write());
+  }
+  if (verified_bytes < kMaxVerifiedBytes) archive.next_verified_index = 0;
+  return loss;
+}
+
+absl::Status BackupCopier::update_file(SegmentId first, BackupInterval interval,
+                                       Time valid_time) {
+  absl::StatusOr<pb::BackupFile> file = cluster_.read_segments(first);
+  if (absl::IsDataLoss(file.status())) {
+    fmt::print(stderr, "warning: {}\n", std::string(file.status().message()));
+    file = cluster_.create_empty_file(first.index);
+  }
+  TWINWARP_RETURN_IF_ERROR(file.status());
+  const LpIndex end_lp =
+      std::min(first.lp + BackupArchive::kGroupSize, cluster_.lp_count);
+  std::vector<LpIndex> missing_lps;
+  bool has_changed = false;
+  for (SegmentId id = first; id.lp < end_lp; ++id.lp) {
+    if (!contains_segment(layout_, interval, id)) continue;
+    const Time end_time =
+        std::min(layout_.get_end_time(id), interval.last_time);
+    pb::BackupFile::Entry& entry = (*file->mutable_entries())[id.lp];
+    if (std::min<Time>(entry.end_time(), valid_time) >= end_time &&
+        accept_entry(id, entry)) {
+      continue;
+    }
+    has_changed = true;
+    entry.Clear();
+    entry.set_end_time(end_time);
+    const EntryRange& range = ranges_[id.lp];
+    if (!range.is_fetched || id.index <= range.first_index ||
+        id.index > range.last_index) {
+      missing_lps.push_back(id.lp);
+    }
+  }
+  if (!has_changed) return absl::OkStatus();
+  TWINWARP_RETURN_IF_ERROR(fetch_entries(missing_lps, *file));
+  TWINWARP_RETURN_IF_ERROR(finish_write());
+  pending_write_ =
+      std::async(std::launch::async, [this, first, file = *std::move(file)] {
+        return cluster_.write_segments(first, file);
+      });
+  return absl::OkStatus();
+}
+
+bool BackupCopier::accept_entry(SegmentId id,
+                                const pb::BackupFile::Entry& entry) {
+  const auto range = ranges_.find(id.lp);
+  if (entry.segment().empty()) {
+    return range == ranges_.end() || id.index <= range->second.last_index;
+  }
+  if (range == ranges_.end() || range->second.first_index != id.index) {
+    ranges_[id.lp] = {id.index, id.index + entry.later_segment_count()};
+  }
+  return true;
+}
+
+absl::Status BackupCopier::fetch_entries(const std::vector<LpIndex>& lps,
+                                         pb::BackupFile& file) {
+  auto& entries = *file.mutable_entries();
+  std::atomic<std::size_t> next_index = 0;
+  const auto fetch_remaining = [&](RetryingClient& client) {
+    absl::Status status;
+    for (std::size_t index = 0; (index = next_index++) < lps.size();) {
+      status = fetch_entry(client, lps[index], entries.at(lps[index]));
+      if (!status.ok()) next_index = lps.size();
+    }
+    return status;
+  };
+  std::vector<std::future<absl::Status>> results;
+  for (RetryingClient& client : clients_) {
+    if (results.size() == lps.size()) break;
+    results.push_back(
+        std::async(std::launch::async, fetch_remaining, std::ref(client)));
+  }
+  absl::Status status;
+  for (auto& result : results) status.Update(result.get());
+  TWINWARP_RETURN_IF_ERROR(status);
+  for (const LpIndex lp : lps) {
+    ranges_[lp] = {file.index(),
+                   file.index() + entries.at(lp).later_segment_count(),
+                   /*is_fetched=*/true};
+  }
+  return absl::OkStatus();
+}
+
+absl::Status BackupCopier::fetch_entry(RetryingClient& client, LpIndex lp,
+                                       pb::BackupFile::Entry& entry) const {
+  const bool allows_span =
+      cluster_.genesis.format_version() >= kFirstFormatWithSpans;
+  TWINWARP_ASSIGN_OR_RETURN(
+      std::string body, client.fetch_body(fmt::format(
+                            "/v1/segment?lp={}&at={}{}", lp, entry.end_time(),
+                            allows_span ? "&span=1" : "")));
+  if (std::string_view span = body; span.starts_with(kSpanResponsePrefix)) {
+    span.remove_prefix(kSpanResponsePrefix.size());
+    entry.set_later_segment_count(consume_record<SegmentIndex>(span));
+    body.erase(0, body.size() - span.size());
+  }
+  entry.set_segment(std::move(body));
+  return absl::OkStatus();
+}
+
+absl::Status BackupCopier::finish_write() {
+  return pending_write_.valid() ? pending_write_.get() : absl::OkStatus();
+}
+
+}  // namespace twinwarp

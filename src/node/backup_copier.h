@@ -1,0 +1,71 @@
+#pragma once
+
+#include <future>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "client/http_client.h"
+#include "node/backup_archive.h"
+
+namespace twinwarp {
+
+class RetryingClient {
+ public:
+  RetryingClient(const ClientOptions& options, Duration retry_timeout)
+      : client_(options), retry_timeout_(retry_timeout) {}
+
+  absl::StatusOr<std::string> fetch_body(const std::string& target);
+
+ private:
+  HttpClient client_;
+  Duration retry_timeout_;
+};
+
+// Copies segments from a cluster to the files of a backup.
+class BackupCopier {
+ public:
+  // `cluster` has the directory, and the cluster's genesis.
+  BackupCopier(const ClientOptions& options, Duration retry_timeout,
+               BackupArchive cluster);
+
+  // Extends the files from `interval` through `end_time`. Fails with
+  // kOutOfRange if that history has expired.
+  absl::Status copy_step(BackupInterval interval, Time end_time);
+
+  // Copies again what the intervals of `archive` have lost. Checks that every
+  // file exists, and reads those from next_verified_index on, which it
+  // advances. Fails with kDataLoss if lost history has expired.
+  absl::Status repair_files(BackupArchive& archive);
+
+ private:
+  // The segments in the last entry of an LP that is not empty.
+  struct EntryRange {
+    SegmentIndex first_index = 0;
+    SegmentIndex last_index = 0;
+    // By this object. Of an older entry, only the part in the manifest's
+    // interval is known to be the cluster's history.
+    bool is_fetched = false;
+  };
+
+  // Gives the file of `first` and the LPs after it all history of `interval`.
+  // Replaces what it has after `valid_time`.
+  absl::Status update_file(SegmentId first, BackupInterval interval,
+                           Time valid_time);
+  // Returns false if `entry` depends on an earlier one that lacks its segment.
+  bool accept_entry(SegmentId id, const pb::BackupFile::Entry& entry);
+  absl::Status fetch_entries(const std::vector<LpIndex>& lps,
+                             pb::BackupFile& file);
+  absl::Status fetch_entry(RetryingClient& client, LpIndex lp,
+                           pb::BackupFile::Entry& entry) const;
+  absl::Status finish_write();
+
+  const BackupArchive cluster_;
+  const SegmentLayout layout_;
+  std::vector<RetryingClient> clients_;
+  std::map<LpIndex, EntryRange> ranges_;
+  // A file is written while the next one is fetched.
+  std::future<absl::Status> pending_write_;
+};
+
+}  // namespace twinwarp

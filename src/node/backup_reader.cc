@@ -1,0 +1,71 @@
+#include "node/backup_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "history/segment_codec.h"
+
+namespace twinwarp {
+
+absl::StatusOr<Segment> BackupReader::read_tail(LpIndex lp, Time time) {
+  const SegmentId id = layout_.find_segment(lp, time);
+  TWINWARP_ASSIGN_OR_RETURN(const pb::BackupFile::Entry* entry, read_entry(id));
+  if (entry->end_time() < time) return archive_.create_missing_error(id);
+  SegmentIndex index = id.index;
+  while (entry->end_time() != 0 && entry->segment().empty() && index > 0) {
+    TWINWARP_ASSIGN_OR_RETURN(entry, read_entry({lp, --index}));
+  }
+  if (index + entry->later_segment_count() < id.index) {
+    return archive_.create_missing_error({lp, index});
+  }
+  const Time begin_time = layout_.get_begin_time(id);
+  SegmentCopier copier({.to = time, .compacted_time = begin_time});
+  Segment& tail = copier.get_copy();
+  EncodedSegmentScan scan(entry->segment());
+  TWINWARP_ASSIGN_OR_RETURN(tail.version, scan.open_segment());
+  for (bool has_parts = true; has_parts;) {
+    TWINWARP_ASSIGN_OR_RETURN(has_parts, scan.scan_part(copier));
+  }
+  advance_checkpoint(tail, begin_time);
+  return std::move(tail);
+}
+
+BackupInterval BackupReader::extend_interval(BackupInterval interval) {
+  BackupInterval common = {kMinTime, kMaxTime};
+  for (LpIndex lp = 0; lp < archive_.lp_count; ++lp) {
+    const auto is_complete = [&](SegmentIndex index) {
+      return read_end_time({lp, index}) >= layout_.get_end_time({lp, index});
+    };
+    SegmentId first = layout_.find_segment(lp, interval.first_time);
+    while (first.index > 0 && is_complete(first.index - 1)) --first.index;
+    SegmentId last = layout_.find_segment(lp, interval.last_time);
+    while (is_complete(last.index)) ++last.index;
+    common.first_time =
+        std::max(common.first_time, layout_.get_begin_time(first));
+    common.last_time =
+        std::min(common.last_time,
+                 std::max(layout_.get_begin_time(last), read_end_time(last)));
+  }
+  return {std::min(interval.first_time, common.first_time),
+          std::max(interval.last_time, common.last_time)};
+}
+
+absl::StatusOr<const pb::BackupFile::Entry*> BackupReader::read_entry(
+    SegmentId id) {
+  if (const LpIndex group = id.lp / BackupArchive::kGroupSize;
+      std::exchange(group_, group) != group) {
+    files_.clear();
+  }
+  if (!files_.contains(id.index)) {
+    TWINWARP_ASSIGN_OR_RETURN(pb::BackupFile file, archive_.read_segments(id));
+    files_[id.index] = std::move(file);
+  }
+  return &(*files_[id.index].mutable_entries())[id.lp];
+}
+
+Time BackupReader::read_end_time(SegmentId id) {
+  const auto entry = read_entry(id);
+  return entry.ok() ? (*entry)->end_time() : 0;
+}
+
+}  // namespace twinwarp
