@@ -59,9 +59,11 @@ class Database {
   absl::Status scan(std::string_view begin, std::string_view end,
                     EntryVisitor visit);
 
-  // One thread calls these two periodically.
+  // One thread calls these periodically.
   // Frees the log files that are no longer needed, and prepares the next.
+  // It moves a bounded number of values, and continues in the next call.
   absl::Status maintain_files();
+  bool is_moving_values() const { return retirement_.has_value(); }
   // Verifies, on the device, the next log file and the next value files.
   absl::Status verify_next_files();
 
@@ -78,6 +80,11 @@ class Database {
     std::uint64_t size = 0;
     // Of the current entries with kLogPrefix, which their owner will erase.
     std::uint64_t transient_bytes = 0;
+  };
+  // The progress of moving the values out of the files before end_number.
+  struct Retirement {
+    std::uint64_t end_number = 0;
+    std::string last_key;
   };
   using Index = absl::btree_map<std::string, Location, std::less<>>;
 
@@ -101,6 +108,7 @@ class Database {
 
   // In database_maintenance.cc. `end_number` is the first log file to keep.
   std::optional<std::uint64_t> find_retirable_end();
+  absl::Status continue_retirement(const Retirement& retirement);
   absl::Status retire_files(std::uint64_t end_number);
   absl::Status append_again(std::span<const std::string> keys);
   absl::Status move_to_value_file(const std::string& key,
@@ -127,6 +135,7 @@ class Database {
   std::map<std::uint64_t, FileUsage> files_;
 
   // Only the maintaining thread uses these.
+  std::optional<Retirement> retirement_;
   std::set<std::string> value_file_keys_;
   std::uint64_t verified_file_number_ = 0;
   std::string next_verified_key_;

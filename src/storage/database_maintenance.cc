@@ -17,6 +17,8 @@ constexpr std::uint64_t kMaxLogGrowthFactor = 4;
 constexpr std::uint64_t kLogMarginBytes = 4 * LogFiles::kMaxFileSize;
 // Bounds how long a write waits for append_again.
 constexpr std::size_t kAppendAgainBytes = 256 << 10;
+// Bounds how long other maintenance and a shutdown wait. A move has two syncs.
+constexpr std::size_t kMaxMovedValueCount = 128;
 constexpr std::size_t kVerifiedValueBytes = 16 << 20;
 constexpr std::size_t kMinVerifiedBytesPerFile = 256 << 10;
 
@@ -24,8 +26,11 @@ constexpr std::size_t kMinVerifiedBytesPerFile = 256 << 10;
 
 absl::Status Database::maintain_files() {
   absl::Status status;
-  if (const auto end_number = find_retirable_end())
-    status = retire_files(*end_number);
+  if (const auto retirement = std::exchange(retirement_, std::nullopt)) {
+    status = continue_retirement(*retirement);
+  } else if (const auto end_number = find_retirable_end()) {
+    status = continue_retirement({*end_number});
+  }
   status.Update(log_.prepare_next_file());
   return status;
 }
@@ -45,6 +50,27 @@ std::optional<std::uint64_t> Database::find_retirable_end() {
     size -= kept->second.size;
   }
   return kept == files_.begin() ? std::nullopt : std::optional(kept->first);
+}
+
+absl::Status Database::continue_retirement(const Retirement& retirement) {
+  std::vector<std::pair<std::string, Location>> entries;
+  {
+    const std::lock_guard lock(index_mutex_);
+    for (auto entry = index_.upper_bound(retirement.last_key);
+         entry != index_.end() && entries.size() < kMaxMovedValueCount;
+         ++entry) {
+      const std::uint64_t number = entry->second.address.file_number;
+      if (number > 0 && number < retirement.end_number &&
+          !entry->first.starts_with(kLogPrefix))
+        entries.emplace_back(*entry);
+    }
+  }
+  if (entries.size() < kMaxMovedValueCount)
+    return retire_files(retirement.end_number);
+  for (const auto& [key, location] : entries)
+    TWINWARP_RETURN_IF_ERROR(move_to_value_file(key, location));
+  retirement_ = {retirement.end_number, entries.back().first};
+  return absl::OkStatus();
 }
 
 absl::Status Database::retire_files(std::uint64_t end_number) {

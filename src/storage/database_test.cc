@@ -139,6 +139,30 @@ TEST_F(DatabaseTest, ARetirementThatStopsBeforeItsManifestLosesNothing) {
   EXPECT_TRUE(has_expected_entries());
 }
 
+TEST_F(DatabaseTest, ARetirementOfManyValuesTakesSeveralCalls) {
+  constexpr int kValueCount = 300;
+  WriteBatch batch;
+  for (int index = 0; index < kValueCount; ++index)
+    batch.put(fmt::format("w{}", index), "value");
+  for (int step = 0; step < 25; ++step)
+    append_entry(3, std::exchange(batch, {}));
+  const auto count_value_files = [this] {
+    return std::distance(fs::directory_iterator(directory / "values"), {});
+  };
+
+  ASSERT_TRUE(database->maintain_files().ok());
+  EXPECT_LT(count_value_files(), kValueCount / 2);
+  for (const char* key : {"w0", "w99"}) batch.erase(key);
+  for (const char* key : {"w1", "w98"}) batch.put(key, "newer");
+  write_batch(batch);
+  for (int step = 0; step < 2; ++step)
+    ASSERT_TRUE(database->maintain_files().ok());
+
+  EXPECT_EQ(count_value_files(), kValueCount - 4);
+  reopen_database();
+  EXPECT_TRUE(has_expected_entries());
+}
+
 TEST_F(DatabaseTest, ARecordThatWasUnreadableAtAnOpeningStaysObsolete) {
   const auto put_key = [this](const char* value) {
     WriteBatch batch;

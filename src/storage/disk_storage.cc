@@ -285,8 +285,9 @@ void DiskStorage::run_background() {
       report_damage(database_->maintain_files());
       const bool has_deleted = segments_.delete_trash_file().value_or(false);
       maintenance_time =
-          SteadyClock::now() +
-          (has_deleted ? kTrashDeleteInterval : kMaintenanceInterval);
+          SteadyClock::now() + (has_deleted || database_->is_moving_values()
+                                    ? kTrashDeleteInterval
+                                    : kMaintenanceInterval);
     }
     if (SteadyClock::now() >= verify_time) {
       report_damage(database_->verify_next_files());
