@@ -5,6 +5,7 @@
 #include <map>
 #include <utility>
 
+#include "plant/file/file_section.h"
 #include "plant/numbering.pb.h"
 
 namespace twinwarp {
@@ -112,8 +113,8 @@ PlantDifference compare_plant_files(const PlantFileParts& current,
     const auto next = sort_by_index(edited.*entries, table, size);
     for (std::size_t index = 0; index < size; ++index) {
       if (former[index] == next[index]) continue;
-      compare_entries(kind, json::parse(former[index]),
-                      json::parse(next[index]), difference);
+      compare_entries(kind, plant::parse_json_tree(former[index]),
+                      plant::parse_json_tree(next[index]), difference);
     }
   };
   compare_sections("object", &PlantFileParts::objects, &pb::Numbering::objects);

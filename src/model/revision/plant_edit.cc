@@ -16,7 +16,7 @@ PlantFileParts split_plant_file(std::string_view text) {
   plant::FileSection objects;
   plant::FileSection sensors;
   auto fields =
-      nlohmann::ordered_json::parse(extract_sections(text, objects, sensors));
+      plant::parse_json_tree(extract_sections(text, objects, sensors));
   fields.erase("objects");
   fields.erase("sensors");
   return {std::move(fields), std::move(objects.entries),
@@ -56,7 +56,7 @@ bool erase_outdated_offsets(const PlantFileParts& current,
 
 absl::StatusOr<PlantEdit> create_plant_edit(
     const ModelSource& source, const plant::PlantDefinition& current,
-    std::string_view text) {
+    std::string_view text) try {
   TWINWARP_ASSIGN_OR_RETURN(auto edited, plant::parse_plant(text));
   const std::string edited_text = minify_json(text);
   PlantFileParts edited_parts = split_plant_file(edited_text);
@@ -71,7 +71,8 @@ absl::StatusOr<PlantEdit> create_plant_edit(
   plant::pin_time_zones(*edited, edited_parts.fields);
 
   const auto find_declared_lp = [&](ObjectIndex position) {
-    const auto lp = nlohmann::json::parse(edited_parts.objects[position])["lp"];
+    const auto lp =
+        plant::parse_json_tree(edited_parts.objects[position])["lp"];
     return lp.is_number() ? std::optional(lp.get<std::uint32_t>())
                           : std::nullopt;
   };
@@ -90,6 +91,9 @@ absl::StatusOr<PlantEdit> create_plant_edit(
   TWINWARP_ASSIGN_OR_RETURN(const std::string base, read_delta_base(source));
   edit.delta = compress_delta(base, revised.SerializeAsString());
   return edit;
+} catch (const std::exception& error) {
+  return absl::InternalError(
+      fmt::format("cannot compare the plant files: {}", error.what()));
 }
 
 }  // namespace twinwarp

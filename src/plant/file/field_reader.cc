@@ -27,13 +27,14 @@ std::string format_value(JsonElement element) {
 }  // namespace
 
 FieldReader::FieldReader(JsonElement element, PlantError location,
-                         std::vector<PlantError>& errors)
+                         PlantErrorList& errors)
     : location_(std::move(location)), errors_(errors) {
   if (!element.is_object()) {
     is_object_ = false;
-    errors_.push_back(location_);
-    errors_.back().value = format_value(element);
-    errors_.back().reason = "must be a JSON object";
+    PlantError error = location_;
+    error.value = format_value(element);
+    error.reason = "must be a JSON object";
+    errors_.add_error(std::move(error));
     return;
   }
   const simdjson::dom::object object = element.get_object().value_unsafe();
@@ -248,12 +249,17 @@ void FieldReader::reject_unread_fields() {
 }
 
 void FieldReader::add_error(std::string_view field, std::string reason) {
-  PlantError& error = errors_.emplace_back(location_);
+  if (error_field_ != field) {
+    error_field_ = field;
+    const auto entry = std::ranges::find(fields_.rbegin(), fields_.rend(),
+                                         field, &Field::name);
+    error_value_ = entry == fields_.rend() ? "" : format_value(entry->value);
+  }
+  PlantError error = location_;
   error.field = prefix_ + std::string(field);
   error.reason = std::move(reason);
-  for (const Field& entry : fields_) {
-    if (entry.name == field) error.value = format_value(entry.value);
-  }
+  error.value = error_value_;
+  errors_.add_error(std::move(error));
 }
 
 }  // namespace twinwarp::plant

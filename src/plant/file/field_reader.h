@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
-#include "plant/file/plant_file.h"
+#include "plant/file/plant_error_list.h"
 
 namespace twinwarp::plant {
 
@@ -21,8 +21,7 @@ using JsonElement = simdjson::dom::element;
 class FieldReader {
  public:
   // `location` gives the section and the index of the errors.
-  FieldReader(JsonElement element, PlantError location,
-              std::vector<PlantError>& errors);
+  FieldReader(JsonElement element, PlantError location, PlantErrorList& errors);
   // Reads `element`, the value of `field`, with errors for "field.subfield".
   FieldReader read_nested(std::string_view field, JsonElement element);
 
@@ -66,8 +65,11 @@ class FieldReader {
   absl::InlinedVector<std::string_view, 32> known_names_;
   bool is_object_ = true;
   std::string prefix_;
+  // The field of the last error, whose value may be long and have many errors.
+  std::optional<std::string> error_field_;
+  std::string error_value_;
   PlantError location_;
-  std::vector<PlantError>& errors_;
+  PlantErrorList& errors_;
 };
 
 }  // namespace twinwarp::plant

@@ -39,7 +39,7 @@ struct PlantDraft {
   std::vector<ObjectDraft> objects;
   FileSection object_section;
   FileSection sensor_section;
-  std::vector<PlantError> errors;
+  PlantErrorList errors;
   std::uint16_t default_calendar = kNoIndex;
   std::optional<std::uint32_t> lp_count;
   // Null for revision 0.

@@ -11,6 +11,7 @@ namespace twinwarp::plant {
 namespace {
 
 constexpr std::size_t kMaxReportedErrorCount = 20;
+constexpr std::size_t kMaxCountedErrorCount = 1000;
 constexpr std::uint32_t kDefaultSpareCount = 16;
 constexpr std::uint32_t kMaxSpareCount = 10000;
 
@@ -32,11 +33,11 @@ std::string describe_syntax_error(std::string_view text,
 }
 
 // Throws simdjson::simdjson_error for invalid JSON.
-PlantDraft read_draft(std::string_view text, const pb::Numbering* numbering) {
-  PlantDraft draft;
-  draft.numbering = numbering;
-  const std::string rest =
-      extract_sections(text, draft.object_section, draft.sensor_section);
+void read_draft(std::string_view text, std::size_t max_error_count,
+                PlantDraft& draft) {
+  draft.errors = PlantErrorList(max_error_count);
+  const std::string rest = extract_sections(
+      text, draft.object_section, draft.sensor_section, max_error_count);
   simdjson::dom::parser parser;
   FieldReader file(parse_json_text(rest, kMaxNestingDepth, parser), {},
                    draft.errors);
@@ -47,7 +48,7 @@ PlantDraft read_draft(std::string_view text, const pb::Numbering* numbering) {
       file.add_error("format", "this release reads only format 1");
     }
   }
-  if (!draft.errors.empty()) return draft;
+  if (!draft.errors.empty()) return;
   file.read_string("name");
   draft.lp_count = file.read_integer("lp_count", 1, 1000000);
   draft.plant.spare_count =
@@ -58,14 +59,13 @@ PlantDraft read_draft(std::string_view text, const pb::Numbering* numbering) {
   }
   draft.plant.home_object_count = draft.plant.file_object_count =
       draft.object_section.entries.size();
-  if (numbering != nullptr) arrange_entries(draft);
+  if (draft.numbering != nullptr) arrange_entries(draft);
   read_calendars(file, draft);
   read_objects(file, draft);
   read_sensors(file, draft);
   file.reject_unread_fields();
   link_objects(draft);
   if (draft.errors.empty()) check_flow(draft);
-  return draft;
 }
 
 void mark_remote_devices(ObjectDefinitions& objects) {
@@ -77,39 +77,48 @@ void mark_remote_devices(ObjectDefinitions& objects) {
   }
 }
 
-PlantDraft build_draft(std::string_view text,
-                       const pb::Numbering* numbering = nullptr) {
+// Returns the first `max_error_count` mistakes. Without any, it fills `draft`.
+std::vector<PlantError> build_draft(std::string_view text,
+                                    std::size_t max_error_count,
+                                    PlantDraft& draft) {
   if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
+  std::vector<PlantError> errors;
+  simdjson::error_code code = simdjson::SUCCESS;
   try {
-    PlantDraft draft = read_draft(text, numbering);
-    // A syntax error between two entries can look like a wrong entry.
-    if (!draft.errors.empty() && !nlohmann::json::accept(text)) {
-      throw simdjson::simdjson_error(simdjson::TAPE_ERROR);
-    }
-    return draft;
+    read_draft(text, max_error_count, draft);
+    errors = draft.errors.take_errors();
+  } catch (PlantErrorList::LimitReached& limit) {
+    errors = std::move(limit.errors);
   } catch (const simdjson::simdjson_error& error) {
-    PlantDraft draft;
-    draft.errors.push_back(
-        {.reason = "is not valid JSON: " +
-                   describe_syntax_error(text, error.error())});
-    return draft;
+    code = error.error();
   }
+  // A syntax error between two entries can look like a wrong entry.
+  if (!errors.empty() && !nlohmann::json::accept(text))
+    code = simdjson::TAPE_ERROR;
+  if (code == simdjson::SUCCESS) return errors;
+  return {
+      {.reason = "is not valid JSON: " + describe_syntax_error(text, code)}};
 }
 
 absl::StatusOr<PlantDraft> build_valid_draft(
     std::string_view text, const pb::Numbering* numbering = nullptr) {
-  PlantDraft draft = build_draft(text, numbering);
-  if (draft.errors.empty()) {
+  PlantDraft draft;
+  draft.numbering = numbering;
+  const std::vector<PlantError> errors =
+      build_draft(text, kMaxCountedErrorCount, draft);
+  if (errors.empty()) {
     numbering == nullptr ? assign_lps(draft) : inherit_object_fields(draft);
     mark_remote_devices(draft.plant.objects);
     assign_positions(draft);
     return draft;
   }
   std::vector<std::string> lines;
-  for (const PlantError& error : draft.errors) {
+  for (const PlantError& error : errors) {
     if (lines.size() == kMaxReportedErrorCount) {
-      lines.push_back(fmt::format(
-          "and {} more errors", draft.errors.size() - kMaxReportedErrorCount));
+      lines.push_back(
+          fmt::format("and {}{} more errors",
+                      errors.size() == kMaxCountedErrorCount ? "at least " : "",
+                      errors.size() - kMaxReportedErrorCount));
       break;
     }
     lines.push_back(error.format_message());
@@ -136,7 +145,8 @@ std::string PlantError::format_field_message() const {
 }
 
 std::vector<PlantError> validate_plant(std::string_view text) {
-  return build_draft(text).errors;
+  PlantDraft draft;
+  return build_draft(text, SIZE_MAX, draft);
 }
 
 absl::StatusOr<std::shared_ptr<PlantDefinition>> parse_revision(
@@ -171,7 +181,7 @@ absl::StatusOr<std::string> pin_plant(std::string_view text) {
   if (has_lps && !draft->has_loaded_time_zone) return std::string(text);
 
   const PlantDefinition& plant = draft->plant;
-  auto file = nlohmann::ordered_json::parse(text);
+  auto file = parse_json_tree(text);
   for (std::size_t index = 0; index < plant.objects.size(); ++index) {
     file["objects"][index]["lp"] = plant.objects[index].lp;
   }

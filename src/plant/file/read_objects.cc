@@ -433,7 +433,13 @@ void read_objects(FieldReader& file, PlantDraft& draft) {
     }
     std::string_view name;
     // read_object reports a missing name.
-    std::ignore = draft.object_section.parse_entry(index)["name"].get(name);
+    if (simdjson::dom::object fields;
+        draft.object_section.parse_entry(index).get(fields) ==
+        simdjson::SUCCESS) {
+      for (const auto [key, value] : fields) {
+        if (key == "name" && value.get(name) == simdjson::SUCCESS) break;
+      }
+    }
     plant.object_names.append_name(name);
   }
   absl::flat_hash_map<std::string, AreaIndex> area_indexes;
