@@ -15,14 +15,13 @@
 #include "http/limits.h"
 #include "http/request_parsing.h"
 #include "ingest/disorder_watermark.h"
+#include "ingest/resend_planner.h"
 #include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {
 
-// A larger request is submitted in slices, between which the protocol thread
-// does its other work.
-constexpr std::size_t kSliceReadingCount = 4096;
+// Between two slices, the protocol thread does its other work.
 constexpr Duration kSliceInterval = 2 * kMillisecond;
 // More refusals than this are described on a worker thread.
 constexpr std::size_t kMaxInlineRefusalCount = 128;
@@ -103,13 +102,50 @@ struct ReadingAdmission::Submission {
     };
   }
 
+  IngestBatch create_batch(const ReadingSlice& slice) {
+    IngestBatch batch{.source = request.source,
+                      .resend_options = resend_options,
+                      .is_holding = request.is_holding || request.watermark ||
+                                    request.max_disorder,
+                      .revision = request.plant->revision,
+                      .has_refusals = !std::exchange(has_started, true) &&
+                                      (!request.refusals.empty() ||
+                                       request.has_ignored_values)};
+    batch.readings.reserve(slice.size());
+    for (const std::uint32_t position : slice)
+      batch.readings.push_back(request.readings[position]);
+    if (is_single_batch) {
+      batch.watermark = request.watermark;
+      batch.derived_watermark = derived_watermark;
+      batch.resend_options = request.resend_options;
+    }
+    return batch;
+  }
+
+  void record_result(const ReadingSlice& slice, const IngestResult& decided) {
+    for (std::size_t index = 0; index < slice.size(); ++index)
+      result.admissions[slice[index]] = decided.admissions[index];
+    for (Resend resend : decided.resends) {
+      resend.index = request.indexes[slice[resend.index]];
+      result.resends.push_back(resend);
+    }
+  }
+
   IngestRequest request;
   DerivedWatermark derived_watermark;
   // Empty after an error.
   Callback<IngestOutcome> done;
   IngestResult result;
-  std::size_t decided_count = 0;
   Quota::Reservation reservation;
+  bool is_single_batch = false;
+  bool has_started = false;
+  std::vector<SealedReading> sealed_readings;
+
+  // Of the current phase.
+  std::vector<SliceSequence> sequences;
+  std::size_t unfinished_count = 0;
+  ResendOptions resend_options;
+  Step next_step = nullptr;
 };
 
 ReadingAdmission::ReadingAdmission(TwinService& service, const Clock& clock,
@@ -179,9 +215,16 @@ void ReadingAdmission::submit_request(IngestRequest request,
   }
   submission->result.admissions.resize(request.readings.size());
   submission->result.commit_point = start_time_;
+  auto [recent, sealed] = partition_readings(service_, request.readings);
+  submission->is_single_batch =
+      sealed.empty() && recent.size() <= kSliceReadingCount;
+  submission->sealed_readings = std::move(sealed);
   submission->request = std::move(request);
   submission->done = std::move(done);
-  submit_slice(submission, 0);
+  start_phase(submission, slice_positions(recent),
+              submission->is_single_batch
+                  ? &ReadingAdmission::finish_submission
+                  : &ReadingAdmission::submit_watermark);
 }
 
 void ReadingAdmission::handle_request(IngestRequest request,
@@ -202,61 +245,87 @@ void ReadingAdmission::handle_request(IngestRequest request,
                      }));
 }
 
-void ReadingAdmission::submit_slice(
-    const std::shared_ptr<Submission>& submission, std::size_t offset) {
-  if (!submission->done) return;
-  const IngestRequest& request = submission->request;
-  const std::size_t count = request.readings.size();
-  const std::size_t end = std::min(count, offset + kSliceReadingCount);
-  IngestBatch batch{
-      .source = request.source,
-      .readings = {request.readings.begin() + offset,
-                   request.readings.begin() + end},
-      .resend_options = request.resend_options,
-      .is_holding =
-          request.is_holding || request.watermark || request.max_disorder,
-      .revision = request.plant->revision,
-      .has_refusals = offset == 0 && (!request.refusals.empty() ||
-                                      request.has_ignored_values)};
-  if (count <= kSliceReadingCount) {
-    batch.watermark = request.watermark;
-    batch.derived_watermark = submission->derived_watermark;
-  }
-  service_.submit_readings(
-      std::move(batch),
-      submission->on_result([this, submission, offset](const auto& result) {
-        handle_slice_result(submission, offset, result);
-      }));
-  if (end == count) return;
-  workers_.run_after(kSliceInterval, [this, submission, end] {
-    submit_slice(submission, end);
-  });
+void ReadingAdmission::start_phase(
+    const std::shared_ptr<Submission>& submission,
+    std::vector<SliceSequence> sequences, Step next_step) {
+  submission->unfinished_count = sequences.size();
+  submission->sequences = std::move(sequences);
+  submission->next_step = next_step;
+  start_sequence(submission, 0);
 }
 
-void ReadingAdmission::handle_slice_result(
-    const std::shared_ptr<Submission>& submission, std::size_t offset,
-    const IngestResult& result) {
-  std::copy(result.admissions.begin(), result.admissions.end(),
-            submission->result.admissions.begin() + offset);
-  submission->decided_count += result.admissions.size();
+void ReadingAdmission::start_sequence(
+    const std::shared_ptr<Submission>& submission, std::size_t sequence_index) {
+  if (sequence_index + 1 < submission->sequences.size() && submission->done) {
+    workers_.run_after(kSliceInterval, [this, submission, sequence_index] {
+      start_sequence(submission, sequence_index + 1);
+    });
+  }
+  submit_slice(submission, sequence_index, 0);
+}
+
+void ReadingAdmission::submit_slice(
+    const std::shared_ptr<Submission>& submission, std::size_t sequence_index,
+    std::size_t slice_index) {
+  if (!submission->done) return;
+  const SliceSequence& slices = submission->sequences[sequence_index];
+  if (slice_index == slices.size()) {
+    if (--submission->unfinished_count == 0)
+      (this->*submission->next_step)(submission);
+    return;
+  }
+  const ReadingSlice& slice = slices[slice_index];
+  service_.submit_readings(
+      submission->create_batch(slice),
+      submission->on_result([=, this, &slice](const IngestResult& result) {
+        submission->record_result(slice, result);
+        submit_slice(submission, sequence_index, slice_index + 1);
+      }));
+}
+
+void ReadingAdmission::submit_watermark(
+    const std::shared_ptr<Submission>& submission) {
   const IngestRequest& request = submission->request;
-  for (Resend resend : result.resends) {
-    resend.index = request.indexes[offset + resend.index];
-    submission->result.resends.push_back(resend);
-  }
-  if (submission->decided_count < request.readings.size()) return;
-  if (request.readings.size() <= kSliceReadingCount ||
-      (!request.watermark && !request.max_disorder)) {
-    return finish_submission(submission);
-  }
-  // The watermark counts only once every slice is durable.
+  if (!request.watermark && !request.max_disorder)
+    return submit_sealed_readings(submission);
   service_.submit_readings(
       {.source = request.source,
        .watermark = request.watermark,
        .derived_watermark = submission->derived_watermark},
       submission->on_result([this, submission](const auto& /*result*/) {
-        finish_submission(submission);
+        submit_sealed_readings(submission);
       }));
+}
+
+void ReadingAdmission::submit_sealed_readings(
+    const std::shared_ptr<Submission>& submission) {
+  if (submission->sealed_readings.empty()) return submit_resends(submission);
+  workers_.run_task(
+      [readings = std::move(submission->sealed_readings)]() mutable {
+        return slice_sealed_readings(std::move(readings));
+      },
+      [this, submission](std::vector<SliceSequence> sequences) {
+        start_phase(submission, std::move(sequences),
+                    &ReadingAdmission::submit_resends);
+      });
+}
+
+void ReadingAdmission::submit_resends(
+    const std::shared_ptr<Submission>& submission) {
+  const ResendOptions options = submission->request.resend_options;
+  if (!options.resends_late_states && !options.resends_quality_changes)
+    return finish_submission(submission);
+  submission->resend_options = options;
+  workers_.run_task(
+      [submission, options] {
+        return select_newest_readings(submission->request.readings,
+                                      submission->result.admissions, options);
+      },
+      [this, submission](const ReadingSlice& positions) {
+        if (positions.empty()) return finish_submission(submission);
+        start_phase(submission, slice_positions(positions),
+                    &ReadingAdmission::finish_submission);
+      });
 }
 
 void ReadingAdmission::finish_submission(
@@ -283,7 +352,6 @@ IngestOutcome ReadingAdmission::create_outcome(Submission& submission) const {
                         .resends = std::move(submission.result.resends),
                         .reservation = submission.reservation};
   std::ranges::stable_sort(outcome.resends, {}, &Resend::index);
-  const std::size_t parser_refusal_count = outcome.refusals.size();
   const auto& admissions = submission.result.admissions;
   for (std::size_t position = 0; position < admissions.size(); ++position) {
     if (is_refusal(admissions[position])) {
@@ -294,11 +362,8 @@ IngestOutcome ReadingAdmission::create_outcome(Submission& submission) const {
       ++outcome.duplicate_count;
     }
   }
-  std::inplace_merge(
-      outcome.refusals.begin(), outcome.refusals.begin() + parser_refusal_count,
-      outcome.refusals.end(), [](const Refusal& left, const Refusal& right) {
-        return left.index < right.index;
-      });
+  if (!std::ranges::is_sorted(outcome.refusals, {}, &Refusal::index))
+    std::ranges::stable_sort(outcome.refusals, {}, &Refusal::index);
   return outcome;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "api/metrics.h"
+#include "api/reading_slices.h"
 #include "api/refusal_log.h"
 #include "api/worker_pool.h"
 #include "base/clock.h"
@@ -98,11 +99,24 @@ class ReadingAdmission {
 
  private:
   struct Submission;
+  using Step = void (ReadingAdmission::*)(const std::shared_ptr<Submission>&);
 
+  // Submits `sequences` concurrently, and calls `next_step` once all are
+  // decided.
+  void start_phase(const std::shared_ptr<Submission>& submission,
+                   std::vector<SliceSequence> sequences, Step next_step);
+  void start_sequence(const std::shared_ptr<Submission>& submission,
+                      std::size_t sequence_index);
   void submit_slice(const std::shared_ptr<Submission>& submission,
-                    std::size_t offset);
-  void handle_slice_result(const std::shared_ptr<Submission>& submission,
-                           std::size_t offset, const IngestResult& result);
+                    std::size_t sequence_index, std::size_t slice_index);
+
+  // The steps that follow the recent readings of a request of several batches.
+  // The watermark counts only once those are durable.
+  void submit_watermark(const std::shared_ptr<Submission>& submission);
+  void submit_sealed_readings(const std::shared_ptr<Submission>& submission);
+  // Submits the newest late reading of each sensor again, now with the
+  // ResendOptions, because no slice knows whether another has a newer one.
+  void submit_resends(const std::shared_ptr<Submission>& submission);
   void finish_submission(const std::shared_ptr<Submission>& submission);
   IngestOutcome create_outcome(Submission& submission) const;
   Refusal describe_refusal(const Submission& submission,

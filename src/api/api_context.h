@@ -31,7 +31,9 @@ struct ApiContext {
   const Clock& clock;
   Router& router;
   WorkerPool& workers;
-  // For what-ifs, whose validation may take seconds that ingest cannot wait.
+  // Only for readings, which become late if they wait.
+  WorkerPool& ingest_workers;
+  // For what-ifs, whose validation may take seconds.
   WorkerPool& scenario_workers;
   QueryWorker& query_worker;
   ReadingAdmission& admission;

@@ -27,12 +27,14 @@ struct Attachment {
   Attachment(TwinService& service, boost::asio::io_context& io_context,
              const Clock& clock, const TagMap& tag_map)
       : workers(std::in_place, io_context, kWorkerThreadCount),
+        ingest_workers(std::in_place, io_context, kWorkerThreadCount),
         scenario_workers(std::in_place, io_context, kWorkerThreadCount),
         query_worker(std::in_place, io_context,
                      service.get_query_service().get_plant_scheduler()),
-        admission(service, clock, *workers),
-        context{service,           clock,         router,   *workers,
-                *scenario_workers, *query_worker, admission} {
+        admission(service, clock, *ingest_workers),
+        context{service,       clock,           router,
+                *workers,      *ingest_workers, *scenario_workers,
+                *query_worker, admission} {
     add_ingest_routes(context);
     add_change_routes(context);
     add_order_routes(context);
@@ -58,12 +60,14 @@ struct Attachment {
   // Running work refers to the other members.
   ~Attachment() {
     workers.reset();
+    ingest_workers.reset();
     scenario_workers.reset();
     query_worker.reset();
   }
 
   Router router;
   std::optional<WorkerPool> workers;
+  std::optional<WorkerPool> ingest_workers;
   std::optional<WorkerPool> scenario_workers;
   std::optional<QueryWorker> query_worker;
   ReadingAdmission admission;
@@ -80,6 +84,12 @@ absl::Status check_query_parameters(const HttpRequest& request,
         quote_text(name), route.method, route.pattern, fmt::join(known, ", ")));
   }
   return absl::OkStatus();
+}
+
+RequestClass get_request_class(Role role) {
+  if (role == Role::kPublic) return RequestClass::kPublic;
+  return role == Role::kIngest ? RequestClass::kIngest
+                               : RequestClass::kAuthorized;
 }
 
 void describe_routes(const Router& router, nlohmann::json& descriptions) {
@@ -141,7 +151,7 @@ class ApiServer::Implementation : public RequestDispatcher {
     });
   }
 
-  std::variant<std::size_t, HttpResponse> validate_headers(
+  std::variant<RequestPolicy, HttpResponse> validate_headers(
       HttpRequest& request) override {
     const Route* const route = find_route(request);
     std::optional<HttpResponse> refusal =
@@ -150,7 +160,9 @@ class ApiServer::Implementation : public RequestDispatcher {
                           options.find_token_role)
             : check_same_origin(request);
     if (!refusal && route == nullptr) refusal = refuse_unknown_route(request);
-    if (!refusal) return route->max_body_bytes;
+    if (!refusal)
+      return RequestPolicy{route->max_body_bytes,
+                           get_request_class(route->role)};
     request_metrics_->get_route_metrics("refused").record_response(
         refusal->status, 0);
     return *std::move(refusal);

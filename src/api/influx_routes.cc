@@ -192,7 +192,7 @@ void submit_write(ApiContext& context, ParsedWrite parsed,
           return responder.send_response(
               create_write_response(*result, ignored_count));
         }
-        context.workers.respond_from_worker(
+        context.ingest_workers.respond_from_worker(
             responder, [outcome = *std::move(result), ignored_count] {
               return create_write_response(outcome, ignored_count);
             });
@@ -213,7 +213,7 @@ void start_write(ApiContext& context,
                  const WriteOptions& options,
                  const std::shared_ptr<const std::string>& body,
                  const Responder& responder) {
-  context.workers.run_task(
+  context.ingest_workers.run_task(
       [plant = context.get_plant(), endpoint, options, body] {
         return parse_write_request(plant, *endpoint, options, *body);
       },

@@ -65,7 +65,7 @@ absl::Status post_readings(ApiContext& context, HttpRequest& request,
       return absl::OkStatus();
     }
   }
-  context.workers.run_task(
+  context.ingest_workers.run_task(
       [plant, body = std::move(request.body), encoding] {
         return decode_request(body, encoding, kMaxIngestBodyBytes, *plant);
       },

@@ -20,6 +20,9 @@ constexpr Duration kHistoryWindow = 2 * kMinute;
 constexpr Duration kMaxHistoryLength = 8 * kHour;
 constexpr std::uint64_t kDefaultChangeCount = 1000;
 constexpr std::uint64_t kMaxChangeCount = 10'000;
+constexpr std::size_t kMaxHistoryBytes = 16 << 20;
+// A smaller history does not wait for the memory of whole-plant queries.
+constexpr std::size_t kUnreservedHistoryBytes = 64 << 10;
 // The protocol thread copies the result for one segment in one step.
 constexpr std::size_t kMaxSegmentChangeBytes = 1 << 20;
 
@@ -233,6 +236,7 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
          responder.get_client()},
         responder.on_result<HistoryResult>(
             [self = shared_from_this()](HistoryResult lps) {
+              if (!self->reserve_memory(lps.at(0))) return;
               self->context.query_worker.run_task(
                   [self, segments = std::move(lps.at(0))] {
                     return self->add_states(segments);
@@ -241,7 +245,19 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
             }));
   }
 
-  // Returns whether the limit has been reached.
+  // Replaces the reservation. Returns false after it has sent a refusal.
+  bool reserve_memory(const std::vector<std::string>& segments) {
+    std::size_t bytes = states.capacity();
+    for (const std::string& segment : segments) bytes += segment.size();
+    reservation.reset();
+    if (bytes <= kUnreservedHistoryBytes) return true;
+    responder.on_result<Quota::Reservation>([this](Quota::Reservation granted) {
+      reservation = std::move(granted);
+    })(context.service.get_query_service().reserve_memory(bytes));
+    return reservation != nullptr;
+  }
+
+  // Returns whether a limit has been reached.
   bool add_states(const std::vector<std::string>& segments) {
     for (std::string_view bytes : segments) {
       const auto complete_time = consume_record<Time>(bytes);
@@ -251,13 +267,17 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
             plant->describe_state(object, bytes.substr(0, header.state_size));
         bytes.remove_prefix(header.state_size);
         if (lists_status_only) state = {{"status", state["status"]}};
-        if (!states.empty() && states.back()["state"] == state) continue;
-        if (states.size() > limit) {
+        std::string text = serialize_json(state);
+        if (text == last_state) continue;
+        if (state_count > limit ||
+            (state_count > 1 && states.size() > kMaxHistoryBytes)) {
           read_through = header.time - 1;
           return true;
         }
-        states.push_back(
-            {{"time", format_time(header.time)}, {"state", std::move(state)}});
+        states += fmt::format(R"({}{{"state":{},"time":"{}"}})",
+                              state_count++ == 0 ? "" : ",", text,
+                              format_time(header.time));
+        last_state = std::move(text);
       }
       if (complete_time != kMaxTime) {
         read_through = complete_time;
@@ -268,6 +288,7 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
   }
 
   void continue_reading(bool is_full) {
+    if (!reserve_memory({})) return;
     if (!is_full && read_through < interval.to &&
         read_through - interval.from < kMaxHistoryLength) {
       // A truncated window would waste the results of its later segments.
@@ -276,12 +297,14 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
     }
     context.query_worker.respond_from_worker(
         responder, [self = shared_from_this()] {
-          return create_json_response(
-              {{"consistency", "committed"},
-               {"from", format_time(self->interval.from)},
-               {"to", format_time(self->read_through)},
-               {"truncated", self->read_through < self->interval.to},
-               {"states", std::move(self->states)}});
+          return HttpResponse{
+              .body = fmt::format(
+                  R"({{"consistency":"committed","from":"{}","states":[{}],)"
+                  R"("to":"{}","truncated":{}}})"
+                  "\n",
+                  format_time(self->interval.from), self->states,
+                  format_time(self->read_through),
+                  self->read_through < self->interval.to)};
         });
   }
 
@@ -295,7 +318,11 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
   Interval interval;
   Time window_start_time = 0;
   Time read_through = 0;
-  json states = json::array();
+  // The entries of the response, as JSON text.
+  std::string states;
+  std::uint64_t state_count = 0;
+  std::string last_state;
+  Quota::Reservation reservation;
 };
 
 absl::Status get_history(ApiContext& context, HttpRequest& request,

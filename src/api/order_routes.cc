@@ -64,7 +64,8 @@ absl::StatusOr<std::vector<Reading>> convert_order_request(
     TWINWARP_ASSIGN_OR_RETURN(body, parse_json_object(text));
     TWINWARP_RETURN_IF_ERROR(check_known_fields(body, {"orders"}));
   } else {
-    TWINWARP_ASSIGN_OR_RETURN(body["orders"], parse_order_csv(text));
+    TWINWARP_ASSIGN_OR_RETURN(
+        body["orders"], parse_order_csv(text, plant::kMaxOrdersPerRequest));
   }
   return plant::convert_orders(plant, body["orders"], 0);
 }

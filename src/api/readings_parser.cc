@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "api/large_numbers.h"
 #include "client/reading_json.h"
 #include "http/limits.h"
 #include "http/request_parsing.h"
@@ -48,13 +49,13 @@ absl::StatusOr<element> parse_document(const std::string& body,
   }
   element document;
   simdjson::error_code error = parser.parse(body).get(document);
+  if (error == simdjson::NUMBER_ERROR)
+    error = parser.parse(replace_large_numbers(body)).get(document);
   if (error == simdjson::DEPTH_ERROR) return create_depth_error();
   if (error != simdjson::SUCCESS &&
       (error == simdjson::NUMBER_ERROR || body.size() <= kMaxBodyBytes)) {
-    // The slower parser names the line and column of an error. It also reads
-    // integers beyond 64 bits, which is how JavaScript writes 1e20.
-    TWINWARP_ASSIGN_OR_RETURN(const auto normalized, parse_json_object(body));
-    error = parser.parse(normalized.dump()).get(document);
+    // The slower parser names the line and column of an error.
+    TWINWARP_RETURN_IF_ERROR(parse_json_object(body).status());
   }
   if (error == simdjson::SUCCESS) return document;
   return absl::InvalidArgumentError(fmt::format(
@@ -95,6 +96,12 @@ absl::Status parse_readings(element value, const plant::PlantDefinition& plant,
     if (const auto reading = parse_reading_json(entry); reading.ok()) {
       add_named_reading(plant, request, index, reading->sensor, reading->time,
                         reading->value, reading->sequence);
+    } else if (std::string_view number; entry["value"][kInexactNumberField].get(
+                                            number) == simdjson::SUCCESS) {
+      request.add_invalid(
+          index,
+          fmt::format("value={:.80} cannot be stored exactly as a double",
+                      number));
     } else {
       request.add_invalid(index, std::string(reading.status().message()));
     }

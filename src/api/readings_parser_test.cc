@@ -57,6 +57,20 @@ TEST(ReadingsParserTest, PreservesEveryBitOfRandomDoubles) {
   }
 }
 
+TEST(ReadingsParserTest, AcceptsIntegersBeyond64BitsThatSpellADouble) {
+  const auto request = parse_body(R"({"readings": [
+      {"sensor": "weld.current", "time": 1, "value": 18446744073709551616},
+      {"sensor": "weld.body", "time": 2, "value": "\"1e400"},
+      {"sensor": "weld.current", "time": 3, "value": -123456789012345680000}]})");
+
+  ASSERT_TRUE(request.ok()) << request.status();
+  EXPECT_THAT(request->readings,
+              ElementsAre(Reading{1, 0, 0, Value::from_number(0x1p64)},
+                          Reading{2, 2, 0, Value::from_string("\"1e400")},
+                          Reading{3, 0, 0,
+                                  Value::from_number(-1.2345678901234568e20)}));
+}
+
 TEST(ReadingsParserTest, RefusesOnlyTheInvalidReading) {
   const std::pair<std::string_view, std::string_view> cases[] = {
       {R"(7)", "reading=7"},
@@ -69,6 +83,12 @@ TEST(ReadingsParserTest, RefusesOnlyTheInvalidReading) {
       {R"({"sensor":"weld.current","time":1,"value":[1]})", "value=[1]"},
       {R"({"sensor":"weld.current","time":1,"value":9007199254740993})",
        "value=9007199254740993"},
+      {R"({"sensor":"weld.current","time":1,"value":18446744073709551617})",
+       "value=18446744073709551617"},
+      {R"({"sensor":"weld.current","time":1,"value":-9223372036854775809})",
+       "value=-9223372036854775809"},
+      {R"({"sensor":"weld.current","time":1,"value":1e400})", "value=1e400"},
+      {R"({"sensor":"weld.current","time":1e400,"value":1})", "1e400"},
       {R"({"sensor":"weld.fault","time":1,"value":"x"})", R"(value="x")"},
       {R"({"sensor":"weld.fault","time":1,"value":1,"sequence":-1})",
        "sequence=-1"},

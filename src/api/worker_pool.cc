@@ -1,5 +1,7 @@
 #include "api/worker_pool.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
@@ -13,6 +15,7 @@ struct Task {
   std::function<void()> work;
   std::function<void()> done;
   std::optional<boost::asio::steady_timer> timer;
+  bool has_failed = false;
 };
 
 }  // namespace
@@ -28,7 +31,7 @@ struct WorkerPool::State : std::enable_shared_from_this<State> {
       if (!state) return;
       const Task completed = std::move(*task);
       state->tasks.erase(task);
-      completed.done();
+      if (!completed.has_failed) completed.done();
     };
   }
 
@@ -51,7 +54,12 @@ void WorkerPool::enqueue_task(std::function<void()> work,
   boost::asio::post(state_->threads,
                     [&io_context = state_->io_context, task,
                      completion = state_->create_completion(task)] {
-                      task->work();
+                      try {
+                        task->work();
+                      } catch (const std::exception& error) {
+                        spdlog::error("a request failed: {}", error.what());
+                        task->has_failed = true;
+                      }
                       boost::asio::post(io_context, completion);
                     });
 }

@@ -20,8 +20,9 @@ class WorkerPool {
   ~WorkerPool();
 
   // Calls `work()` on a worker thread, then `done(result)` on the protocol
-  // thread. `work` may use only what it owns and immutable data, and must not
-  // throw. Both functions are destroyed on the protocol thread.
+  // thread. `work` may use only what it owns and immutable data. If it throws,
+  // `done` is not called, so its Responder answers 503. Both functions are
+  // destroyed on the protocol thread.
   template <typename Work, typename Done>
   void run_task(Work work, Done done) {
     auto result = std::make_shared<std::optional<std::invoke_result_t<Work>>>();

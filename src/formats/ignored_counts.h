@@ -1,9 +1,13 @@
 #pragma once
 
+#include <simdjson.h>
+
 #include <cstdint>
 #include <map>
 #include <string>
 #include <string_view>
+
+#include "absl/strings/escaping.h"
 
 namespace twinwarp {
 
@@ -14,9 +18,14 @@ class IgnoredCounts {
 
   // Rules may contain names from the input, so further ones count as "other".
   static constexpr std::size_t kMaxRuleCount = 200;
+  static constexpr std::size_t kMaxRuleBytes = 500;
 
   void add_count(std::string_view rule, std::uint64_t count = 1) {
     if (count == 0) return;
+    rule = rule.substr(0, kMaxRuleBytes);
+    // Metrics and JSON require UTF-8.
+    if (!simdjson::validate_utf8(rule))
+      return add_count(absl::CHexEscape({rule.data(), rule.size()}), count);
     total_count_ += count;
     auto entry = counts_.find(rule);
     if (entry == counts_.end()) {

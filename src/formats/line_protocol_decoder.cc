@@ -22,6 +22,12 @@ constexpr std::string_view kHeartbeatMeasurement = "twinwarp_heartbeat";
 // Each field repeats the tags in its name, so this bounds the work for a line.
 constexpr std::size_t kMaxSeriesKeyBytes = 1024;
 constexpr std::size_t kMaxTagCount = 32;
+// A name has up to 35 copies of the series key, so those of further fields are
+// built twice instead of being kept.
+constexpr std::size_t kMaxKeptNameCount = 256;
+// A field of 4 bytes can have a message of 1,000, so later ones are truncated.
+constexpr std::size_t kMaxFullMessageCount = 10'000;
+constexpr std::size_t kMaxTruncatedMessageBytes = 100;
 
 constexpr auto kTrueLiterals =
     std::to_array<std::string_view>({"t", "T", "true", "True", "TRUE"});
@@ -66,6 +72,18 @@ std::string_view get_plain_text(const Field& field) {
 using LastPoints =
     absl::flat_hash_map<SensorIndex, std::pair<Time, std::string>>;
 
+bool exceeds_item_count(const ReadingBatch& batch, std::size_t max_count) {
+  return batch.entries.size() + batch.refusals.size() > max_count;
+}
+
+void truncate_last_message(ReadingBatch& batch) {
+  if (batch.refusals.size() <= kMaxFullMessageCount) return;
+  std::string& message = batch.refusals.back().message;
+  if (message.size() <= kMaxTruncatedMessageBytes) return;
+  message.replace(kMaxTruncatedMessageBytes - 3, std::string::npos, "...");
+  message.shrink_to_fit();
+}
+
 // Converts the fields of one line.
 class PointDecoder {
  public:
@@ -76,8 +94,10 @@ class PointDecoder {
         builder_(builder),
         last_points_(last_points) {}
 
-  // `sample` has the line's time.
-  void decode_point(const absl::StatusOr<Sample>& sample) {
+  // `sample` has the line's time. Stops once the batch exceeds
+  // `max_item_count`.
+  void decode_point(const absl::StatusOr<Sample>& sample,
+                    std::size_t max_item_count) {
     std::erase_if(point_.series.tags, [this](const auto& tag) {
       return consume_metadata(tag.first, tag.second);
     });
@@ -86,7 +106,15 @@ class PointDecoder {
     for (const Field& field : point_.fields) {
       classify_field(field, namer.get_field_name(field.key));
     }
-    for (const auto& [field, name] : values_) add_value(*field, name, sample);
+    for (std::size_t index = 0; index < values_.size(); ++index) {
+      const Field& field = *values_[index];
+      add_value(field,
+                index < names_.size() ? std::move(names_[index])
+                                      : namer.get_field_name(field.key),
+                sample);
+      truncate_last_message(builder_.get_batch());
+      if (exceeds_item_count(builder_.get_batch(), max_item_count)) return;
+    }
     if (has_value_field_ || !has_quality_) return;
     // Telegraf omits the field of a node that has never had a good value.
     const SeriesName name = namer.get_field_name("value");
@@ -151,7 +179,8 @@ class PointDecoder {
       }
     }
     has_value_field_ = true;
-    values_.emplace_back(&field, std::move(name));
+    values_.push_back(&field);
+    if (names_.size() < kMaxKeptNameCount) names_.push_back(std::move(name));
   }
 
   absl::StatusOr<Sample> complete_sample(const Field& field,
@@ -192,7 +221,9 @@ class PointDecoder {
   const FieldOptions& options_;
   BatchBuilder& builder_;
   LastPoints& last_points_;
-  std::vector<std::pair<const Field*, SeriesName>> values_;
+  std::vector<const Field*> values_;
+  // Of the first entries of values_.
+  std::vector<SeriesName> names_;
   // Filled on demand.
   absl::flat_hash_set<std::string_view> keys_;
   absl::StatusOr<bool> is_good_ = true;
@@ -258,9 +289,9 @@ absl::StatusOr<DecodedLines> decode_line_protocol(
     } else {
       if (sample.ok()) resolver.select_time(sample->time);
       PointDecoder(**line, options.fields, builder, last_points)
-          .decode_point(sample);
+          .decode_point(sample, options.max_item_count);
     }
-    if (batch.entries.size() + batch.refusals.size() > options.max_item_count) {
+    if (exceeds_item_count(batch, options.max_item_count)) {
       return absl::ResourceExhaustedError(fmt::format(
           "body exceeds the limit of {} readings", options.max_item_count));
     }

@@ -88,7 +88,8 @@ bool is_total_row(const CsvRow& row) {
 
 }  // namespace
 
-absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text) {
+absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
+                                               std::size_t max_count) {
   const auto is_header = [](const CsvHeader& row) {
     const auto columns = find_order_columns(row);
     return columns.contains("id") &&
@@ -103,7 +104,7 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text) {
   nlohmann::json orders = nlohmann::json::array();
   absl::Status status;
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(text, header, [&](const CsvRow& row) {
-    if (is_total_row(row)) return;
+    if (!status.ok() || is_total_row(row)) return;
     nlohmann::json order;
     for (const auto& [field, column] : columns) {
       const std::string cell(row.get_cell(column));
@@ -118,6 +119,10 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text) {
       order[field] = *value;
     }
     if (!order.is_null()) orders.push_back(std::move(order));
+    if (orders.size() > max_count) {
+      status = absl::InvalidArgumentError(
+          fmt::format("the table must have 1 to {} orders", max_count));
+    }
   }));
   TWINWARP_RETURN_IF_ERROR(status);
   if (orders.empty()) {

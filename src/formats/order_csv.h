@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <nlohmann/json.hpp>
 #include <string_view>
 
@@ -8,7 +9,9 @@
 namespace twinwarp {
 
 // Converts a table of orders to the array that plant::convert_orders takes.
-// It may have other columns if it has both attributes.
-absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text);
+// It may have other columns if it has both attributes. Fails above `max_count`
+// orders.
+absl::StatusOr<nlohmann::json> parse_order_csv(
+    std::string_view text, std::size_t max_count = SIZE_MAX);
 
 }  // namespace twinwarp

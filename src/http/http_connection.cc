@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <boost/asio/bind_executor.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/ssl/stream.hpp>
@@ -72,8 +73,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Connection(tcp::socket socket, std::shared_ptr<ConnectionGroup> group)
       : group_(std::move(group)),
         stream_(std::move(socket)),
-        is_over_limit_(group_->sockets.size() >= kMaxConnectionCount) {
-    group_->sockets.insert(&stream_.socket());
+        usage_{.use_number = ++group_->last_use_number,
+               .is_over_limit = group_->sockets.size() >= kMaxConnectionCount} {
+    group_->sockets.emplace(&stream_.socket(), &usage_);
     buffer_.reserve(kReadBufferBytes);
   }
 
@@ -128,22 +130,38 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void read_header() {
+    discarded_bytes_ = 0;
     parser_.emplace();
     parser_->header_limit(kMaxHeaderBytes);
     parser_->body_limit(std::numeric_limits<std::uint64_t>::max());
-    start_operation(
-        is_over_limit_ ? kLingerTimeout : kIdleTimeout, [this](auto& stream) {
-          http::async_read_header(stream, buffer_, *parser_,
-                                  continue_with(&Connection::validate_headers));
-        });
+    start_operation(usage_.is_over_limit ? kLingerTimeout : kIdleTimeout,
+                    [this](auto& stream) {
+                      http::async_read_header(
+                          stream, buffer_, *parser_,
+                          continue_with(&Connection::validate_headers));
+                    });
+  }
+
+  BodyQuotas& get_quotas() {
+    return group_->quotas.at(static_cast<std::size_t>(policy_.request_class));
+  }
+
+  // Returns whether this connection is within kMaxConnectionCount.
+  bool admit_connection() {
+    usage_.request_class =
+        std::max(usage_.request_class, policy_.request_class);
+    usage_.use_number = ++group_->last_use_number;
+    if (usage_.is_over_limit) {
+      usage_.is_over_limit =
+          !group_->evict_socket([this](const SocketUsage& other) {
+            return !other.is_over_limit &&
+                   other.request_class < usage_.request_class;
+          });
+    }
+    return !usage_.is_over_limit;
   }
 
   void validate_headers() {
-    if (is_over_limit_) {
-      return send_response(create_error_response(absl::UnavailableError(
-          fmt::format("this node has reached its limit of {} connections",
-                      kMaxConnectionCount))));
-    }
     const auto& header = parser_->get();
     // The response to HEAD is that to GET without its body.
     request_ = {.method = header.method() == http::verb::head
@@ -162,8 +180,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (auto* const refusal = std::get_if<HttpResponse>(&decision)) {
       return send_response(std::move(*refusal));
     }
-    max_body_bytes_ = std::get<std::size_t>(decision);
-    if (parser_->content_length().value_or(0) > max_body_bytes_) {
+    policy_ = std::get<RequestPolicy>(decision);
+    if (!admit_connection()) {
+      return send_response(create_error_response(absl::UnavailableError(
+          fmt::format("this node has reached its limit of {} connections",
+                      kMaxConnectionCount))));
+    }
+    if (parser_->content_length().value_or(0) > policy_.max_body_bytes) {
       return refuse_large_body();
     }
     parser_->eager(true);
@@ -174,13 +197,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void refuse_large_body() {
-    send_response(create_too_large_response("body", max_body_bytes_, 413));
+    send_response(
+        create_too_large_response("body", policy_.max_body_bytes, 413));
   }
 
   void read_body() {
     std::string& body = parser_->get().body();
-    if (body.size() > max_body_bytes_) return refuse_large_body();
-    if (!reserve_body(group_->request_bytes, body)) {
+    if (discarded_bytes_ + body.size() > policy_.max_body_bytes)
+      return refuse_large_body();
+    if (request_.method == "GET")
+      discarded_bytes_ += std::exchange(body, {}).size();
+    if (!reserve_body(get_quotas().request_bytes, body)) {
       group_->dispatcher->record_overload_refusal(request_);
       return send_response(
           create_overload_response("request", kMaxBufferedBodyBytes));
@@ -206,7 +233,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_closed_by_client() {
     pollfd descriptor{.fd = stream_.socket().native_handle(),
                       .events = POLLRDHUP};
-    return poll(&descriptor, 1, /*timeout=*/0) > 0;
+    return !stream_.socket().is_open() ||
+           poll(&descriptor, 1, /*timeout=*/0) > 0;
   }
 
   void handle_error(const error_code& error) {
@@ -223,12 +251,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void send_response(HttpResponse response) {
     if (group_->dispatcher == nullptr) return;
-    if (!reserve_body(group_->response_bytes, response.body)) {
+    if (!reserve_body(get_quotas().response_bytes, response.body)) {
       response =
           create_overload_response("response", kMaxBufferedResponseBytes);
     }
     is_keep_alive_ =
-        !is_over_limit_ && parser_->is_done() && parser_->keep_alive();
+        !usage_.is_over_limit && parser_->is_done() && parser_->keep_alive();
     std::string header = serialize_header(response, is_keep_alive_);
     const bool omits_body = parser_->get().method() == http::verb::head;
     parser_.reset();
@@ -301,11 +329,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_stream_;
   // The limit bounds chunk extensions and trailers, which Beast does not.
   beast::flat_buffer buffer_{4 * kMaxHeaderBytes};
-  const bool is_over_limit_;
+  SocketUsage usage_;
 
   std::optional<http::request_parser<http::string_body>> parser_;
   HttpRequest request_;
-  std::size_t max_body_bytes_ = 0;
+  RequestPolicy policy_;
+  // Of the body of a GET request, which no handler reads.
+  std::size_t discarded_bytes_ = 0;
   // For the body of the request, and then for that of the response.
   Quota::Reservation reservation_;
 
@@ -315,6 +345,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
 };
 
 }  // namespace
+
+bool ConnectionGroup::evict_socket(
+    absl::FunctionRef<bool(const SocketUsage&)> is_candidate) {
+  const auto evicted =
+      std::ranges::min_element(sockets, {}, [&](const auto& entry) {
+        const SocketUsage& usage = *entry.second;
+        return std::tuple(!is_candidate(usage), usage.request_class,
+                          usage.use_number);
+      });
+  if (evicted == sockets.end() || !is_candidate(*evicted->second)) return false;
+  error_code ignored;
+  evicted->first->close(ignored);
+  sockets.erase(evicted);
+  return true;
+}
 
 void serve_connection(tcp::socket socket,
                       std::shared_ptr<ConnectionGroup> group) {

@@ -20,8 +20,8 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-// This many connections past kMaxConnectionCount get an error response. Any
-// further ones are closed without one.
+// This many connections past kMaxConnectionCount get a response. A further one
+// closes the oldest of them.
 constexpr std::size_t kMaxRefusingConnectionCount = 128;
 constexpr std::chrono::milliseconds kAcceptRetryDelay(100);
 
@@ -57,10 +57,12 @@ class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
                                                       tcp::socket socket) {
       if (!self->acceptor.is_open()) return;
       if (error) return self->retry_accept(error);
-      if (self->group->sockets.size() <
+      if (self->group->sockets.size() >=
           kMaxConnectionCount + kMaxRefusingConnectionCount) {
-        serve_connection(std::move(socket), self->group);
+        self->group->evict_socket(
+            [](const SocketUsage& usage) { return usage.is_over_limit; });
       }
+      serve_connection(std::move(socket), self->group);
       self->accept_connection();
     });
   }
@@ -70,7 +72,7 @@ class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
     error_code ignored;
     acceptor.close(ignored);
     retry_timer_.cancel();
-    for (tcp::socket* const socket : group->sockets) socket->close(ignored);
+    for (const auto& [socket, usage] : group->sockets) socket->close(ignored);
   }
 
   tcp::acceptor acceptor;
@@ -149,9 +151,12 @@ std::uint16_t HttpServer::get_port() const {
 }
 
 std::size_t HttpServer::get_body_bytes() const {
-  const ConnectionGroup& group = *listener_->group;
-  return group.request_bytes.get_used_amount() +
-         group.response_bytes.get_used_amount();
+  std::size_t bytes = 0;
+  for (const BodyQuotas& quotas : listener_->group->quotas) {
+    bytes += quotas.request_bytes.get_used_amount() +
+             quotas.response_bytes.get_used_amount();
+  }
+  return bytes;
 }
 
 std::size_t HttpServer::get_connection_count() const {

@@ -12,14 +12,23 @@
 
 namespace twinwarp {
 
+// Each class has its own quotas for bodies. At the limit of connections, a
+// request displaces a connection of a lower class.
+enum class RequestClass : std::uint8_t { kPublic, kAuthorized, kIngest };
+inline constexpr std::size_t kRequestClassCount = 3;
+
+struct RequestPolicy {
+  std::size_t max_body_bytes = 0;
+  RequestClass request_class = RequestClass::kAuthorized;
+};
+
 // Receives the requests of an HttpServer.
 class RequestDispatcher {
  public:
   virtual ~RequestDispatcher() = default;
 
-  // Decides from the header alone. Returns the size limit of the body, or the
-  // response that refuses the request.
-  virtual std::variant<std::size_t, HttpResponse> validate_headers(
+  // Decides from the header alone. A response refuses the request.
+  virtual std::variant<RequestPolicy, HttpResponse> validate_headers(
       HttpRequest& request) = 0;
 
   // The server has no memory for the body of the validated `request`.

@@ -43,9 +43,9 @@ class HttpServerTest : public testing::Test, public RequestDispatcher {
     thread_.join();
   }
 
-  std::variant<std::size_t, HttpResponse> validate_headers(
+  std::variant<RequestPolicy, HttpResponse> validate_headers(
       HttpRequest& /*request*/) override {
-    return kBodyLimit;
+    return RequestPolicy{kBodyLimit};
   }
 
   void dispatch_request(HttpRequest& request,

@@ -11,12 +11,13 @@ inline constexpr std::size_t kMaxHeaderBytes = 16 << 10;
 inline constexpr std::size_t kMaxBodyBytes = 256 << 10;
 inline constexpr std::size_t kMaxIngestBodyBytes = 16 << 20;
 inline constexpr std::size_t kMaxPlantFileBytes = 512 << 20;
-// The bodies of all requests that are being received or handled.
+// The bodies of one RequestClass that are being received or handled.
 inline constexpr std::size_t kMaxBufferedBodyBytes = 48 << 20;
 inline constexpr std::size_t kMaxReadingsPerRequest = 200'000;
 // The readings, refused or not, of all large requests that are being handled.
 inline constexpr std::size_t kMaxPendingReadingCount = 400'000;
-// The responses that clients have yet to receive, except for streamed ones.
+// The responses of one RequestClass that clients have yet to receive, except
+// for streamed ones.
 inline constexpr std::size_t kMaxBufferedResponseBytes = 64 << 20;
 inline constexpr std::size_t kMaxSourceNameBytes = 128;
 inline constexpr int kMaxJsonDepth = 32;

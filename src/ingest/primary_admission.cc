@@ -39,6 +39,7 @@ PrimaryAdmission::PrimaryAdmission(
     if (readings.first.compute_totals(readings.last).resend_count == 0)
       continue;
     for (const Reading& reading : readings) {
+      resend_planner_.erase_superseded_resend(reading);
       if (reading.value.is_resent()) resend_planner_.record_resend(reading);
     }
   }
@@ -160,6 +161,9 @@ void PrimaryAdmission::decide_readings(
     admitted.insert(reading);
     if (resend_planner_.has_open_resends()) {
       for (const Reading& resend : resend_planner_.plan_corrections(reading)) {
+        // The tail would ignore a second reading of one identity.
+        if (tail.readings.contains(resend) || admitted.contains(resend))
+          continue;
         admitted.insert(resend);
         request.resends.push_back({static_cast<std::uint32_t>(position),
                                    resend.time, resend.sequence});

@@ -61,9 +61,9 @@ SensorHistories search_histories(std::span<const Reading> candidates,
   return histories;
 }
 
-std::vector<std::uint32_t> ResendPlanner::select_candidates(
+std::vector<std::uint32_t> select_newest_readings(
     std::span<const Reading> readings, std::span<const Admission> admissions,
-    ResendOptions options) const {
+    ResendOptions options) {
   std::map<SensorIndex, std::uint32_t> newest_indexes;
   for (std::uint32_t index = 0; index < readings.size(); ++index) {
     const Admission admission = admissions[index];
@@ -80,9 +80,18 @@ std::vector<std::uint32_t> ResendPlanner::select_candidates(
     }
   }
   std::vector<std::uint32_t> indexes;
-  for (const auto& [sensor, index] : newest_indexes) {
-    if (is_repeatable(readings[index])) indexes.push_back(index);
-  }
+  indexes.reserve(newest_indexes.size());
+  for (const auto& [sensor, index] : newest_indexes) indexes.push_back(index);
+  return indexes;
+}
+
+std::vector<std::uint32_t> ResendPlanner::select_candidates(
+    std::span<const Reading> readings, std::span<const Admission> admissions,
+    ResendOptions options) const {
+  auto indexes = select_newest_readings(readings, admissions, options);
+  std::erase_if(indexes, [&](std::uint32_t index) {
+    return !is_repeatable(readings[index]);
+  });
   return indexes;
 }
 
@@ -120,7 +129,14 @@ void ResendPlanner::close_time(Time time) {
   });
 }
 
+void ResendPlanner::erase_superseded_resend(const Reading& reading) {
+  const auto entry = open_resends_.find({reading.sensor, reading.time});
+  if (entry != open_resends_.end() && ReadingOrder()(entry->second, reading))
+    open_resends_.erase(entry);
+}
+
 std::vector<Reading> ResendPlanner::plan_corrections(const Reading& reading) {
+  erase_superseded_resend(reading);
   std::vector<Reading> corrections;
   for (auto entry = open_resends_.lower_bound({reading.sensor, reading.time});
        entry != open_resends_.end() && entry->first.first == reading.sensor;

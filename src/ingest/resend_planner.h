@@ -14,8 +14,8 @@
 
 namespace twinwarp {
 
-// Resends count from this sequence, so that none takes the identity of a
-// measurement.
+// Resends count from this sequence, or from that of the last reading at their
+// time if it is higher.
 inline constexpr std::uint32_t kFirstResendSequence = 0xff000000;
 
 // What an LP has stored for the sensor of a candidate.
@@ -33,6 +33,12 @@ using SensorHistories = absl::flat_hash_map<SensorIndex, SensorHistory>;
 SensorHistories search_histories(std::span<const Reading> candidates,
                                  const Segment& tail);
 
+// Returns the indexes of the readings that `options` select. Each is the newest
+// of its sensor among those.
+std::vector<std::uint32_t> select_newest_readings(
+    std::span<const Reading> readings, std::span<const Admission> admissions,
+    ResendOptions options);
+
 // Decides, on a sensor's primary, when a value that was refused because of its
 // time is stored again, so that the twin does not keep an old state. A resend
 // never supersedes a reading with a later original time. Performs no I/O. See
@@ -41,8 +47,7 @@ class ResendPlanner {
  public:
   explicit ResendPlanner(const PartitionedModel& model) : model_(model) {}
 
-  // Returns the indexes of the readings that `options` select. Each is the
-  // newest of its sensor among those.
+  // As select_newest_readings, without events and counters.
   std::vector<std::uint32_t> select_candidates(
       std::span<const Reading> readings, std::span<const Admission> admissions,
       ResendOptions options) const;
@@ -57,6 +62,8 @@ class ResendPlanner {
 
   // Records a stored resend whose time is not closed.
   void record_resend(const Reading& resend);
+  // Erases the recorded resend that the stored `reading` follows at its time.
+  void erase_superseded_resend(const Reading& reading);
   void close_time(Time time);
 
   // Returns the resends that keep the newly admitted `reading` from being

@@ -3,10 +3,21 @@
 #include <memory>
 #include <utility>
 
+#include "storage/file_bytes.h"
+#include "storage/storage_key.h"
+#include "storage/value_files.h"
+
 namespace twinwarp {
 namespace {
 
 constexpr char kClaimPrefix = 'b';
+
+// A name has no zero byte, so no name equals the hash of a long one.
+std::string get_claim_key(const std::string& sensor) {
+  if (sensor.size() < ValueFiles::kMaxKeySize) return kClaimPrefix + sensor;
+  return encode_key(kClaimPrefix,
+                    {0, hash_bytes(sensor, 0), hash_bytes(sensor, 1)});
+}
 
 struct ClaimRound {
   pb::SeriesClaims claims;
@@ -66,7 +77,7 @@ void SeriesRegistry::store_claims(pb::SeriesClaims claims,
                                   Callback<pb::SeriesClaims> reply) {
   WriteBatch batch;
   for (pb::SeriesClaim& claim : *claims.mutable_claims()) {
-    const std::string key = kClaimPrefix + claim.sensor();
+    const std::string key = get_claim_key(claim.sensor());
     const auto pending = pending_values_.find(key);
     const auto stored = parse_message<pb::SeriesClaim>(
         pending != pending_values_.end()

@@ -78,6 +78,22 @@ TEST_F(ResendTest, AReadingThatANewEpochAdmitsBeforeAResendRemainsTheState) {
             Value::from_number(0).with_original_time(time + 1));
 }
 
+TEST_F(ResendTest, NoCorrectionTakesTheIdentityOfAHighSequence) {
+  constexpr std::uint32_t kSequence = 4'290'000'000;
+  const Time time = start_cluster().get_time() + kSecond;
+  const auto write_value = [&](int offset, double number) {
+    return write_batch(0, create_batch(time, Value::from_number(number),
+                                       kSequence + offset))
+        .value();
+  };
+  write_value(0, 0);
+  EXPECT_EQ(write_value(0, 1).resends.at(0).sequence, kSequence + 1);
+  write_value(3, 0);
+  EXPECT_TRUE(write_value(-1, 1).resends.empty());
+  ASSERT_TRUE(wait_for_commit(0, kSecond));
+  EXPECT_EQ(list_values().at(3), Value::from_number(0));
+}
+
 TEST_F(ResendTest, QualityThatRecoversAtOneTimestampIsStoredAgain) {
   const Time time = start_cluster().get_time();
   const Value good = Value::from_number(7.5);
