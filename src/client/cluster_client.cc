@@ -286,7 +286,7 @@ void ClusterClient::handle_maintenance_tick() {
     });
   }
   const bool is_routing_due =
-      routing_epoch_ == 0 ||
+      routing_epoch_ == 0 || lower_epoch_count_ > 0 ||
       now < last_failure_time_ + nanoseconds(kFailoverDuration) ||
       now > routing_time_ + nanoseconds(kLongRoutingInterval);
   if (is_routing_due && !routing_request_) refresh_routing();
@@ -311,7 +311,12 @@ void ClusterClient::refresh_routing() {
 }
 
 void ClusterClient::apply_routing(const Routing& routing) {
-  if (routing.epoch < routing_epoch_) return;
+  // One node may be outdated, but after a restore every epoch is lower.
+  constexpr int kMaxLowerEpochCount = 3;
+  if (routing.epoch < routing_epoch_ &&
+      ++lower_epoch_count_ <= kMaxLowerEpochCount)
+    return;
+  lower_epoch_count_ = 0;
   routing_epoch_ = routing.epoch;
   std::vector<Endpoint> node_endpoints;
   for (const Routing::Node& node : routing.nodes) {

@@ -113,6 +113,8 @@ class ClusterClient {
   SensorLps sensor_lps_;
   std::vector<Endpoint> lp_primaries_;
   std::uint64_t routing_epoch_ = 0;
+  // Of consecutive routings with an epoch below routing_epoch_.
+  int lower_epoch_count_ = 0;
   std::minstd_rand random_{std::random_device()()};
   Duration smoothed_latency_ = 0;
   std::uint64_t retry_count_ = 0;

@@ -106,7 +106,7 @@ class ReadingWriterTest : public testing::Test {
   std::optional<ClientResponse> handle_request(
       int node, const http::request<http::string_body>& request) {
     if (request.method() == http::verb::get) {
-      json routing = {{"epoch", 1}, {"lp_primaries", {0, 1}}};
+      json routing = placement;
       for (const MockNode& member : nodes) {
         routing["nodes"].push_back({{"index", routing["nodes"].size()},
                                     {"url", member.get_url()},
@@ -159,12 +159,25 @@ class ReadingWriterTest : public testing::Test {
   std::optional<ReadingWriter> writer;
   // 0 means no response.
   std::function<int(int node)> choose_status;
+  json placement = {{"epoch", 2}, {"lp_primaries", {0, 1}}};
   Duration retry_after = 0;
   std::mt19937 random{1};
   std::set<Time> undelivered_times;
   Time watermark = 0;
   std::size_t decided_count = 0;
 };
+
+TEST_F(ReadingWriterTest, RoutingFollowsARestoreToALowerEpoch) {
+  placement = {{"epoch", 1}, {"lp_primaries", {1, 0}}};
+  choose_status = [](int node) { return node == 0 ? 200 : 503; };
+  ASSERT_TRUE(write_readings(2).ok());
+
+  for (int step = 0; step < 300 && client->find_primary("s0") == 0; ++step) {
+    io_context.run_for(std::chrono::milliseconds(100));
+  }
+
+  EXPECT_EQ(client->find_primary("s0"), 1);
+}
 
 TEST_F(ReadingWriterTest, WatermarkNeverPassesAnUndeliveredReading) {
   choose_status = [this](int /*node*/) {

@@ -83,7 +83,8 @@ void FeedGateways::handle_tick() {
       now - backlog_start_time_ < options_.backlog) {
     gateway.has_backlog = true;
   } else {
-    advance_stream(now);
+    // The first advance provides the watermark.
+    if (stream_time_ == kMinTime || !is_paused_()) advance_stream(now);
     release_readings(gateway, stream_time_);
     gateway.writer->flush_readings(get_watermark(stream_time_));
   }
@@ -191,7 +192,7 @@ void FeedGateways::handle_result(std::size_t gateway_index,
   }
   statistics_.add_result(result);
   for (const OutgoingReading& resend : result.resends) {
-    if (!is_distinct(resend)) continue;
+    if (!record_resend(resend.reading)) continue;
     observe_(resend.reading);
     ++acknowledged_count_;
   }
@@ -203,6 +204,11 @@ void FeedGateways::handle_result(std::size_t gateway_index,
       --acknowledged_count_;
     }
   }
+}
+
+bool FeedGateways::record_resend(const NamedReading& resend) {
+  if (resends_.size() == kMaxPendingCount) resends_.erase(resends_.begin());
+  return resends_.emplace(resend.time, resend.sequence, resend.sensor).second;
 }
 
 std::optional<Time> FeedGateways::get_watermark(Time time) const {

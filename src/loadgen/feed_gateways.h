@@ -3,7 +3,9 @@
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <random>
+#include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/clock.h"
@@ -70,6 +72,11 @@ class FeedGateways {
                    std::function<void(const NamedReading&)> observe,
                    StatusCallback done);
 
+  // While `is_paused` returns true, the stream is not advanced.
+  void set_pause_condition(std::function<bool()> is_paused) {
+    is_paused_ = std::move(is_paused);
+  }
+
   // Stops advancing the stream; sends what it has produced and closes.
   void request_stop() { is_stop_requested_ = true; }
 
@@ -98,6 +105,8 @@ class FeedGateways {
   void advance_stream(Time now);
   void release_readings(Gateway& gateway, Time time);
   void handle_result(std::size_t gateway_index, const WriteResult& result);
+  // Returns false if an earlier response has listed `resend`.
+  bool record_resend(const NamedReading& resend);
   std::optional<Time> get_watermark(Time time) const;
   void wait_for_writers(void (ReadingWriter::*operation)(StatusCallback),
                         StatusCallback done);
@@ -116,11 +125,14 @@ class FeedGateways {
 
   ReadingStream* stream_ = nullptr;
   std::function<void(const NamedReading&)> observe_;
+  std::function<bool()> is_paused_ = [] { return false; };
   StatusCallback done_;
   Time stream_time_ = kMinTime;
   Time backlog_start_time_ = 0;
   bool is_stop_requested_ = false;
   std::uint64_t acknowledged_count_ = 0;
+  // The time, sequence and sensor of the newest resends.
+  std::set<std::tuple<Time, std::uint32_t, std::string>> resends_;
   WriteStatistics statistics_;
 };
 

@@ -26,6 +26,8 @@ using Definition = std::shared_ptr<const plant::PlantDefinition>;
 
 constexpr const char* kRevisionsTarget = "/v1/plant/revisions";
 constexpr Duration kProgressInterval = 5 * kSecond;
+// A poll for revisions that is less overdue does not delay the readings.
+constexpr Duration kMaxRevisionPollDelay = kSecond;
 
 absl::StatusOr<GatewayShard> create_shard(
     const FeedOptions& options, const plant::PlantDefinition& definition) {
@@ -114,11 +116,24 @@ class SyntheticPlant {
     for (const pb::VersionSwitch& entry : genesis->switches()) {
       if (entry.revision() <= newest_revision_) continue;
       newest_revision_ = entry.revision();
+      newest_switch_time_ = entry.time();
       sensors.add_switch(entry.time(), [this, genesis, &entry] {
         return load_revision(*genesis, entry);
       });
     }
     return absl::OkStatus();
+  }
+
+  // Whether `body`, a response to kRevisionsTarget, has every added switch.
+  bool contains_switches(const std::string& body) const {
+    const auto is_newest = [this](const pb::VersionSwitch& entry) {
+      return entry.revision() == newest_revision_ &&
+             entry.time() == newest_switch_time_;
+    };
+    pb::Genesis genesis;
+    return newest_revision_ == 0 ||
+           (genesis.ParseFromString(body) &&
+            std::ranges::any_of(genesis.switches(), is_newest));
   }
 
   std::uint32_t get_newest_revision() const { return newest_revision_; }
@@ -155,6 +170,7 @@ class SyntheticPlant {
   GatewayShard shard_;
   const RevisionObserver on_revision_;
   std::uint32_t newest_revision_ = 0;
+  Time newest_switch_time_ = 0;
 };
 
 // One run of a feed, on its own event loop.
@@ -228,17 +244,38 @@ class Feed {
 
   absl::Status create_sensors() {
     TWINWARP_ASSIGN_OR_RETURN(sensors_, plant_.create_sensors(options_));
-    if (options_.plant_path.empty()) {
-      revisions_.emplace(io_context_, client_,
-                         RevisionWatcher::Options{
-                             plant_.get_newest_revision(), kRevisionsTarget,
-                             std::bind_front(&SyntheticPlant::add_switches,
-                                             &plant_, std::ref(*sensors_))});
-    }
     sensors_->skip_until(clock_.get_wall_time());
     // The time that the first call took.
     sensors_->skip_until(clock_.get_wall_time());
+    if (options_.plant_path.empty()) watch_revisions();
     return absl::OkStatus();
+  }
+
+  void watch_revisions() {
+    revisions_.emplace(
+        io_context_, client_,
+        RevisionWatcher::Options{
+            .revision = plant_.get_newest_revision(),
+            .target = kRevisionsTarget,
+            .add_revision = std::bind_front(&SyntheticPlant::add_switches,
+                                            &plant_, std::ref(*sensors_)),
+            .reset_revisions = std::bind_front(&Feed::handle_restore, this)});
+    gateways_.set_pause_condition([this] {
+      return revisions_->get_covered_time() <
+             clock_.get_monotonic_time() - kMaxRevisionPollDelay;
+    });
+  }
+
+  absl::Status handle_restore(const std::string& body) {
+    if (plant_.contains_switches(body))
+      return plant_.add_switches(*sensors_, body);
+    status_ = absl::FailedPreconditionError(
+        fmt::format("the cluster was restored without revision={} of the "
+                    "simulated plant; start the feed again",
+                    plant_.get_newest_revision()));
+    gateways_.request_stop();
+    stop_feed();
+    return status_;
   }
 
   absl::Status load_recording() {
@@ -323,7 +360,7 @@ class Feed {
   }
 
   void finish_feed(const absl::Status& status) {
-    status_ = status;
+    status_.Update(status);
     io_context_.stop();
   }
 
