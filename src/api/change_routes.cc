@@ -157,8 +157,7 @@ void submit_if_sustainable(ApiContext& context, const RecentChanges& recent,
           plant::ParameterOverrides overrides;
           for (const auto& [object, parameters] :
                decode_records<ObjectOverride>(results)) {
-            if (object < plant.objects.size())
-              overrides.emplace(object, parameters);
+            if (object < plant.objects.size()) overrides[object] = {parameters};
           }
           std::ranges::sort(pending, ReadingOrder());
           // A repeated request is applied once.

@@ -1,66 +1,48 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <limits>
 
 #include "plant/file/plant_draft.h"
+#include "plant/model/event_rate.h"
+#include "plant/model/instant_supply.h"
 
 namespace twinwarp::plant {
 namespace {
 
-bool is_instantaneous(const PlantDraft& draft, ObjectIndex index) {
-  const ObjectDefinition& object = draft.plant.objects[index];
-  return object.can_hold_parts() && object.parameters.process_time.mean == 0 &&
-         draft.objects[index].link_delay == 0;
-}
-
-// Visits the objects that take no time against the flow, to find loops of them
-// and sources that could supply parts without limit in one instant.
 void check_zero_time_paths(PlantDraft& draft) {
   const ObjectDefinitions& objects = draft.plant.objects;
-  std::vector<std::size_t> unvisited_counts(objects.size());
-  std::vector<ObjectIndex> order;
+  const auto supplies = bound_instant_supplies(
+      draft.plant, [&](ObjectIndex index) -> const Parameters& {
+        return objects[index].parameters;
+      });
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
-    if (!is_instantaneous(draft, index)) continue;
-    for (const Link& link : objects[index].outputs) {
-      if (is_instantaneous(draft, link.peer)) ++unvisited_counts[index];
-    }
-    if (unvisited_counts[index] == 0) order.push_back(index);
-  }
-  // The parts that an object can pass on in one instant.
-  std::vector<double> intakes(objects.size());
-  for (std::size_t next = 0; next < order.size(); ++next) {
-    const ObjectIndex index = order[next];
-    const ObjectDefinition& object = objects[index];
-    for (const Link& link : object.outputs) {
-      if (link.credit_mode == CreditMode::kComponent) continue;
-      intakes[index] +=
-          objects[link.peer].parameters.capacity + intakes[link.peer];
-    }
-    // A change or an alarm can make an inspection scrap every part.
-    if (object.type == ObjectType::kInspection) {
-      intakes[index] = std::numeric_limits<double>::infinity();
-    }
-    if (object.type == ObjectType::kSource &&
-        intakes[index] > 2 * kMaxInstantCapacity) {
+    if (!supplies[index]) {
+      draft.add_object_error(index, "next",
+                             "leads into a loop in which no object takes time");
+    } else if (objects[index].type == ObjectType::kSource &&
+               supplies[index] > kMaxInstantSupply) {
       draft.add_object_error(
           index, "interval",
           fmt::format(
               "must be positive: the successors take more than {} parts "
               "in zero time",
-              2 * kMaxInstantCapacity));
-    }
-    for (const Link& link : object.inputs) {
-      if (is_instantaneous(draft, link.peer) &&
-          --unvisited_counts[link.peer] == 0) {
-        order.push_back(link.peer);
-      }
+              kMaxInstantSupply));
     }
   }
-  for (ObjectIndex index = 0; index < objects.size(); ++index) {
-    if (unvisited_counts[index] == 0) continue;
-    draft.add_object_error(index, "next",
-                           "leads into a loop in which no object takes time");
+}
+
+void assign_line_intervals(PlantDefinition& plant) {
+  std::vector<double> rates;
+  for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
+    ObjectDefinition& object = plant.objects[index];
+    if ((!object.has_completion_sensor && !object.has_body_id_sensor) ||
+        object.parameters.process_time.mean >= kSecond) {
+      continue;
+    }
+    if (rates.empty()) rates = bound_part_rates(plant, {});
+    if (rates[index] == 0) continue;
+    object.section.line_interval =
+        static_cast<Duration>(std::min<double>(kSecond / rates[index], kHour));
   }
 }
 
@@ -152,6 +134,7 @@ void check_flow(PlantDraft& draft) {
   mark_feeders(plant);
   mark_avoidable_objects(plant);
   find_gate_dependents(plant);
+  assign_line_intervals(plant);
   plant.area_profiles.resize(plant.areas.size());
   for (const ObjectDefinition& object : plant.objects) {
     AreaProfile& profile = plant.area_profiles[object.area];

@@ -111,6 +111,10 @@ void handle_reading(const PlantModel& model, const Reading& reading,
   }
   Step step(model, context);
   advance_clocks(step);
+  // The rest is left for the effects of the earlier readings of this instant.
+  if (step.get_send_count() > kMaxSendsPerInstant / 2) {
+    return record_discrepancy(step, Discrepancy::kExcessReadings);
+  }
   if (is_parameter) {
     apply_parameter_reading(step, reading);
   } else if (!apply_reading(step, reading)) {

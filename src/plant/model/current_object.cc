@@ -6,9 +6,6 @@
 namespace twinwarp::plant {
 namespace {
 
-// Positive, so that no removal lets parts circulate in zero time.
-constexpr Duration kBypassTime = 100 * kMillisecond;
-
 void apply_insertion(const InsertionRecord& insertion,
                      ObjectDefinition& object) {
   object.type = insertion.type;
@@ -27,7 +24,7 @@ void apply_removal(const StateView& state, ObjectDefinition& object) {
   object.parameters.mtbf = {};
   object.parameters.calendar = kNoIndex;
   if (object.is_avoidable) return;
-  object.parameters = {.process_time = {.mean = kBypassTime}};
+  object.parameters = kBypassParameters;
   if (is_station(object.type)) object.type = ObjectType::kStation;
   object.has_changeover = object.reserves_exit = false;
   object.has_pitch = object.has_variant_times = false;

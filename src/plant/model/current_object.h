@@ -8,6 +8,11 @@
 
 namespace twinwarp::plant {
 
+// Of a removed object that parts cannot avoid. The time is positive, so that no
+// removal lets parts circulate in zero time.
+inline constexpr Parameters kBypassParameters = {
+    .process_time = {.mean = 100 * kMillisecond}};
+
 // The definition of an object after the removals (plant/model/removal.h) and
 // insertions (model/version2/spares.h) that its state records. Costs nothing
 // for an object without any.

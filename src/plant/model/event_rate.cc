@@ -3,10 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <numeric>
 #include <vector>
 
+#include "base/status.h"
+#include "plant/model/current_object.h"
+#include "plant/model/instant_supply.h"
 #include "plant/model/parameters.h"
 
 namespace twinwarp::plant {
@@ -18,26 +22,73 @@ constexpr double kEventsPerFailure = 2;
 // Of an object that takes no time. Finite, so that sums of it can be compared.
 constexpr double kUnlimitedPartRate = 1e12;
 
-double convert_to_rate(Duration interval) {
-  return static_cast<double>(kSecond) / static_cast<double>(interval);
+// The mean of a very wide lognormal distribution comes from samples too rare to
+// rely on. `share` approximates the part of it that is below the 99.9%
+// quantile, with operations that are exact on every platform.
+double convert_to_rate(const Distribution& interval) {
+  const double excess = interval.kind == Distribution::Kind::kLognormal
+                            ? std::max(interval.first_shape - 3, 0.0)
+                            : 0;
+  const double share = std::ldexp(1, -static_cast<int>(excess * excess));
+  return kSecond / std::max(share * static_cast<double>(interval.mean), 1.0);
 }
 
 double get_own_part_rate(const Parameters& parameters) {
   return parameters.process_time.mean == 0
              ? kUnlimitedPartRate
              : std::max<double>(parameters.capacity, parameters.batch_size) *
-                   convert_to_rate(parameters.process_time.mean);
+                   convert_to_rate(parameters.process_time);
 }
 
 // Leaves out the repair time, so that no change of it needs a check.
 double get_failure_rate(const Parameters& parameters) {
-  return parameters.mtbf.mean == 0 ? 0 : convert_to_rate(parameters.mtbf.mean);
+  return parameters.mtbf.mean == 0 ? 0 : convert_to_rate(parameters.mtbf);
 }
 
-// No object passes more parts than its inputs supply and its outputs take.
-std::vector<double> bound_part_rates(
+const Parameters& get_effective_parameters(const ObjectDefinition& object,
+                                           const ParameterOverride& changed) {
+  return changed.is_removed && !object.is_avoidable ? kBypassParameters
+                                                    : changed.parameters;
+}
+
+std::vector<const Parameters*> list_parameters(
+    const PlantDefinition& plant, const ParameterOverrides& overrides) {
+  std::vector<const Parameters*> parameters;
+  parameters.reserve(plant.objects.size());
+  for (const ObjectDefinition& object : plant.objects)
+    parameters.push_back(&object.parameters);
+  for (const auto& [index, changed] : overrides) {
+    parameters[index] =
+        &get_effective_parameters(plant.objects[index], changed);
+  }
+  return parameters;
+}
+
+absl::Status check_instant_supplies(
     const PlantDefinition& plant,
     const std::vector<const Parameters*>& parameters) {
+  const auto supplies = bound_instant_supplies(
+      plant, [&](ObjectIndex index) -> const Parameters& {
+        return *parameters[index];
+      });
+  for (ObjectIndex index = 0; index < supplies.size(); ++index) {
+    if (plant.objects[index].type == ObjectType::kSource &&
+        supplies[index] > kMaxInstantSupply) {
+      return absl::InvalidArgumentError(fmt::format(
+          "source \"{}\" would supply more than {} parts in zero time; give it "
+          "an interval, or lower the capacity of its successors",
+          plant.objects[index].name, kMaxInstantSupply));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+// No object passes more parts than its inputs supply and its outputs take.
+std::vector<double> bound_part_rates(const PlantDefinition& plant,
+                                     const ParameterOverrides& overrides) {
+  const auto parameters = list_parameters(plant, overrides);
   constexpr double kMinReduction = 0.99;
   std::vector<double> rates(parameters.size());
   std::deque<ObjectIndex> pending;
@@ -61,8 +112,10 @@ std::vector<double> bound_part_rates(
     is_pending[index] = false;
     const ObjectDefinition& object = plant.objects[index];
     const double yield = std::max(1 - parameters[index]->scrap_rate, 1e-9);
-    const double rate =
-        std::min(sum_rates(object.inputs), sum_rates(object.outputs) / yield);
+    const bool has_supply =
+        object.type == ObjectType::kSource || !object.inputs.empty();
+    const double rate = std::min(has_supply ? sum_rates(object.inputs) : 0,
+                                 sum_rates(object.outputs) / yield);
     if (rate >= rates[index] * kMinReduction) continue;
     rates[index] = rate;
     for (const Links* links : {&object.inputs, &object.outputs}) {
@@ -75,22 +128,13 @@ std::vector<double> bound_part_rates(
   return rates;
 }
 
-std::vector<double> bound_event_rates(const PlantDefinition& plant,
-                                      const ParameterOverrides& overrides) {
-  std::vector<const Parameters*> parameters;
-  parameters.reserve(plant.objects.size());
-  for (const ObjectDefinition& object : plant.objects)
-    parameters.push_back(&object.parameters);
-  for (const auto& [index, changed] : overrides) parameters[index] = &changed;
-  std::vector<double> rates = bound_part_rates(plant, parameters);
-  for (ObjectIndex index = 0; index < rates.size(); ++index) {
-    rates[index] = rates[index] * kEventsPerHandoff +
-                   get_failure_rate(*parameters[index]) * kEventsPerFailure;
-  }
-  return rates;
+bool affects_event_rate(const Reading& change) {
+  using enum Parameter;
+  const Parameter parameter = get_parameter(change.sensor);
+  return parameter == kRemove ||
+         (parameter >= kCycleTime && parameter <= kScrapRate &&
+          parameter != kMttr && parameter != kReworkRate);
 }
-
-}  // namespace
 
 bool apply_rate_changes(const PlantDefinition& plant,
                         std::span<const Reading> changes,
@@ -100,22 +144,26 @@ bool apply_rate_changes(const PlantDefinition& plant,
     const ObjectIndex index = get_parameter_object(change.sensor);
     const ObjectDefinition& object = plant.objects[index];
     const Parameter parameter = get_parameter(change.sensor);
-    if (parameter < Parameter::kCycleTime ||
-        parameter > Parameter::kScrapRate ||
-        !has_parameter(object, parameter)) {
+    if (!affects_event_rate(change) || !has_parameter(object, parameter)) {
       continue;
     }
-    Parameters& current =
-        overrides.try_emplace(index, object.parameters).first->second;
-    const auto result =
-        interpret_change(plant, object, current, parameter, change.value);
-    const Parameters* changed =
-        result.ok() ? std::get_if<Parameters>(&*result) : nullptr;
-    if (changed == nullptr) continue;
-    is_faster |= get_own_part_rate(*changed) > get_own_part_rate(current) ||
-                 get_failure_rate(*changed) > get_failure_rate(current) ||
-                 changed->scrap_rate > current.scrap_rate;
-    current = *changed;
+    ParameterOverride& current =
+        overrides.try_emplace(index, ParameterOverride{object.parameters})
+            .first->second;
+    const auto result = interpret_change(plant, object, current.parameters,
+                                         parameter, change.value);
+    if (!result.ok()) continue;
+    const Parameters former = get_effective_parameters(object, current);
+    if (const auto* const removal = std::get_if<RemovalChange>(&*result)) {
+      current.is_removed = removal->is_removed;
+    } else if (!current.is_removed) {
+      current.parameters = std::get<Parameters>(*result);
+    }
+    const Parameters& next = get_effective_parameters(object, current);
+    is_faster |= get_own_part_rate(next) > get_own_part_rate(former) ||
+                 get_failure_rate(next) > get_failure_rate(former) ||
+                 next.scrap_rate > former.scrap_rate ||
+                 next.capacity > former.capacity;
   }
   return is_faster;
 }
@@ -123,10 +171,14 @@ bool apply_rate_changes(const PlantDefinition& plant,
 absl::Status check_event_rate(const PlantDefinition& plant,
                               const ParameterOverrides& overrides,
                               std::size_t node_count) {
-  const std::vector<double> rates = bound_event_rates(plant, overrides);
+  const auto parameters = list_parameters(plant, overrides);
+  TWINWARP_RETURN_IF_ERROR(check_instant_supplies(plant, parameters));
+  std::vector<double> rates = bound_part_rates(plant, overrides);
   std::vector<double> lp_rates(plant.lp_count);
   std::vector<ObjectIndex> busiest_objects(plant.lp_count, kNoObject);
   for (ObjectIndex index = 0; index < rates.size(); ++index) {
+    rates[index] = rates[index] * kEventsPerHandoff +
+                   get_failure_rate(*parameters[index]) * kEventsPerFailure;
     const std::uint32_t lp = plant.objects[index].lp;
     lp_rates[lp] += rates[index];
     ObjectIndex& busiest = busiest_objects[lp];

@@ -46,5 +46,35 @@ TEST_F(EventRateTest, TheSlowestObjectOfALineBoundsItsRate) {
   EXPECT_FALSE(is_faster_);
 }
 
+TEST_F(EventRateTest, WideDistributionCountsByItsUsualSamples) {
+  EXPECT_THAT(check_changes(R"([{"object": "oven", "set": {
+                  "mtbf": "lognormal 1ms 87600h"}}])"),
+              testing::HasSubstr("events/s"));
+}
+
+TEST_F(EventRateTest, RemovedObjectNoLongerBoundsItsLine) {
+  EXPECT_EQ(check_changes(R"([{"object": "oven", "remove": true}])"), "");
+  EXPECT_TRUE(is_faster_);
+  EXPECT_DOUBLE_EQ(bound_part_rates(*plant_, overrides_)[0], 10.0 / 60);
+}
+
+TEST_F(EventRateTest, CapacityIsLimitedOnlyBehindAnUnlimitedSource) {
+  plant_ = parse_plant(R"({"format": 1, "objects": [
+    {"name": "in", "type": "source", "next": ["store"]},
+    {"name": "store", "type": "buffer", "capacity": 5, "next": ["weld"]},
+    {"name": "weld", "type": "station", "cycle_time": "1m", "next": ["yard"]},
+    {"name": "yard", "type": "buffer", "capacity": 5, "next": ["out"]},
+    {"name": "out", "type": "sink"},
+    {"name": "unused", "type": "sink"}]})")
+               .value();
+  EXPECT_EQ(check_changes(R"([{"object": "yard", "set": {"capacity": 1000000}},
+                {"object": "store", "set": {"capacity": 199999}}])"),
+            "");
+  EXPECT_THAT(
+      check_changes(R"([{"object": "store", "set": {"capacity": 200000}}])"),
+      testing::StartsWith(R"(source "in" would supply more than 200000)"));
+  EXPECT_TRUE(is_faster_);
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

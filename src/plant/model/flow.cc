@@ -14,8 +14,6 @@ namespace {
 
 using Request = OutputState::Request;
 
-constexpr std::uint64_t kMaxBurstSize = 1024;
-
 // Speculation can deliver more parts and releases than there were grants.
 void settle_credits(AnyStep auto& step, std::uint16_t input,
                     std::uint32_t count) {
@@ -182,13 +180,16 @@ void queue_request(AnyStep auto& step, const Message& message) {
   }
 }
 
-// Delays the next part by 1 ns if it would leave now. The kernel limits the
+// Delays the next part if it would leave now. The kernel limits the
 // events of one instant, which filling or draining a large buffer would exceed.
 [[gnu::cold, gnu::noinline]] void interrupt_burst(Step& step) {
   if (!finish_first_job(step) || is_station(step.get_object().type)) return;
   Slot& next = step.modify_slot(0);
   next.stage = Stage::kInProgress;
-  next.ready_clock = step.get_core().work_clock + 1;
+  const bool is_live_burst =
+      step.is_live() && step.get_send_count() >= kMaxBurstSize;
+  next.ready_clock =
+      step.get_core().work_clock + (is_live_burst ? kLiveBurstPause : 1);
 }
 
 bool forms_batches(const AnyStep auto& step) {

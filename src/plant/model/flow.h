@@ -9,6 +9,11 @@
 
 namespace twinwarp::plant {
 
+// The live twin must keep up with the clock, so an object that has moved this
+// many parts in one instant pauses.
+inline constexpr std::uint32_t kMaxBurstSize = 1024;
+inline constexpr Duration kLiveBurstPause = 250 * kMillisecond;
+
 // Handles a message that has crossed a link.
 void handle_link_message(AnyStep auto& step, const Event& event,
                          const Message& message);

@@ -256,14 +256,18 @@ TEST(LoanTest, RoutesShareTheVehiclesOfAFleetThatCharges) {
 // The kernel limits the events of one instant, and a failed object would lose
 // the parts that are sent to it.
 TEST(FlowTest, LargeBuffersFillAndDrainWithoutFailure) {
-  TestPlant plant(format_plant_file(R"(
+  const std::string text = format_plant_file(R"(
       {"name":"a","type":"source","next":["store"]},
       {"name":"b","type":"source","next":["store"]},
       {"name":"store","type":"buffer","capacity":30000,"next":["gate"]},
       {"name":"gate","type":"station","cycle_time":"1h","next":["out"]},
-      {"name":"out","type":"sink"})"));
-  EXPECT_EQ(plant.run_until(kSecond).get_totals().present, 30001);
-  EXPECT_EQ(plant.get_totals().failed_object_count, 0);
+      {"name":"out","type":"sink"})");
+  for (const auto& [mode, fill_time] :
+       {std::pair{Mode::kForecast, kSecond}, {Mode::kLive, 5 * kSecond}}) {
+    TestPlant plant(text, mode);
+    EXPECT_EQ(plant.run_until(fill_time).get_totals().present, 30001);
+    EXPECT_EQ(plant.get_totals().failed_object_count, 0);
+  }
 }
 
 TEST(KpiTest, DerivesTheIndicatorsOfADeterministicLine) {

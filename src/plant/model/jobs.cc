@@ -416,7 +416,9 @@ void remove_unaccounted_part(Step& step) {
 }
 
 void withdraw_part(Step& step, std::uint32_t position) {
-  Slot slot = step.remove_slot(position);
+  Slot slot = position > 0 && position + 1 == step.get_core().part_count
+                  ? step.remove_last_slot()
+                  : step.remove_slot(position);
   if (slot.vehicle != kNoIndex) return_vehicle(step, slot);
   step.upsert_record<WithdrawalRecord>().unit_count += slot.part.unit_count;
   discard_part(step, slot.part, DepartureReason::kWithdrawn);

@@ -1,7 +1,5 @@
 #include "plant/model/orders.h"
 
-#include <tuple>
-
 #include "absl/container/flat_hash_set.h"
 #include "plant/model/jobs.h"
 #include "plant/model/tracking_hooks.h"
@@ -36,50 +34,6 @@ bool assigns_order_ids(const Step& step) {
   return !has_directory(step) && !step.get_object().is_feeder;
 }
 
-const Order* find_order(const StateView& state, const PartId& id) {
-  const Order* found = nullptr;
-  visit_orders(state, [&](const Order& order) {
-    if (order.id == id) found = &order;
-  });
-  return found;
-}
-
-const Order* find_first_planned_order(const StateView& state) {
-  const Order* first = nullptr;
-  visit_orders(state, [&](const Order& order) {
-    if (order.status == OrderStatus::kPlanned &&
-        (first == nullptr || order.get_rank() < first->get_rank())) {
-      first = &order;
-    }
-  });
-  return first;
-}
-
-// Returns an entry for a new order, or null at kMaxPlannedOrderCount.
-const Order* allocate_order(Step& step) {
-  const Order* unused = nullptr;
-  const Order* oldest = nullptr;
-  std::size_t planned_count = 0;
-  std::size_t ended_count = 0;
-  step.get_view().visit_records<OrderBlockRecord>(
-      [&](std::uint32_t, const OrderBlockRecord& block) {
-        for (const Order& order : block.orders) {
-          if (order.status == OrderStatus::kPlanned) {
-            ++planned_count;
-          } else if (order.status == OrderStatus::kNone) {
-            unused = &order;
-          } else if (++ended_count == 1 || order.end_time < oldest->end_time) {
-            oldest = &order;
-          }
-        }
-      });
-  if (planned_count >= kMaxPlannedOrderCount) return nullptr;
-  if (ended_count > kMaxEndedOrderCount) return oldest;
-  return unused != nullptr
-             ? unused
-             : step.append_record(OrderBlockRecord{}).orders.data();
-}
-
 void copy_attributes(const auto& from, auto& to) {
   if (from.variant != kNoAttribute) to.variant = from.variant;
   if (from.color != kNoAttribute) to.color = from.color;
@@ -87,15 +41,20 @@ void copy_attributes(const auto& from, auto& to) {
 
 void mark_order_started(Step& step, const Order& started) {
   if (started.status == OrderStatus::kStarted) return;
-  visit_orders(step.get_view(), [&](const Order& entry) {
-    const bool is_overtaken = entry.status == OrderStatus::kPlanned &&
-                              entry.sequence < started.sequence;
-    if (!is_overtaken && &entry != &started) return;
-    Order& order = step.modify_record(&entry);
-    if (is_overtaken && ++order.overtaken_count < kMaxOvertakenCount) return;
-    order.status = is_overtaken ? OrderStatus::kSkipped : OrderStatus::kStarted;
+  OrderTable table(step);
+  const auto end_order = [&](Order order, OrderStatus status) {
+    order.status = status;
     order.end_time = step.get_time();
-  });
+    table.store_order(order);
+  };
+  for (Order order : table.list_planned_orders_before(started.sequence)) {
+    if (++order.overtaken_count < kMaxOvertakenCount) {
+      table.store_order(order);
+    } else {
+      end_order(order, OrderStatus::kSkipped);
+    }
+  }
+  end_order(started, OrderStatus::kStarted);
 }
 
 void send_order_query(Step& step, const Order& order, Duration delay,
@@ -120,16 +79,17 @@ void delay_source_part(Step& step) {
 }
 
 void upsert_order(Step& step, const OrderChange& change) {
-  const Order* const former = find_order(step.get_view(), change.id);
-  const Order* const entry = former != nullptr ? former : allocate_order(step);
-  if (entry == nullptr) {
+  OrderTable table(step);
+  const std::optional<Order> former = table.find_order(change.id);
+  if (!former && table.count_planned_orders() >= kMaxPlannedOrderCount) {
     return record_discrepancy(step, Discrepancy::kRejectedChange, change.id);
   }
-  Order& order = step.modify_record(entry);
-  if (former == nullptr) order = {.id = change.id};
-  const Order previous = order;
+  if (!former && table.count_ended_orders() > kMaxEndedOrderCount) {
+    table.erase_order(table.find_oldest_ended_order().value().id);
+  }
+  Order order = former.value_or(Order{.id = change.id});
   if (order.status != OrderStatus::kStarted &&
-      (former == nullptr || order.sequence != change.sequence)) {
+      (!former || order.sequence != change.sequence)) {
     order = {.id = change.id,
              .end_time = step.get_time(),
              .sequence = change.sequence,
@@ -138,9 +98,11 @@ void upsert_order(Step& step, const OrderChange& change) {
              .status = OrderStatus::kPlanned};
   }
   copy_attributes(change, order);
-  if (order != previous) send_order_query(step, order, 0, former == nullptr);
+  if (order == former) return;
+  table.store_order(order);
+  send_order_query(step, order, 0, !former);
   // Another source may reject the order in this instant.
-  if (former == nullptr && assigns_order_ids(step)) delay_source_part(step);
+  if (!former && assigns_order_ids(step)) delay_source_part(step);
 }
 
 // Sends `message` from a home object to its sources, except `excluded`.
@@ -161,7 +123,7 @@ void resolve_order_conflict(Step& step, const Order& order, Message message) {
     message.link = kOrderRejected;
     step.send_message(message.number, 0, message);
   } else {
-    step.modify_record(&order) = {};
+    OrderTable(step).erase_order(order.id);
   }
 }
 
@@ -212,9 +174,9 @@ void apply_order_change(Step& step, const OrderChange& change) {
   step.set_tracking_flag(kHasOrders, true);
   if (!change.is_cancelled) {
     upsert_order(step, change);
-  } else if (const Order* const order = find_order(step.get_view(), change.id);
-             order != nullptr && order->status != OrderStatus::kStarted) {
-    step.modify_record(order) = {};
+  } else if (const auto order = OrderTable(step).find_order(change.id);
+             order && order->status != OrderStatus::kStarted) {
+    OrderTable(step).erase_order(change.id);
   }
   update_source_part(step);
 }
@@ -233,7 +195,7 @@ void update_source_part(Step& step) {
       step, has_directory(step) ? current.id : create_next_id(step));
   ++step.get_core().admitted_count;
   part.unit_count = 0;
-  if (const Order* const order = find_first_planned_order(step.get_view())) {
+  if (const auto order = OrderTable(step).find_first_planned_order()) {
     copy_attributes(*order, part);
     if (assigns_order_ids(step)) part.id = order->id;
   }
@@ -257,10 +219,11 @@ void register_orders(Step& step) {
 }
 
 Part start_order(Step& step, Part part) {
-  const Order* const order = part.id.is_generated()
-                                 ? find_first_planned_order(step.get_view())
-                                 : find_order(step.get_view(), part.id);
-  if (order == nullptr) return part;
+  const OrderTable table(step);
+  const std::optional<Order> order = part.id.is_generated()
+                                         ? table.find_first_planned_order()
+                                         : table.find_order(part.id);
+  if (!order) return part;
   copy_attributes(*order, part);
   mark_order_started(step, *order);
   return part;
@@ -280,12 +243,12 @@ void handle_order_message(Step& step, ObjectIndex sender, Message message) {
   if (message.link == kOrderAttributes) {
     return correct_attributes(step, message.part);
   }
-  const Order* const order = find_order(step.get_view(), message.part.id);
-  if (order == nullptr) return;
+  const auto order = OrderTable(step).find_order(message.part.id);
+  if (!order) return;
   if (message.link == kOrderMoved) {
     resolve_order_conflict(step, *order, message);
   } else if (message.link == kOrderRejected) {
-    step.modify_record(order) = {};
+    OrderTable(step).erase_order(order->id);
     record_discrepancy(step, Discrepancy::kRejectedChange, message.part.id);
   } else {
     mark_order_started(step, *order);

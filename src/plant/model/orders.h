@@ -3,6 +3,7 @@
 // The orders of a source: which bodies it starts next, and their attributes.
 // See journal/orders.md.
 
+#include "plant/model/order_table.h"
 #include "plant/model/order_values.h"
 #include "plant/model/step.h"
 
@@ -18,17 +19,6 @@ void apply_order_change(Step& step, const OrderChange& change);
 
 inline bool has_orders(const StateView& state) {
   return state.get_core().has_tracking_flag(kHasOrders);
-}
-
-// Calls visit(order) for each order, in no particular order.
-template <typename Visitor>
-void visit_orders(const StateView& state, Visitor visit) {
-  state.visit_records<OrderBlockRecord>(
-      [&](std::uint32_t, const OrderBlockRecord& block) {
-        for (const Order& order : block.orders) {
-          if (order.status != OrderStatus::kNone) visit(order);
-        }
-      });
 }
 
 // Adapts the source's next part, if it has one, to the first planned order.

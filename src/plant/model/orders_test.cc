@@ -3,16 +3,23 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <ctime>
+#include <map>
+#include <random>
+
+#include "base/record_codec.h"
 #include "kernel/random_schedule.h"
 #include "plant/model/invariants.h"
 #include "plant/model/random_plant.h"
 #include "plant/model/simulation.h"
+#include "plant/tracking/test_line.h"
 
 namespace twinwarp::plant {
 namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::Pair;
 
 // The mix has neither "suv" nor "red", so only an order gives them.
 constexpr std::string_view kOrderMix =
@@ -81,6 +88,84 @@ TEST(OrdersTest, UpdatesMoveAndCancelOnlyOrdersThatHaveNotStarted) {
   EXPECT_THAT(describe_parts(plant.run_until(51 * kSecond)),
               ElementsAre("P0-0 sedan white", "V1 suv red", "V4 suv white",
                           "V3 suv red", "P0-4 sedan white"));
+}
+
+// Returns the processor time for each order of a plan that is sent twice.
+double measure_order_cost(int order_count) {
+  constexpr int kRequestSize = 2500;
+  TestPlant plant(format_order_line());
+  std::clock_t total_time = 0;
+  for (int index = 0; index < 2 * order_count; index += kRequestSize) {
+    const int first = index % order_count;
+    plant.run_until(kSecond + index)
+        .add_changes(format_orders(first, first + kRequestSize - 1));
+    const std::clock_t start_time = std::clock();
+    plant.run_until(kSecond + index + 1);
+    total_time += std::clock() - start_time;
+  }
+  EXPECT_EQ(count_orders(plant, OrderStatus::kPlanned), order_count);
+  return static_cast<double>(total_time) / order_count;
+}
+
+TEST(OrdersTest, CostOfAnOrderDoesNotGrowWithThePlan) {
+  EXPECT_LT(measure_order_cost(kMaxPlannedOrderCount),
+            15 * measure_order_cost(2500));
+}
+
+TEST(OrdersTest, RandomUpdatesKeepThePlanInSequence) {
+  TestPlant plant(format_series({create_station("weld", 10 * kSecond)}, {}));
+  std::mt19937 random(1);
+  std::map<std::string, std::uint32_t> sequences;
+  nlohmann::json orders;
+  for (int index = 0; index < 8000; ++index) {
+    const std::string id = fmt::format("V{}", random() % 2500);
+    if (random() % 3 == 0) {
+      sequences.erase(id);
+      orders = {{{"id", id}, {"cancel", true}}};
+    } else {
+      sequences[id] = random() % 1000 * 8000 + index;
+      orders = {{{"id", id}, {"sequence", sequences[id]}}};
+    }
+    plant.run_until(kSecond + 2 * index)
+        .add_changes(nlohmann::json{{"orders", orders}}.dump());
+  }
+  std::map<std::uint32_t, std::string> ids;
+  for (const auto& [id, sequence] : sequences) ids[sequence] = id;
+  Duration time = 5 * kSecond;
+  for (const auto& [sequence, id] : ids) {
+    ASSERT_EQ(plant.run_until(time += 10 * kSecond).get_part_id("weld"), id)
+        << format_duration(time);
+  }
+  EXPECT_EQ(count_orders(plant, OrderStatus::kStarted), ids.size());
+  EXPECT_EQ(count_orders(plant, OrderStatus::kPlanned), 0);
+}
+
+TEST(OrdersTest, SourceContinuesWithTheOrderBlocksOfModelVersion3) {
+  const PlantModel model(unwrap_result(parse_plant(format_order_line())), 1,
+                         Mode::kLive);
+  Snapshot snapshot = create_initial_snapshot(model, kTestStartTime);
+  std::string& bytes = snapshot.objects[0].bytes;
+  reinterpret_cast<Core&>(bytes[kStateHeaderSize]).tracking_flags |= kHasOrders;
+  for (std::uint32_t sequence = 0; sequence < 3; ++sequence) {
+    OrderBlockRecord block;
+    block.orders[7] = {
+        .id = PartId::parse_text(fmt::format("V{}", sequence)).value(),
+        .sequence = sequence,
+        .status =
+            sequence == 0 ? OrderStatus::kStarted : OrderStatus::kPlanned};
+    append_record(bytes, RecordHeader{OrderBlockRecord::kKind, sizeof(block)});
+    append_record(bytes, block);
+  }
+  SequentialEngine engine(model, snapshot);
+  engine.run_until(kTestStartTime + kSecond);
+
+  std::multimap<std::string, OrderStatus> statuses;
+  visit_orders(StateView(engine.get_state(0)), [&](const Order& order) {
+    statuses.emplace(order.id.format_text(), order.status);
+  });
+  EXPECT_THAT(statuses, ElementsAre(Pair("V0", OrderStatus::kStarted),
+                                    Pair("V1", OrderStatus::kStarted),
+                                    Pair("V2", OrderStatus::kPlanned)));
 }
 
 TEST(OrdersTest, ForecastContinuesAfterTheLastBodyThatTheSourceRead) {

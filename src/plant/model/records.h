@@ -263,11 +263,30 @@ struct Order {
   std::uint8_t overtaken_count = 0;
 };
 
-// On a source. A search for another record skips a whole block at once.
+// The orders of a source before model version 4.
 struct OrderBlockRecord {
   static constexpr std::uint16_t kKind = 90;
 
   std::array<Order, 128> orders{};
+};
+
+// On a source; see plant/model/order_table.h. The array records with its
+// `capacity` entries follow it directly.
+struct OrderTableRecord {
+  static constexpr std::uint16_t kKind = 120;
+
+  // A power of two.
+  std::uint32_t capacity = 0;
+  std::uint32_t order_count = 0;
+  std::uint32_t planned_count = 0;
+  std::uint32_t reserved = 0;
+};
+struct OrderEntry {
+  static constexpr std::uint16_t kKind = 121;
+
+  Order order;
+  // For each tree, the value of the inner node that has this entry's index.
+  std::array<std::uint32_t, 2> first_leaves{};
 };
 
 // On a home object. The key is a source that has an order with an ID from here.

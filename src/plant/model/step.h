@@ -5,6 +5,7 @@
 #include <cstring>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "kernel/event_context.h"
 #include "plant/model/current_object.h"
@@ -46,6 +47,8 @@ class BasicStep {
   Time get_time() const { return context_.get_time(); }
   // The number of zero-delay events that led to this one.
   std::uint32_t get_depth() const { return context_.get_depth(); }
+  // The number of events that this object has sent in this instant.
+  std::uint32_t get_send_count() const { return context_.get_send_count(); }
   bool is_live() const { return model_.get_mode() == Mode::kLive; }
 
   std::uint64_t draw_bits(Purpose purpose, std::uint64_t counter) const {
@@ -111,17 +114,26 @@ class BasicStep {
     if (!kHasOneSlot) core.first_slot = core.get_slot_index(1);
     return removed;
   }
+  // Unlike remove_slot, this takes constant time.
+  Slot remove_last_slot() {
+    return std::exchange(modify_slot(--get_core().part_count), kEmptySlot);
+  }
 
   template <typename Record>
   Record& append_record(const Record& record, std::uint32_t key = 0) {
     static_assert(sizeof(Record) % 8 == 0);
     const Record copy = record;
-    const std::size_t offset = context_.get_state_size();
-    insert_state_bytes(context_, offset, sizeof(RecordHeader) + sizeof(Record));
-    context_.template modify_state<RecordHeader>(offset) = {
-        Record::kKind, sizeof(Record), key};
-    return context_.template modify_state<Record>(offset +
-                                                  sizeof(RecordHeader)) = copy;
+    return context_.template modify_state<Record>(append_record_bytes(
+               {Record::kKind, sizeof(Record), key})) = copy;
+  }
+  // Appends one record of `count` elements, whose bytes are zero. Its key is
+  // `count`. Requires: their size fits RecordHeader::size.
+  template <typename Element>
+  void append_array_record(std::uint32_t count) {
+    static_assert(sizeof(Element) % 8 == 0);
+    append_record_bytes({Element::kKind,
+                         static_cast<std::uint16_t>(count * sizeof(Element)),
+                         count});
   }
   // `record` is a result of a search in get_view().
   template <typename Record>
@@ -131,9 +143,13 @@ class BasicStep {
   }
   template <typename Record>
   void erase_record(const Record* record) {
-    erase_state_bytes(context_,
-                      get_view().get_offset(record) - sizeof(RecordHeader),
-                      sizeof(RecordHeader) + sizeof(Record));
+    erase_record_at(get_view().get_offset(record));
+  }
+  // `offset` is that of the record's contents.
+  void erase_record_at(std::size_t offset) {
+    offset -= sizeof(RecordHeader);
+    const auto header = context_.template read_state<RecordHeader>(offset);
+    erase_state_bytes(context_, offset, sizeof(header) + header.size);
   }
   // Erases the records for which is_match(key, record) holds.
   template <typename Record, typename Predicate>
@@ -181,6 +197,13 @@ class BasicStep {
  private:
   static constexpr Core kLinearLayout = {.output_count = 1, .input_count = 1};
 
+  // Returns the offset of the record's contents.
+  std::size_t append_record_bytes(RecordHeader header) {
+    const std::size_t offset = context_.get_state_size();
+    insert_state_bytes(context_, offset, sizeof(header) + header.size);
+    context_.template modify_state<RecordHeader>(offset) = header;
+    return offset + sizeof(header);
+  }
   std::byte* get_data() const {
     return reinterpret_cast<std::byte*>(state_.get_data()) + kStateHeaderSize;
   }

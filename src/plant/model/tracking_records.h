@@ -39,13 +39,15 @@ enum class Discrepancy : std::uint64_t {
   kCounterJump,
   kLastingDebt,
   kUnexpectedWork,
+  kExcessReadings,
 };
-inline constexpr std::array<std::string_view, 15> kDiscrepancyNames = {
-    "relocated",    "adopted",          "displaced",
-    "unknown_id",   "early_completion", "missing_completion",
-    "occupancy",    "rejected_change",  "exchanged",
-    "shipped_id",   "unaccounted",      "unconfirmed_passage",
-    "counter_jump", "lasting_debt",     "unexpected_work"};
+inline constexpr std::array<std::string_view, 16> kDiscrepancyNames = {
+    "relocated",      "adopted",          "displaced",
+    "unknown_id",     "early_completion", "missing_completion",
+    "occupancy",      "rejected_change",  "exchanged",
+    "shipped_id",     "unaccounted",      "unconfirmed_passage",
+    "counter_jump",   "lasting_debt",     "unexpected_work",
+    "excess_readings"};
 
 // The count and the last of the disagreements between sensors and the model.
 struct DiscrepancyRecord {
@@ -87,6 +89,15 @@ struct MissingPartsRecord {
   static constexpr std::uint16_t kKind = 63;
 
   std::uint64_t count = 0;
+};
+
+// Exists while a level's correction of more than kMaxBurstSize parts lasts.
+struct LevelCorrectionRecord {
+  static constexpr std::uint16_t kKind = 123;
+
+  Time resume_time = kMinTime;
+  // The parts that remain to be added, or if negative to be taken out.
+  std::int64_t difference = 0;
 };
 
 // Exists once this object's reader has sighted an ID that a part had.
@@ -180,6 +191,14 @@ struct GateRecord {
   // Whether a part has been pulled through since increase_time.
   bool was_pulled = false;
   std::array<std::uint8_t, 4> reserved{};
+};
+
+// See plant/tracking/report_rate.h. The key is the GateKind.
+struct ReportRateRecord {
+  static constexpr std::uint16_t kKind = 122;
+
+  // The end of the time that the reported parts so far are charged with.
+  Time end_time = kMinTime;
 };
 
 // Exists from a reset or a jump of the counter until its next change.

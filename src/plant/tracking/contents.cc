@@ -18,9 +18,32 @@ constexpr std::uint16_t kMaxProbeHopCount = 1024;
 // A smaller section cannot hide a queue.
 constexpr std::int64_t kMinQueueCapacity = 4;
 
+// Returns the part of `difference` that may be corrected now.
+std::int64_t defer_large_correction(Step& step, std::int64_t difference) {
+  if (const auto* const pending =
+          step.get_view().find_record<LevelCorrectionRecord>()) {
+    if (pending->resume_time > step.get_time()) {
+      step.modify_record(pending).difference = difference;
+      step.erase_all_records<MissingPartsRecord>();
+      return 0;
+    }
+    step.erase_record(pending);
+  }
+  const std::int64_t limit = kMaxBurstSize;
+  const std::int64_t current = std::clamp(difference, -limit, limit);
+  if (current == difference) return current;
+  step.append_record(LevelCorrectionRecord{step.get_time() + kLiveBurstPause,
+                                           difference - current});
+  step.send_message(
+      step.get_index(), kLiveBurstPause,
+      {.kind = MessageKind::kLevelProbe, .number = step.get_index()});
+  return current;
+}
+
 // Adds or withdraws parts without a real ID, and pushes other ones out. Slots
 // for which the sender has credits are filled once it has returned those.
 void correct_content(Step& step, std::int64_t difference) {
+  difference = defer_large_correction(step, difference);
   for (; difference < 0 && withdraw_anonymous_parts(step, 1) > 0; ++difference)
     balance_content(step, 1);
   if (difference == 0) return;
@@ -38,6 +61,8 @@ void forward_level_probe(Step& step, ObjectIndex sender, Message probe) {
 }
 
 void apply_level(Step& step, SensorIndex sensor, std::uint32_t count) {
+  // No error in the modeled capacity explains such a value.
+  if (count > 2 * step.get_capacity() + kMaxBurstSize) return;
   const Core core = step.get_core();
   const bool is_first = step.get_view().find_record<LevelRecord>() == nullptr;
   step.set_tracking_flag(kIsTracked, true);
@@ -45,7 +70,10 @@ void apply_level(Step& step, SensorIndex sensor, std::uint32_t count) {
   level.sensor = sensor;
   level.count = std::min(count, step.get_parameters().capacity);
   std::int64_t difference = std::int64_t{level.count} - core.part_count;
-  if (is_first) return correct_content(step, difference);
+  if (is_first ||
+      step.get_view().find_record<LevelCorrectionRecord>() != nullptr) {
+    return correct_content(step, difference);
+  }
   const bool is_new = difference * level.difference <= 0;
   if (is_new) level.admitted_count = core.admitted_count;
   if (is_new || std::abs(difference) < std::abs(level.difference)) {
@@ -262,8 +290,14 @@ void handle_debounce_timer(Step& step, SensorIndex sensor) {
 void handle_level_probe(Step& step, Message probe) {
   const ObjectDefinition& object = step.get_object();
   if (probe.number == step.get_index()) {
+    const auto* const level = step.get_view().find_record<LevelRecord>();
+    // An edit may have removed the sensor.
+    if (level == nullptr)
+      return step.erase_all_records<LevelCorrectionRecord>();
     correct_content(
-        step, std::exchange(step.upsert_record<LevelRecord>().difference, 0));
+        step,
+        std::exchange(step.modify_record(level).difference, 0) +
+            step.get_view().copy_record<LevelCorrectionRecord>().difference);
   } else if (!object.has_completion_sensor && !object.has_body_id_sensor) {
     // A surplus upstream is pushed on first.
     const auto* const level = step.get_view().find_record<LevelRecord>();
@@ -293,9 +327,11 @@ bool enter_missing_parts(Step& step) {
   const Duration spacing =
       step.get_parameters().process_time.mean / std::max(count, 1U);
   for (std::uint32_t position = 0; position < count; ++position) {
-    Duration& ready_clock = step.modify_slot(position).ready_clock;
-    ready_clock =
-        std::min(ready_clock, step.get_core().work_clock + spacing * position);
+    const Duration ready_clock =
+        step.get_core().work_clock + spacing * position;
+    if (ready_clock < step.get_slot(position).ready_clock) {
+      step.modify_slot(position).ready_clock = ready_clock;
+    }
   }
   return true;
 }

@@ -14,6 +14,7 @@ bool affects_part_count(Discrepancy discrepancy) {
     case Discrepancy::kUnconfirmedPassage:
     case Discrepancy::kCounterJump:
     case Discrepancy::kUnexpectedWork:
+    case Discrepancy::kExcessReadings:
       return true;
     default:
       return false;

@@ -11,6 +11,7 @@
 #include "plant/tracking/discrepancies.h"
 #include "plant/tracking/outages.h"
 #include "plant/tracking/pacing.h"
+#include "plant/tracking/report_rate.h"
 #include "plant/tracking/signals.h"
 #include "plant/tracking/splits.h"
 
@@ -21,6 +22,8 @@ namespace {
 // the model moves its bodies past a released reader.
 constexpr std::size_t kMaxPassageCount = 1024;
 constexpr std::size_t kMaxInitialPassageCount = 32;
+// A reader ignores further IDs while this many wait for their parts.
+constexpr std::size_t kMaxSightingCount = 256;
 constexpr std::int64_t kMaxBaselineError = 6;
 constexpr std::array kGateKinds = {kCompletionGate, kReaderGate};
 
@@ -127,7 +130,8 @@ CounterChange interpret_completions(Step& step, const SensorDefinition& sensor,
   if (sensor.kind == SensorKind::kCounter) {
     const CounterChange change = interpret_counter(
         sensor, gate, step.get_view().find_record<FormerCountRecord>(), value,
-        step.get_time(), get_cycle_time(step));
+        step.get_time(),
+        get_part_interval(step.get_object(), step.get_parameters()));
     if (gate.has_value && change.is_discontinuous && value > gate.value) {
       record_discrepancy(step, Discrepancy::kCounterJump);
     }
@@ -190,11 +194,23 @@ void update_former_count(Step& step, const CounterChange& change,
                         std::max<std::int64_t>(gate.get_debt(), 0)});
 }
 
+// Returns the time since which the counter has made `change`.
+Time get_change_start_time(Step& step, const CounterChange& change) {
+  return change.is_restored
+             ? step.get_view().copy_record<FormerCountRecord>().time
+             : modify_gate(step, kCompletionGate).increase_time;
+}
+
 // Returns whether the reading reports a part.
 bool apply_completions(Step& step, const SensorDefinition& sensor,
                        double value) {
   const CounterChange change = interpret_completions(step, sensor, value);
   const auto [increase, is_discontinuous, is_restored] = change;
+  if (!admit_reported_parts(step, kCompletionGate, increase,
+                            get_change_start_time(step, change))) {
+    modify_gate(step, kCompletionGate).value = value;
+    return false;
+  }
   const bool is_counter = sensor.kind == SensorKind::kCounter;
   const bool was_reset =
       step.get_view().find_record<FormerCountRecord>() != nullptr &&
@@ -273,7 +289,14 @@ bool apply_sighting(Step& step, const SensorDefinition& sensor,
        state.find_record_by_id<PassageRecord>(*id) == nullptr)) {
     return false;
   }
-  ++gate.sensor_count;
+  if (state.count_records<SightingRecord>() >= kMaxSightingCount) {
+    record_discrepancy(step, Discrepancy::kExcessReadings);
+    return false;
+  }
+  if (!admit_reported_parts(step, kReaderGate, 1, gate.reading_time)) {
+    return false;
+  }
+  ++modify_gate(step, kReaderGate).sensor_count;
   step.append_record(SightingRecord{
       .id = *id,
       .stage = has_failed ? SightingStage::kUnusable : SightingStage::kNew,

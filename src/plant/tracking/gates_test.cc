@@ -64,7 +64,7 @@ TEST(GateTest, OneSampleCanReportAHundredThousandJobs) {
       {create_sensor("weld", "counter")}));
   plant.add_reading(1, "weld.counter", 0);
   plant.add_reading(kHour, "weld.counter", 100000);
-  EXPECT_EQ(plant.run_until(kHour + kMicrosecond).get_totals().shipped, 100000);
+  EXPECT_EQ(plant.run_until(kHour + 20 * kSecond).get_totals().shipped, 100000);
   EXPECT_EQ(plant.get_totals().failed_object_count, 0);
 }
 

@@ -13,6 +13,7 @@
 #include "plant/tracking/missed_reads.h"
 #include "plant/tracking/outages.h"
 #include "plant/tracking/pacing.h"
+#include "plant/tracking/report_rate.h"
 #include "plant/tracking/search.h"
 #include "plant/tracking/splits.h"
 #include "plant/tracking/statuses.h"
@@ -291,13 +292,25 @@ void apply_search_result(Step& step, const SearchResult& result) {
   modify_attempt(step).level = result.next_level;
 }
 
+// Within one LP, only a backlog of more than a burst is charged. It still moves
+// far faster than the line.
+Duration get_search_charge(Step& step, const SearchResult& result) {
+  constexpr int kMinSearchesPerPart = 100;
+  if (result.crossing_count > 0 || count_backlog(step) <= kMaxBurstSize) {
+    return result.crossing_count * kCrossingTime;
+  }
+  return std::min(kMillisecond,
+                  get_part_interval(step.get_object(), step.get_parameters()) /
+                      kMinSearchesPerPart);
+}
+
 void handle_search_result(Step& step, const SearchResult& result) {
   apply_search_result(step, result);
-  if (result.crossing_count == 0) return;
+  const Duration charge = get_search_charge(step, result);
+  if (charge == 0) return;
   const Time now = step.get_time();
   AttemptRecord& attempt = modify_attempt(step);
-  attempt.rate_limit_time = std::max(attempt.rate_limit_time, now) +
-                            result.crossing_count * kCrossingTime;
+  attempt.rate_limit_time = std::max(attempt.rate_limit_time, now) + charge;
   const Time resume_time = attempt.rate_limit_time - kMaxBurstTime;
   if (resume_time <= now) return;
   step.send_message(step.get_index(), resume_time - now,

@@ -17,7 +17,8 @@ double count_cycles(Duration elapsed, Duration cycle_time) {
 // The two samples are `cycle_count` modeled cycles apart.
 CounterChange compare_samples(const SensorDefinition& sensor, double previous,
                               double value, double cycle_count) {
-  const double possible_count = std::min(10 * cycle_count + 100, kMaxIncrease);
+  const double possible_count =
+      std::min(kMaxSpeedFactor * cycle_count + 100, kMaxIncrease);
   const double likely_count = std::min(2 * cycle_count + 3, kMaxIncrease);
   const auto accept_increase = [&](double increase) {
     return increase <= possible_count

@@ -8,6 +8,9 @@
 
 namespace twinwarp::plant {
 
+// A plant may be this many times faster than its model.
+inline constexpr int kMaxSpeedFactor = 10;
+
 struct CounterChange {
   std::int64_t increase = 0;
   // Whether the counter was reset or jumped, so that parts may be missing from

@@ -1,0 +1,103 @@
+#include <gtest/gtest.h>
+
+#include "plant/tracking/test_line.h"
+
+// No series of readings or changes may grow a state, or the work of one
+// instant, without bound.
+namespace twinwarp::plant {
+namespace {
+
+TestPlant create_gated_line(std::string_view kind,
+                            Duration cycle_time = kMinute) {
+  return TestPlant(format_series(
+      {create_station("cut", kMinute), create_station("weld", cycle_time)},
+      {create_sensor("weld", kind)}));
+}
+
+TestPlant create_counted_yard() {
+  return TestPlant(format_plant_file(
+      R"({"name":"in","type":"source","interval":"1h","next":["yard"]},
+         {"name":"yard","type":"buffer","capacity":300000,"next":["weld"]},
+         {"name":"weld","type":"station","cycle_time":"1h","next":["out"]},
+         {"name":"out","type":"sink"})",
+      R"({"name":"count","object":"yard","kind":"count","debounce":"0s"},
+         {"name":"id","object":"weld","kind":"body_id"})"));
+}
+
+TEST(InputBoundsTest, ReaderKeepsALimitedNumberOfSightings) {
+  TestPlant plant = create_gated_line("body_id");
+  for (int index = 0; index < 5000; ++index) {
+    plant.add_reading(kSecond, "weld.body_id", fmt::format("V{}", index));
+  }
+  plant.add_reading(kMinute, "weld.body_id", "NEXT");
+  EXPECT_LE(plant.run_until(kMinute).get_totals().shipped, 256);
+  EXPECT_EQ(plant.get_part_id("weld"), "NEXT");
+}
+
+TEST(InputBoundsTest, GateIgnoresPartsBeyondItsReportRate) {
+  for (const std::string kind : {"counter", "cycle_complete", "body_id"}) {
+    SCOPED_TRACE(kind);
+    TestPlant plant = create_gated_line(kind);
+    for (int index = 0; index < 6000; ++index) {
+      plant.add_reading(
+          kSecond + index * kMicrosecond, "weld." + kind,
+          kind == "cycle_complete" ? index % 2 : 1000 + 3 * index);
+    }
+    EXPECT_NEAR(plant.run_until(kHour).get_totals().shipped, 1000, 5);
+    EXPECT_EQ(plant.get_last_discrepancy("weld"), "excess_readings");
+  }
+}
+
+TEST(InputBoundsTest, CounterMayLastinglyOutpaceTheModel) {
+  TestPlant plant = create_gated_line("counter");
+  for (int count = 0; count <= 6000; ++count) {
+    plant.add_reading(1 + count * 5 * kMillisecond, "weld.counter", count);
+  }
+  EXPECT_EQ(plant.run_until(kMinute).get_totals().shipped, 6000);
+}
+
+TEST(InputBoundsTest, LineBoundsTheCounterOfAStationWithoutCycleTime) {
+  TestPlant plant = create_gated_line("counter", 0);
+  plant.add_reading(kSecond, "weld.counter", 100);
+  plant.add_reading(2 * kSecond, "weld.counter", 65535);
+  plant.add_reading(3 * kSecond, "weld.counter", 101);
+  EXPECT_EQ(plant.run_until(2 * kSecond).get_last_discrepancy("weld"),
+            "counter_jump");
+  EXPECT_EQ(plant.run_until(kHour).get_totals().shipped, 1);
+}
+
+TEST(InputBoundsTest, LargeBacklogIsServedOverTime) {
+  TestPlant plant = create_gated_line("counter");
+  plant.add_reading(1, "weld.counter", 0);
+  plant.add_reading(3 * kDay, "weld.counter", 39000);
+  EXPECT_LT(plant.run_until(3 * kDay + kSecond).get_totals().shipped, 3000);
+  EXPECT_EQ(plant.run_until(3 * kDay + 2 * kMinute).get_totals().shipped,
+            39000);
+}
+
+TEST(InputBoundsTest, LiveSourceFillsALargeBufferOverTime) {
+  TestPlant plant(format_series(
+      {create_buffer("store", 100000), create_station("weld", kHour)}, {}));
+  EXPECT_LT(plant.run_until(kSecond).count_held("store"), 10000);
+  EXPECT_EQ(plant.run_until(kMinute).count_held("store"), 100000);
+}
+
+TEST(InputBoundsTest, CountFarAboveTheCapacityAdoptsNoPart) {
+  TestPlant plant = create_counted_yard();
+  plant.add_reading(kSecond, "count", 4294967295);
+  plant.add_reading(2 * kSecond, "count", 2);
+  EXPECT_EQ(plant.run_until(kMinute).get_totals().failed_object_count, 0);
+  EXPECT_EQ(plant.count_held("yard"), 2);
+}
+
+TEST(InputBoundsTest, LargeCountIsAdoptedOverTimeUntilTheNextOne) {
+  TestPlant plant = create_counted_yard();
+  plant.add_reading(kSecond, "count", 30000);
+  EXPECT_LT(plant.run_until(2 * kSecond).count_held("yard"), 10000);
+  plant.add_reading(3 * kSecond, "count", 2000);
+  EXPECT_EQ(plant.run_until(kMinute).get_totals().present, 2000);
+  EXPECT_EQ(plant.get_totals().shipped, 0);
+}
+
+}  // namespace
+}  // namespace twinwarp::plant
