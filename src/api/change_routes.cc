@@ -5,25 +5,14 @@
 #include <nlohmann/json.hpp>
 
 #include "api/routes.h"
-#include "base/record_codec.h"
-#include "cluster/timeouts.h"
+#include "api/sustainability.h"
 #include "http/request_parsing.h"
 #include "plant/model/changes.h"
-#include "plant/model/event_rate.h"
-#include "plant/model/records.h"
-#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {
 
 using nlohmann::json;
-
-constexpr const char* kOverridesFunction = "parameter_overrides";
-
-struct ObjectOverride {
-  std::uint64_t object = 0;
-  plant::Parameters parameters;
-};
 
 struct LiveChange {
   // The revision at the time of the change.
@@ -34,46 +23,11 @@ struct LiveChange {
   std::vector<Reading> readings;
   // Whether a repetition at a later time has no further effect.
   bool is_idempotent = false;
+  // Set during the check.
+  PendingChanges::Announcement announcement;
 };
 
-// The changes that this node has submitted and that may be uncommitted.
-using RecentChanges = std::shared_ptr<std::vector<Reading>>;
-
-std::string list_overrides(const plant::PlantDefinition& plant,
-                           const Snapshot& snapshot) {
-  std::string records;
-  for (const ObjectState& state : snapshot.objects) {
-    const plant::ObjectDefinition& object = plant.objects[state.object];
-    const plant::Parameters& current =
-        plant::get_current_parameters(object, plant::StateView(state.bytes));
-    if (current != object.parameters)
-      append_record(records, ObjectOverride{state.object, current});
-  }
-  return records;
-}
-
-// Each instant of `changes` must be sustainable, also if a later one undoes it.
-absl::Status check_change_rates(const plant::PlantDefinition& plant,
-                                plant::ParameterOverrides overrides,
-                                std::span<const Reading> changes,
-                                std::size_t node_count) {
-  constexpr int kMaxCheckCount = 100;
-  for (int check_count = 0; !changes.empty();) {
-    const auto end = std::ranges::upper_bound(changes, changes.front().time, {},
-                                              &Reading::time);
-    if (plant::apply_rate_changes(plant, {changes.begin(), end}, overrides)) {
-      if (++check_count > kMaxCheckCount) {
-        return absl::InvalidArgumentError(fmt::format(
-            "changes speed objects up at more than {} different times",
-            kMaxCheckCount));
-      }
-      TWINWARP_RETURN_IF_ERROR(
-          plant::check_event_rate(plant, overrides, node_count));
-    }
-    changes = {end, changes.end()};
-  }
-  return absl::OkStatus();
-}
+using RecentChanges = std::shared_ptr<PendingChanges>;
 
 // `time` is fixed before the check, so however long this node pauses after it,
 // the change precedes those that the client sends later.
@@ -100,15 +54,9 @@ void submit_changes_at(ApiContext& context, const RecentChanges& recent,
     }
     changes.indexes.push_back(changes.indexes.size());
   }
-  // A check in progress may have read an earlier commit point.
-  const Time oldest_time =
-      std::max(context.service.get_statistics().commit_point, Time{0}) -
-      kRequestTimeout;
-  std::erase_if(*recent, [&](const Reading& reading) {
-    return reading.time < oldest_time;
-  });
-  recent->insert(recent->end(), changes.readings.begin(),
-                 changes.readings.end());
+  recent->record_changes(changes.readings,
+                         context.service.get_statistics().commit_point);
+  if (change.announcement) change.announcement->clear();
   context.admission.submit_request(
       std::move(changes),
       [time, responder, is_idempotent = change.is_idempotent](
@@ -143,37 +91,19 @@ void submit_changes(ApiContext& context, const RecentChanges& recent,
 void submit_if_sustainable(ApiContext& context, const RecentChanges& recent,
                            const LiveChange& change,
                            const Responder& responder) {
-  const auto check_rates = [=, &context](PlantAnswer answer) {
-    std::vector<Reading> pending = *recent;
-    std::erase_if(pending, [&](const Reading& reading) {
-      return reading.time <= answer.time ||
-             !plant::has_sensor(*change.plant, reading.sensor);
-    });
+  const auto check_rates = [=, &context](LiveParameters live) {
     context.workers.run_task(
-        [&plant = *change.plant, results = std::move(answer.results),
-         pending = std::move(pending), change,
-         node_count =
-             context.service.get_configuration().members_size()]() mutable {
-          plant::ParameterOverrides overrides;
-          for (const auto& [object, parameters] :
-               decode_records<ObjectOverride>(results)) {
-            if (object < plant.objects.size()) overrides[object] = {parameters};
-          }
-          std::ranges::sort(pending, ReadingOrder());
-          // A repeated request is applied once.
-          pending.erase(std::unique(pending.begin(), pending.end()),
-                        pending.end());
-          plant::apply_rate_changes(plant, pending, overrides);
-          return check_change_rates(plant, std::move(overrides),
-                                    change.readings, node_count);
+        [live = std::move(live), plant = change.plant,
+         changes = change.announcement] {
+          return check_sustainability(live, *plant, *changes);
         },
         [=, &context](const absl::Status& status) {
-          if (!status.ok()) return responder.send_error(status);
-          submit_changes(context, recent, change, responder);
+          if (status.ok()) return submit_changes(context, recent, change, responder);
+          change.announcement->clear();
+          responder.send_error(status);
         });
   };
-  query_plant(context, /*client=*/nullptr, {}, {.function = kOverridesFunction},
-              responder.on_result<PlantAnswer>(check_rates));
+  query_live_parameters(context, responder.on_result<LiveParameters>(check_rates));
 }
 
 absl::StatusOr<std::optional<Time>> parse_change_time(
@@ -195,25 +125,20 @@ absl::StatusOr<std::optional<Time>> parse_change_time(
 }
 
 void convert_live_change(ApiContext& context, const RecentChanges& recent,
-                         std::optional<Time> time, const json& changes,
+                         std::optional<Time> time, Time expected_time, const json& changes,
                          const Responder& responder,
                          const SharedPlantVersion& version) {
-  // With whether it makes an object faster than in the plant file.
-  using Converted = std::pair<LiveChange, bool>;
   context.workers.run_task(
       [plant = version->share_definition(), time,
-       changes]() -> absl::StatusOr<Converted> {
+       changes]() -> absl::StatusOr<LiveChange> {
         TWINWARP_ASSIGN_OR_RETURN(std::vector<Reading> readings,
                                   plant::convert_changes(*plant, changes, -1));
-        plant::ParameterOverrides overrides;
-        const bool is_faster =
-            plant::apply_rate_changes(*plant, readings, overrides);
-        return Converted{{plant, time, std::move(readings)}, is_faster};
+        return LiveChange{plant, time, std::move(readings)};
       },
-      responder.on_result<Converted>(
-          [&context, recent, responder](Converted converted) {
-            auto& [change, is_faster] = converted;
-            if (is_faster)
+      responder.on_result<LiveChange>(
+          [&context, recent, expected_time, responder](LiveChange change) {
+            change.announcement = recent->announce_changes(change.readings, expected_time);
+            if (!change.announcement->empty())
               return submit_if_sustainable(context, recent, change, responder);
             submit_changes(context, recent, std::move(change), responder);
           }));
@@ -226,9 +151,10 @@ absl::Status post_changes(ApiContext& context, const RecentChanges& recent,
   TWINWARP_ASSIGN_OR_RETURN(const std::optional<Time> time,
                             parse_change_time(context.service, body));
   TWINWARP_ASSIGN_OR_RETURN(const Time now, context.service.get_cluster_time());
-  load_plant_version(context, time.value_or(now + kDefaultChangeDelay),
+  const Time expected_time = time.value_or(now + kDefaultChangeDelay);
+  load_plant_version(context, expected_time,
                      responder.on_result<SharedPlantVersion>(std::bind_front(
-                         convert_live_change, std::ref(context), recent, time,
+                         convert_live_change, std::ref(context), recent, time, expected_time,
                          std::move(body["changes"]), responder)));
   return absl::OkStatus();
 }
@@ -237,7 +163,7 @@ absl::Status post_changes(ApiContext& context, const RecentChanges& recent,
 
 void submit_orders(ApiContext& context, const SharedPlantVersion& version,
                    std::vector<Reading> orders, const Responder& responder) {
-  submit_changes(context, std::make_shared<std::vector<Reading>>(),
+  submit_changes(context, std::make_shared<PendingChanges>(),
                  {.plant = version->share_definition(),
                   .readings = std::move(orders),
                   .is_idempotent = true},
@@ -245,18 +171,14 @@ void submit_orders(ApiContext& context, const SharedPlantVersion& version,
 }
 
 void add_change_routes(ApiContext& context) {
-  register_snapshot_function(context, kOverridesFunction,
-                             [](const PlantVersion& version,
-                                const Snapshot& snapshot, std::string_view) {
-                               return list_overrides(version.get_definition(),
-                                                     snapshot);
-                             });
+  const auto recent = std::make_shared<PendingChanges>();
+  register_parameter_functions(context, recent);
   context.router.add_route(
       {.method = "POST",
        .pattern = "/v1/changes",
        .role = Role::kAdmin,
        .handler = std::bind_front(post_changes, std::ref(context),
-                                  std::make_shared<std::vector<Reading>>())});
+                                  recent)});
 }
 
 }  // namespace twinwarp

@@ -3,12 +3,12 @@
 #include <nlohmann/json.hpp>
 
 #include "api/routes.h"
+#include "api/sustainability.h"
 #include "base/record_codec.h"
 #include "flow/overload_error.h"
 #include "http/request_parsing.h"
 #include "model/revision/plant_edit.h"
 #include "model/version2/spares.h"
-#include "plant/model/event_rate.h"
 
 namespace twinwarp {
 namespace {
@@ -33,33 +33,39 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
 
   void compare_files() {
     if (!context_.get_plant()->has_spares || context_.get_plant()->revision > 0)
-      return start_comparison();
+      return query_parameters();
     query_plant(context_, /*client=*/nullptr, {}, {.function = kSparesFunction},
                 responder_.on_result<PlantAnswer>(
                     [self = shared_from_this()](const PlantAnswer& answer) {
                       self->used_spares_ =
                           decode_records<std::uint32_t>(answer.results);
-                      self->start_comparison();
+                      self->query_parameters();
                     }));
   }
 
  private:
-  void start_comparison() {
+  void query_parameters() {
+    query_live_parameters(
+        context_, responder_.on_result<LiveParameters>(std::bind_front(
+                      &PlantApplication::start_comparison, shared_from_this())));
+  }
+
+  void start_comparison(LiveParameters live) {
     const pb::Genesis& genesis = context_.service.get_genesis();
     parent_id_ = get_newest_revision_id(genesis);
     context_.service.get_models().run_in_background(
         [self = shared_from_this(),
          source = create_model_source(genesis, parent_id_),
          current = context_.get_plant(),
-         node_count = context_.service.get_configuration().members_size()] {
-          self->status_ = self->create_edit(source, *current, node_count);
+         live = std::move(live)] {
+          self->status_ = self->create_edit(source, *current, live);
         },
         std::bind_front(&PlantApplication::apply_edit, shared_from_this()));
   }
 
   absl::Status create_edit(const ModelSource& source,
                            const plant::PlantDefinition& current,
-                           std::size_t node_count) {
+                           const LiveParameters& live) {
     TWINWARP_ASSIGN_OR_RETURN(
         edit_, create_plant_edit(source, current, std::exchange(text_, {})));
     // A repeated request finds its own result.
@@ -74,8 +80,7 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
     for (const std::uint32_t index : used_spares_)
       version2::add_spare_difference(current, *edit_.definition, index,
                                      edit_.difference);
-    return plant::check_event_rate(*std::exchange(edit_.definition, nullptr),
-                                   {}, node_count);
+    return check_sustainability(live, *std::exchange(edit_.definition, nullptr), {});
   }
 
   void apply_edit() {

@@ -14,6 +14,7 @@
 #include "plant/model/held_parts.h"
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
+#include "plant/model/parameters.h"
 #include "plant/model/removal.h"
 
 namespace twinwarp::plant {
@@ -143,17 +144,7 @@ class ObjectRevision {
 
   Parameters merge_parameters(const Parameters& overrides) const {
     const Parameters& former = former_entry_.parameters;
-    Parameters merged = entry_.parameters;
-    const auto merge_fields = [&](auto... fields) {
-      ((merged.*fields =
-            (merged.*fields == former.*fields ? overrides : merged).*fields),
-       ...);
-    };
-    merge_fields(&Parameters::capacity, &Parameters::batch_size,
-                 &Parameters::process_time, &Parameters::mtbf,
-                 &Parameters::mttr, &Parameters::overtime,
-                 &Parameters::scrap_rate);
-    if (entry_.has_rework_output) merge_fields(&Parameters::rework_rate);
+    Parameters merged = merge_overrides(former_entry_, entry_, overrides);
     if (map_calendar(former.calendar) == merged.calendar) {
       merged.calendar =
           map_calendar(overrides.calendar).value_or(merged.calendar);

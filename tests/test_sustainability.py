@@ -1,0 +1,85 @@
+"""Edits and live changes are checked with the parameters that will be in effect."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_cluster import parse_time, wait_until
+
+LINE_NAMES = ("restored", "edited", "sequential", "concurrent")
+
+
+def create_line(name):
+    """The line is sustainable while either of its conveyors is slow."""
+    conveyor = {"type": "conveyor", "capacity": 10, "travel_time": "1m"}
+    return [
+        {"name": f"{name}-in", "type": "source", "next": [f"{name}-0"]},
+        {"name": f"{name}-0", "next": [f"{name}-1"], **conveyor},
+        {"name": f"{name}-1", "next": [f"{name}-out"], **conveyor},
+        {"name": f"{name}-out", "type": "sink"},
+    ]
+
+
+def create_plant(edited_name=None, **fields):
+    objects = {entry["name"]: entry for name in LINE_NAMES for entry in create_line(name)}
+    objects["restored-0"]["travel_time"] = "1ms"
+    if edited_name:
+        objects[edited_name] |= fields
+    return {"format": 1, "objects": list(objects.values())}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster("--forecast-horizon=0s", plant=create_plant())
+
+
+def post_until_decided(cluster, path, body, node=0):
+    def try_request():
+        response = cluster.send_request("POST", path, body, node=node)
+        return response if response.status != 503 else None
+
+    return wait_until(try_request)
+
+
+def set_parameters(cluster, name, node=0, after="0s", **values):
+    body = {"changes": [{"object": name, "after": after, "set": values}]}
+    return post_until_decided(cluster, "/v1/changes", body, node)
+
+
+def test_return_to_the_value_of_the_plant_file_is_checked(cluster):
+    assert set_parameters(cluster, "restored-0", travel_time="1m").status == 200
+    response = set_parameters(cluster, "restored-1", travel_time="1ms")
+    cluster.wait_for_commit(parse_time(response.json["time"]))
+
+    assert set_parameters(cluster, "restored-0", travel_time="1ms").status == 400
+
+
+def test_edit_is_checked_with_pending_and_committed_changes(cluster):
+    edited = create_plant("edited-1", travel_time="1ms")
+    path = "/v1/plant?dry_run=true"
+    assert post_until_decided(cluster, path, edited).status == 200
+    response = set_parameters(cluster, "edited-0", node=1, travel_time="1ms")
+
+    assert post_until_decided(cluster, path, edited).status == 400
+    cluster.wait_for_commit(parse_time(response.json["time"]))
+    assert post_until_decided(cluster, path, edited).status == 400
+
+
+def test_change_is_checked_with_a_later_one_of_another_node(cluster):
+    assert set_parameters(cluster, "sequential-0", 1, "50s", travel_time="1ms").status == 200
+    assert set_parameters(cluster, "sequential-1", 2, "40s", travel_time="1ms").status == 400
+
+
+def test_only_one_of_two_concurrent_changes_is_accepted(cluster):
+    def accelerate_conveyor(node):
+        return set_parameters(cluster, f"concurrent-{node}", node, "50s", travel_time="1ms").status
+
+    with ThreadPoolExecutor() as pool:
+        assert sorted(pool.map(accelerate_conveyor, range(2))) == [200, 400]
+
+
+def test_capacity_behind_an_unlimited_source_is_limited(cluster):
+    response = set_parameters(cluster, "edited-0", after="50s", capacity=1_000_000)
+
+    assert response.status == 400
+    assert b"200000 parts in zero time" in response.body
