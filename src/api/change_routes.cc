@@ -98,12 +98,14 @@ void submit_if_sustainable(ApiContext& context, const RecentChanges& recent,
           return check_sustainability(live, *plant, *changes);
         },
         [=, &context](const absl::Status& status) {
-          if (status.ok()) return submit_changes(context, recent, change, responder);
+          if (status.ok())
+            return submit_changes(context, recent, change, responder);
           change.announcement->clear();
           responder.send_error(status);
         });
   };
-  query_live_parameters(context, responder.on_result<LiveParameters>(check_rates));
+  query_live_parameters(context,
+                        responder.on_result<LiveParameters>(check_rates));
 }
 
 absl::StatusOr<std::optional<Time>> parse_change_time(
@@ -125,8 +127,8 @@ absl::StatusOr<std::optional<Time>> parse_change_time(
 }
 
 void convert_live_change(ApiContext& context, const RecentChanges& recent,
-                         std::optional<Time> time, Time expected_time, const json& changes,
-                         const Responder& responder,
+                         std::optional<Time> time, Time expected_time,
+                         const json& changes, const Responder& responder,
                          const SharedPlantVersion& version) {
   context.workers.run_task(
       [plant = version->share_definition(), time,
@@ -137,7 +139,8 @@ void convert_live_change(ApiContext& context, const RecentChanges& recent,
       },
       responder.on_result<LiveChange>(
           [&context, recent, expected_time, responder](LiveChange change) {
-            change.announcement = recent->announce_changes(change.readings, expected_time);
+            change.announcement =
+                recent->announce_changes(change.readings, expected_time);
             if (!change.announcement->empty())
               return submit_if_sustainable(context, recent, change, responder);
             submit_changes(context, recent, std::move(change), responder);
@@ -152,10 +155,11 @@ absl::Status post_changes(ApiContext& context, const RecentChanges& recent,
                             parse_change_time(context.service, body));
   TWINWARP_ASSIGN_OR_RETURN(const Time now, context.service.get_cluster_time());
   const Time expected_time = time.value_or(now + kDefaultChangeDelay);
-  load_plant_version(context, expected_time,
-                     responder.on_result<SharedPlantVersion>(std::bind_front(
-                         convert_live_change, std::ref(context), recent, time, expected_time,
-                         std::move(body["changes"]), responder)));
+  load_plant_version(
+      context, expected_time,
+      responder.on_result<SharedPlantVersion>(std::bind_front(
+          convert_live_change, std::ref(context), recent, time, expected_time,
+          std::move(body["changes"]), responder)));
   return absl::OkStatus();
 }
 
@@ -177,8 +181,7 @@ void add_change_routes(ApiContext& context) {
       {.method = "POST",
        .pattern = "/v1/changes",
        .role = Role::kAdmin,
-       .handler = std::bind_front(post_changes, std::ref(context),
-                                  recent)});
+       .handler = std::bind_front(post_changes, std::ref(context), recent)});
 }
 
 }  // namespace twinwarp

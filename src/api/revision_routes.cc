@@ -46,8 +46,9 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
  private:
   void query_parameters() {
     query_live_parameters(
-        context_, responder_.on_result<LiveParameters>(std::bind_front(
-                      &PlantApplication::start_comparison, shared_from_this())));
+        context_,
+        responder_.on_result<LiveParameters>(std::bind_front(
+            &PlantApplication::start_comparison, shared_from_this())));
   }
 
   void start_comparison(LiveParameters live) {
@@ -56,8 +57,7 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
     context_.service.get_models().run_in_background(
         [self = shared_from_this(),
          source = create_model_source(genesis, parent_id_),
-         current = context_.get_plant(),
-         live = std::move(live)] {
+         current = context_.get_plant(), live = std::move(live)] {
           self->status_ = self->create_edit(source, *current, live);
         },
         std::bind_front(&PlantApplication::apply_edit, shared_from_this()));
@@ -80,7 +80,8 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
     for (const std::uint32_t index : used_spares_)
       version2::add_spare_difference(current, *edit_.definition, index,
                                      edit_.difference);
-    return check_sustainability(live, *std::exchange(edit_.definition, nullptr), {});
+    return check_sustainability(live, *std::exchange(edit_.definition, nullptr),
+                                {});
   }
 
   void apply_edit() {

@@ -43,8 +43,9 @@ std::string list_overrides(const PlantVersion& version,
     const auto* const record = state.find_record<plant::OverrideRecord>();
     append_record(
         records,
-        ObjectOverride{entry.object, core.has_condition(plant::kIsRemoved),
-                       record != nullptr ? record->parameters : object.parameters});
+        ObjectOverride{
+            entry.object, core.has_condition(plant::kIsRemoved),
+            record != nullptr ? record->parameters : object.parameters});
   }
   return records;
 }
@@ -120,9 +121,9 @@ absl::Status check_timeline(const LiveParameters& live,
           std::ranges::binary_search(own_changes, *change, ReadingOrder());
     }
     if (is_own_faster && ++check_count > kMaxRateCheckCount) {
-      return absl::InvalidArgumentError(
-          fmt::format("changes speed objects up at more than {} different times",
-                      kMaxRateCheckCount));
+      return absl::InvalidArgumentError(fmt::format(
+          "changes speed objects up at more than {} different times",
+          kMaxRateCheckCount));
     }
     has_effect |= is_own_faster;
     if (!is_faster || !has_effect) continue;

@@ -46,10 +46,10 @@ struct LiveParameters {
 
 void query_live_parameters(ApiContext& context, Callback<LiveParameters> done);
 
-// Thread-safe. `own_changes` is an Announcement, or empty if `plant` is an edit.
-// Fails as plant::check_event_rate does if an instant from their effect on is
-// unsustainable, even if a later one undoes it. If that depends on another
-// change that is only announced, the code is kUnavailable.
+// Thread-safe. `own_changes` is an Announcement, or empty if `plant` is an
+// edit. Fails as plant::check_event_rate does if an instant from their effect
+// on is unsustainable, even if a later one undoes it. If that depends on
+// another change that is only announced, the code is kUnavailable.
 absl::Status check_sustainability(const LiveParameters& live,
                                   const plant::PlantDefinition& plant,
                                   std::span<const Reading> own_changes);

@@ -246,6 +246,7 @@ bool LiveTimeline::run_slice() {
     busy_slice_time_ = now;
   }
   if (!recorder_ || !has_work) busy_slice_time_.reset();
+  is_executing_ = has_work;
   return has_work;
 }
 
@@ -310,7 +311,12 @@ void LiveTimeline::write_history_ahead(LogWriter& writer) {
 }
 
 void LiveTimeline::write_history_through(Time time, LogWriter& writer) {
-  if (!recorder_ && get_unbatched_time() <= time) write_batch(writer);
+  const Time first_time = get_unbatched_time();
+  if (recorder_ || first_time > time) return;
+  // No batch can advance GVT past an instant that is still being executed, and
+  // each would repeat the export of that whole instant.
+  if (is_executing_ && engine_.has_pending_event(first_time)) return;
+  write_batch(writer);
 }
 
 void LiveTimeline::write_batch(LogWriter& writer) {

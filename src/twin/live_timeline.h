@@ -142,6 +142,8 @@ class LiveTimeline {
   // The end of the last slice of a bulk step, if work remained after it.
   std::optional<Time> busy_slice_time_;
   TimeWarpEngine engine_;
+  // Whether the last slice ended with work left.
+  bool is_executing_ = false;
 };
 
 }  // namespace twinwarp

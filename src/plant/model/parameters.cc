@@ -295,13 +295,13 @@ Parameters merge_overrides(const ObjectDefinition& former,
   Parameters merged = next.parameters;
   const auto merge_fields = [&](auto... fields) {
     ((merged.*fields =
-          (merged.*fields == former.parameters.*fields ? overrides : merged).*fields),
+          (merged.*fields == former.parameters.*fields ? overrides : merged).*
+          fields),
      ...);
   };
   merge_fields(&Parameters::capacity, &Parameters::batch_size,
-               &Parameters::process_time, &Parameters::mtbf,
-               &Parameters::mttr, &Parameters::overtime,
-               &Parameters::scrap_rate);
+               &Parameters::process_time, &Parameters::mtbf, &Parameters::mttr,
+               &Parameters::overtime, &Parameters::scrap_rate);
   if (next.has_rework_output) merge_fields(&Parameters::rework_rate);
   return merged;
 }
