@@ -25,5 +25,5 @@ I expected the engine to be the limit. Memory is: the states and events of 30 s 
 
 No object passes more parts than its inputs supply and its outputs take, so the slowest object of a line
 bounds it. Failures count as 2 / `mtbf`, without `mttr`, so that the order of those two changes does not
-matter. The node adds its own uncommitted changes. Two changes through different nodes within one commit
-lag are each checked without the other.
+matter. Checking only changes that are faster than the plant file, with one node's uncommitted changes, was not
+enough; see [live_capacity_exhausts_memory](bugs/live_capacity_exhausts_memory.md).

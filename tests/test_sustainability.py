@@ -21,7 +21,9 @@ def create_line(name):
 
 
 def create_plant(edited_name=None, **fields):
-    objects = {entry["name"]: entry for name in LINE_NAMES for entry in create_line(name)}
+    objects = {
+        entry["name"]: entry for name in LINE_NAMES for entry in create_line(name)
+    }
     objects["restored-0"]["travel_time"] = "1ms"
     if edited_name:
         objects[edited_name] |= fields
@@ -66,13 +68,21 @@ def test_edit_is_checked_with_pending_and_committed_changes(cluster):
 
 
 def test_change_is_checked_with_a_later_one_of_another_node(cluster):
-    assert set_parameters(cluster, "sequential-0", 1, "50s", travel_time="1ms").status == 200
-    assert set_parameters(cluster, "sequential-1", 2, "40s", travel_time="1ms").status == 400
+    assert (
+        set_parameters(cluster, "sequential-0", 1, "50s", travel_time="1ms").status
+        == 200
+    )
+    assert (
+        set_parameters(cluster, "sequential-1", 2, "40s", travel_time="1ms").status
+        == 400
+    )
 
 
 def test_only_one_of_two_concurrent_changes_is_accepted(cluster):
     def accelerate_conveyor(node):
-        return set_parameters(cluster, f"concurrent-{node}", node, "50s", travel_time="1ms").status
+        return set_parameters(
+            cluster, f"concurrent-{node}", node, "50s", travel_time="1ms"
+        ).status
 
     with ThreadPoolExecutor() as pool:
         assert sorted(pool.map(accelerate_conveyor, range(2))) == [200, 400]
