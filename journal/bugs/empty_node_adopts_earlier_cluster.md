@@ -12,3 +12,4 @@ Scripts: `empty_node_adopts_earlier_cluster`, `adding_nodes_crashes_one_node_clu
 - **Cost.** One round of pings for each copy of the genesis. With three erased control nodes, those stay without a genesis, so only the others answer a status request.
 - **A failed attempt.** At first, status after a power cut named a running empty node as absent, in 6 of 117 simulator seeds. Such a
   node now answers a voter's request without a state.
+  That in turn kept an empty node with a full disk from being declared lost (1 of 20,000 seeds), so it is named once three disks are read.

@@ -5,7 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/check.h"
 #include "cluster/timeouts.h"
 
 namespace twinwarp {
@@ -44,7 +43,7 @@ Time ClusterClock::get_time() const {
 
 std::optional<Time> ClusterClock::get_steady_time() const {
   if (steady_offset_) return clock_.get_monotonic_time() + *steady_offset_;
-  return is_synchronized_ ? std::optional(get_time()) : std::nullopt;
+  return offset_ ? std::optional(get_time()) : std::nullopt;
 }
 
 void ClusterClock::update_steady_offset() {
@@ -55,13 +54,20 @@ void ClusterClock::update_steady_offset() {
 }
 
 Time ClusterClock::get_bounded_time() const {
-  TWINWARP_CHECK(quorum_size_ > 0 && shown_times_.size() >= quorum_size_);
+  return std::min(get_time(), bound_ + kMaxExtrapolation);
+}
+
+bool ClusterClock::is_bound_behind() const {
+  return get_time() - kMaxRoundTripTime > bound_;
+}
+
+void ClusterClock::raise_bound() {
+  if (quorum_size_ == 0 || shown_times_.size() < quorum_size_) return;
   std::vector<Time> times;
   times.reserve(shown_times_.size());
   for (const auto& [voter, time] : shown_times_) times.push_back(time);
   std::ranges::sort(times);
-  return std::min(get_time(),
-                  times[times.size() - quorum_size_] + kMaxExtrapolation);
+  bound_ = std::max(bound_, times[times.size() - quorum_size_]);
 }
 
 void ClusterClock::set_time(Time time, bool is_recent) {
@@ -73,6 +79,7 @@ void ClusterClock::set_time(Time time, bool is_recent) {
   // Only a jump of this node's monotonic clock explains a larger difference.
   if (is_recent) offset_ = std::min(*offset_, offset + kMaxFollowerLead);
   is_synchronized_ |= is_recent;
+  bound_ = std::max(bound_, time - kMaxExtrapolation);
   update_steady_offset();
 }
 
@@ -85,6 +92,7 @@ void ClusterClock::record_sample(NodeIndex voter, Time wall_time,
   shown_times_[voter] =
       is_steady ? wall_time
                 : std::max(wall_time, steady_time.value_or(wall_time));
+  raise_bound();
   const Time now = clock_.get_monotonic_time();
   // A reply that waited while this node was paused would look like a step back,
   // which the equally old watermarks would then confirm.
@@ -98,6 +106,7 @@ void ClusterClock::record_sample(NodeIndex voter, Time wall_time,
 void ClusterClock::follow_median(std::size_t quorum_size) {
   const Time oldest_time = clock_.get_monotonic_time() - kClockSampleLifetime;
   quorum_size_ = quorum_size;
+  raise_bound();
   std::size_t steady_count = 0;
   std::vector<Time> instants;
   for (auto& [voter, samples] : samples_) {

@@ -38,9 +38,10 @@ class ClusterClock {
                      std::optional<Time> steady_time = std::nullopt);
   // Like get_time(), but at most slightly ahead of a time that a quorum of
   // clocks has shown, so it is right even if this node's monotonic clock is
-  // wrong. Requires: samples from a quorum since reset_bound, and
-  // follow_median.
+  // wrong. Requires: is_synchronized().
   Time get_bounded_time() const;
+  // Whether get_bounded_time() is too old to count as the current time.
+  bool is_bound_behind() const;
   // For a new ballot. A clock that was wrong in an earlier one may be repaired.
   void reset_bound() { shown_times_.clear(); }
   // Follows the median of the control nodes' clocks as far as the recent
@@ -70,6 +71,7 @@ class ClusterClock {
   // sample after the monotonic time `instant`.
   std::vector<OffsetRange> list_offsets_at(Time instant) const;
   void update_steady_offset();
+  void raise_bound();
 
   const Clock& clock_;
   // The recent samples of each control node, oldest first.
@@ -77,6 +79,8 @@ class ClusterClock {
   // The last time that each control node has shown.
   std::map<NodeIndex, Time> shown_times_;
   std::size_t quorum_size_ = 0;
+  // The latest time that a quorum has shown, to this node or to a coordinator.
+  Time bound_ = kMinTime;
   std::optional<Duration> offset_;
   std::optional<Duration> steady_offset_;
   bool is_synchronized_ = false;

@@ -73,6 +73,15 @@ TEST_F(ClusterClockTest, ATimeThatMayHaveBeenDelayedIsReplacedByTheClocks) {
   EXPECT_EQ(get_error(), 0);
 }
 
+TEST_F(ClusterClockTest, ClocksThatStepBackDoNotLowerTheBoundedTime) {
+  sample_clocks({{0, 0}, {1, 0}, {2, 0}});
+  const Time shown_time = clock_.now;
+  EXPECT_FALSE(cluster_clock_.is_bound_behind());
+  sample_clocks({{0, 0}, {1, -kHour}, {2, -kHour}}, 20);
+  EXPECT_GE(cluster_clock_.get_bounded_time(), shown_time);
+  EXPECT_TRUE(cluster_clock_.is_bound_behind());
+}
+
 TEST_F(ClusterClockTest, FollowsThreeClocksThatAreCorrectedTogether) {
   sample_clocks({{0, 0}, {1, 0}, {2, 0}});
   sample_clocks({{0, kSecond}, {1, kSecond}, {2, kSecond}});

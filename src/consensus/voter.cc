@@ -129,9 +129,22 @@ std::vector<NodeIndex> Voter::list_unread_peers() const {
 
 std::vector<NodeIndex> Voter::list_awaited_peers() const {
   std::vector<NodeIndex> awaited = list_unread_peers();
-  std::erase_if(awaited,
-                [this](NodeIndex peer) { return empty_peers_.contains(peer); });
+  // An empty node cannot get the genesis before a quorum of others has started.
+  if (count_disks() < context_.get_quorum_size()) {
+    std::erase_if(awaited, [this](NodeIndex peer) {
+      return empty_peers_.contains(peer);
+    });
+  }
   return awaited;
+}
+
+std::uint32_t Voter::count_disks() const {
+  std::uint32_t count = state_.has_value() ? 1 : 0;
+  for (NodeIndex peer = 0; peer < context_.get_voter_count(); ++peer) {
+    const pb::VoterReply* reply = find_rejoin_reply(peer);
+    count += reply != nullptr && reply->voter().has_value() ? 1 : 0;
+  }
+  return count;
 }
 
 std::string Voter::describe_problem() const {
@@ -300,6 +313,7 @@ void Voter::send_rejoin_request(NodeIndex peer, bool is_reciprocal) {
         empty_peers_.erase(peer);
         if (routed.ok() && !routed->reply.has_voter()) {
           empty_peers_.insert(peer);
+          ++rejoin_failure_counts_[peer];
         } else if (routed.ok()) {
           record_rejoin_reply(peer, std::move(routed->reply));
         } else {
@@ -334,7 +348,7 @@ absl::Status Voter::check_own_machine() const {
 }
 
 std::size_t Voter::count_declared_peers(Duration max_age) const {
-  return std::ranges::count_if(list_awaited_peers(), [&](NodeIndex peer) {
+  return std::ranges::count_if(list_unread_peers(), [&](NodeIndex peer) {
     const auto entry = lost_peers_.find(peer);
     // The node that took the declaration may be the one that is cut off.
     return entry != lost_peers_.end() &&
@@ -371,11 +385,9 @@ bool Voter::can_resume_voting() const {
 
 bool Voter::can_finish_rejoin() const {
   std::uint32_t voting_count = 0;
-  std::uint32_t disk_count = state_.has_value() ? 1 : 0;
   for (NodeIndex peer = 0; peer < context_.get_voter_count(); ++peer) {
     if (const pb::VoterReply* reply = find_rejoin_reply(peer)) {
       voting_count += reply->is_voting() ? 1 : 0;
-      disk_count += reply->voter().has_value() ? 1 : 0;
     }
   }
   if (voting_count >= context_.get_quorum_size()) return true;
@@ -387,7 +399,7 @@ bool Voter::can_finish_rejoin() const {
   return count_declared_peers(kMaxDeclarationAge) == unread_count &&
          (unread_count == 0 ||
           count_declared_peers(kPendingDeclarationAge) > 0) &&
-         disk_count >= context_.get_quorum_size();
+         count_disks() >= context_.get_quorum_size();
 }
 
 void Voter::finish_rejoin() {

@@ -40,7 +40,8 @@ class Voter {
   const pb::CrashVector& get_crash_vector() const {
     return state_.crash_vector();
   }
-  // The absent peers whose disks this voter has yet to read; empty if it votes.
+  // The peers whose disks this voter has yet to read, without those that only
+  // wait for the others; empty if it votes.
   std::vector<NodeIndex> list_awaited_peers() const;
   // Why this voter does not vote; empty if it does.
   std::string describe_problem() const;
@@ -69,9 +70,11 @@ class Voter {
   // Returns null unless `peer` has replied in its newest known generation.
   const pb::VoterReply* find_rejoin_reply(NodeIndex peer) const;
   std::vector<NodeIndex> list_unread_peers() const;
+  // Counts this voter and the peers that it has read, if they have a value.
+  std::uint32_t count_disks() const;
   // Fails if this node is a former machine.
   absl::Status check_own_machine() const;
-  // Returns how many awaited peers were declared lost within `max_age`.
+  // Returns how many unread peers were declared lost within `max_age`.
   std::size_t count_declared_peers(Duration max_age) const;
   bool can_finish_rejoin() const;
   // Whether no other process can have taken this voter's index.

@@ -100,6 +100,18 @@ TEST_F(IdentityTest, AFailedDeclarationDoesNotLetAColdStartSkipTheNode) {
   EXPECT_EQ(count_readings(0, 0), 1);
 }
 
+TEST_F(IdentityTest, AnEmptyNodeThatCannotStoreTheGenesisCanBeDeclaredLost) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.get_disk(4).is_stalled = true;
+  start_machine(4, "", {});
+  cluster.start_nodes({0, 1, 2, 3});
+  cluster.run_for(5 * kSecond);
+  EXPECT_THAT(read_status(0).awaited_nodes(), testing::ElementsAre(4));
+  EXPECT_TRUE(declare_lost(0, 4).ok());
+  EXPECT_TRUE(wait_for_commit(0));
+}
+
 TEST_F(IdentityTest, ACutOffNodeCannotDeclareARunningNodeLost) {
   ScriptedCluster& cluster = start_cluster();
   cluster.get_network().cut_links(4, cluster.list_nodes());

@@ -154,8 +154,10 @@ void Participant::handle_directive(pb::Directive& directive) {
     if (!start_epoch(directive)) return;
   } else if (Epoch* epoch = find_epoch(directive.epoch())) {
     if (!epoch->is_next_wave(directive.wave())) return;
-    is_recent = epoch->get_max_delay(directive.wave()) <
-                kMaxDirectiveDelay + context_.get_settings().round_interval();
+    is_recent =
+        !directive.is_now_behind() &&
+        epoch->get_max_delay(directive.wave()) <
+            kMaxDirectiveDelay + context_.get_settings().round_interval();
     const bool was_active = epoch->is_active();
     epoch->handle_directive(directive);
     if (!was_active) {
