@@ -10,6 +10,8 @@ import urllib3
 
 from twinwarp.errors import ApiError, TwinwarpError, UnavailableError
 
+# The module ssl has it from Python 3.10 on.
+_VERIFY_X509_PARTIAL_CHAIN = 0x80000
 _EJECTION_SECONDS = 2.0
 _TIMEOUT_EJECTION_SECONDS = 10.0
 _CONNECT_TIMEOUT_SECONDS = 1.0
@@ -57,7 +59,14 @@ class Transport:
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
-        self._pool = urllib3.PoolManager(num_pools=128, maxsize=8, ca_certs=ca_file)
+        tls_context = None
+        if ca_file:
+            tls_context = urllib3.util.ssl_.create_urllib3_context()
+            # The authority may be an intermediate one.
+            tls_context.verify_flags |= _VERIFY_X509_PARTIAL_CHAIN
+        self._pool = urllib3.PoolManager(
+            num_pools=128, maxsize=8, ca_certs=ca_file, ssl_context=tls_context
+        )
 
     def set_member_urls(self, urls: Sequence[str]) -> None:
         self._urls = list(dict.fromkeys([*self._given_urls, *urls]))

@@ -147,6 +147,10 @@ class AsyncHttpClient::Connection
       tls_context_->set_default_verify_paths(error);
     } else {
       tls_context_->load_verify_file(options_.ca_file, error);
+      // The authority may be an intermediate one.
+      X509_VERIFY_PARAM_set_flags(
+          SSL_CTX_get0_param(tls_context_->native_handle()),
+          X509_V_FLAG_PARTIAL_CHAIN);
     }
     if (error) {
       return absl::InvalidArgumentError(fmt::format(

@@ -20,6 +20,9 @@ absl::StatusOr<asio::ssl::context> create_tls_context(const TlsFiles& files) {
   const std::string* path = &files.authority;
   try {
     context.load_verify_file(*path);
+    // The authority may be an intermediate one.
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.native_handle()),
+                                X509_V_FLAG_PARTIAL_CHAIN);
     context.use_certificate_chain_file(*(path = &files.certificate));
     context.use_private_key_file(*(path = &files.private_key),
                                  asio::ssl::context::pem);
