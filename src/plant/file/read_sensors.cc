@@ -95,7 +95,9 @@ void read_sensor(FieldReader& reader, SensorIndex index,
                  PlantDefinition& plant) {
   SensorDefinition& sensor = plant.sensors[index];
   const auto declared_name = reader.read_name();
-  if (!declared_name.empty() && find_sensor(plant, declared_name)) {
+  // See kShadowedSuffix.
+  if (const auto other = find_sensor(plant, declared_name);
+      !declared_name.empty() && other && !is_order_sensor(*other)) {
     reader.add_error("name", "is already the name of a sensor or a parameter");
   }
   plant.sensor_names.append_name(declared_name);

@@ -9,6 +9,10 @@
 namespace twinwarp::plant {
 namespace {
 
+// Plants that are older than orders may declare a sensor SOURCE:order. It keeps
+// that name, and the name of the parameter gets this suffix.
+constexpr std::string_view kShadowedSuffix = ":parameter";
+
 constexpr std::array<std::string_view, kSensorSlotCount> kSlotNames = {
     "sensor1", "sensor2", "sensor3", "sensor4"};
 
@@ -68,7 +72,20 @@ std::optional<SensorIndex> find_sensor(const PlantDefinition& definition,
       revision == definition.revision
           ? names.find_index(name)
           : definition.sensor_history.find_index(names, name, revision);
-  return sensor ? sensor : find_implicit_sensor(definition, name, revision);
+  if (sensor) return sensor;
+  if (!name.ends_with(kShadowedSuffix)) {
+    return find_implicit_sensor(definition, name, revision);
+  }
+  name.remove_suffix(kShadowedSuffix.size());
+  const auto shadowed = find_implicit_sensor(definition, name, revision);
+  return shadowed && shadowed != find_sensor(definition, name, revision)
+             ? shadowed
+             : std::nullopt;
+}
+
+bool is_order_sensor(SensorIndex sensor) {
+  return is_parameter_sensor(sensor) &&
+         get_parameter(sensor) == Parameter::kOrder;
 }
 
 bool has_sensor(const PlantDefinition& definition, SensorIndex sensor) {
@@ -90,13 +107,18 @@ std::string get_sensor_name(const PlantDefinition& definition,
     return std::string(definition.sensor_history.get_name(
         definition.sensor_names, sensor, revision));
   }
-  return fmt::format(
+  std::string name = fmt::format(
       "{}:{}",
       definition.get_object_name(get_sensor_object(definition, sensor),
                                  revision),
       is_parameter_sensor(sensor)
           ? kParameterNames[static_cast<std::size_t>(get_parameter(sensor))]
           : kSlotNames[sensor % kSensorSlotCount]);
+  if (is_order_sensor(sensor) &&
+      find_sensor(definition, name, revision).value_or(sensor) <
+          kFirstSlotSensor)
+    name += kShadowedSuffix;
+  return name;
 }
 
 ObjectIndex get_sensor_object(const PlantDefinition& definition,

@@ -46,4 +46,6 @@ ObjectIndex get_sensor_object(const PlantDefinition& definition,
 absl::Status validate_value(const PlantDefinition& definition,
                             SensorIndex sensor, const Value& value);
 
+bool is_order_sensor(SensorIndex sensor);
+
 }  // namespace twinwarp::plant
