@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from local_cluster import parse_time, run_twinwarp, run_twinwarp_json
+from local_cluster import parse_time, run_twinwarp, run_twinwarp_json, wait_until
 from test_backup import (
     SECOND,
     create_backup,
@@ -35,14 +35,17 @@ def one_node(start_cluster):
 
 
 def commit_counter_readings(cluster):
-    first_time = time.time_ns() + 2 * SECOND
-    readings = [
-        {"sensor": "gun.count", "time": first_time + count * SECOND, "value": count}
-        for count in range(2)
-    ]
-    body = {"readings": readings}
-    assert cluster.send_until_decided("POST", "/v1/readings", body).status == 200
-    cluster.wait_for_commit(readings[-1]["time"])
+    def send_readings():
+        times = [time.time_ns() + count * SECOND for count in (1, 2)]
+        readings = [
+            {"sensor": "gun.count", "time": instant, "value": instant // SECOND}
+            for instant in times
+        ]
+        body = {"readings": readings}
+        response = cluster.send_until_decided("POST", "/v1/readings", body)
+        return not response.json["refused"] and times[-1]
+
+    cluster.wait_for_commit(wait_until(send_readings))
 
 
 def attempt_backup(cluster, directory):
@@ -183,7 +186,7 @@ def test_catch_up_history_keeps_its_size(start_cluster, tmp_path):
     cluster = start_cluster(*options, node_count=1)
     cluster.wait_for_commit(time.time_ns())
     first_time, last_time = create_backup(cluster, tmp_path)
-    # The first file has spans, on which the following ones depend.
+    # Its repair must keep the entries of the following files valid.
     (tmp_path / "segments/0/1-0").unlink()
     create_backup(cluster, tmp_path)
     restored_time = last_time - 1000 * SECOND

@@ -306,7 +306,7 @@ def test_invalid_configuration_is_refused(tmp_path, changes, node_changes, expec
     path.write_text(json.dumps(config | changes))
     result = run_twinwarp("node", "--config", path, "--node", 0, check=False)
     assert result.returncode == 1
-    assert expected in result.stderr
+    assert expected in json.loads(result.stderr)["message"]
     assert not (tmp_path / "data").exists()
 
 

@@ -1,14 +1,21 @@
 """Commands that are interrupted, concurrent or refused, and what status reports."""
 
 import contextlib
+import http.server
 import json
 import os
+import re
+import signal
 import subprocess
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import twinwarp
 from local_cluster import BINARY, LocalCluster, run_twinwarp, wait_until
+from test_backup_integrity import PLANT, SECOND
 from test_deployment import Deployment
 
 
@@ -97,3 +104,152 @@ def test_interrupted_local_restore_can_be_repeated(start_cluster, tmp_path, clea
 
     cluster = cleanup.enter_context(LocalCluster(directory, None, "--backup", backup))
     run_twinwarp("verify", "--url", cluster.url)
+
+
+def start_proxy(cleanup, cluster, edit_body):
+    """Returns a URL that answers GET with edit_body(target, the cluster's body)."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            response = cluster.send_until_decided("GET", self.path)
+            self.send_response(response.status)
+            self.end_headers()
+            self.wfile.write(edit_body(self.path, response.body))
+
+    server = cleanup.enter_context(http.server.HTTPServer(("127.0.0.1", 0), Handler))
+    threading.Thread(target=server.serve_forever).start()
+    cleanup.callback(server.shutdown)
+    return f"http://127.0.0.1:{server.server_port}"
+
+
+def test_verify_requests_short_exports(start_cluster, cleanup):
+    cluster = start_cluster("--initial-downtime=20m", plant=PLANT, node_count=1)
+    cluster.wait_for_commit(time.time_ns())
+    lengths = []
+
+    def record_length(target, body):
+        if match := re.fullmatch(r"/v1/readings\?from=(\d+)&to=(\d+)", target):
+            lengths.append(int(match[2]) - int(match[1]))
+        return body
+
+    run_twinwarp("verify", "--url", start_proxy(cleanup, cluster, record_length))
+    assert max(lengths) <= 300 * SECOND and sum(lengths) >= 1200 * SECOND
+
+
+def test_commands_accept_the_status_of_the_first_release(start_cluster, cleanup):
+    def remove_later_fields(target, body):
+        status = json.loads(body)
+        for field in ("lost_nodes", "absent_nodes", "awaited_nodes", "catch_up"):
+            del status[field]
+        return json.dumps(status).encode()
+
+    url = start_proxy(cleanup, start_cluster(node_count=1), remove_later_fields)
+    run_twinwarp("cluster", "wait", "--url", url)
+    assert "commit point" in run_twinwarp("status", "--url", url).stdout
+
+
+def test_up_refuses_an_option_that_would_have_no_effect(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.run_command("up", "--memory-budget=512MiB")
+    for option in ("--memory-budget=1GiB", "--initial-downtime=1h"):
+        with pytest.raises(RuntimeError, match="differs from the existing cluster"):
+            cluster.run_command("up", option)
+
+
+def test_fatal_error_of_a_node_is_a_log_record(start_cluster):
+    config = start_cluster(node_count=1).directory / "node-config.json"
+    result = run_twinwarp("node", "--config", config, "--node", 0, check=False)
+    assert result.returncode == 1
+    assert "in use by another process" in json.loads(result.stderr)["message"]
+
+
+def test_refused_drain_is_a_conflict(start_cluster):
+    cluster = start_cluster(node_count=1)
+    response = cluster.send_until_decided("PUT", "/v1/nodes/0/drain")
+    assert (response.status, response.json["error"]["code"]) == (409, "conflict")
+
+
+def test_sensor_may_have_the_name_of_the_order_parameter(start_cluster):
+    sensor = {"name": "in:order", "object": "in", "kind": "body_id"}
+    cluster = start_cluster(plant=PLANT | {"sensors": [sensor]}, node_count=1)
+    orders = {"orders": [{"id": "VIN1", "sequence": 1}]}
+    assert cluster.send_until_decided("POST", "/v1/orders", orders).status == 200
+    reading = {"sensor": "in:order", "time": time.time_ns() + 2 * SECOND, "value": "A"}
+    cluster.send_until_decided("POST", "/v1/readings", {"readings": [reading]})
+    cluster.wait_for_commit(reading["time"])
+
+    lines = cluster.send_until_decided("GET", "/v1/readings").body.splitlines()
+    names = {json.loads(line)["sensor"] for line in lines}
+    assert names == {"in:order", "in:order:parameter"}
+    run_twinwarp("verify", "--url", cluster.url)
+
+
+def test_intermediate_authority_is_trusted(tmp_path, generated_plant, cleanup):
+    directory = tmp_path / "credentials"
+    directory.mkdir()
+    for name, issuer in (("root", ""), ("ca", "-CA root.pem -CAkey root.key")):
+        command = f"openssl req -x509 -newkey rsa:3072 -nodes -subj /CN={name} "
+        command += f"-keyout {name}.key -out {name}.pem {issuer}"
+        subprocess.run(command.split(), cwd=directory, check=True, capture_output=True)
+    cluster = cleanup.enter_context(LocalCluster(tmp_path, generated_plant, "--tls"))
+    token = (directory / "tokens/read.token").read_text().strip()
+    client = twinwarp.Client(cluster.url, token=token, ca_file=f"{directory}/ca.pem")
+    wait_until(lambda: client.get_status()["healthy"])
+
+
+def test_wait_fails_for_a_paused_node_before_its_eviction(start_cluster, cleanup):
+    cluster = start_cluster("--failure-timeout=20s", plant=PLANT, node_count=6)
+    command = ("cluster", "wait", "--url", cluster.url)
+    run_twinwarp(*command)
+    cluster.signal_node(5, signal.SIGSTOP)
+    cleanup.callback(cluster.signal_node, 5, signal.SIGCONT)
+    wait_until(lambda: 5 in cluster.get_json("/v1/status")["absent_nodes"])
+    assert run_twinwarp(*command, "--timeout=1s", check=False).returncode == 1
+
+
+def test_added_node_is_missing_only_until_it_is_removed(start_cluster):
+    cluster = start_cluster(plant=PLANT)
+    cluster.run_command("add-node")
+    cluster.stop()
+    cluster.start_node(0)
+    assert cluster.get_json("/v1/status")["absent_nodes"] == [1, 2, 3, 4, 5]
+
+    cluster.run_command("up")
+    cluster.kill_node(5)
+    assert 5 in cluster.get_json("/v1/refusals")["missing_nodes"]
+    removal_time = cluster.get_json("/v1/status")["now"]
+    run_twinwarp("cluster", "drain", "--url", cluster.url, "--node", 5)
+    wait_until(lambda: not cluster.get_json("/v1/refusals")["missing_nodes"])
+    assert cluster.get_json("/v1/refusals")["complete_since"] > removal_time
+
+
+def read_metric(cluster, node, name):
+    text = cluster.send_until_decided("GET", "/metrics", node=node).body.decode()
+    return float(re.search(rf"^twinwarp_{name} (\S+)$", text, re.MULTILINE)[1])
+
+
+def test_eviction_of_the_coordinator_increases_a_series(start_cluster):
+    cluster = start_cluster(plant=PLANT)
+    coordinator = cluster.get_json("/v1/status")["coordinator"]
+
+    def count_evictions():
+        nodes = set(range(5)) - {coordinator}
+        return sum(read_metric(cluster, x, "cluster_evictions_total") for x in nodes)
+
+    initial_count = count_evictions()
+    cluster.kill_node(coordinator)
+    wait_until(lambda: count_evictions() > initial_count)
+
+
+def test_no_node_is_ready_or_coordinator_without_a_quorum(start_cluster):
+    cluster = start_cluster(node_count=7)
+    coordinator = cluster.get_json("/v1/status")["coordinator"]
+    stopped_nodes = [node for node in range(5) if node != coordinator][:3]
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for node in stopped_nodes:
+            cluster.signal_node(node, signal_number)
+
+    for node in set(range(7)) - set(stopped_nodes):
+        wait_until(lambda: read_metric(cluster, node, "ready") == 0)
+        assert cluster.send_request("GET", "/readyz/ingest", node=node).status == 503
+        assert read_metric(cluster, node, "coordinator") == 0

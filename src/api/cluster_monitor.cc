@@ -27,7 +27,7 @@ ClusterMonitor::ClusterMonitor(ApiContext& context) : context_(context) {
 
 bool ClusterMonitor::is_coordinator() const {
   const pb::Configuration& configuration = context_.service.get_configuration();
-  return configuration.epoch() > 0 &&
+  return context_.service.get_statistics().is_ready &&
          configuration.coordinator() == context_.service.get_node_index();
 }
 
@@ -36,7 +36,13 @@ void ClusterMonitor::poll_cluster() {
   if (!is_coordinator()) return status_.reset();
   context_.service.get_status([this](absl::StatusOr<pb::ClusterStatus> status) {
     status_.reset();
-    if (status.ok() && status->confirmed()) status_ = *std::move(status);
+    if (!status.ok() || !status->confirmed()) return;
+    if (status->has_coordinator_point() &&
+        status->configuration().coordinator() ==
+            context_.service.get_node_index()) {
+      eviction_count_ = status->eviction_count();
+    }
+    status_ = *std::move(status);
   });
 }
 
@@ -93,6 +99,11 @@ void ClusterMonitor::write_metrics(MetricWriter& writer) const {
   writer.add_gauge("engine_memory_bytes",
                    "Saved states and queues of the live timeline.",
                    node.engine_memory_bytes);
+  // A series that began with a new coordinator's first eviction would hide
+  // that.
+  writer.add_counter("cluster_evictions_total",
+                     "Evictions that this node has decided as the coordinator.",
+                     eviction_count_);
   if (status_) write_cluster_metrics(writer);
 }
 
@@ -122,9 +133,6 @@ void ClusterMonitor::write_cluster_metrics(MetricWriter& writer) const {
           std::string(context_.get_plant()->objects[entry.object()].name)},
          {"kind", std::string(plant::kDiscrepancyNames.at(entry.code()))}});
   }
-  writer.add_counter("cluster_evictions_total",
-                     "Evictions that this coordinator has decided.",
-                     status_->eviction_count());
   const auto& members = status_->configuration().members();
   for (int index = 0; index < pb::Member::State_ARRAYSIZE; ++index) {
     const auto state = static_cast<pb::Member::State>(index);

@@ -22,6 +22,7 @@ class ClusterMonitor {
 
   ApiContext& context_;
   std::optional<pb::ClusterStatus> status_;
+  std::uint64_t eviction_count_ = 0;
 };
 
 // Returns "active", "evicted", "relieved" or "drained".

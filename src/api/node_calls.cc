@@ -22,7 +22,8 @@ std::vector<NodeIndex> list_cluster_nodes(const TwinService& service) {
   }
   if (nodes.empty()) {
     // This node knows no placement yet.
-    nodes.resize(service.get_genesis().node_count());
+    nodes.resize(std::max(service.get_genesis().node_count(),
+                          service.get_configured_node_count()));
     std::iota(nodes.begin(), nodes.end(), 0);
   }
   return nodes;

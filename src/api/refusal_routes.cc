@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "api/node_calls.h"
 #include "api/routes.h"
@@ -14,9 +15,29 @@ using nlohmann::json;
 constexpr std::uint64_t kDefaultRefusalCount = 100;
 constexpr std::uint64_t kMaxRefusalCount = 500;
 
+// The nodes that are drained and evicted in `epoch`.
+struct RemovedNodes {
+  void record_status(const pb::ClusterStatus& status) {
+    std::set<NodeIndex> removed;
+    for (const pb::Member& member : status.configuration().members()) {
+      if (member.state() == pb::Member::EVICTED &&
+          std::ranges::count(status.drained_nodes(), member.index()) > 0) {
+        removed.insert(member.index());
+      }
+    }
+    if (removed == nodes && status.configuration().epoch() == epoch) return;
+    *this = {std::move(removed), status.configuration().epoch(), status.now()};
+  }
+
+  std::set<NodeIndex> nodes;
+  std::uint64_t epoch = 0;
+  // They were removed before this time.
+  Time time = 0;
+};
+
 // `logs` has one result for each of `nodes`.
 json merge_logs(const std::vector<NodeIndex>& nodes, const HistoryResult& logs,
-                std::size_t limit) {
+                const RemovedNodes& removed, std::size_t limit) {
   std::map<std::string, std::map<std::string, std::uint64_t>> counts;
   std::vector<json> refusals;
   std::vector<NodeIndex> missing_nodes;
@@ -25,6 +46,11 @@ json merge_logs(const std::vector<NodeIndex>& nodes, const HistoryResult& logs,
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const NodeIndex node = nodes[index];
     const std::string& text = logs.at(index).at(0);
+    if (text.empty() && removed.nodes.contains(node)) {
+      complete_since =
+          std::max<json>(complete_since, format_time(removed.time));
+      continue;
+    }
     if (text.empty()) {
       missing_nodes.push_back(node);
       continue;
@@ -52,8 +78,9 @@ json merge_logs(const std::vector<NodeIndex>& nodes, const HistoryResult& logs,
           {"missing_nodes", missing_nodes}};
 }
 
-absl::Status get_refusals(ApiContext& context, HttpRequest& request,
-                          const Responder& responder) {
+absl::Status get_refusals(ApiContext& context,
+                          const std::shared_ptr<RemovedNodes>& removed,
+                          HttpRequest& request, const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(
       const auto limit_parameter,
       parse_integer_parameter(request, "limit", 0, kMaxRefusalCount));
@@ -69,13 +96,24 @@ absl::Status get_refusals(ApiContext& context, HttpRequest& request,
        .is_point_query = true,
        .client = responder.get_client(),
        .nodes = nodes},
-      responder.on_result<HistoryResult>(
-          [&context, responder, nodes, limit](HistoryResult logs) {
-            context.query_worker.respond_from_worker(
-                responder, [nodes, logs = std::move(logs), limit] {
-                  return create_json_response(merge_logs(nodes, logs, limit));
-                });
-          }));
+      responder.on_result<HistoryResult>([=, &context](HistoryResult logs) {
+        const bool is_complete = std::ranges::none_of(
+            logs, [](const auto& log) { return log.at(0).empty(); });
+        auto respond = [=, &context, logs = std::move(logs)] {
+          context.query_worker.respond_from_worker(
+              responder, [nodes, logs, removed = *removed, limit] {
+                return create_json_response(
+                    merge_logs(nodes, logs, removed, limit));
+              });
+        };
+        if (is_complete) return respond();
+        context.service.get_status(
+            [removed, respond = std::move(respond)](
+                const absl::StatusOr<pb::ClusterStatus>& status) {
+              if (status.ok()) removed->record_status(*status);
+              respond();
+            });
+      }));
   return absl::OkStatus();
 }
 
@@ -99,12 +137,14 @@ void add_refusal_routes(ApiContext& context) {
       };
   context.service.register_history_function("refusals",
                                             {.map_node = export_log});
-  context.router.add_route({.method = "GET",
-                            .pattern = "/v1/refusals",
-                            .role = Role::kRead,
-                            .query_parameters = {"source", "limit"},
-                            .confirmation = Confirmation::kNone,
-                            .handler = bind_context(context, get_refusals)});
+  context.router.add_route(
+      {.method = "GET",
+       .pattern = "/v1/refusals",
+       .role = Role::kRead,
+       .query_parameters = {"source", "limit"},
+       .confirmation = Confirmation::kNone,
+       .handler = std::bind_front(get_refusals, std::ref(context),
+                                  std::make_shared<RemovedNodes>())});
 }
 
 }  // namespace twinwarp

@@ -1,6 +1,9 @@
+#include <spdlog/spdlog.h>
+
 #include <memory>
 
 #include "cli/command.h"
+#include "node/json_log.h"
 #include "node/node_process.h"
 
 namespace twinwarp {
@@ -18,9 +21,15 @@ void add_node_command(CLI::App& app) {
   command.add_option("--node", options->index, "Index in its \"nodes\"")
       ->required();
   command.callback([options] {
-    throw_if_error(
-        run_node(get_or_throw(load_cluster_config(options->config_file)),
-                 options->index));
+    start_json_log(options->index);
+    try {
+      throw_if_error(
+          run_node(get_or_throw(load_cluster_config(options->config_file)),
+                   options->index));
+    } catch (const std::exception& error) {
+      spdlog::critical("{}", error.what());
+      throw CLI::RuntimeError();
+    }
   });
 }
 

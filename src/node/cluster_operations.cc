@@ -135,8 +135,10 @@ absl::StatusOr<std::optional<pb::Genesis>> find_pending_genesis(
     TWINWARP_ASSIGN_OR_RETURN(
         const ClientResponse response,
         HttpClient(options).send_request("GET", "/v1/cluster/pending"));
+    TWINWARP_RETURN_IF_ERROR(
+        annotate_node_error(config, node, convert_to_status(response)));
     pb::Genesis genesis;
-    if (response.status != 200 || !genesis.ParseFromString(response.body) ||
+    if (response.body.empty() || !genesis.ParseFromString(response.body) ||
         (pending && pending->cluster_id() != genesis.cluster_id())) {
       return create_membership_error(config, node, state);
     }

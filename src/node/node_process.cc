@@ -8,7 +8,6 @@
 #include "base/files.h"
 #include "base/system_clock.h"
 #include "node/credentials.h"
-#include "node/json_log.h"
 #include "node/node_incarnation.h"
 #include "node/operator_routes.h"
 #include "node/resource_metrics.h"
@@ -249,7 +248,6 @@ void raise_open_file_limit() {
 
 absl::Status run_node(const ClusterConfig& config, NodeIndex index) {
   TWINWARP_RETURN_IF_ERROR(check_node_index(config, index));
-  start_json_log(index);
   raise_open_file_limit();
   // The failing system call reports these conditions.
   std::signal(SIGPIPE, SIG_IGN);

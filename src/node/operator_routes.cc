@@ -70,13 +70,12 @@ absl::StatusOr<TwinService*> get_joined_service(TwinNode& twin) {
 
 absl::Status get_pending_genesis(TwinNode& twin, const HttpRequest& /*request*/,
                                  const Responder& responder) {
-  if (twin.get_service() == nullptr || twin.has_started()) {
-    return absl::NotFoundError(
-        "this node has no cluster that has yet to start");
-  }
+  const bool is_pending = twin.get_service() != nullptr && !twin.has_started();
   responder.send_response(
       {.content_type = "application/x-protobuf",
-       .body = twin.get_service()->get_genesis().SerializeAsString()});
+       .body = is_pending
+                   ? twin.get_service()->get_genesis().SerializeAsString()
+                   : ""});
   return absl::OkStatus();
 }
 

@@ -29,6 +29,9 @@ class LiveTwin : public TwinService {
   bool has_started() const { return state_.replicas.get_epoch() > 0; }
 
   NodeIndex get_node_index() const override { return context_.get_index(); }
+  std::uint32_t get_configured_node_count() const override {
+    return context_.configured_node_count;
+  }
   const pb::Genesis& get_genesis() const override { return context_.genesis; }
   const PartitionedModel& get_model() const override { return context_.model; }
   ModelStore& get_models() const override { return context_.models; }

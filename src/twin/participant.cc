@@ -54,7 +54,11 @@ NodeStatistics Participant::get_statistics() const {
   statistics.unsealed_reading_count = state_.replicas.get_reading_count();
   statistics.commit_point = state_.view.readable_time;
   statistics.failure_timeout = context_.get_failure_timeout();
-  statistics.is_ready = state_.view.is_connected;
+  // Peers also answer while no quorum exists, but waves stop.
+  statistics.is_ready =
+      state_.view.is_connected &&
+      context_.get_running_time() - directive_time_ <
+          kDirectiveTimeout + context_.get_settings().round_interval();
   return statistics;
 }
 

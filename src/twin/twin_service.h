@@ -67,6 +67,8 @@ class TwinService {
   virtual ~TwinService() = default;
 
   virtual NodeIndex get_node_index() const = 0;
+  // In this node's configuration file.
+  virtual std::uint32_t get_configured_node_count() const = 0;
   virtual const pb::Genesis& get_genesis() const = 0;
   // See ModelStore::get_newest_model. A switch changes its contents, so only
   // the protocol thread may read it.
