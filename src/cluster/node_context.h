@@ -77,6 +77,23 @@ struct NodeContext {
     return routes;
   }
 
+  // Adds routes through two relays, for a node that a recovery must read. Its
+  // only link may lead to another faulty node.
+  std::vector<PeerRoute> list_recovery_routes(NodeIndex target,
+                                              std::uint64_t attempt) const {
+    std::vector<PeerRoute> routes = list_routes(target, attempt);
+    // The shift after each pass makes the attempts cover all pairs of relays.
+    const NodeIndex relay =
+        (attempt + attempt / configured_node_count) % configured_node_count;
+    if (relay == target || relay == get_index()) return routes;
+    for (PeerRoute route : list_relayed_routes(
+             get_index(), target, configured_node_count, attempt)) {
+      route.second_relay = relay;
+      if (route.first_hop != relay) routes.push_back(route);
+    }
+    return routes;
+  }
+
   // Teaches the network the address of a node that was added after this node
   // was configured.
   void learn_address(const pb::Member& member) const {

@@ -110,12 +110,27 @@ void RevisionSwitcher::start_round(Step step) {
   *directive_.mutable_switches() = context_.genesis.switches();
   const pb::Configuration& configuration =
       proposer_.get_state().configuration();
-  std::uint32_t voter_count = 0;
+  // A node without LPs may be slow, or have a stalled disk. It is awaited only
+  // to complete the quorum, and is evicted if it lags behind the switch.
+  std::set<NodeIndex> awaited_nodes = {context_.get_index()};
+  std::uint32_t voter_count = 1;
+  for (const auto state :
+       {pb::Member::ACTIVE, pb::Member::DRAINED, pb::Member::RELIEVED}) {
+    for (const pb::Member& member : configuration.members()) {
+      const bool is_voter = member.index() < context_.get_voter_count();
+      const bool is_needed =
+          state == pb::Member::ACTIVE ||
+          (is_voter && voter_count < context_.get_quorum_size());
+      if (member.state() == state && is_needed &&
+          awaited_nodes.insert(member.index()).second && is_voter) {
+        ++voter_count;
+      }
+    }
+  }
+  pending_count_ += awaited_nodes.size();
   for (const pb::Member& member : configuration.members()) {
     const NodeIndex node = member.index();
     if (!is_participant(configuration, node)) continue;
-    ++pending_count_;
-    voter_count += node < context_.get_voter_count() ? 1 : 0;
     send_hedged_call<pb::SwitchReport>(
         context_.messenger,
         relayed_nodes_.contains(node)
@@ -123,20 +138,21 @@ void RevisionSwitcher::start_round(Step step) {
             : std::vector{PeerRoute(node)},
         directive_, context_.get_call_timeout(),
         lifetime_.guard_callback(
-            std::bind_front(&RevisionSwitcher::handle_report, this, node)));
+            [this, node,
+             is_awaited = awaited_nodes.contains(node)](const auto& report) {
+              if (!report.ok()) relayed_nodes_.insert(node);
+              if (is_awaited) handle_report(report);
+            }));
   }
   // The revision must survive the loss of two control nodes.
   is_round_complete_ = voter_count >= context_.get_quorum_size();
 }
 
 void RevisionSwitcher::handle_report(
-    NodeIndex node,
     const absl::StatusOr<RoutedReply<pb::SwitchReport>>& report) {
   if (report.ok()) {
     last_reading_time_ =
         std::max(last_reading_time_, report->reply.last_reading_time());
-  } else {
-    relayed_nodes_.insert(node);
   }
   is_round_complete_ &= report.ok() && report->reply.is_loaded();
   if (--pending_count_ == 0) finish_round();

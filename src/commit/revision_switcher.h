@@ -56,7 +56,6 @@ class RevisionSwitcher {
   Time get_next_switch_time() const;
   void start_round(Step step);
   void handle_report(
-      NodeIndex node,
       const absl::StatusOr<RoutedReply<pb::SwitchReport>>& report);
   void finish_round();
   void write_switch();

@@ -302,8 +302,9 @@ void Voter::send_rejoin_request(NodeIndex peer, bool is_reciprocal) {
   const std::uint64_t failure_count = rejoin_failure_counts_[peer];
   send_hedged_call<pb::VoterReply>(
       context_.messenger,
-      failure_count == 0 ? std::vector<PeerRoute>{peer}
-                         : context_.list_routes(peer, failure_count - 1),
+      failure_count == 0
+          ? std::vector<PeerRoute>{peer}
+          : context_.list_recovery_routes(peer, failure_count - 1),
       request, 2 * context_.get_failure_timeout(),
       [this, peer, change_count = disk_owners_.get_change_count()](
           absl::StatusOr<RoutedReply<pb::VoterReply>> routed) {

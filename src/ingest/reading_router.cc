@@ -206,6 +206,11 @@ void ReadingRouter::handle_reply(Part part,
         submission,
         create_overload_error(std::string(reply.status().message())));
   }
+  // A segment may stay lost, so this wait counts against the source's hold.
+  if (absl::IsDataLoss(reply.status())) {
+    return call_once(submission.done,
+                     absl::UnavailableError(reply.status().message()));
+  }
   if (absl::IsAborted(reply.status())) {
     return fail_submission(submission,
                            absl::UnavailableError(reply.status().message()));

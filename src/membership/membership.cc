@@ -24,6 +24,8 @@ constexpr std::size_t kMaxFaultCount = 2;
 constexpr std::size_t kMaxCoverSize = 4;
 // An evicted node sends no reports, so its last one counts for this long.
 constexpr Duration kDegradedMemory = kMinute;
+// A member that has not reported a problem for this long has recovered.
+constexpr Duration kRecoveredDuration = 5 * kSecond;
 // The costs of evicting a node. Each outweighs kMaxCoverSize of the next.
 constexpr std::size_t kHealthyNodeCost = 100;
 constexpr std::size_t kNodeCost = 10;
@@ -68,7 +70,13 @@ void Membership::start_health_check(const pb::Configuration& activated) {
       nodes_[context_.get_index()].member.incarnation() !=
       context_.self.incarnation();
   for (auto& [index, node] : nodes_) {
-    if (has_restarted && !node.is_evicted) checked_nodes_.insert(index);
+    // No switch waits for a node without LPs, so it may lack the revision.
+    const bool may_lack_revision =
+        node.probed_revision_id != get_newest_revision_id(context_.genesis) &&
+        is_participant(activated, index) &&
+        find_member(activated, index)->state() != pb::Member::ACTIVE;
+    if ((has_restarted || may_lack_revision) && !node.is_evicted)
+      checked_nodes_.insert(index);
     node.next_probe_time = kInfinitePast;
   }
   check_start_time_ = context_.get_running_time();
@@ -186,6 +194,8 @@ bool Membership::needs_new_epoch(const pb::Configuration& current,
                                  const std::set<NodeIndex>& drained,
                                  bool ignores_quarantine) {
   if (has_suspects(current.epoch())) return true;
+  // A join may wait for long, and a relief must not wait with it.
+  relieve_degraded_nodes();
   const std::set<NodeIndex> cut_off = choose_cut_off_nodes(ignores_quarantine);
   for (const auto& [index, node] : nodes_) {
     if (cut_off.contains(index) ? !node.is_evicted
@@ -193,7 +203,6 @@ bool Membership::needs_new_epoch(const pb::Configuration& current,
       return true;
     }
   }
-  relieve_degraded_nodes();
   const auto states = choose_states(drained);
   return std::any_of(current.members().begin(), current.members().end(),
                      [&states](const pb::Member& member) {
@@ -367,7 +376,7 @@ void Membership::send_probe(NodeIndex index) {
       index, Lane::kLive, request,
       context_.get_failure_timeout(index) - context_.get_heartbeat_interval() +
           backlog,
-      [this, index, backlog,
+      [this, index, backlog, revision_id = request.revision_id(),
        follows_relayed_reply =
            std::exchange(nodes_[index].has_relayed_reply, false)](
           absl::StatusOr<pb::ProbeReply> reply) {
@@ -384,6 +393,7 @@ void Membership::send_probe(NodeIndex index) {
         node.relay_only_count = 0;
         if (node.probe_time < check_start_time_) arrival_time_ = now;
         node.probed = reply->member();
+        node.probed_revision_id = revision_id;
         node.probe_time = now;
         highest_epoch_ = std::max(highest_epoch_, reply->epoch());
       });
@@ -532,8 +542,13 @@ void Membership::record_link_failures() {
 
 std::size_t Membership::get_eviction_cost(NodeIndex index) const {
   const Node& node = nodes_.at(index);
+  const Time now = context_.get_running_time();
+  // Until this time, the node would have reported a problem.
+  const Time observed_time = node.is_evicted ? node.absent_since : now;
   const bool is_healthy =
-      context_.get_running_time() - node.degraded_time > kDegradedMemory;
+      now - node.degraded_time > kDegradedMemory ||
+      (observed_time - node.degraded_time > kRecoveredDuration &&
+       observed_time >= node.relief.end_time);
   return (is_healthy ? kHealthyNodeCost : 0) + kNodeCost +
          (node.is_evicted ? 0 : kMemberCost);
 }

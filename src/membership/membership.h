@@ -92,6 +92,7 @@ class Membership {
     Time next_probe_time = kInfinitePast;
     // The last successful probe.
     pb::Member probed;
+    RevisionId probed_revision_id = 0;
     Time probe_time = kInfinitePast;
     Time probe_failure_time = kInfinitePast;
 

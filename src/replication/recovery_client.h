@@ -88,8 +88,8 @@ class RecoveryClient {
     set_target(lp, 0, *request.mutable_target());
     send_hedged_call<pb::FenceReply>(
         context_.messenger,
-        context_.list_routes(node,
-                             directive_.epoch() / context_.get_voter_count()),
+        context_.list_recovery_routes(
+            node, directive_.epoch() / context_.get_voter_count()),
         request, 2 * context_.get_call_timeout(),
         defer_callback(std::move(done)));
   }

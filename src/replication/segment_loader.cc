@@ -83,7 +83,10 @@ void SegmentLoader::search_segment(
     SegmentId id, const ReadingSet& keys,
     Callback<std::shared_ptr<const Segment>> done) {
   if (auto segment = segments_.search_segment(id, keys)) return done(segment);
-  load_segment(id, std::move(done));
+  load_segment(id, [done = std::move(done)](const auto& segment) {
+    if (segment.ok()) return done(segment);
+    done(absl::DataLossError(segment.status().message()));
+  });
 }
 
 void SegmentLoader::copy_segments(SegmentId first, SegmentIndex end,

@@ -28,7 +28,7 @@ class SegmentLoader {
   // Calls `done`, possibly at once, with the segment or with kUnavailable.
   void load_segment(SegmentId id,
                     Callback<std::shared_ptr<const Segment>> done);
-  // The same for SegmentStore::search_segment.
+  // The same for SegmentStore::search_segment, but fails with kDataLoss.
   void search_segment(SegmentId id, const ReadingSet& keys,
                       Callback<std::shared_ptr<const Segment>> done);
 

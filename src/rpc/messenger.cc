@@ -124,6 +124,7 @@ void Messenger::start_call(PeerRoute route, Lane lane, std::uint32_t type,
   if (route.first_hop != route.target) {
     pb::RelayRequest request;
     request.set_target(route.target);
+    if (route.second_relay) request.set_next_relay(*route.second_relay);
     request.set_type(std::exchange(type, get_type<pb::RelayRequest>()));
     request.set_body(std::move(body));
     *request.mutable_disk_owners() = network_.get_disk_owners().get_table();
@@ -145,8 +146,11 @@ void Messenger::start_call(PeerRoute route, Lane lane, std::uint32_t type,
 void Messenger::relay_call(Peer caller, Lane lane, const pb::Frame& frame) {
   auto request = parse_message<pb::RelayRequest>(frame.body());
   network_.get_disk_owners().adopt_table(request.disk_owners());
-  start_call(request.target(), lane, request.type(),
-             std::move(*request.mutable_body()), request.timeout(),
+  const PeerRoute route(request.target(), request.has_next_relay()
+                                              ? request.next_relay()
+                                              : request.target());
+  start_call(route, lane, request.type(), std::move(*request.mutable_body()),
+             request.timeout(),
              [this, link = Link(caller.index, lane), call_id = frame.call_id()](
                  const absl::StatusOr<std::string_view>& reply) {
                if (!reply.ok()) return add_error(link, call_id, reply.status());

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -34,6 +35,8 @@ struct PeerRoute {
 
   NodeIndex target;
   NodeIndex first_hop;
+  // Between the relay and the target.
+  std::optional<NodeIndex> second_relay;
 };
 
 // Typed one-way messages and remote calls over a Network. Messages are buffered

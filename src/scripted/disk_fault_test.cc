@@ -45,6 +45,44 @@ TEST_F(DiskSpaceTest, AColdStartReadsAVoterThatCannotWrite) {
   EXPECT_TRUE(wait_for_commit(0));
 }
 
+TEST_F(DiskSpaceTest, APendingJoinPreventsNoRelief) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.get_disk(1).is_stalled = true;
+  cluster.stop_nodes({4});
+  cluster.run_for(200 * kMillisecond);
+  cluster.start_nodes({4});
+  EXPECT_TRUE(wait_for_commit(0));
+}
+
+TEST_F(DiskSpaceTest, ARelievedNodeWithAStalledDiskDelaysNoRevision) {
+  for (const NodeIndex node : {4, 5}) {
+    ScriptedCluster& cluster = start_cluster({.node_count = 6});
+    cluster.get_disk(node).is_stalled = true;
+    cluster.run_for(5 * kSecond);
+    ASSERT_THAT(list_members(0, pb::Member::RELIEVED), Contains(node));
+    const auto chosen = cluster.wait_for_result(
+        start_future<pb::VersionSwitch>([&](Callback<pb::VersionSwitch> done) {
+          cluster.get_service(0).apply_revision(create_revision(0, "edit"),
+                                                std::move(done));
+        }));
+    ASSERT_TRUE(chosen.ok()) << chosen.status();
+    EXPECT_TRUE(wait_for_commit(0, 2 * kSecond));
+  }
+}
+
+TEST_F(DiskSpaceTest, RepairedNodesAreNotEvictedInsteadOfTheCoordinator) {
+  ScriptedCluster& cluster = start_cluster();
+  for (const bool is_full : {true, false}) {
+    for (const NodeIndex node : {3, 4})
+      cluster.get_disk(node).is_full = is_full;
+    cluster.run_for(is_full ? 2 * kSecond : 20 * kSecond);
+  }
+  cluster.get_network().cut_links(0, {3, 4});
+  cluster.get_disk(2).is_full = true;
+  cluster.run_for(10 * kSecond);
+  EXPECT_TRUE(write_reading(1, 2));
+}
+
 using LostSegmentTest = ClusterFixture;
 
 TEST_F(LostSegmentTest, StatusNamesTheWholeSpan) {
@@ -61,6 +99,23 @@ TEST_F(LostSegmentTest, StatusNamesTheWholeSpan) {
   ASSERT_TRUE(wait_for_commit(0, 5 * kSecond));
   EXPECT_THAT(read_status(0).warnings(),
               Contains(HasSubstr("segments 1 to 3 of LP 0")));
+}
+
+TEST_F(LostSegmentTest, ASourceWithAReadingInItLosesItsHold) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.run_for(3 * get_default_settings().segment_duration());
+  for (const NodeIndex node : {0, 1, 2})
+    cluster.get_disk(node).image.erase(encode_key(kSegmentPrefix, {0, 0}));
+  const Time start_time = cluster.get_time();
+  const IngestBatch batch{.source = "gateway",
+                          .watermark = start_time,
+                          .readings = {{kStartTime + kSecond, 0}}};
+  while (cluster.get_time() <
+         start_time + 2 * get_default_settings().max_hold()) {
+    EXPECT_TRUE(absl::IsUnavailable(write_batch(3, batch).status()));
+    cluster.run_for(100 * kMillisecond);
+  }
+  EXPECT_GT(read_commit_point(3).value(), cluster.get_time() - 2 * kSecond);
 }
 
 }  // namespace

@@ -135,6 +135,20 @@ TEST_F(LinkFaultTest, ANewCoordinatorKnowsTheBrokenLinks) {
   EXPECT_LT(measure_commit_delay(6), 2 * kSecond);
 }
 
+TEST_F(LinkFaultTest, AColdStartReadsANodeThroughTwoRelays) {
+  // Without a delay, node 4 is still a replica at the restart.
+  for (const Duration delay : {10 * kSecond, Duration{0}}) {
+    ScriptedCluster& cluster = start_cluster();
+    cluster.get_network().cut_links(4, {0, 1, 2});
+    cluster.get_network().cut_links(3, {0, 1});
+    cluster.run_for(delay);
+    cluster.stop_nodes(cluster.list_nodes());
+    cluster.start_nodes(cluster.list_nodes());
+    cluster.run_for(20 * kSecond);
+    EXPECT_TRUE(wait_for_commit(2)) << "delay=" << delay;
+  }
+}
+
 TEST_F(LinkFaultTest, ALongFailureTimeoutOutlastsTheFixedTimeouts) {
   ClusterOptions options{.node_count = 6};
   options.settings.set_failure_timeout(12 * kSecond);
