@@ -32,3 +32,5 @@ it, which takes three nodes that missed it or lost their disks.
 
 A restart used to be the way to give a sensor to a new device. Now a claim carries a hash of the
 tag map and `ignore_fields`, and a claim with another hash replaces it.
+
+Three of these statements proved wrong or too weak; see [bugs/series_claims_lost](bugs/series_claims_lost.md).

@@ -88,6 +88,7 @@ def list_requests(plant, at):
         ("/v1/segment", "", f"lp=1&{instant}"),
         ("/v1/forecast", "", "area=annex"),
         ("/v1/forecast/record", "", ""),
+        ("/v1/series-claims", "", ""),
         ("/v1/cluster/pending", "", ""),
         ("/v1/scenarios/{id}", UNKNOWN_SCENARIO_ID, "area=annex"),
         ("/v1/scenarios/{id}/csv", UNKNOWN_SCENARIO_ID, ""),

@@ -10,6 +10,7 @@
 #include "api/routes.h"
 #include "api/series_claims.h"
 #include "formats/inflate.h"
+#include "formats/influx_series.h"
 #include "formats/line_protocol_decoder.h"
 #include "http/request_parsing.h"
 
@@ -34,8 +35,8 @@ struct WriteOptions {
   std::optional<Duration> max_disorder;
   bool is_compressed = false;
   bool resends_late_states = false;
-  // Derived from ignore_fields, which changes the names of series.
-  std::uint64_t binding_scope = 0;
+  // The sensors for which the cluster has not decided among several series.
+  std::vector<SeriesBinding> contested_bindings;
   LineProtocolOptions format;
 };
 
@@ -83,8 +84,6 @@ absl::StatusOr<WriteOptions> parse_options(const HttpRequest& request) {
       .max_disorder = max_disorder,
       .is_compressed = encoding == "gzip",
       .resends_late_states = resends_late_states,
-      .binding_scope = std::hash<std::string_view>()(
-          request.find_query("ignore_fields").value_or("")),
       .format = {.precision = precisions.at(name),
                  .fields = std::move(fields),
                  .max_item_count = kMaxReadingsPerRequest}};
@@ -95,8 +94,11 @@ IngestRequest create_ingest_request(DecodedLines lines,
   IngestRequest request{
       .source = options.source,
       // Telegraf gives a change of quality the timestamp of the last value.
-      .resend_options = {.resends_late_states = options.resends_late_states,
-                         .resends_quality_changes = true}};
+      .resend_options = {
+          .resends_late_states = options.resends_late_states,
+          .resends_quality_changes = true,
+          .is_ordered_by_arrival =
+              options.resends_late_states && options.max_disorder.has_value()}};
   for (const ReadingBatch::Entry& entry : lines.batch.entries) {
     request.readings.push_back(entry.reading);
     request.indexes.push_back(entry.index);
@@ -124,13 +126,23 @@ absl::StatusOr<ParsedWrite> parse_write_request(
     TWINWARP_ASSIGN_OR_RETURN(body, inflate_bytes(body, kMaxIngestBodyBytes));
   }
   SeriesBindings bindings(&endpoint.bindings);
+  for (const SeriesBinding& binding : options.contested_bindings)
+    bindings.bind_series(binding);
+  // Stored claims have this offset.
+  const std::uint64_t scope =
+      std::hash<std::string_view>()("") + endpoint.tag_map.get_hash();
   const SeriesResolver resolver(
       *plant, endpoint.tag_map, bindings,
-      {.binding_scope = options.binding_scope + endpoint.tag_map.get_hash()});
+      {.binding_scope = scope,
+       .binding_suffix = format_ignored_keys(options.format.fields.ignored),
+       .is_same_series = is_same_influx_series});
   TWINWARP_ASSIGN_OR_RETURN(
       DecodedLines lines, decode_line_protocol(body, resolver, options.format));
   ParsedWrite parsed{.ignored = lines.batch.ignored,
                      .unconfirmed_bindings = bindings.list_own_bindings()};
+  std::erase_if(parsed.unconfirmed_bindings, [](const SeriesBinding& binding) {
+    return binding.tag == kContestedTag;
+  });
   parsed.request = create_ingest_request(std::move(lines), options);
   parsed.request.plant = plant;
   parsed.request.has_ignored_values = parsed.ignored.get_total_count() > 0;
@@ -228,7 +240,10 @@ void start_write(ApiContext& context,
         const Time deadline = options.format.arrival_time + kMaxRequestAge;
         confirm_bindings(
             context.service, std::move(parsed->unconfirmed_bindings),
-            endpoint->bindings, [=, &context](absl::Status status) {
+            options.contested_bindings, endpoint->bindings,
+            [=, &context](
+                const absl::StatusOr<std::vector<SeriesBinding>>& contested) {
+              absl::Status status = contested.status();
               if (context.service.get_cluster_time().value_or(kMaxTime) >
                   deadline) {
                 status.Update(
@@ -238,7 +253,9 @@ void start_write(ApiContext& context,
               if (!status.ok()) {
                 return responder.send_response(create_write_error(status));
               }
-              start_write(context, endpoint, options, body, responder);
+              WriteOptions next_options = options;
+              next_options.contested_bindings = *contested;
+              start_write(context, endpoint, next_options, body, responder);
             });
       });
 }

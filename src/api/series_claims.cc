@@ -7,10 +7,12 @@
 namespace twinwarp {
 
 void confirm_bindings(TwinService& service, std::vector<SeriesBinding> bindings,
-                      SeriesBindings& confirmed, StatusCallback done) {
+                      std::vector<SeriesBinding> contested,
+                      SeriesBindings& confirmed,
+                      Callback<std::vector<SeriesBinding>> done) {
   // Bounds a task on a control node's protocol thread.
   constexpr int kMaxClaimsPerCall = 500;
-  if (bindings.empty()) return done(absl::OkStatus());
+  if (bindings.empty()) return done(std::move(contested));
   pb::SeriesClaims claims;
   for (; !bindings.empty() && claims.claims_size() < kMaxClaimsPerCall;
        bindings.pop_back()) {
@@ -21,14 +23,18 @@ void confirm_bindings(TwinService& service, std::vector<SeriesBinding> bindings,
   }
   service.claim_series(
       claims, [&service, &confirmed, bindings = std::move(bindings),
-               done = std::move(done)](
+               contested = std::move(contested), done = std::move(done)](
                   const absl::StatusOr<pb::SeriesClaims>& owners) mutable {
         if (!owners.ok()) return done(owners.status());
         for (const pb::SeriesClaim& owner : owners->claims()) {
-          confirmed.bind_series({owner.sensor(), owner.scope(), owner.tag()});
+          if (owner.is_confirmed()) {
+            confirmed.bind_series({owner.sensor(), owner.scope(), owner.tag()});
+          } else {
+            contested.push_back({owner.sensor(), owner.scope(), kContestedTag});
+          }
         }
-        confirm_bindings(service, std::move(bindings), confirmed,
-                         std::move(done));
+        confirm_bindings(service, std::move(bindings), std::move(contested),
+                         confirmed, std::move(done));
       });
 }
 

@@ -1,9 +1,77 @@
 #include "formats/influx_series.h"
 
+#include <algorithm>
+
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
 #include "formats/field_names.h"
 
 namespace twinwarp {
+namespace {
+
+constexpr const char* kIgnoredKeysPrefix = " with ignore_fields=";
+
+// Removes the result of format_ignored_keys from `tag`, and adds its keys to
+// `keys`.
+void consume_ignored_keys(std::string_view& tag,
+                          std::vector<std::string>& keys) {
+  const std::string_view prefix = kIgnoredKeysPrefix;
+  const std::size_t position = tag.rfind(prefix);
+  if (position == std::string_view::npos) return;
+  const std::vector<std::string> added =
+      absl::StrSplit(std::string(tag.substr(position + prefix.size())), ',');
+  keys.insert(keys.end(), added.begin(), added.end());
+  tag = tag.substr(0, position);
+}
+
+bool has_sensor_and_node_id(std::string_view tag) {
+  const auto contains_text = [tag](std::string_view text) {
+    return tag.find(text) != std::string_view::npos;
+  };
+  return contains_text(",sensor=") &&
+         (contains_text(",id=ns=") || contains_text(",id=nsu="));
+}
+
+// `tag` has no escapes. So a value extends to the next ",KEY=", and the last
+// one to the next space if `field_has_spaces`, or else to the last space.
+std::string remove_tag_keys(std::string tag,
+                            const std::vector<std::string>& keys,
+                            bool field_has_spaces) {
+  for (const std::string& key : keys) {
+    const std::size_t begin = tag.find(absl::StrCat(",", key, "="));
+    if (begin == std::string::npos) continue;
+    const std::size_t value_begin = begin + key.size() + 2;
+    const std::size_t next_key_end = tag.find('=', tag.find(',', value_begin));
+    const std::size_t field_begin =
+        field_has_spaces ? tag.find(' ', value_begin) : tag.rfind(' ');
+    const std::size_t end = next_key_end == std::string::npos
+                                ? field_begin
+                                : tag.rfind(',', next_key_end);
+    tag.erase(begin, end - begin);
+  }
+  return tag;
+}
+
+}  // namespace
+
+std::string format_ignored_keys(std::vector<std::string> keys) {
+  std::ranges::sort(keys);
+  return keys.empty() ? "" : kIgnoredKeysPrefix + absl::StrJoin(keys, ",");
+}
+
+bool is_same_influx_series(std::string_view first, std::string_view second) {
+  std::vector<std::string> keys;
+  consume_ignored_keys(first, keys);
+  consume_ignored_keys(second, keys);
+  if (has_sensor_and_node_id(first) && has_sensor_and_node_id(second))
+    keys.emplace_back("id");
+  const auto compare_tags = [&](bool field_has_spaces) {
+    return remove_tag_keys(std::string(first), keys, field_has_spaces) ==
+           remove_tag_keys(std::string(second), keys, field_has_spaces);
+  };
+  return compare_tags(false) || compare_tags(true);
+}
 
 bool is_context_tag(std::string_view key) {
   const FieldRole role = FieldOptions().find_role(key);

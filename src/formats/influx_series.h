@@ -12,6 +12,14 @@ namespace twinwarp {
 // "host" or "shift".
 bool is_context_tag(std::string_view key);
 
+// Returns the SeriesResolver::Options::binding_suffix of a sender whose series
+// lack the tags `keys`.
+std::string format_ignored_keys(std::vector<std::string> keys);
+
+// Whether the tags of two bindings differ only in keys that one of their
+// senders ignores, or in the OPC UA node ID beside a tag "sensor".
+bool is_same_influx_series(std::string_view first, std::string_view second);
+
 // The measurement and tags of an InfluxDB point.
 struct InfluxSeries {
   std::string measurement;

@@ -107,7 +107,10 @@ std::vector<SeriesBinding> SeriesBindings::list_own_bindings() const {
 SeriesResolver::SeriesResolver(const plant::PlantDefinition& plant,
                                const TagMap& tag_map, SeriesBindings& bindings,
                                Options options)
-    : plant_(plant), tag_map_(tag_map), bindings_(bindings), options_(options) {
+    : plant_(plant),
+      tag_map_(tag_map),
+      bindings_(bindings),
+      options_(std::move(options)) {
   if (!options_.ignores_case) return;
   for (SensorIndex sensor = 0; sensor < plant.sensors.size(); ++sensor) {
     const auto [entry, is_new] = sensors_by_lower_case_.emplace(
@@ -193,8 +196,12 @@ SeriesResolution SeriesResolver::bind_series(const SeriesName& name,
       sensor_name, scope,
       is_bare || name.device_tag.empty() ? name.tag : name.device_tag};
   if (options_.ignores_case) absl::AsciiStrToLower(&binding.tag);
+  binding.tag += options_.binding_suffix;
   const std::string owner = bindings_.bind_series(binding);
-  if (owner == binding.tag) return {Outcome::kSensor, sensor};
+  if (owner == binding.tag || (options_.is_same_series != nullptr &&
+                               options_.is_same_series(owner, binding.tag))) {
+    return {Outcome::kSensor, sensor};
+  }
   return create_conflict_resolution(name, sensor_name, owner);
 }
 

@@ -111,6 +111,10 @@ class SeriesResolver {
     bool ignores_case = false;
     // Bindings apply only among resolvers with the same scope.
     std::uint64_t binding_scope = 0;
+    // Appended to the tag of each binding.
+    std::string binding_suffix;
+    // If set, tells whether two different tags of bindings are one series.
+    bool (*is_same_series)(std::string_view, std::string_view) = nullptr;
   };
 
   // The first three arguments must outlive this object.

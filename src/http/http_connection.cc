@@ -255,6 +255,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
       response =
           create_overload_response("response", kMaxBufferedResponseBytes);
     }
+    // After consecutive 503s Telegraf waits up to 60 s, which outlasts its
+    // hold. After 500 it retries at its next flush.
+    if (response.status == 503 &&
+        parser_->get()[http::field::user_agent].starts_with("Telegraf/")) {
+      response.status = 500;
+    }
     is_keep_alive_ =
         !usage_.is_over_limit && parser_->is_done() && parser_->keep_alive();
     std::string header = serialize_header(response, is_keep_alive_);

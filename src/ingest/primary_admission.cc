@@ -51,7 +51,8 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                   .start_time = context_.get_running_time(),
                   .readings = unpack_readings(message.readings()),
                   .resend_options = {message.resends_late_states(),
-                                     message.resends_quality_changes()},
+                                     message.resends_quality_changes(),
+                                     message.is_ordered_by_arrival()},
                   .source = message.source(),
                   .is_whole_batch = message.is_whole_batch()};
   if (message.has_watermark()) request.watermark = message.watermark();
@@ -263,7 +264,8 @@ bool PrimaryAdmission::store_resends(Request& request) {
     const Segment& tail = get_tail(readings[index].sensor);
     const std::optional<Reading> resend = ResendPlanner::plan_resend(
         readings[index], request.admissions[index],
-        histories[readings[index].sensor], get_frozen_time());
+        histories[readings[index].sensor], get_frozen_time(),
+        request.resend_options.is_ordered_by_arrival);
     if (!resend ||
         (resend->time > get_frozen_time() && !is_admissible(*resend)))
       continue;

@@ -79,6 +79,14 @@ std::vector<std::uint32_t> select_newest_readings(
       newest_index = index;
     }
   }
+  for (std::uint32_t index = 0; index < readings.size(); ++index) {
+    const auto entry = newest_indexes.find(readings[index].sensor);
+    if (entry != newest_indexes.end() && entry->second < index &&
+        readings[index].time == readings[entry->second].time &&
+        readings[index].sequence >= readings[entry->second].sequence) {
+      newest_indexes.erase(entry);
+    }
+  }
   std::vector<std::uint32_t> indexes;
   indexes.reserve(newest_indexes.size());
   for (const auto& [sensor, index] : newest_indexes) indexes.push_back(index);
@@ -98,17 +106,20 @@ std::vector<std::uint32_t> ResendPlanner::select_candidates(
 std::optional<Reading> ResendPlanner::plan_resend(const Reading& candidate,
                                                   Admission admission,
                                                   const SensorHistory& history,
-                                                  Time closed_time) {
+                                                  Time closed_time,
+                                                  bool is_ordered_by_arrival) {
   const auto& [last, newest, resend] = history;
   if (newest && newest->get_original_time() > candidate.time) return resend;
   const bool is_duplicate = admission == Admission::kDuplicate;
   if (newest && newest->get_original_time() == candidate.time) {
+    const bool has_other_value =
+        newest->value.without_original_time() != candidate.value;
     // Of two values with one timestamp the later arrival counts, unless it is a
     // retry or has the lower sequence.
     const bool is_replacement =
         has_bad_quality(*newest) != has_bad_quality(candidate) ||
-        (!is_duplicate && !resend &&
-         newest->value.without_original_time() != candidate.value &&
+        (is_ordered_by_arrival && has_other_value) ||
+        (!is_duplicate && !resend && has_other_value &&
          (newest->value.is_resent() || newest->sequence <= candidate.sequence));
     if (!is_replacement) return resend;
   } else if (is_duplicate) {

@@ -34,7 +34,7 @@ SensorHistories search_histories(std::span<const Reading> candidates,
                                  const Segment& tail);
 
 // Returns the indexes of the readings that `options` select. Each is the newest
-// of its sensor among those.
+// of its sensor among those, and no later reading of the same time follows it.
 std::vector<std::uint32_t> select_newest_readings(
     std::span<const Reading> readings, std::span<const Admission> admissions,
     ResendOptions options);
@@ -58,7 +58,8 @@ class ResendPlanner {
   static std::optional<Reading> plan_resend(const Reading& candidate,
                                             Admission admission,
                                             const SensorHistory& history,
-                                            Time closed_time);
+                                            Time closed_time,
+                                            bool is_ordered_by_arrival);
 
   // Records a stored resend whose time is not closed.
   void record_resend(const Reading& resend);

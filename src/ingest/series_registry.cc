@@ -1,52 +1,131 @@
 #include "ingest/series_registry.h"
 
+#include <algorithm>
+#include <map>
 #include <memory>
 #include <utility>
-
-#include "storage/file_bytes.h"
-#include "storage/storage_key.h"
-#include "storage/value_files.h"
 
 namespace twinwarp {
 namespace {
 
-constexpr char kClaimPrefix = 'b';
-
-// A name has no zero byte, so no name equals the hash of a long one.
-std::string get_claim_key(const std::string& sensor) {
-  if (sensor.size() < ValueFiles::kMaxKeySize) return kClaimPrefix + sensor;
-  return encode_key(kClaimPrefix,
-                    {0, hash_bytes(sensor, 0), hash_bytes(sensor, 1)});
-}
+// How long a round waits for further replies if the first majority disagrees.
+constexpr Duration kContestedClaimTimeout = 100 * kMillisecond;
+constexpr Duration kClaimCopyRetryDelay = 500 * kMillisecond;
 
 struct ClaimRound {
+  // Confirms the owner of each sensor that has one. Returns whether all have.
+  bool decide_owners(std::uint32_t quorum_size) {
+    for (int index = 0; index < claims.claims_size(); ++index) {
+      std::map<std::string_view, std::uint32_t> vote_counts;
+      pb::SeriesClaim& owner = *claims.mutable_claims(index);
+      for (const pb::SeriesClaims& reply : replies) {
+        const pb::SeriesClaim& claim = reply.claims(index);
+        if (!claim.is_confirmed() && ++vote_counts[claim.tag()] < quorum_size)
+          continue;
+        owner = claim;
+        owner.set_is_confirmed(true);
+        if (claim.is_confirmed()) break;
+      }
+    }
+    return std::ranges::all_of(claims.claims(), &pb::SeriesClaim::is_confirmed);
+  }
+
+  void finish_round() {
+    if (done) std::exchange(done, nullptr)(std::move(claims));
+  }
+
   pb::SeriesClaims claims;
-  // `claims`, with each tag that a control node contradicts replaced.
-  pb::SeriesClaims owners;
   Callback<pb::SeriesClaims> done;
-  std::uint32_t reply_count = 0;
+  std::vector<pb::SeriesClaims> replies;
   std::uint32_t failure_count = 0;
+};
+
+struct ClaimListing {
+  void add_page(const pb::SeriesClaims& page) {
+    for (const pb::SeriesClaim& claim : page.claims()) {
+      const auto [entry, is_new] =
+          indexes.emplace(claim.sensor(), claims.claims_size());
+      pb::SeriesClaim& listed =
+          is_new ? *claims.add_claims() : *claims.mutable_claims(entry->second);
+      if (!listed.is_confirmed()) listed = claim;
+    }
+  }
+
+  pb::SeriesClaims claims;
+  // Into `claims`, by sensor.
+  absl::flat_hash_map<std::string, int> indexes;
+  std::uint32_t failure_count = 0;
+  std::uint32_t success_count = 0;
 };
 
 }  // namespace
 
-SeriesRegistry::SeriesRegistry(const NodeContext& context) : context_(context) {
+SeriesRegistry::SeriesRegistry(const NodeContext& context)
+    : context_(context), store_(context.storage) {
   context.messenger.register_service<pb::SeriesClaims, pb::SeriesClaims>(
       [this](Peer, pb::SeriesClaims& claims, Callback<pb::SeriesClaims> reply) {
-        store_claims(std::move(claims), std::move(reply));
+        store_.store_claims(std::move(claims), /*replaces_scope=*/true,
+                            std::move(reply));
       });
+  context.messenger.register_service<pb::SeriesPageRequest, pb::SeriesClaims>(
+      [this](Peer, pb::SeriesPageRequest& request,
+             const Callback<pb::SeriesClaims>& reply) {
+        reply(store_.read_page(request.after_key()));
+      });
+  if (context.get_index() >= context.get_voter_count()) return;
+  for (NodeIndex voter = 0; voter < context.get_voter_count(); ++voter) {
+    if (voter != context.get_index()) copy_claims(voter);
+  }
 }
 
 void SeriesRegistry::claim_series(const pb::SeriesClaims& claims,
                                   Callback<pb::SeriesClaims> done) {
+  run_round(claims, [this, done = std::move(done)](
+                        const absl::StatusOr<pb::SeriesClaims>& owners) {
+    if (!owners.ok()) return done(owners.status());
+    // Stores the confirmations, so that one surviving copy decides.
+    run_round(*owners, done);
+  });
+}
+
+void SeriesRegistry::list_claims(const Callback<pb::SeriesClaims>& done) {
+  const auto listing = std::make_shared<ClaimListing>();
+  const auto handle_result = [this, listing, done](const absl::Status& status) {
+    const std::uint32_t quorum_size = context_.get_quorum_size();
+    if (status.ok() && ++listing->success_count == quorum_size) {
+      consecutive_failure_count_ = 0;
+      done(listing->claims);
+    } else if (!status.ok() &&
+               ++listing->failure_count ==
+                   context_.get_voter_count() - quorum_size + 1) {
+      ++consecutive_failure_count_;
+      done(status);
+    }
+  };
+  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
+    const std::vector<PeerRoute> routes = list_routes(voter);
+    read_pages(routes[consecutive_failure_count_ % routes.size()], "",
+               std::bind_front(&ClaimListing::add_page, listing),
+               handle_result);
+  }
+}
+
+std::vector<PeerRoute> SeriesRegistry::list_routes(NodeIndex voter) const {
+  if (consecutive_failure_count_ == 0) return {PeerRoute(voter)};
+  return context_.list_routes(voter, consecutive_failure_count_);
+}
+
+void SeriesRegistry::run_round(const pb::SeriesClaims& claims,
+                               Callback<pb::SeriesClaims> done) {
   const auto round =
-      std::make_shared<ClaimRound>(ClaimRound{claims, claims, std::move(done)});
+      std::make_shared<ClaimRound>(ClaimRound{claims, std::move(done)});
   const auto handle_reply =
       [this,
        round](const absl::StatusOr<RoutedReply<pb::SeriesClaims>>& result) {
         if (!round->done) return;
+        const std::uint32_t quorum_size = context_.get_quorum_size();
         if (!result.ok()) {
-          if (++round->failure_count + context_.get_quorum_size() <=
+          if (++round->failure_count + quorum_size <=
               context_.get_voter_count())
             return;
           ++consecutive_failure_count_;
@@ -54,53 +133,48 @@ void SeriesRegistry::claim_series(const pb::SeriesClaims& claims,
         }
         TWINWARP_CHECK(result->reply.claims_size() ==
                        round->claims.claims_size());
-        for (int index = 0; index < round->claims.claims_size(); ++index) {
-          const std::string& tag = result->reply.claims(index).tag();
-          if (tag != round->claims.claims(index).tag())
-            round->owners.mutable_claims(index)->set_tag(tag);
-        }
-        if (++round->reply_count < context_.get_quorum_size()) return;
+        round->replies.push_back(result->reply);
+        if (round->replies.size() < quorum_size) return;
         consecutive_failure_count_ = 0;
-        std::exchange(round->done, nullptr)(std::move(round->owners));
+        if (round->decide_owners(quorum_size) ||
+            round->replies.size() == context_.get_voter_count()) {
+          return round->finish_round();
+        }
+        context_.tasks.schedule_timer(kContestedClaimTimeout,
+                                      [round] { round->finish_round(); });
       };
   for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
-    send_hedged_call<pb::SeriesClaims>(
-        context_.messenger,
-        consecutive_failure_count_ == 0
-            ? std::vector{PeerRoute(voter)}
-            : context_.list_routes(voter, consecutive_failure_count_),
-        claims, kRequestTimeout, handle_reply);
+    send_hedged_call<pb::SeriesClaims>(context_.messenger, list_routes(voter),
+                                       claims, kRequestTimeout, handle_reply);
   }
 }
 
-void SeriesRegistry::store_claims(pb::SeriesClaims claims,
-                                  Callback<pb::SeriesClaims> reply) {
-  WriteBatch batch;
-  for (pb::SeriesClaim& claim : *claims.mutable_claims()) {
-    const std::string key = get_claim_key(claim.sensor());
-    const auto pending = pending_values_.find(key);
-    const auto stored = parse_message<pb::SeriesClaim>(
-        pending != pending_values_.end()
-            ? pending->second
-            : context_.storage.read(key).value_or(""));
-    if (!stored.tag().empty() && stored.scope() == claim.scope()) {
-      claim = stored;
-    } else {
-      batch.put(key, pending_values_[key] = claim.SerializeAsString());
-    }
-  }
-  if (pending_values_.empty()) return reply(std::move(claims));
-  // An empty batch still waits for the earlier ones.
-  context_.storage.write(batch, [this, batch, claims = std::move(claims),
-                                 reply = std::move(reply)] {
-    for (const WriteBatch::Operation& operation : batch.operations) {
-      const auto pending = pending_values_.find(operation.key);
-      if (pending != pending_values_.end() &&
-          pending->second == *operation.argument)
-        pending_values_.erase(pending);
-    }
-    reply(claims);
-  });
+void SeriesRegistry::copy_claims(NodeIndex voter) {
+  read_pages(
+      voter, "",
+      [this](const pb::SeriesClaims& page) {
+        store_.store_claims(page, /*replaces_scope=*/false, [](const auto&) {});
+      },
+      [this, voter](const absl::Status& status) {
+        if (status.ok()) return;
+        context_.tasks.schedule_timer(kClaimCopyRetryDelay,
+                                      [this, voter] { copy_claims(voter); });
+      });
+}
+
+void SeriesRegistry::read_pages(PeerRoute route, const std::string& after_key,
+                                const PageHandler& handle_page,
+                                const StatusCallback& done) {
+  pb::SeriesPageRequest request;
+  request.set_after_key(after_key);
+  context_.messenger.call_peer<pb::SeriesClaims>(
+      route, Lane::kBulk, request, kRequestTimeout,
+      [=, this](const absl::StatusOr<pb::SeriesClaims>& page) {
+        if (!page.ok() || page->claims().empty()) return done(page.status());
+        handle_page(*page);
+        read_pages(route, get_claim_key(page->claims().rbegin()->sensor()),
+                   handle_page, done);
+      });
 }
 
 }  // namespace twinwarp

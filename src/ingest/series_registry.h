@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/node_context.h"
-#include "ingest/series.pb.h"
+#include "ingest/series_claim_store.h"
 
 namespace twinwarp {
 
@@ -15,13 +15,22 @@ class SeriesRegistry {
   // As TwinService::claim_series.
   void claim_series(const pb::SeriesClaims& claims,
                     Callback<pb::SeriesClaims> done);
+  // As TwinService::list_series_claims.
+  void list_claims(const Callback<pb::SeriesClaims>& done);
 
  private:
-  void store_claims(pb::SeriesClaims claims, Callback<pb::SeriesClaims> reply);
+  using PageHandler = std::function<void(const pb::SeriesClaims&)>;
+
+  std::vector<PeerRoute> list_routes(NodeIndex voter) const;
+  void run_round(const pb::SeriesClaims& claims,
+                 Callback<pb::SeriesClaims> done);
+  // Stores the claims of `voter` that this node has missed or lost.
+  void copy_claims(NodeIndex voter);
+  void read_pages(PeerRoute route, const std::string& after_key,
+                  const PageHandler& handle_page, const StatusCallback& done);
 
   const NodeContext& context_;
-  // By key. Storage::read need not return them yet.
-  absl::flat_hash_map<std::string, std::string> pending_values_;
+  SeriesClaimStore store_;
   std::uint64_t consecutive_failure_count_ = 0;
 };
 

@@ -70,6 +70,21 @@ absl::StatusOr<BackupArchive> describe_cluster(RetryingClient& client,
   return archive;
 }
 
+absl::Status copy_series_claims(RetryingClient& client,
+                                const BackupArchive& archive) {
+  const absl::StatusOr<std::string> body =
+      client.fetch_body("/v1/series-claims");
+  // The nodes of an earlier release lack the route.
+  if (absl::IsNotFound(body.status())) return absl::OkStatus();
+  TWINWARP_RETURN_IF_ERROR(body.status());
+  pb::SeriesClaims claims;
+  if (!claims.ParseFromString(*body)) {
+    return absl::DataLossError("GET /v1/series-claims did not return claims");
+  }
+  return claims.claims().empty() ? absl::OkStatus()
+                                 : archive.write_series_claims(claims);
+}
+
 absl::StatusOr<std::uint64_t> compute_backup_digest(
     const BackupArchive& archive, Time time) {
   BackupReader reader(archive);
@@ -212,6 +227,7 @@ absl::StatusOr<BackupArchive> back_up_history(
   TWINWARP_RETURN_IF_ERROR(status);
   status = copier.repair_files(*archive);
   status.Update(archive->write_manifest());
+  status.Update(copy_series_claims(client, *archive));
   TWINWARP_RETURN_IF_ERROR(status);
   return archive;
 }

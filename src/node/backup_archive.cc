@@ -19,6 +19,7 @@ using nlohmann::json;
 
 constexpr const char* kManifestFile = "manifest.json";
 constexpr const char* kGenesisFile = "genesis";
+constexpr const char* kSeriesClaimsFile = "series-claims";
 constexpr SegmentIndex kIndexesPerDirectory = 1000;
 
 absl::Status create_damage_error(const fs::path& path) {
@@ -155,6 +156,20 @@ absl::StatusOr<pb::BackupFile> BackupArchive::read_segments(
 absl::Status BackupArchive::write_segments(SegmentId id,
                                            const pb::BackupFile& file) const {
   return write_message(get_file_path(id), file);
+}
+
+absl::StatusOr<pb::SeriesClaims> BackupArchive::read_series_claims() const {
+  pb::SeriesClaims claims;
+  if (fs::exists(directory / kSeriesClaimsFile)) {
+    TWINWARP_RETURN_IF_ERROR(
+        read_message(directory / kSeriesClaimsFile, claims));
+  }
+  return claims;
+}
+
+absl::Status BackupArchive::write_series_claims(
+    const pb::SeriesClaims& claims) const {
+  return write_message(directory / kSeriesClaimsFile, claims);
 }
 
 absl::Status BackupArchive::write_genesis() const {

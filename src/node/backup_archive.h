@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "cluster/version_history.h"
+#include "ingest/series.pb.h"
 #include "node/backup.pb.h"
 
 namespace twinwarp {
@@ -57,6 +58,10 @@ struct BackupArchive {
   // damaged one.
   absl::StatusOr<pb::BackupFile> read_segments(SegmentId id) const;
   absl::Status write_segments(SegmentId id, const pb::BackupFile& file) const;
+
+  // Returns no claims if the file is absent.
+  absl::StatusOr<pb::SeriesClaims> read_series_claims() const;
+  absl::Status write_series_claims(const pb::SeriesClaims& claims) const;
 
   absl::Status write_genesis() const;
   // Requires: the genesis and the segments of `interval` are written.

@@ -5,6 +5,7 @@
 #include "base/record_codec.h"
 #include "history/segment_codec.h"
 #include "http/request_parsing.h"
+#include "ingest/series.pb.h"
 #include "node/backup_archive.h"
 
 namespace twinwarp {
@@ -73,6 +74,16 @@ absl::Status get_genesis(ApiContext& context, HttpRequest& /*request*/,
   return absl::OkStatus();
 }
 
+absl::Status get_series_claims(ApiContext& context, HttpRequest& /*request*/,
+                               const Responder& responder) {
+  context.service.list_series_claims(responder.on_result<pb::SeriesClaims>(
+      [responder](const pb::SeriesClaims& claims) {
+        responder.send_response({.content_type = "application/x-protobuf",
+                                 .body = claims.SerializeAsString()});
+      }));
+  return absl::OkStatus();
+}
+
 absl::Status get_segment(ApiContext& context, HttpRequest& request,
                          const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(const auto time,
@@ -118,6 +129,10 @@ void add_backup_routes(ApiContext& context) {
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/cluster",
                             .handler = bind_context(context, get_genesis)});
+  context.router.add_route(
+      {.method = "GET",
+       .pattern = "/v1/series-claims",
+       .handler = bind_context(context, get_series_claims)});
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/segment",
                             .query_parameters = {"lp", "at", "span"},

@@ -13,6 +13,7 @@
 #include "history/codec.h"
 #include "history/segment_store.h"
 #include "ingest/gate_sources.h"
+#include "ingest/series_claim_store.h"
 #include "membership/placement.h"
 #include "model/live_plant.h"
 #include "node/backup.h"
@@ -310,6 +311,11 @@ absl::Status restore_node(const BackupArchive& archive,
   write_genesis(genesis, node, batch);
   if (node < get_voter_count(genesis.node_count())) {
     write_initial_register(genesis, time, state, batch);
+    TWINWARP_ASSIGN_OR_RETURN(const pb::SeriesClaims claims,
+                              archive.read_series_claims());
+    for (const pb::SeriesClaim& claim : claims.claims()) {
+      batch.put(get_claim_key(claim.sensor()), claim.SerializeAsString());
+    }
   }
   const fs::path temporary = data_directory / "restoring";
   fs::remove_all(temporary);

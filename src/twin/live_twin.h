@@ -85,6 +85,9 @@ class LiveTwin : public TwinService {
                     Callback<pb::SeriesClaims> done) override {
     series_registry_.claim_series(claims, std::move(done));
   }
+  void list_series_claims(const Callback<pb::SeriesClaims>& done) override {
+    series_registry_.list_claims(done);
+  }
   Messenger& get_messenger() override { return context_.messenger; }
 
  private:

@@ -152,9 +152,12 @@ class TwinService {
   virtual void set_missing_record_count(std::uint64_t count) = 0;
 
   // Returns `claims`, in which the tag of each sensor that belongs to another
-  // series is replaced by that series' tag.
+  // series is replaced by that series' tag. A claim is unconfirmed if no series
+  // has a majority of the control nodes.
   virtual void claim_series(const pb::SeriesClaims& claims,
                             Callback<pb::SeriesClaims> done) = 0;
+  // Returns one claim for each sensor that a majority's members know.
+  virtual void list_series_claims(const Callback<pb::SeriesClaims>& done) = 0;
 
   // For the remote calls of higher layers, which use Lane::kBulk.
   virtual Messenger& get_messenger() = 0;

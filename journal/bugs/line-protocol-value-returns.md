@@ -1,0 +1,13 @@
+# A value that returned within one timestamp was dropped
+
+- **Found by** the model-run test of the connectors.
+- **Symptom.** With `precision=s`, the requests `0, 1` and `0` both got 204, and the station stayed down.
+- **Cause.** Each request numbers its values from 0, so the last was a duplicate of the first.
+- **Fix.** A source with `max_disorder` sends one request at a time, so its later arrival counts, as a resend.
+  Telegraf's retry of `0` may be `0, 1`, so no reading is resent if its request has a later one of the same time. That also keeps
+  `POST /v1/readings` from resending the 1 of `0, 1, 0` with equal sequences.
+- **Tests.** `test_last_value_of_a_timestamp_counts` and `test_conflict_before_a_duplicate_is_not_resent` in `tests/test_influx_series.py`.
+- **Cost.** An abandoned request that reaches the primary after a later one with another value of the same timestamp now wins,
+  as it already did for a change of quality.
+- **Not fixed.** Without `max_disorder`, requests may be repeated in any order, so the bytes of `0`, `1`, `0` are also those of a retry.
+  An event or a counter is never resent.
