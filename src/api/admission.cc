@@ -23,6 +23,8 @@ namespace {
 
 // Between two slices, the protocol thread does its other work.
 constexpr Duration kSliceInterval = 2 * kMillisecond;
+// With its refusal and its part of the response.
+constexpr std::size_t kBytesPerPendingReading = 512;
 // More refusals than this are described on a worker thread.
 constexpr std::size_t kMaxInlineRefusalCount = 128;
 
@@ -42,6 +44,12 @@ HttpResponse create_ingest_response(const IngestOutcome& outcome) {
       R"({{"accepted":{},"duplicates":{},"commit_point":"{}","refused":[)",
       outcome.accepted_count, outcome.duplicate_count,
       format_time(outcome.commit_point));
+  // Growth by doubling would take three times the size.
+  constexpr std::size_t kBytesPerEntry = 72;
+  std::size_t size = body.size() + outcome.resends.size() * kBytesPerEntry;
+  for (const Refusal& refusal : outcome.refusals)
+    size += kBytesPerEntry + refusal.message.size();
+  body.reserve(size);
   for (const Refusal& refusal : outcome.refusals) {
     if (&refusal != outcome.refusals.data()) body += ',';
     body += fmt::format(R"({{"index":{},"code":"{}","message":{}}})",
@@ -182,6 +190,24 @@ void add_named_reading(const plant::PlantDefinition& plant,
   }
 }
 
+absl::StatusOr<Quota::Reservation> ReadingAdmission::reserve_readings(
+    std::size_t count) {
+  const std::size_t pending_count = pending_readings_.get_used_amount();
+  if (count > 0 && pending_count > 0 &&
+      !service_.get_memory_account().has_room((pending_count + count) *
+                                              kBytesPerPendingReading)) {
+    return create_overload_error(
+        fmt::format("memory_budget has no room for {} readings beside the {} "
+                    "of other large requests",
+                    count, pending_count));
+  }
+  if (auto reservation = pending_readings_.reserve_amount(count))
+    return reservation;
+  return create_overload_error(fmt::format(
+      "the large requests in progress on this node exceed {} readings",
+      kMaxPendingReadingCount));
+}
+
 void ReadingAdmission::submit_request(IngestRequest request,
                                       Callback<IngestOutcome> done) {
   if (!request.source.empty()) {
@@ -205,14 +231,13 @@ void ReadingAdmission::submit_request(IngestRequest request,
         derive_watermark(disordered, *now, service_.get_genesis());
   }
   const std::size_t count = request.readings.size() + request.refusals.size();
-  submission->reservation =
-      pending_readings_.reserve_amount(count > kSliceReadingCount ? count : 0);
-  if (!submission->reservation) {
+  const absl::StatusOr<Quota::Reservation> reservation =
+      reserve_readings(count > kSliceReadingCount ? count : 0);
+  if (!reservation.ok()) {
     if (!request.source.empty()) service_.report_refusal(request.source);
-    return done(create_overload_error(fmt::format(
-        "the large requests in progress on this node exceed {} readings",
-        kMaxPendingReadingCount)));
+    return done(reservation.status());
   }
+  submission->reservation = *reservation;
   submission->result.admissions.resize(request.readings.size());
   submission->result.commit_point = start_time_;
   auto [recent, sealed] = partition_readings(service_, request.readings);

@@ -101,6 +101,8 @@ class ReadingAdmission {
   struct Submission;
   using Step = void (ReadingAdmission::*)(const std::shared_ptr<Submission>&);
 
+  absl::StatusOr<Quota::Reservation> reserve_readings(std::size_t count);
+
   // Submits `sequences` concurrently, and calls `next_step` once all are
   // decided.
   void start_phase(const std::shared_ptr<Submission>& submission,

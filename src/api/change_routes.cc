@@ -21,6 +21,8 @@ struct LiveChange {
   std::optional<Time> time;
   // Their times are relative to `time`.
   std::vector<Reading> readings;
+  // For each reading, the index of its change or order in the request.
+  std::vector<std::uint32_t> indexes;
   // Whether a repetition at a later time has no further effect.
   bool is_idempotent = false;
   // Set during the check.
@@ -29,17 +31,32 @@ struct LiveChange {
 
 using RecentChanges = std::shared_ptr<PendingChanges>;
 
+// The primaries would refuse only the last changes, and store the others.
+absl::Status check_last_change_time(const TwinService& service,
+                                    const LiveChange& change, Time time) {
+  if (change.readings.empty()) return absl::OkStatus();
+  TWINWARP_ASSIGN_OR_RETURN(const Time now, service.get_cluster_time());
+  const Duration delay = change.readings.back().time;
+  const Duration max_ahead = service.get_genesis().settings().max_ahead();
+  if (delay == 0 || time + delay <= now + max_ahead) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("changes[{}].after={}: its time {} is more than max_ahead={} "
+                  "after wall-clock",
+                  change.indexes.back(), format_duration(delay),
+                  format_time(time + delay), format_duration(max_ahead)));
+}
+
 // `time` is fixed before the check, so however long this node pauses after it,
 // the change precedes those that the client sends later.
 void submit_changes_at(ApiContext& context, const RecentChanges& recent,
                        LiveChange change, const Responder& responder,
                        Time time) {
-  if (const absl::Status status = responder.get_client()->check_awaited();
-      !status.ok()) {
-    return responder.send_error(status);
-  }
+  absl::Status status = responder.get_client()->check_awaited();
+  status.Update(check_last_change_time(context.service, change, time));
+  if (!status.ok()) return responder.send_error(status);
   IngestRequest changes{.plant = context.get_plant(),
-                        .readings = std::move(change.readings)};
+                        .readings = std::move(change.readings),
+                        .indexes = std::move(change.indexes)};
   for (Reading& reading : changes.readings) {
     reading.time += time;
     if (const std::uint32_t revision =
@@ -52,7 +69,6 @@ void submit_changes_at(ApiContext& context, const RecentChanges& recent,
                       "plant; send it once that is committed",
                       format_time(reading.time), revision)));
     }
-    changes.indexes.push_back(changes.indexes.size());
   }
   recent->record_changes(changes.readings,
                          context.service.get_statistics().commit_point);
@@ -133,9 +149,11 @@ void convert_live_change(ApiContext& context, const RecentChanges& recent,
   context.workers.run_task(
       [plant = version->share_definition(), time,
        changes]() -> absl::StatusOr<LiveChange> {
-        TWINWARP_ASSIGN_OR_RETURN(std::vector<Reading> readings,
-                                  plant::convert_changes(*plant, changes, -1));
-        return LiveChange{plant, time, std::move(readings)};
+        LiveChange change{plant, time};
+        TWINWARP_ASSIGN_OR_RETURN(
+            change.readings,
+            plant::convert_changes(*plant, changes, -1, &change.indexes));
+        return change;
       },
       responder.on_result<LiveChange>(
           [&context, recent, expected_time, responder](LiveChange change) {
@@ -166,10 +184,13 @@ absl::Status post_changes(ApiContext& context, const RecentChanges& recent,
 }  // namespace
 
 void submit_orders(ApiContext& context, const SharedPlantVersion& version,
-                   std::vector<Reading> orders, const Responder& responder) {
+                   std::vector<Reading> orders,
+                   std::vector<std::uint32_t> indexes,
+                   const Responder& responder) {
   submit_changes(context, std::make_shared<PendingChanges>(),
                  {.plant = version->share_definition(),
                   .readings = std::move(orders),
+                  .indexes = std::move(indexes),
                   .is_idempotent = true},
                  responder);
 }

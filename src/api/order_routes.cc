@@ -54,8 +54,13 @@ json reduce_orders(const PlantAnswer& answer) {
   return {{"orders", std::move(orders)}};
 }
 
+struct ConvertedOrders {
+  std::vector<Reading> readings;
+  std::vector<std::uint32_t> indexes;
+};
+
 // curl labels any body as a form by default, so the body decides its format.
-absl::StatusOr<std::vector<Reading>> convert_order_request(
+absl::StatusOr<ConvertedOrders> convert_order_request(
     const plant::PlantDefinition& plant, std::string_view text) {
   json body;
   if (const std::size_t start = text.find_first_not_of(" \t\r\n");
@@ -67,24 +72,29 @@ absl::StatusOr<std::vector<Reading>> convert_order_request(
     TWINWARP_ASSIGN_OR_RETURN(
         body["orders"], parse_order_csv(text, plant::kMaxOrdersPerRequest));
   }
-  return plant::convert_orders(plant, body["orders"], 0);
+  ConvertedOrders orders;
+  TWINWARP_ASSIGN_OR_RETURN(
+      orders.readings,
+      plant::convert_orders(plant, body["orders"], 0, &orders.indexes));
+  return orders;
 }
 
 absl::Status post_orders(ApiContext& context, HttpRequest& request,
                          const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(const Time now, context.service.get_cluster_time());
-  const auto convert_body = [&context, responder,
-                             body = std::move(request.body)](
-                                const SharedPlantVersion& version) {
-    context.workers.run_task(
-        [version, body] {
-          return convert_order_request(version->get_definition(), body);
-        },
-        responder.on_result<std::vector<Reading>>(
-            [&context, responder, version](std::vector<Reading> readings) {
-              submit_orders(context, version, std::move(readings), responder);
-            }));
-  };
+  const auto convert_body =
+      [&context, responder,
+       body = std::move(request.body)](const SharedPlantVersion& version) {
+        context.workers.run_task(
+            [version, body] {
+              return convert_order_request(version->get_definition(), body);
+            },
+            responder.on_result<ConvertedOrders>(
+                [&context, responder, version](ConvertedOrders orders) {
+                  submit_orders(context, version, std::move(orders.readings),
+                                std::move(orders.indexes), responder);
+                }));
+      };
   load_plant_version(context, now + kDefaultChangeDelay,
                      responder.on_result<SharedPlantVersion>(convert_body));
   return absl::OkStatus();

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
 
 #include "api/large_numbers.h"
 #include "client/reading_json.h"
@@ -18,6 +19,9 @@ using simdjson::dom::element;
 
 // A parser keeps buffers of several times its largest document.
 constexpr std::size_t kMaxReusedParserBytes = 256 << 10;
+// A parser allocates 14 times the size of its document, so larger ones are
+// parsed one at a time.
+constexpr std::size_t kMaxConcurrentBodyBytes = 4 << 20;
 // A reading has a brace and at most four commas. Counting these first bounds
 // the size of the parsed document.
 constexpr std::ptrdiff_t kMaxDelimiterCount = 6 * kMaxReadingsPerRequest;
@@ -52,8 +56,7 @@ absl::StatusOr<element> parse_document(const std::string& body,
   if (error == simdjson::NUMBER_ERROR)
     error = parser.parse(replace_large_numbers(body)).get(document);
   if (error == simdjson::DEPTH_ERROR) return create_depth_error();
-  if (error != simdjson::SUCCESS &&
-      (error == simdjson::NUMBER_ERROR || body.size() <= kMaxBodyBytes)) {
+  if (error != simdjson::SUCCESS && body.size() <= kMaxBodyBytes) {
     // The slower parser names the line and column of an error.
     TWINWARP_RETURN_IF_ERROR(parse_json_object(body).status());
   }
@@ -150,6 +153,9 @@ absl::Status parse_option(std::string_view name, element value,
 absl::StatusOr<IngestRequest> parse_readings_request(
     const std::string& body, const plant::PlantDefinition& plant) {
   if (has_too_many_values(body)) return create_count_error();
+  static std::mutex large_body_mutex;
+  std::unique_lock lock(large_body_mutex, std::defer_lock);
+  if (body.size() > kMaxConcurrentBodyBytes) lock.lock();
   thread_local simdjson::dom::parser reused_parser;
   simdjson::dom::parser temporary_parser;
   TWINWARP_ASSIGN_OR_RETURN(

@@ -33,7 +33,9 @@ inline constexpr Duration kDefaultChangeDelay = kSecond;
 // Logs `orders`, whose time is 0, like changes without a time. Defined in
 // change_routes.cc.
 void submit_orders(ApiContext& context, const SharedPlantVersion& version,
-                   std::vector<Reading> orders, const Responder& responder);
+                   std::vector<Reading> orders,
+                   std::vector<std::uint32_t> indexes,
+                   const Responder& responder);
 
 // Returns `handler` with `context` as its first argument.
 template <typename Handler>

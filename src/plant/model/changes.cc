@@ -294,10 +294,12 @@ absl::Status convert_change(const PlantDefinition& plant, const Json& change,
 }  // namespace
 
 absl::StatusOr<std::vector<Reading>> convert_changes(
-    const PlantDefinition& definition, const Json& changes, Time fork_time) {
+    const PlantDefinition& definition, const Json& changes, Time fork_time,
+    std::vector<std::uint32_t>* indexes) {
   if (!changes.is_array())
     return create_field_error("changes", changes, "must be an array");
   std::vector<Reading> readings;
+  std::vector<std::pair<Reading, std::uint32_t>> indexed_readings;
   for (std::size_t index = 0; index < changes.size(); ++index) {
     const std::string field = fmt::format("changes[{}]", index);
     if (!changes[index].is_object()) {
@@ -309,8 +311,13 @@ absl::StatusOr<std::vector<Reading>> convert_changes(
       return absl::InvalidArgumentError(field + "." +
                                         std::string(status.message()));
     }
+    while (indexes != nullptr && indexed_readings.size() < readings.size())
+      indexed_readings.emplace_back(readings[indexed_readings.size()], index);
   }
   std::sort(readings.begin(), readings.end(), ReadingOrder());
+  std::ranges::sort(indexed_readings, ReadingOrder(),
+                    &std::pair<Reading, std::uint32_t>::first);
+  for (const auto& entry : indexed_readings) indexes->push_back(entry.second);
   return readings;
 }
 

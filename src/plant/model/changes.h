@@ -16,9 +16,10 @@ namespace twinwarp::plant {
 // {"orders": [...]} changes the planned orders; see convert_orders.
 // "remove" takes an object or a sensor out of service.
 // An error names the index of the change, the field and the value.
+// `indexes` receives the index in `changes` of each reading.
 absl::StatusOr<std::vector<Reading>> convert_changes(
     const PlantDefinition& definition, const nlohmann::json& changes,
-    Time fork_time);
+    Time fork_time, std::vector<std::uint32_t>* indexes = nullptr);
 
 // Returns the readings, at snapshot.time + 1 ns, that every Mode::kForecast run
 // from a live `snapshot` needs, a baseline too: they sample the next failures

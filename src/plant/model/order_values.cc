@@ -67,7 +67,7 @@ class OrderConverter {
     }
   }
 
-  absl::Status add_order(const Json& order) {
+  absl::Status add_order(const Json& order, std::uint32_t index) {
     for (const auto& item : order.items()) {
       if (find_name<std::size_t>(kOrderFields, item.key())) continue;
       return create_unknown_field_error(item.key(), item.value(), kOrderFields);
@@ -79,7 +79,7 @@ class OrderConverter {
       return create_field_error("cancel", cancel, "must be true or false");
     }
     if (cancel.get<bool>()) {
-      cancellations_.emplace_back(source, id);
+      cancellations_.emplace_back(source, IndexedText{id, index});
       return absl::OkStatus();
     }
     const Json sequence = order.value("sequence", Json());
@@ -94,17 +94,18 @@ class OrderConverter {
         format_attribute(order, "variant", plant_.variants));
     TWINWARP_ASSIGN_OR_RETURN(const std::string color,
                               format_attribute(order, "color", plant_.colors));
-    const auto [entry, is_unique] =
-        values_.try_emplace({source, sequence.get<std::uint32_t>()},
-                            fmt::format("{} {} {}", id, variant, color));
+    const auto [entry, is_unique] = values_.try_emplace(
+        {source, sequence.get<std::uint32_t>()},
+        IndexedText{fmt::format("{} {} {}", id, variant, color), index});
     if (is_unique) return absl::OkStatus();
     return create_field_error(
         "sequence", sequence,
-        fmt::format("is also that of the order \"{}\"",
-                    entry->second.substr(0, entry->second.find(' '))));
+        fmt::format(
+            "is also that of the order \"{}\"",
+            entry->second.text.substr(0, entry->second.text.find(' '))));
   }
 
-  std::vector<Reading> take_readings() {
+  std::vector<Reading> take_readings(std::vector<std::uint32_t>* indexes) {
     // Cancellations get sequence numbers that no order of the source has.
     for (std::uint32_t sequence = 0;
          const auto& [source, id] : cancellations_) {
@@ -116,12 +117,18 @@ class OrderConverter {
     for (const auto& [key, value] : values_) {
       readings.push_back({time_,
                           get_parameter_sensor(key.first, Parameter::kOrder),
-                          key.second, Value::from_string(value)});
+                          key.second, Value::from_string(value.text)});
+      if (indexes != nullptr) indexes->push_back(value.index);
     }
     return readings;
   }
 
  private:
+  struct IndexedText {
+    std::string text;
+    std::uint32_t index = 0;
+  };
+
   absl::StatusOr<ObjectIndex> select_source(const Json& order) const {
     const Json name = order.value("source", Json());
     if (name.is_null()) {
@@ -168,8 +175,8 @@ class OrderConverter {
   std::vector<ObjectIndex> body_sources_;
   std::set<std::pair<ObjectIndex, std::string>> ids_;
   // By source and sequence number.
-  std::map<std::pair<ObjectIndex, std::uint32_t>, std::string> values_;
-  std::vector<std::pair<ObjectIndex, std::string>> cancellations_;
+  std::map<std::pair<ObjectIndex, std::uint32_t>, IndexedText> values_;
+  std::vector<std::pair<ObjectIndex, IndexedText>> cancellations_;
 };
 
 }  // namespace
@@ -195,7 +202,8 @@ absl::StatusOr<OrderChange> parse_order_value(const PlantDefinition& plant,
 }
 
 absl::StatusOr<std::vector<Reading>> convert_orders(
-    const PlantDefinition& plant, const Json& orders, Time time) {
+    const PlantDefinition& plant, const Json& orders, Time time,
+    std::vector<std::uint32_t>* indexes) {
   if (!orders.is_array() || orders.empty() ||
       orders.size() > kMaxOrdersPerRequest) {
     return absl::InvalidArgumentError(fmt::format(
@@ -208,13 +216,13 @@ absl::StatusOr<std::vector<Reading>> convert_orders(
     if (!order.is_object()) {
       return create_field_error(field, order, "must be an object");
     }
-    const absl::Status status = converter.add_order(order);
+    const absl::Status status = converter.add_order(order, index);
     if (status.ok()) continue;
     return absl::InvalidArgumentError(
         fmt::format("{}.{} (order \"{:.40}\")", field,
                     std::string(status.message()), get_order_id(order)));
   }
-  return converter.take_readings();
+  return converter.take_readings(indexes);
 }
 
 }  // namespace twinwarp::plant

@@ -32,8 +32,10 @@ absl::StatusOr<OrderChange> parse_order_value(const PlantDefinition& plant,
 
 // Converts an array of {"id", "sequence", "variant"?, "color"?, "source"?} and
 // {"id", "cancel": true, "source"?} to readings at `time`. An error names the
-// order, the field and the value.
+// order, the field and the value. `indexes` receives the index in `orders` of
+// each reading.
 absl::StatusOr<std::vector<Reading>> convert_orders(
-    const PlantDefinition& plant, const nlohmann::json& orders, Time time);
+    const PlantDefinition& plant, const nlohmann::json& orders, Time time,
+    std::vector<std::uint32_t>* indexes = nullptr);
 
 }  // namespace twinwarp::plant
