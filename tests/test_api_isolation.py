@@ -1,5 +1,6 @@
 """No request aborts a node, exceeds its memory or takes what ingest needs."""
 
+import concurrent.futures
 import contextlib
 import gzip
 import json
@@ -157,3 +158,15 @@ def test_metrics_escape_a_field_name_that_is_not_utf8(node):
     line = b'weld T\xfcr=1,T\xfcr_status="open"'
     assert node.send_until_decided("POST", "/api/v2/write", line).status == 422
     assert "xfcr_status" in node.send_request("GET", "/metrics").body.decode()
+
+
+def test_large_bodies_with_a_malformed_number_take_bounded_memory(node):
+    fields = b",".join(b'"%d":""' % index for index in range(1_150_000))
+    body = b'{"readings":[{%s},1e]}' % fields
+
+    def post_body(_):
+        return node.send_until_decided("POST", "/v1/readings", body).status
+
+    with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        assert list(pool.map(post_body, range(2))) == [400, 400]
+    assert get_peak_memory_bytes(node) < 256 * MEBIBYTE
