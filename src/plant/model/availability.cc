@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plant/model/failure_times.h"
 #include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
@@ -68,14 +69,6 @@ bool is_exposed_to_failure(AnyStep auto& step) {
 Condition get_sensor_condition(const SensorDefinition& sensor) {
   if (sensor.effect == AlarmEffect::kSlow) return kSlowed;
   return sensor.effect == AlarmEffect::kRework ? kMarksRework : kStopped;
-}
-
-Duration draw_repair_time(Step& step) {
-  const std::uint32_t failure_count =
-      step.upsert_record<StoppageRecord>().failure_count++;
-  const Distribution& mttr = step.get_parameters().mttr;
-  return step.draw_duration(mttr.mean > 0 ? mttr : kDefaultRepairTime,
-                            Purpose::kRepair, failure_count);
 }
 
 }  // namespace
@@ -189,17 +182,18 @@ void schedule_failure(Step& step) {
       (step.get_object().has_fault_sensor ||
        find_closed_gate(step.get_view(), kCompletionGate) != nullptr ||
        has_closed_dependency(step, kNoIndex));
-  const bool has_failures = mtbf.mean > 0 && !is_reported;
-  step.get_core().work_until_failure =
-      has_failures
-          ? step.draw_duration(
-                mtbf, Purpose::kFailure,
-                step.get_view().copy_record<StoppageRecord>().failure_count)
-          : kMaxTime;
+  const Duration work_time =
+      mtbf.mean > 0 && !is_reported ? draw_time_to_failure(step) : kMaxTime;
+  step.get_core().work_until_failure = work_time;
 }
 
 void begin_failure(Step& step) {
-  const Duration repair_time = draw_repair_time(step);
+  // A forecast continues the failure for which a gate has fallen silent.
+  const GateRecord* const gate =
+      find_closed_gate(step.get_view(), kCompletionGate);
+  const Duration repair_time = draw_repair_time(
+      step, gate != nullptr ? gate->due_time : step.get_time());
+  reset_failure_age(step);
   step.upsert_record<StoppageRecord>().repair_time =
       step.get_time() + repair_time;
   schedule_failure(step);
@@ -214,6 +208,7 @@ void end_sampled_failure(Step& step) {
 }
 
 void set_sensor_active(Step& step, SensorIndex sensor, bool is_active) {
+  if (find_reported_failure(step)) reset_failure_age(step);
   const auto* const record =
       step.get_view().find_record<ActiveSensorRecord>(sensor);
   if (is_active && record == nullptr) {
@@ -231,7 +226,8 @@ void schedule_sensors_clear(Step& step) {
       is_only_not_running(step)) {
     return clear_sensors(step);
   }
-  step.send_message(step.get_index(), draw_repair_time(step),
+  const Time start_time = find_reported_failure(step).value_or(step.get_time());
+  step.send_message(step.get_index(), draw_repair_time(step, start_time),
                     {.kind = MessageKind::kSensorsClear});
 }
 

@@ -30,7 +30,7 @@ void update_conditions(Step& step);
 // Reads the calendar, and sends a shift timer for its next change.
 void update_shift(Step& step);
 
-// Draws the working time until the next failure.
+// Draws the working time until the next failure, unless sensors report it.
 void schedule_failure(Step& step);
 void begin_failure(Step& step);
 // Evidence has shown that the object works.

@@ -21,6 +21,11 @@ constexpr std::array<std::string_view, 8> kDistributionNames = {
     "constant", "uniform",   "triangular", "exponential",
     "normal",   "lognormal", "erlang",     "weibull"};
 
+// These bound the samples for one residual. After kMaxRenewalCount means, a
+// renewal process counts as stationary.
+constexpr int kMaxRejectionCount = 1024;
+constexpr std::int64_t kMaxRenewalCount = 64;
+
 // The last bit of std::log and std::exp differs between C libraries and
 // processors. These series use only operations that IEEE 754 defines exactly.
 double compute_log(double value) {
@@ -145,6 +150,31 @@ Duration Distribution::draw_random_sample(std::uint64_t random_bits) const {
                         draw_unit_mean(*this, UniformSequence(random_bits));
   return static_cast<Duration>(
       std::clamp(sample, 1.0, static_cast<double>(kMaxDuration)));
+}
+
+std::optional<Duration> Distribution::draw_residual(
+    Duration age, std::uint64_t random_bits) const {
+  if (kind == Kind::kExponential) return draw_random_sample(random_bits);
+  const int attempt_count = kind == Kind::kConstant ? 1 : kMaxRejectionCount;
+  for (int attempt = 0; attempt < attempt_count; ++attempt) {
+    const Duration sample =
+        draw_sample(derive_random_bits(random_bits, attempt));
+    if (sample > age) return sample - age;
+  }
+  return std::nullopt;
+}
+
+Duration Distribution::draw_renewal_residual(Duration elapsed,
+                                             std::uint64_t random_bits) const {
+  if (kind == Kind::kExponential) return draw_random_sample(random_bits);
+  Duration residual =
+      -(std::min(elapsed / mean, kMaxRenewalCount) * mean + elapsed % mean);
+  // The indexes follow those of draw_residual, which may have rejected its own.
+  for (int index = kMaxRejectionCount; residual <= 0; ++index) {
+    if (index == 2 * kMaxRejectionCount) return mean - residual;
+    residual += draw_sample(derive_random_bits(random_bits, index));
+  }
+  return residual;
 }
 
 absl::StatusOr<std::vector<std::string_view>> list_distribution_arguments(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -33,6 +34,14 @@ struct Distribution {
     return kind == Kind::kConstant ? mean : draw_random_sample(random_bits);
   }
   Duration draw_random_sample(std::uint64_t random_bits) const;
+  // Returns the remainder of a duration that has lasted for `age`, or nothing
+  // if samples practically never exceed `age`.
+  std::optional<Duration> draw_residual(Duration age,
+                                        std::uint64_t random_bits) const;
+  // Returns the time until the next event of a renewal process whose last known
+  // event was `elapsed` ago. Requires: mean > 0.
+  Duration draw_renewal_residual(Duration elapsed,
+                                 std::uint64_t random_bits) const;
 
   auto operator<=>(const Distribution&) const = default;
 

@@ -23,6 +23,8 @@ enum class Purpose : std::uint32_t {
   kInitialProgress,
   kRetryDelay,
   kMoment,
+  kResidualFailure,
+  kResidualRepair,
 };
 
 // Returns element `counter` of a stream.
@@ -31,6 +33,12 @@ inline std::uint64_t draw_random_bits(std::uint64_t seed, ObjectIndex object,
   const std::uint64_t stream =
       std::uint64_t{object} << 32 | static_cast<std::uint32_t>(purpose);
   return r123::Philox2x64()({{counter, stream}}, {{seed}})[0];
+}
+
+// Expands one draw into independent ones.
+inline std::uint64_t derive_random_bits(std::uint64_t random_bits,
+                                        std::uint64_t index) {
+  return r123::Philox2x64()({{index, 1}}, {{random_bits}})[0];
 }
 
 // Returns a value in the open interval (0, 1).

@@ -1,0 +1,35 @@
+#pragma once
+
+// The random times of failures and repairs. A draw in the middle of one, as at
+// a fork or after a change, is conditional on the time that has elapsed.
+
+#include <optional>
+
+#include "plant/model/step.h"
+
+namespace twinwarp::plant {
+
+// Exists from the first failure on.
+struct FailureAgeRecord {
+  static constexpr std::uint16_t kKind = 74;
+
+  // The result of get_exposure_clock at the last failure.
+  Duration exposure_clock = 0;
+};
+
+// Returns the total time that has counted toward the object's failures.
+Duration get_exposure_clock(const ObjectDefinition& object, const Core& core);
+
+// Returns the start time of the failure that the object's sensors report now.
+std::optional<Time> find_reported_failure(const Step& step);
+
+// Called during a failure.
+void reset_failure_age(Step& step);
+
+// Returns a value for Core::work_until_failure. Requires: mtbf.mean > 0.
+Duration draw_time_to_failure(const Step& step);
+
+// Counts a failure that began at `start_time`, and returns its remaining time.
+Duration draw_repair_time(Step& step, Time start_time);
+
+}  // namespace twinwarp::plant
