@@ -184,12 +184,19 @@ void queue_request(AnyStep auto& step, const Message& message) {
 // events of one instant, which filling or draining a large buffer would exceed.
 [[gnu::cold, gnu::noinline]] void interrupt_burst(Step& step) {
   if (!finish_first_job(step) || is_station(step.get_object().type)) return;
+  const Duration clock = step.get_core().work_clock;
+  Duration resume_clock = clock + 1;
+  if (step.is_live() && step.get_send_count() >= kMaxBurstSize) {
+    auto& burst = step.upsert_record<BurstRecord>();
+    // A series may contain pauses of 1 ns.
+    if (clock > burst.resume_clock + kMillisecond) burst.part_count = 0;
+    burst.part_count += kMaxBurstSize;
+    resume_clock = burst.resume_clock =
+        clock + get_burst_pause(burst.part_count);
+  }
   Slot& next = step.modify_slot(0);
   next.stage = Stage::kInProgress;
-  const bool is_live_burst =
-      step.is_live() && step.get_send_count() >= kMaxBurstSize;
-  next.ready_clock =
-      step.get_core().work_clock + (is_live_burst ? kLiveBurstPause : 1);
+  next.ready_clock = resume_clock;
 }
 
 bool forms_batches(const AnyStep auto& step) {

@@ -12,7 +12,12 @@ namespace twinwarp::plant {
 // The live twin must keep up with the clock, so an object that has moved this
 // many parts in one instant pauses.
 inline constexpr std::uint32_t kMaxBurstSize = 1024;
-inline constexpr Duration kLiveBurstPause = 250 * kMillisecond;
+
+// The cost of a burst grows with the `part_count` that earlier ones have put
+// into states and into the directory, and so does the pause after it.
+constexpr Duration get_burst_pause(std::int64_t part_count) {
+  return 250 * kMillisecond * (1 + part_count / 32768);
+}
 
 // Handles a message that has crossed a link.
 void handle_link_message(AnyStep auto& step, const Event& event,

@@ -11,6 +11,9 @@
 namespace twinwarp::plant {
 namespace {
 
+// The size of its request limits those of a what-if.
+constexpr std::size_t kMaxLiveWatchCount = 256;
+
 // Replaces with samples what the live plant would learn from readings.
 void begin_forecast(Step& step, bool uses_estimates) {
   end_estimation(step, uses_estimates);
@@ -51,6 +54,11 @@ void apply_change(Step& step, const WeightChange& change) {
 void apply_change(Step& step, const PartId& id) {
   if (step.get_view().find_record_by_id<WatchRecord>(id) == nullptr) {
     step.append_record(WatchRecord{id});
+  }
+  const StateView state = step.get_view();
+  if (step.is_live() &&
+      state.count_records<WatchRecord>() > kMaxLiveWatchCount) {
+    step.erase_record(state.find_record<WatchRecord>());
   }
 }
 

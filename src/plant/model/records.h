@@ -296,6 +296,15 @@ struct OrderSourceRecord {
   std::uint64_t reserved = 0;
 };
 
+// The latest series of live bursts; see get_burst_pause.
+struct BurstRecord {
+  static constexpr std::uint16_t kKind = 124;
+
+  // The value of Core::work_clock at which the last pause ends.
+  Duration resume_clock = 0;
+  std::int64_t part_count = 0;
+};
+
 struct PitchRecord {
   static constexpr std::uint16_t kKind = 92;
 

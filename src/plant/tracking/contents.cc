@@ -32,10 +32,11 @@ std::int64_t defer_large_correction(Step& step, std::int64_t difference) {
   const std::int64_t limit = kMaxBurstSize;
   const std::int64_t current = std::clamp(difference, -limit, limit);
   if (current == difference) return current;
-  step.append_record(LevelCorrectionRecord{step.get_time() + kLiveBurstPause,
-                                           difference - current});
+  const Duration pause = get_burst_pause(step.get_core().part_count);
+  step.append_record(
+      LevelCorrectionRecord{step.get_time() + pause, difference - current});
   step.send_message(
-      step.get_index(), kLiveBurstPause,
+      step.get_index(), pause,
       {.kind = MessageKind::kLevelProbe, .number = step.get_index()});
   return current;
 }

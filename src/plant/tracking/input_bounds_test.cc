@@ -79,7 +79,20 @@ TEST(InputBoundsTest, LiveSourceFillsALargeBufferOverTime) {
   TestPlant plant(format_series(
       {create_buffer("store", 100000), create_station("weld", kHour)}, {}));
   EXPECT_LT(plant.run_until(kSecond).count_held("store"), 10000);
+  EXPECT_LT(plant.run_until(30 * kSecond).get_totals().present, 80000);
   EXPECT_EQ(plant.run_until(kMinute).count_held("store"), 100000);
+}
+
+TEST(InputBoundsTest, LiveObjectKeepsItsLatestWatches) {
+  TestPlant plant(format_series({create_station("weld", kMinute)}, {}));
+  for (int index = 0; index < 300; ++index) {
+    plant.run_until(kSecond + 2 * index)
+        .add_changes(fmt::format(R"({{"watch":"P0-{}"}})", index));
+  }
+  const auto departures = list_departures(
+      plant.get_definition(), plant.run_until(kShift).take_snapshot());
+  ASSERT_EQ(departures.size(), 256);
+  EXPECT_EQ(departures.back().time, kTestStartTime + 300 * kMinute);
 }
 
 TEST(InputBoundsTest, CountFarAboveTheCapacityAdoptsNoPart) {
