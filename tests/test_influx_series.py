@@ -70,7 +70,7 @@ def test_node_id_beside_a_sensor_tag_may_change(cluster):
     ],
 )
 def test_last_value_of_a_timestamp_counts(cluster, requests, expected):
-    time = get_future_time(3 * SECOND)
+    time = get_future_time(6 * SECOND)
     for values in requests:
         body = "".join(f"weld fault={value}i {time}\n" for value in values)
         path = "/api/v2/write?source=ordered&max_disorder=1s"
@@ -104,7 +104,7 @@ def test_restored_cluster_knows_the_owner(start_cluster, tmp_path):
 
 
 def test_conflict_before_a_duplicate_is_not_resent(cluster):
-    time = get_future_time(3 * SECOND)
+    time = get_future_time(6 * SECOND)
     readings = [{"sensor": "weld.fault", "time": time, "value": x} for x in (0, 1, 0)]
     body = {"readings": readings, "resend_late": True}
     cluster.send_until_decided("POST", "/v1/readings", body)
