@@ -11,3 +11,4 @@ Scripts: `cut_between_router_and_primary`, `drain_through_cut_off_node`.
 - **Tests:** `LinkFaultTest.RequestsAreRelayed…`, `…ARouterWithoutAnyRoute…` and `…CommandsAreRelayed…`.
 - **Cost:** one ping in 0.6 s to each primary that has not answered for 150 ms, and to each control node while a node searches for the coordinator. Throughput was not measured.
 - **Not covered:** `plant apply` through a node without a link to the coordinator, because all nodes fetch the revision from that node.
+- **A first attempt failed:** an evicted router's wait reports still reached its former parent, and kept the hold. The parent now drops them.

@@ -12,3 +12,5 @@ Scripts: `mtu_black_hole_hangs_recovery`, `one_way_cut_hangs_recovery`, `failed-
 - **Tests:** `LinkFaultTest.ANodeThatCannotTransferATail…` and `…ANodeWithoutBulkLanes…`, `tests/test_partial_faults.py`, and the simulator's `bulk lane cut`.
 - **Cost:** new wire messages. A recovery whose transfers end within 0.5 s sends nothing more. A link that needs over 3 s for one page counts as broken.
 - **Rejected:** marking a link for a failed prefetch. Its timeout of 1.2 s also expires on a busy source, and a drain would then evict a healthy node.
+- **Found by the new fault, in 3 of 8,000 seeds:** such a node may have the only copy of a tail, or be an empty voter that a cold start must read.
+  Both transfers now use the live lane after the bulk lane has failed.

@@ -139,7 +139,7 @@ void GenesisFetcher::probe_next_peer() {
 
 void GenesisFetcher::fetch_genesis(NodeIndex peer) {
   messenger_.call_peer<pb::GenesisReply>(
-      peer, Lane::kBulk, pb::GenesisRequest(), kFetchTimeout,
+      peer, lane_, pb::GenesisRequest(), kFetchTimeout,
       lifetime_.guard_callback(
           [this](const absl::StatusOr<pb::GenesisReply>& reply) {
             if (const std::string cause(reply.status().message());
@@ -147,6 +147,8 @@ void GenesisFetcher::fetch_genesis(NodeIndex peer) {
                 logged_refusals_.insert(cause).second) {
               spdlog::warn("node {} cannot join: {}", self_, cause);
             }
+            if (absl::IsUnavailable(reply.status()))
+              lane_ = lane_ == Lane::kBulk ? Lane::kLive : Lane::kBulk;
             if (!reply.ok()) return schedule_retry();
             auto genesis = decode_genesis(reply->compressed_genesis());
             if (!genesis.ok()) return schedule_retry();

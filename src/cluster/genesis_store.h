@@ -50,6 +50,8 @@ class GenesisFetcher {
   const std::function<void(pb::Genesis)> on_fetched_;
   Time parent_reply_time_;
   std::uint32_t attempt_count_ = 0;
+  // Alternates after a failure, because a cold start waits for an empty voter.
+  Lane lane_ = Lane::kBulk;
   std::set<std::string> logged_refusals_;
   Lifetime lifetime_;
 };

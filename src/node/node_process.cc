@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "base/system_clock.h"
+#include "cluster/timeouts.h"
 #include "node/credentials.h"
 #include "node/node_incarnation.h"
 #include "node/operator_routes.h"

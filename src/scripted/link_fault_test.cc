@@ -149,6 +149,16 @@ TEST_F(LinkFaultTest, AColdStartReadsANodeThroughTwoRelays) {
   }
 }
 
+TEST_F(LinkFaultTest, AnEmptyVoterWithoutBulkLanesBlocksNoColdStart) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.get_disk(3) = {};
+  cut_bulk_lanes(3);
+  cluster.start_nodes(cluster.list_nodes());
+  cluster.run_for(kMinute);
+  EXPECT_TRUE(wait_for_commit(0));
+}
+
 TEST_F(LinkFaultTest, ALongFailureTimeoutOutlastsTheFixedTimeouts) {
   ClusterOptions options{.node_count = 6};
   options.settings.set_failure_timeout(12 * kSecond);
