@@ -13,7 +13,11 @@ Scripts: `fork_resets_time_to_failure` and `default_seed_too_few_failures`.
   unknown (a counter's line, a state of model version 3) or contradicts the distribution, the renewal process is sampled
   from the last known failure on. A repair in progress is conditional on its duration so far.
 - **Test.** `ForkDistributionTest` for nine distributions, and `FailureTimesTest.ForkContinuesAReportedRepair`.
-- **Cost.** 16 bytes for each object that has failed. A fork draws up to about 1,100 samples for an object whose `mtbf`
+- **Cost.** 24 bytes for each object that has failed. A fork draws up to about 1,100 samples for an object whose `mtbf`
   is not exponential; the time was not measured. Results of what-ifs change.
+- **Failed attempt.** The first version chose the stream by the exact working time. Its distribution was right, but
+  forks a second apart had unrelated failures, and a change of `mtbf` lost the common random numbers of its baseline.
+  Two what-if tests became flaky. A forecast's stream now changes once in a working hour, and a change of the mean
+  scales the interval in progress.
 - **Limit.** The conditional draw rejects at most 1,024 samples, so an age beyond about the 99.9th percentile counts as
   unknown.

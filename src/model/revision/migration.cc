@@ -10,6 +10,7 @@
 #include "model/resumption_event.h"
 #include "model/revision/link_migration.h"
 #include "plant/model/availability.h"
+#include "plant/model/failure_times.h"
 #include "plant/model/flow.h"
 #include "plant/model/held_parts.h"
 #include "plant/model/jobs.h"
@@ -76,8 +77,8 @@ class ObjectRevision {
     erase_events(MessageKind::kDebounceTimer, [&](const Event& event) {
       return !has_sensor(plant_, event.payload.decode<Message>().number);
     });
-    if (step_.get_parameters().mtbf != former_parameters_.mtbf ||
-        step_.get_object().has_fault_sensor != former_.has_fault_sensor) {
+    revise_failure_time(step_, former_parameters_.mtbf);
+    if (step_.get_object().has_fault_sensor != former_.has_fault_sensor) {
       schedule_failure(step_);
     }
     update_shift(step_);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "plant/estimation/records.h"
+#include "plant/model/failure_times.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -94,6 +95,7 @@ ParameterEstimates estimate_parameters(const ObjectDefinition& object,
 void end_estimation(Step& step, bool uses_estimates) {
   if (step.get_view().find_record<ObservationRecord>() == nullptr) return;
   const Duration cycle_time = step.get_parameters().process_time.mean;
+  const Distribution mtbf = step.get_parameters().mtbf;
   const ParameterEstimates estimates =
       estimate_parameters(step.get_object(), step.get_view());
   step.erase_all_records<ObservationRecord>();
@@ -102,6 +104,7 @@ void end_estimation(Step& step, bool uses_estimates) {
   if (!uses_estimates || estimates.entries.empty()) return;
   step.upsert_record<OverrideRecord>().parameters = estimates.parameters;
   step.set_condition(kHasOverrides, true);
+  revise_failure_time(step, mtbf);
   step.append_record(
       EstimatedRecord{static_cast<double>(cycle_time) /
                       static_cast<double>(std::max<Duration>(

@@ -182,8 +182,8 @@ void schedule_failure(Step& step) {
       (step.get_object().has_fault_sensor ||
        find_closed_gate(step.get_view(), kCompletionGate) != nullptr ||
        has_closed_dependency(step, kNoIndex));
-  const Duration work_time =
-      mtbf.mean > 0 && !is_reported ? draw_time_to_failure(step) : kMaxTime;
+  if (mtbf.mean == 0 || is_reported) return cancel_failure(step);
+  const Duration work_time = draw_time_to_failure(step);
   step.get_core().work_until_failure = work_time;
 }
 

@@ -1,6 +1,41 @@
 #include "plant/model/failure_times.h"
 
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "plant/model/availability.h"
+
 namespace twinwarp::plant {
+namespace {
+
+void mark_failure(const Step& step, FailureAgeRecord& record) {
+  record.exposure_clock =
+      get_exposure_clock(step.get_object(), step.get_view().get_core());
+  record.is_uncertain = 0;
+}
+
+FailureAgeRecord get_last_failure(const Step& step) {
+  const StateView state = step.get_view();
+  auto record = state.copy_record<FailureAgeRecord>();
+  if (find_reported_failure(step)) {
+    mark_failure(step, record);
+  } else if (state.get_core().work_until_failure == kMaxTime) {
+    // A counter does not tell which object of its line has failed.
+    record.is_uncertain |= !step.get_object().has_fault_sensor;
+  } else if (state.find_record<FailureAgeRecord>() == nullptr) {
+    // Model version 3 wrote no FailureAgeRecord.
+    record.is_uncertain = state.copy_record<StoppageRecord>().failure_count > 0;
+  }
+  return record;
+}
+
+FailureAgeRecord& store_last_failure(Step& step) {
+  const FailureAgeRecord record = get_last_failure(step);
+  return step.upsert_record<FailureAgeRecord>() = record;
+}
+
+}  // namespace
 
 Duration get_exposure_clock(const ObjectDefinition& object, const Core& core) {
   return object.is_device() ? core.work_clock
@@ -24,42 +59,62 @@ std::optional<Time> find_reported_failure(const Step& step) {
 }
 
 void reset_failure_age(Step& step) {
-  const Duration clock = get_exposure_clock(step.get_object(), step.get_core());
-  step.upsert_record<FailureAgeRecord>().exposure_clock = clock;
+  mark_failure(step, step.upsert_record<FailureAgeRecord>());
 }
 
-Duration draw_time_to_failure(const Step& step) {
-  const StateView state = step.get_view();
-  const Distribution& mtbf = step.get_parameters().mtbf;
-  const Duration remaining_time = state.get_core().work_until_failure;
-  const Duration clock =
-      get_exposure_clock(step.get_object(), state.get_core());
-  const auto* const record = state.find_record<FailureAgeRecord>();
-  const Duration age =
-      find_reported_failure(step)
-          ? 0
-          : clock - (record != nullptr ? record->exposure_clock : 0);
+Duration draw_time_to_failure(Step& step) {
+  const Distribution mtbf = step.get_parameters().mtbf;
+  const Duration clock = get_exposure_clock(step.get_object(), step.get_core());
+  const FailureAgeRecord last_failure = get_last_failure(step);
+  const Duration age = clock - last_failure.exposure_clock;
   const std::uint32_t failure_count =
-      state.copy_record<StoppageRecord>().failure_count;
+      step.get_view().copy_record<StoppageRecord>().failure_count;
+  const bool needs_renewals = last_failure.is_uncertain != 0 && age > 0 &&
+                              mtbf.kind != Distribution::Kind::kExponential;
+  // The first sample of the rejection method. With the seed of the live plant,
+  // it is the interval in progress.
   const Duration interval =
       step.draw_duration(mtbf, Purpose::kFailure, failure_count);
-  // The plant starts, or a sampled failure begins.
-  if (clock == 0 || (age == 0 && remaining_time <= 0)) return interval;
-  // With the same seed and distribution, the current interval continues.
-  if (interval - age == remaining_time) return remaining_time;
+  if (!needs_renewals && interval >= age) return interval - age;
 
-  // That the object has survived says something about `interval`, so this draw
-  // must be independent of it.
-  const std::uint64_t bits = step.draw_bits(Purpose::kResidualFailure, clock);
-  // A counter does not tell which object of its line has failed. Model version
-  // 3 wrote no FailureAgeRecord.
-  const bool is_age_known = remaining_time != kMaxTime
-                                ? record != nullptr || failure_count == 0
-                                : step.get_object().has_fault_sensor;
-  if (is_age_known) {
+  const std::uint64_t bits = derive_random_bits(
+      step.is_live() ? step.draw_bits(Purpose::kResidualFailure, clock)
+                     : step.draw_bits(Purpose::kForecastFailure, clock / kHour),
+      failure_count);
+  if (!needs_renewals) {
     if (const auto residual = mtbf.draw_residual(age, bits)) return *residual;
   }
+  step.upsert_record<FailureAgeRecord>().is_uncertain = 1;
   return mtbf.draw_renewal_residual(age, bits);
+}
+
+void cancel_failure(Step& step) {
+  if (step.get_core().work_until_failure == kMaxTime) return;
+  ++store_last_failure(step).abandoned_count;
+  step.get_core().work_until_failure = kMaxTime;
+}
+
+void revise_failure_time(Step& step, const Distribution& former_mtbf) {
+  Distribution mtbf = step.get_parameters().mtbf;
+  if (mtbf == former_mtbf) return;
+  if (step.get_core().work_until_failure == kMaxTime || mtbf.mean == 0)
+    return schedule_failure(step);
+  FailureAgeRecord& record = store_last_failure(step);
+  const double factor =
+      static_cast<double>(std::exchange(mtbf.mean, former_mtbf.mean)) /
+      static_cast<double>(former_mtbf.mean);
+  if (mtbf != former_mtbf) {
+    ++record.abandoned_count;
+    return schedule_failure(step);
+  }
+  const auto scale_time = [&](Duration time) {
+    return std::llround(
+        std::min(static_cast<double>(time) * factor, double{kMaxDuration}));
+  };
+  Core& core = step.get_core();
+  const Duration clock = get_exposure_clock(step.get_object(), core);
+  record.exposure_clock = clock - scale_time(clock - record.exposure_clock);
+  core.work_until_failure = scale_time(core.work_until_failure);
 }
 
 Duration draw_repair_time(Step& step, Time start_time) {

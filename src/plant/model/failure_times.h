@@ -9,12 +9,17 @@
 
 namespace twinwarp::plant {
 
-// Exists from the first failure on.
+// Absent while it would have its default values.
 struct FailureAgeRecord {
   static constexpr std::uint16_t kKind = 74;
 
   // The result of get_exposure_clock at the last failure.
   Duration exposure_clock = 0;
+  // Whether there may have been later failures.
+  std::uint32_t is_uncertain = 0;
+  // The intervals that were abandoned before their failure. One in progress is
+  // length-biased, so no later draw may repeat it.
+  std::uint32_t abandoned_count = 0;
 };
 
 // Returns the total time that has counted toward the object's failures.
@@ -27,7 +32,15 @@ std::optional<Time> find_reported_failure(const Step& step);
 void reset_failure_age(Step& step);
 
 // Returns a value for Core::work_until_failure. Requires: mtbf.mean > 0.
-Duration draw_time_to_failure(const Step& step);
+// Forks with one seed at nearby times mostly get the same failures.
+Duration draw_time_to_failure(Step& step);
+
+// Sets Core::work_until_failure to kMaxTime.
+void cancel_failure(Step& step);
+
+// Follows a change of parameters. If only the mean differs from `former_mtbf`,
+// the current interval is scaled with it.
+void revise_failure_time(Step& step, const Distribution& former_mtbf);
 
 // Counts a failure that began at `start_time`, and returns its remaining time.
 Duration draw_repair_time(Step& step, Time start_time);

@@ -90,6 +90,16 @@ INSTANTIATE_TEST_SUITE_P(Distributions, ForkDistributionTest,
                                          "lognormal 24h 20h", "erlang 24h 4",
                                          "weibull 24h 3", "weibull 24h 0.7"));
 
+TEST(FailureTimesTest, NearbyForksAndSmallChangesShareTheirFailures) {
+  constexpr Duration kTime = 92 * kHour + 5 * kMinute;
+  TestPlant live(format_cells("exponential 24h", ""));
+  TestPlant first(live.run_until(kTime), 2);
+  TestPlant second(live.run_until(kTime + kSecond), 2);
+  second.add_changes(R"({"type":"station","after":"1m","set":{"mtbf":"+1s"}})");
+  EXPECT_NEAR(count_cell_failures(second, kTime),
+              count_cell_failures(first, kTime), 1);
+}
+
 TEST(FailureTimesTest, ForkContinuesAReportedRepair) {
   Json station = create_station("weld", kMinute);
   station.update({{"mtbf", "100h"}, {"mttr", "10m"}});

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "plant/model/availability.h"
+#include "plant/model/failure_times.h"
 #include "plant/model/ideal_time.h"
 #include "plant/model/orders.h"
 #include "plant/model/removal.h"
@@ -27,14 +28,14 @@ void apply_change(Step& step, const Parameters& parameters) {
   if (step.get_core().has_condition(kIsRemoved)) {
     return record_discrepancy(step, Discrepancy::kRejectedChange);
   }
-  const bool has_new_mtbf = parameters.mtbf != step.get_parameters().mtbf;
+  const Parameters former = step.get_parameters();
   if (parameters.process_time != step.get_parameters().process_time) {
     checkpoint_ideal_time(step);
   }
   step.upsert_record<OverrideRecord>().parameters = parameters;
   step.set_condition(kHasOverrides, true);
   if (step.get_core().has_condition(kIsRevised)) step.reload_object();
-  if (has_new_mtbf) schedule_failure(step);
+  revise_failure_time(step, former.mtbf);
   update_shift(step);
 }
 

@@ -25,6 +25,7 @@ enum class Purpose : std::uint32_t {
   kMoment,
   kResidualFailure,
   kResidualRepair,
+  kForecastFailure,
 };
 
 // Returns element `counter` of a stream.
