@@ -12,6 +12,8 @@ constexpr std::size_t kMinDeltaStateSize = 64;
 constexpr std::size_t kDeltaWordSize = 8;
 constexpr std::size_t kMinCopySize = 2 * kDeltaWordSize;
 constexpr std::size_t kSearchPatternSize = 64;
+// The largest shift that is searched for, in either direction.
+constexpr std::size_t kMaxShiftSize = 65536;
 
 // Returns the size of the common prefix, rounded down to whole words.
 std::size_t count_equal_bytes(std::string_view left, std::string_view right) {
@@ -56,8 +58,11 @@ std::uint32_t encode_state_delta(std::string_view base, std::string_view state,
     } else if (mismatch_size >= search_threshold &&
                offset + 4 * kSearchPatternSize <= state.size()) {
       search_threshold += kSearchPatternSize + search_threshold / 4;
-      if (const void* match = memmem(base.data(), base.size(), &state[offset],
-                                     kSearchPatternSize)) {
+      const std::size_t center = std::min(base_offset, base.size());
+      const std::string_view window = base.substr(
+          center - std::min(center, kMaxShiftSize), 2 * kMaxShiftSize);
+      if (const void* match = memmem(window.data(), window.size(),
+                                     &state[offset], kSearchPatternSize)) {
         base_offset = static_cast<const char*>(match) - base.data();
       }
     } else {
