@@ -393,6 +393,8 @@ void mark_final_loop(PlantDefinition& plant, ObjectIndex inspection,
   for (const ObjectIndex index : queue) {
     objects[index].section.loop_sink = sink;
     objects[index].section.is_rework_sampled = !is_reported;
+    objects[index].section.is_sampled_by_split |=
+        !is_reported && objects[inspection].routing == Routing::kPercentage;
     objects[index].section.loop_start_count =
         std::min(2 * start_count, kMaxCount);
   }

@@ -248,6 +248,8 @@ struct Section {
   std::uint32_t loop_start_count = 0;
   // Whether no sensor reports which bodies go to repair.
   bool is_rework_sampled = false;
+  // Whether a split samples them, so that Part::is_reworked does not mark them.
+  bool is_sampled_by_split = false;
 };
 
 // Most objects have one input and one output.

@@ -305,6 +305,13 @@ struct OvertakenRecord {
   std::int64_t sighting_count = 0;
 };
 
+// With Section::is_sampled_by_split: one of this reader's latest IDs.
+struct SightedIdRecord {
+  static constexpr std::uint16_t kKind = 114;
+
+  PartId id;
+};
+
 // The overtaken bodies that no possible duplicate explains, minus those that
 // one does.
 struct MissedReadRecord {

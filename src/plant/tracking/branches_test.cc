@@ -76,6 +76,54 @@ TEST(BranchTest, WithdrawalLeavesALoop) {
   }
 }
 
+// Three of ten bodies pass the loop once.
+TEST(BranchTest, ReadersInAPercentageLoopLeaveNoQueue) {
+  Json booth =
+      link_object(create_station("booth", 10 * kSecond), {"out", "sand"});
+  booth["routing"] = "percentage";
+  booth["shares"] = {{"out", 70}, {"sand", 30}};
+  for (const std::string reader : {"booth", "sand"}) {
+    TestPlant plant(format_series(
+        {create_buffer("queue", 20), booth,
+         link_object(create_station("sand", 10 * kSecond), {"queue"})},
+        {create_sensor("in", "body_id"), create_sensor(reader, "body_id")}));
+    for (int number = 1; number <= 300; ++number) {
+      Duration time = number * kMinute;
+      report_body(plant, time++, "in.body_id", number);
+      for (const std::string station : {"booth", "sand", "booth"}) {
+        if (station == reader)
+          report_body(plant, time, reader + ".body_id", number);
+        if (number % 10 >= 3) break;
+        time += 10 * kSecond;
+      }
+    }
+    EXPECT_NEAR(plant.run_until(kShift).get_totals().shipped, 300, 3) << reader;
+  }
+}
+
+// Each 20th body passes a lane again, 10 minutes later.
+TEST(BranchTest, ReadersOnTheLanesOfARepaintLoopLoseNoJobs) {
+  Json check = link_object(create_station("check", 20 * kSecond), {"out"});
+  check.update(
+      {{"type", "inspection"}, {"rework", "sand"}, {"rework_rate", 0.05}});
+  TestPlant plant(format_series(
+      {link_object(create_buffer("bank", 40), {"a", "b"}),
+       link_object(create_station("a", 50 * kSecond), {"check"}),
+       create_station("b", 50 * kSecond), check,
+       link_object(create_station("sand", kMinute), {"bank"})},
+      {create_sensor("in", "body_id"), create_sensor("a", "body_id"),
+       create_sensor("b", "body_id")}));
+  for (int number = 1; number <= 600; ++number) {
+    const Duration time = number * kMinute;
+    report_body(plant, time - kSecond, "in.body_id", number);
+    report_body(plant, time, number % 2 == 0 ? "a.body_id" : "b.body_id",
+                number);
+    if (number % 20 == 1)
+      report_body(plant, time + 630 * kSecond, "a.body_id", number);
+  }
+  EXPECT_NEAR(plant.run_until(11 * kHour).get_totals().shipped, 600, 3);
+}
+
 // Returns the objects that a correction from `start` can reach.
 std::set<ObjectIndex> list_corrected_objects(const ObjectDefinitions& objects,
                                              ObjectIndex start,

@@ -59,9 +59,15 @@ void apply_verdict(Step& step, const SensorDefinition& sensor,
     return;
   }
   update_verdict_timing(step);
+  // A gate in the repair branch has not taken the part of the last verdict, so
+  // it has got that body in another way.
+  const bool ends_rework =
+      verdict == Verdict::kPass &&
+      has_closed_dependency(step, step.get_object().count_regular_outputs());
   if (step.get_core().part_count > 0 &&
       step.get_slot(0).stage == Stage::kFinished &&
-      (was_sampling || step.get_slot(0).verdict == Verdict::kPass)) {
+      (was_sampling || ends_rework ||
+       step.get_slot(0).verdict == Verdict::kPass)) {
     return set_verdict(step, verdict);
   }
   if (verdict == Verdict::kPass) return;

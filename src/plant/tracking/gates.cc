@@ -635,6 +635,7 @@ void end_tracking(Step& step) {
   step.erase_all_records<SightingRecord>();
   step.erase_all_records<PassageRecord>();
   step.erase_all_records<OvertakenRecord>();
+  step.erase_all_records<SightedIdRecord>();
   step.erase_all_records<ClosedGateRecord>();
   step.erase_all_records<LevelRecord>();
   step.erase_all_records<MissingPartsRecord>();

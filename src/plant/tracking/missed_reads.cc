@@ -21,6 +21,7 @@ constexpr std::size_t kMaxUnreportedScrapCount = 8;
 constexpr std::int64_t kMinAgeWithReworkExit = 120;
 constexpr std::int64_t kMaxAge = 400;
 constexpr std::size_t kMaxRecordCount = 32;
+constexpr std::size_t kMaxSightedIdCount = 64;
 constexpr std::size_t kMaxSectionLength = 1000;
 
 // Above this MissedReadRecord::count, no overtaken body is a duplicate.
@@ -66,7 +67,52 @@ bool is_serial_section(const Step& step, ObjectIndex excluded) {
   return false;
 }
 
+// Whether only one path leads here from the previous reader.
+bool has_single_path(const Step& step) {
+  const ObjectDefinition* object = &step.get_object();
+  for (std::size_t length = 0; length < kMaxSectionLength; ++length) {
+    const Link* const input = find_only_input(*object);
+    if (input == nullptr) return false;
+    object = &step.get_plant().objects[input->peer];
+    if (object->has_body_id_sensor) return true;
+  }
+  return false;
+}
+
+// Behind a merge or a sampled routing, another part has more likely taken the
+// body's turn, unless this reader has itself exchanged the ID away.
+bool has_taken_other_branch(const Step& step, ObjectIndex holder) {
+  const StateView state = step.get_view();
+  const Section& section = step.get_object().section;
+  if (section.split != kNoObject &&
+      step.get_plant().objects[section.split].routing == Routing::kPercentage)
+    return false;
+  const bool was_exchanged =
+      !section.is_between_gates &&
+      state.find_record_by_id<OvertakenRecord>(
+          state.copy_record<SightingRecord>().id) != nullptr;
+  return (was_exchanged || has_single_path(step)) &&
+         !is_upstream_object(step, holder);
+}
+
 }  // namespace
+
+bool is_upstream_object(const Step& step, ObjectIndex start) {
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  std::vector<ObjectIndex> queue = {step.get_index()};
+  absl::flat_hash_set<ObjectIndex> visited;
+  for (std::size_t next = 0; next < queue.size(); ++next) {
+    if (queue[next] == start || next == kMaxSectionLength) return true;
+    const ObjectDefinition& object = objects[queue[next]];
+    for (const Link& link : object.inputs) {
+      if (can_forward_correction(object, objects[link.peer], true) &&
+          visited.insert(link.peer).second) {
+        queue.push_back(link.peer);
+      }
+    }
+  }
+  return false;
+}
 
 bool is_order_fixed(const Step& step) {
   return is_serial_section(step, kNoObject);
@@ -83,6 +129,8 @@ bool is_order_restored(const Step& step) {
 }
 
 bool has_passed_early(const Step& step, ObjectIndex holder) {
+  if (!step.get_object().is_main_flow_reader)
+    return has_taken_other_branch(step, holder);
   // A counter here would count the returning body twice.
   if (step.get_object().has_completion_sensor ||
       !is_serial_section(step, holder)) {
@@ -147,6 +195,13 @@ void count_missed_read(Step& step) {
   if (!consume_duplicate(step)) add_missed_reads(step, 1);
 }
 
+void record_sighted_id(Step& step, PartId id) {
+  if (!step.get_object().section.is_sampled_by_split) return;
+  step.append_record(SightedIdRecord{id});
+  if (step.get_view().count_records<SightedIdRecord>() > kMaxSightedIdCount)
+    step.erase_record(step.get_view().find_record<SightedIdRecord>());
+}
+
 bool is_surplus_part(const Step& step, const PartId& id) {
   const StateView state = step.get_view();
   if (!is_real_id(step.get_plant(), state.copy_record<SightingRecord>().id)) {
@@ -154,7 +209,8 @@ bool is_surplus_part(const Step& step, const PartId& id) {
   }
   // If it was in repair after all, its next sighting recalls it.
   if (step.get_object().section.is_rework_sampled &&
-      state.get_slot(state.get_core().part_count - 1).part.is_reworked) {
+      (state.get_slot(state.get_core().part_count - 1).part.is_reworked ||
+       state.find_record_by_id<SightedIdRecord>(id) != nullptr)) {
     return true;
   }
   if (!step.get_object().is_main_flow_reader) return false;

@@ -8,6 +8,9 @@
 
 namespace twinwarp::plant {
 
+// Whether the flow leads from `start` to this reader without closing a loop.
+bool is_upstream_object(const Step& step, ObjectIndex start);
+
 // Whether all bodies come here from the previous reader, and in its order.
 bool is_order_fixed(const Step& step);
 
@@ -15,7 +18,8 @@ bool is_order_fixed(const Step& step);
 bool is_order_restored(const Step& step);
 
 // Whether a sighted body that the model has at `holder` has passed this reader
-// too early: the order is fixed, and only the main flow leads there.
+// too early: the order is fixed, and only the main flow leads there. If bodies
+// can bypass this reader, whether the model has let it do so.
 bool has_passed_early(const Step& step, ObjectIndex holder);
 
 // This reader has given `id` to another part in exchange for a sighted one.
@@ -31,6 +35,9 @@ void count_possible_duplicate(Step& step);
 // This reader has let an overtaken body pass as unread. While that happens more
 // often than possible duplicates explain, it withdraws no body as a duplicate.
 void count_missed_read(Step& step);
+
+// Called when a sighting of `id` has been matched; see SightedIdRecord.
+void record_sighted_id(Step& step, PartId id);
 
 // Whether the part `id`, which a sighted body is overtaking, does not exist: no
 // reader has seen it, or a counter here shows that it has not passed unread.

@@ -87,6 +87,16 @@ bool has_sighting(Step& step) {
   return step.get_view().find_record<SightingRecord>() != nullptr;
 }
 
+// Whether a counter directly before this reader supplies a part for each body.
+// If the reader adopted one, that part would be pushed through and ship unread,
+// and be adopted in turn.
+bool is_supplied_by_counter(const Step& step) {
+  const ObjectDefinition& object = step.get_object();
+  const Link* const input = find_only_input(object);
+  return object.is_main_flow_reader && input != nullptr &&
+         step.get_plant().objects[input->peer].has_completion_sensor;
+}
+
 // Whether the sighted body cannot be a part that has a real ID. One that has
 // shipped is a reused tag, or has returned to a reader that it had passed.
 bool needs_anonymous_part(Step& step) {
@@ -94,7 +104,8 @@ bool needs_anonymous_part(Step& step) {
       step.get_view().copy_record<SightingRecord>().stage;
   return stage == SightingStage::kUnknown || stage == SightingStage::kShipped ||
          (stage == SightingStage::kRecalled &&
-          step.get_object().is_main_flow_reader);
+          step.get_object().is_main_flow_reader &&
+          !is_supplied_by_counter(step));
 }
 
 // Whether this reader has been sighting the IDs that the model has.
@@ -232,6 +243,19 @@ bool await_other_sensors(Step& step) {
   return true;
 }
 
+// Whether a pull for a known body would cross the previous gate, although the
+// model may have sent that body into another branch.
+bool may_have_bypassed_reader(Step& step, const SearchResult& result) {
+  const auto sighting = step.get_view().copy_record<SightingRecord>();
+  return result.kind == SearchKind::kPull &&
+         result.next_level == Level::kGate &&
+         modify_attempt(step).is_for_sighting &&
+         (!step.get_object().is_main_flow_reader ||
+          step.get_object().has_rework_output) &&
+         sighting.stage == SightingStage::kKnown &&
+         sighting.holder != kNoObject;
+}
+
 void apply_search_result(Step& step, const SearchResult& result) {
   if (result.outcome == SearchOutcome::kFound) {
     // A buffer without slots has only got a credit, which it may lose again. If
@@ -281,8 +305,16 @@ void apply_search_result(Step& step, const SearchResult& result) {
   if (result.next_level == Level::kNone) {
     return handle_failed_search(step, result.kind);
   }
-  if (result.next_level >= Level::kSideBranch && await_other_sensors(step))
+  const bool may_have_bypassed = may_have_bypassed_reader(step, result);
+  if (result.next_level >= Level::kSideBranch && await_other_sensors(step)) {
+    // The body may move meanwhile, so the retry looks it up again.
+    if (may_have_bypassed) modify_sighting(step).stage = SightingStage::kNew;
     return;
+  }
+  if (may_have_bypassed &&
+      !is_upstream_object(step, modify_sighting(step).holder)) {
+    return handle_failed_search(step, result.kind);
+  }
   if (result.kind == SearchKind::kPush && result.next_level >= Level::kGate &&
       is_counter_ahead_of_ids(step)) {
     skip_count(step);
@@ -538,7 +570,7 @@ bool is_additional_part(Step& step, SightingStage stage) {
     return find_closed_gate(state, kCompletionGate) != nullptr &&
            step.get_object().is_unavoidable_reader;
   }
-  return stage == SightingStage::kRecalled &&
+  return stage == SightingStage::kRecalled && !is_supplied_by_counter(step) &&
          (step.get_object().is_in_side_branch || (is_in_sequence(step)));
 }
 

@@ -212,9 +212,24 @@ std::optional<std::size_t> find_open_output(Step& step, SearchRecord& search) {
   return std::nullopt;
 }
 
-// Removes the part at position 0.
+// Whether `search` would force a part past a reader to make room for a body
+// from a branch with a reader. No gate limits what the other branches supply,
+// so their parts are the surplus.
+bool is_overfilled_by_ungated_branch(Step& step, const SearchRecord& search) {
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  const ObjectDefinition& origin = objects[search.origin];
+  return search.level >= Level::kGate && !is_origin(search) &&
+         origin.has_body_id_sensor && origin.section.split != kNoObject &&
+         !origin.section.is_split_counted && origin.section.precedes_readers;
+}
+
+// Removes the part at position 0, or else a surplus one.
 std::optional<Outcome> evict_part(Step& step, SearchRecord& search) {
   if (search.tried_count == 0) {
+    if (is_overfilled_by_ungated_branch(step, search) &&
+        withdraw_anonymous_parts(step, 1) > 0) {
+      return Outcome::kFound;
+    }
     const auto* const gate = find_closed_gate(step.get_view(), kCompletionGate);
     if (!is_origin(search) && gate != nullptr && gate->surplus_count > 0 &&
         gate->get_debt() > 0 && !has_finished_part(step)) {

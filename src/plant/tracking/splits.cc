@@ -53,14 +53,15 @@ bool await_sighting(Step& step, std::size_t output) {
 
 void report_idle_branch(Step& step, GateKind kind) {
   const Section& section = step.get_object().section;
-  if (!section.is_split_counted ||
-      step.get_plant().objects[section.split].routing != Routing::kPercentage)
+  if (!section.is_split_counted) return;
+  const Routing routing = step.get_plant().objects[section.split].routing;
+  if (routing != Routing::kPercentage && routing != Routing::kRoundRobin)
     return;
   const auto gate = step.get_view().copy_record<GateRecord>(kind);
   const Duration cycle_time = step.get_parameters().process_time.mean /
                               std::max(step.get_capacity(), 1U);
   if (gate.sampling_interval > 0 ||
-      step.get_time() - gate.increase_time < 2 * cycle_time)
+      step.get_time() - gate.increase_time < cycle_time + cycle_time / 4)
     return;
   // The reading moves its own part first.
   step.send_message(
@@ -79,7 +80,7 @@ std::optional<std::size_t> divert_part(Step& step, const Slot& slot,
       step.get_view().find_record<IdleBranchRecord>(output);
   if (idle == nullptr || idle->time < slot.arrival_time) return std::nullopt;
   const ObjectDefinition& object = step.get_object();
-  for (std::size_t other = 0; other < object.output_weights.size(); ++other) {
+  for (std::size_t other = 0; other < object.count_regular_outputs(); ++other) {
     if (step.get_output(other).credit_count == 0 ||
         step.get_plant().objects[object.outputs[other].peer].is_in_side_branch)
       continue;

@@ -4,7 +4,7 @@
 // full and use the next output. The reader therefore reports its free slots to
 // the split, whose parts wait for their sightings.
 //
-// Routing::kPercentage samples another number of parts for a branch than its
+// A percentage or round-robin split may select more parts for a branch than its
 // gate reports. A queue for an idle gate consists of such parts, which are
 // diverted to the other branches.
 

@@ -1,0 +1,41 @@
+"""Faultless readings of random plants give the output of an independent simulation."""
+
+import pytest
+
+import tracking_accuracy as accuracy
+from ground_truth.objects import Deviations
+from ground_truth.random_plants import RandomPlantBuilder
+from ground_truth.readings import Sampling, list_readings
+from ground_truth.simulation import GroundTruth, list_reachable
+
+DURATION = 16 * 3600
+# About 1% of the bodies.
+TOLERANCE = 9
+# Each has a layout that needs a rule of its own.
+REGRESSION_SEEDS = [214, 247, 280, 410, 454, 529, 556, 771, 783, 907, 933, 1099]
+
+
+def has_counter_in_loop(truth, sensors):
+    """Parts that only the model has sent to repair may queue before such a counter."""
+    counters = [truth.objects[x["object"]] for x in sensors if x["kind"] == "counter"]
+    return any(
+        counter in list_reachable(counter.successors, lambda x: x.successors)
+        for counter in counters
+    )
+
+
+@pytest.mark.parametrize("seed", [*range(150), *REGRESSION_SEEDS])
+def test_twin_ships_the_true_output_and_invents_no_body(seed, tmp_path):
+    plant = RandomPlantBuilder(seed).create_plant()
+    sensors = plant["sensors"]
+    truth = GroundTruth(plant, seed, DURATION, Deviations(1, 1, 0))
+    (expected,) = truth.sample_run(DURATION)
+    series = {x["name"]: list_readings(truth, x, Sampling.EDGES) for x in sensors}
+
+    (twin,) = accuracy.simulate_readings(plant, truth, series, tmp_path, 0, DURATION)
+
+    output_error = twin["kpis"]["plant"]["job_count"] - expected.job_count
+    surplus_count = max(len(twin["locations"]) - len(expected.locations), 0)
+    # Such bodies are late, but must still be in the twin.
+    late_count = surplus_count if has_counter_in_loop(truth, sensors) else 0
+    assert -TOLERANCE - late_count <= output_error <= TOLERANCE
