@@ -20,3 +20,4 @@
 - **Failed:** returning every body that is behind a bypassable reader lowered the right locations of the generated plant
   from 21% to 15%. Keeping earlier passages at an adoption only halved the last row's error.
 - **Open:** parts that only the model sent to repair queue before a counter in the loop, up to the loop's capacity. They ship late.
+  The last row's plant (seed 1099, expected to fail) still ships 33 bodies too many, instead of 365.

@@ -60,10 +60,10 @@ void assign_flow_ranks(ObjectDefinitions& objects) {
     // The sources or sinks are first. A closed loop has neither.
     std::vector<ObjectIndex> roots(objects.size());
     std::iota(roots.begin(), roots.end(), 0);
-    std::ranges::stable_partition(roots, [&](ObjectIndex index) {
+    std::stable_partition(roots.begin(), roots.end(), [&](ObjectIndex index) {
       return !objects[index].is_in_side_branch;
     });
-    std::ranges::stable_partition(roots, [&](ObjectIndex index) {
+    std::stable_partition(roots.begin(), roots.end(), [&](ObjectIndex index) {
       return objects[index].type ==
              (is_upstream ? ObjectType::kSource : ObjectType::kSink);
     });

@@ -161,6 +161,7 @@ void confirm_sighting(Step& step, PartId passed_id) {
                                  ->was_forced == 0);
   }
   end_settled_debt(step);
+  record_sighted_id(step, sighting.id);
   confirm_passage(step, passed_id);
   reset_attempt(step);
 }
