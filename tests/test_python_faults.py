@@ -184,6 +184,19 @@ def test_watermark_waits_for_the_backlog_of_a_blocked_thread(nodes):
         wait_until(lambda: wait_for_next_round(nodes) > resume_time)
 
 
+def test_thread_that_only_flushes_has_no_backlog(nodes):
+    with create_writer(nodes, flush_interval=600) as writer:
+        nodes[0].intercept_request = lambda method, path: time.sleep(0.4)
+        times = []
+        for value in range(5):
+            times.append(time.time_ns())
+            with ThreadPoolExecutor(1) as executor:
+                executor.submit(writer.write, "s", value)
+            writer.flush()
+
+        assert max(x["watermark"] for x in nodes[0].requests) > times[2]
+
+
 def test_second_close_ends_the_hold_and_raises_refusals(nodes):
     client = twinwarp.Client(nodes[0].url)
     writer = twinwarp.Writer(client, "cell-7")

@@ -23,6 +23,8 @@ class _Backlog:
     normal_age: int
     idle_timeout: float = 0
     deadline: float = -math.inf
+    #: Whether the thread has written nothing since a completed flush.
+    is_flushed: bool = False
 
 
 class BacklogTracker:
@@ -37,19 +39,24 @@ class BacklogTracker:
         backlog = self._backlogs.get(threading.current_thread())
         if backlog is None:
             return
+        backlog.is_flushed = False
         if age <= backlog.normal_age + _AGE_TOLERANCE_NANOSECONDS:
             del self._backlogs[threading.current_thread()]
         elif reading_time > backlog.newest_time:
             backlog.newest_time = reading_time
             backlog.deadline = monotonic() + backlog.idle_timeout
 
+    def record_flush(self) -> None:
+        if backlog := self._backlogs.get(threading.current_thread()):
+            backlog.is_flushed = True
+
     @contextmanager
     def record_wait(self) -> Iterator[None]:
         self._remove_expired_backlogs()
-        backlog = self._backlogs.setdefault(
-            threading.current_thread(),
-            _Backlog(time_ns(), getattr(self._last_reading, "age", 0)),
-        )
+        backlog = self._backlogs.get(threading.current_thread())
+        if backlog is None or backlog.is_flushed:
+            backlog = _Backlog(time_ns(), getattr(self._last_reading, "age", 0))
+            self._backlogs[threading.current_thread()] = backlog
         start_time = monotonic()
         deadline, backlog.deadline = backlog.deadline, math.inf
         try:

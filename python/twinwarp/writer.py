@@ -189,6 +189,7 @@ class Writer:
         """
         with self._condition:
             self._wait_until_decided(self._client.timeout)
+            self._backlogs.record_flush()
             count, self._refused_count = self._refused_count, 0
             refusals, self._refusals = self._refusals, []
         if count:
