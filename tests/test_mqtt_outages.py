@@ -96,6 +96,22 @@ def test_sequence_and_will_continue_after_a_kill(cluster, broker, peer):
         assert_stored_once(cluster, [("weld.fault", t, v) for v in (0, 1, 0, None)])
 
 
+def test_bad_quality_after_a_kill_is_not_late(cluster, broker, peer):
+    with run_bridge(cluster, broker, "--reconnect-grace=0s") as bridge:
+        for _ in range(3):
+            t = get_future_time()
+            peer.publish("plant/seal.flow", {"time": t, "value": 1}, 0)
+            cluster.wait_for_commit(t + SECOND // 2)
+            bridge.kill()
+            bridge.start()
+
+            readings = export_readings(cluster, t, time.time_ns())
+            assert [value for *_, value in readings] == [1, None]
+            assert bridge.stop()["refused"] == 0
+            bridge.start()
+            cluster.wait_for_commit(time.time_ns())
+
+
 def test_broker_crash_repeats_no_acknowledged_message(cluster, broker, peer):
     with run_bridge(cluster, broker, "--use-arrival-time") as bridge:
         start_time = time.time_ns()

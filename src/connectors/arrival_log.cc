@@ -7,6 +7,7 @@ namespace twinwarp {
 
 void ArrivalLog::start_connection(bool is_session_resumed) {
   has_new_message_ = false;
+  is_first_message_ = true;
   // The next use of an ID may first arrive as a redelivery. IDs are cyclic, and
   // the broker's window is smaller than this range.
   constexpr int kReusableIdCount = 1 << 14;
@@ -20,6 +21,10 @@ void ArrivalLog::start_connection(bool is_session_resumed) {
 const pb::MqttArrival* ArrivalLog::match_message(
     const ReceivedMessage& message) {
   if (message.packet_id == 0) return nullptr;
+  // RabbitMQ, for example, numbers the packets of each connection from 1.
+  const bool restarts_ids =
+      std::exchange(is_first_message_, false) && message.packet_id == 1;
+  has_new_message_ |= restarts_ids;
   if (const auto entry = entries_by_packet_id_.find(message.packet_id);
       entry != entries_by_packet_id_.end()) {
     const pb::MqttArrival& first = entry->second;
@@ -31,6 +36,9 @@ const pb::MqttArrival* ArrivalLog::match_message(
     }
   }
   has_new_message_ |= !message.is_redelivery;
+  while (restarts_ids && !entries_by_packet_id_.empty()) {
+    erase_entry(entries_by_packet_id_.begin()->first);
+  }
   erase_entry(message.packet_id);
   last_packet_id_ = message.packet_id;
   return nullptr;

@@ -40,6 +40,7 @@ class ArrivalLog {
   // Of the last message that was no redelivery.
   std::uint16_t last_packet_id_ = 0;
   bool has_new_message_ = false;
+  bool is_first_message_ = true;
 };
 
 }  // namespace twinwarp

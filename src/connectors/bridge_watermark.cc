@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMarkerInterval = 50 * kMillisecond;
 // A longer silence after a marker is an outage of the broker.
 constexpr Duration kMaxBrokerSilence = 250 * kMillisecond;
+// Further silences extend the last one.
+constexpr std::size_t kMaxSilenceCount = 64;
 // The watermark advances by at least 1 ns this often, which keeps the hold.
 constexpr Duration kMaxWatermarkInterval = 100 * kMillisecond;
 // Without a marker for this long, the watermark follows the timestamps.
@@ -23,15 +25,21 @@ constexpr Duration kMaxTimestampMargin = kMinute;
 
 void BridgeWatermark::start_connection(bool follows_outage) {
   unanswered_since_.reset();
-  start_grace(follows_outage ? reconnect_grace_ : 0);
+  first_valid_marker_time_ = kMaxTime;
+  grace_end_time_ =
+      clock_.get_monotonic_time() + (follows_outage ? reconnect_grace_ : 0);
+  follow_time_ = grace_end_time_ + kMarkerTimeout;
 }
 
 std::optional<Time> BridgeWatermark::take_due_marker() {
   const Time now = clock_.get_monotonic_time();
   if (now < next_marker_time_) return std::nullopt;
   next_marker_time_ = now + kMarkerInterval;
-  if (!unanswered_since_) unanswered_since_ = now;
   const Time marker_time = clock_.get_wall_time();
+  if (!unanswered_since_) {
+    unanswered_since_ = now;
+    unanswered_marker_time_ = marker_time;
+  }
   if (now >= grace_end_time_) {
     first_valid_marker_time_ = std::min(first_valid_marker_time_, marker_time);
   }
@@ -42,9 +50,13 @@ void BridgeWatermark::record_reception() {
   const Time now = clock_.get_monotonic_time();
   const Duration silence = now - unanswered_since_.value_or(now);
   unanswered_since_.reset();
-  if (silence > kMaxBrokerSilence) {
-    start_grace(std::min(reconnect_grace_, 2 * silence));
+  if (silence <= kMaxBrokerSilence) return;
+  const Duration grace = std::min(reconnect_grace_, 2 * silence);
+  if (silences_.size() < kMaxSilenceCount) {
+    silences_.push_back({.start_time = unanswered_marker_time_});
   }
+  silences_.back().end_time = unanswered_marker_time_ + silence + grace;
+  follow_time_ = std::max(follow_time_, now + grace + kMarkerTimeout);
 }
 
 bool BridgeWatermark::is_valid_marker(Time marker_time) const {
@@ -55,7 +67,9 @@ bool BridgeWatermark::is_valid_marker(Time marker_time) const {
 void BridgeWatermark::apply_marker(Time marker_time) {
   // The clock has stepped back.
   if (watermark_ > clock_.get_wall_time()) watermark_.reset();
-  raise_watermark(marker_time - max_disorder_ - 1);
+  if (const std::optional<Time> time = limit_marker_time(marker_time)) {
+    raise_watermark(*time - max_disorder_ - 1);
+  }
   open_window_ = closed_window_ = std::nullopt;
   follow_time_ =
       std::max(follow_time_, clock_.get_monotonic_time() + kMarkerTimeout);
@@ -96,11 +110,19 @@ std::optional<Time> BridgeWatermark::take_watermark(Time limit) {
   return sent_watermark_ = watermark;
 }
 
-void BridgeWatermark::start_grace(Duration duration) {
-  first_valid_marker_time_ = kMaxTime;
-  grace_end_time_ =
-      std::max(grace_end_time_, clock_.get_monotonic_time() + duration);
-  follow_time_ = grace_end_time_ + kMarkerTimeout;
+std::optional<Time> BridgeWatermark::limit_marker_time(Time marker_time) {
+  std::erase_if(silences_, [marker_time](const Silence& silence) {
+    return silence.end_time <= marker_time;
+  });
+  std::optional<Time> limit = marker_time;
+  for (Silence& silence : silences_) {
+    if (marker_time < silence.start_time) continue;
+    if (last_marker_time_ < silence.start_time)
+      silence.limit = last_marker_time_;
+    limit = std::min(limit, silence.limit);
+  }
+  last_marker_time_ = marker_time;
+  return limit;
 }
 
 void BridgeWatermark::close_window(Time arrival_time) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "base/clock.h"
@@ -29,7 +30,7 @@ class BridgeWatermark {
   void record_reception();
   // While the bridge does not read, it cannot notice a silence of the broker.
   void record_suspension() { unanswered_since_.reset(); }
-  // False if messages that an outage has delayed may follow that marker.
+  // False if messages that a disconnect has delayed may follow that marker.
   bool is_valid_marker(Time marker_time) const;
 
   // Call these in order of arrival, after the readings of earlier messages.
@@ -58,7 +59,15 @@ class BridgeWatermark {
     bool is_from_device = false;
   };
 
-  void start_grace(Duration duration);
+  // A silence of the broker and its grace, in the times of markers.
+  struct Silence {
+    Time start_time = 0;
+    Time end_time = 0;
+    // Of the last marker before it. The markers within it count as that one.
+    std::optional<Time> limit;
+  };
+
+  std::optional<Time> limit_marker_time(Time marker_time);
   void close_window(Time arrival_time);
   void follow_timestamps(Time now);
 
@@ -68,6 +77,9 @@ class BridgeWatermark {
   std::optional<Time> watermark_;
   std::optional<Time> sent_watermark_;
   Time first_valid_marker_time_ = kMaxTime;
+  Time unanswered_marker_time_ = 0;
+  std::optional<Time> last_marker_time_;
+  std::deque<Silence> silences_;
   std::optional<Window> open_window_;
   std::optional<Window> closed_window_;
   // The following are monotonic times.

@@ -57,6 +57,20 @@ TEST_F(BridgeWatermarkTest, WaitsForPublishersAfterAPauseOfTheBroker) {
   expect_grace(first_watermark + 1);
 }
 
+TEST_F(BridgeWatermarkTest, RepeatedPausesDelayTheWatermarkByOneGrace) {
+  Time expected_watermark = first_watermark;
+  for (int pause = 0; pause < 100; ++pause) {
+    exchange_marker(5 * kStep);
+    for (int step = 0; step < 7; ++step) exchange_marker();
+
+    // Only the grace of the earlier pause has ended.
+    const Time last = exchange_marker();
+    ASSERT_GE(last, expected_watermark);
+    ASSERT_LT(last, expected_watermark + kMillisecond);
+    expected_watermark = clock.now - kMaxDisorder - 1;
+  }
+}
+
 TEST_F(BridgeWatermarkTest, CatchesUpOverABacklogAndPassesNoReading) {
   const Time outage_time = clock.now;
   clock.now += kHour;

@@ -122,6 +122,7 @@ TEST_F(MessageReaderTest, WillAfterARestartFollowsTheNewestValue) {
 }
 
 TEST_F(MessageReaderTest, RecognizesWhatACrashedBrokerHadQueued) {
+  publish_message("twinwarp/mqtt/marker", "1");
   ReceivedMessage queued = create_message("p/done", "1");
   queued.was_queued = true;
   const ReceivedMessage live = create_message("p/done", "1");
@@ -133,6 +134,22 @@ TEST_F(MessageReaderTest, RecognizesWhatACrashedBrokerHadQueued) {
   EXPECT_THAT(deliver_message(queued), ElementsAre("done@10000=1"));
   // The broker gives the IDs since its last save to new messages.
   EXPECT_THAT(deliver_message(live), ElementsAre("done@11000=1"));
+}
+
+TEST_F(MessageReaderTest, RenumberedMessagesAreNew) {
+  for (int connection = 0; connection < 4; ++connection) {
+    last_packet_id = 0;
+    if (connection == 3) publish_message("twinwarp/mqtt/marker", "1");
+    for (int index = 0; index < 3; ++index) {
+      ReceivedMessage message = create_message("p/done", "1");
+      message.was_queued = true;
+      message.is_redelivery = connection == 3;
+      EXPECT_THAT(deliver_message(message),
+                  ElementsAre(fmt::format("done@1{}000=1", connection)));
+    }
+    now += kSecond;
+    restart_bridge();
+  }
 }
 
 TEST_F(MessageReaderTest, ReusedPacketIdMayFirstArriveAsARedelivery) {

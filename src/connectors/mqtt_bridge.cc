@@ -291,8 +291,15 @@ class MqttBridge {
   }
 
   void decode_entry(const MessageQueue::Entry& entry) {
-    const MqttDecoder::Times times = get_decoder_times(entry.arrival_time);
+    MqttDecoder::Times times = get_decoder_times(entry.arrival_time);
     if (entry.is_session_resumed) {
+      // After a crash the cluster may have a newer watermark than the state
+      // file. The arrival of its marker was saved before it was sent.
+      if (const auto saved = reader_.get_saved_arrival_time();
+          saved && *saved < entry.arrival_time) {
+        times.earliest_time =
+            std::max(times.earliest_time, *saved - options_.max_disorder);
+      }
       return add_result(
           reader_.start_connection(*entry.is_session_resumed, times), "",
           false);
