@@ -80,6 +80,23 @@ def test_last_value_of_a_timestamp_counts(cluster, requests, expected):
     assert [value for *_, value in export_readings(cluster, time, time)] == expected
 
 
+def test_delayed_request_restores_no_value(cluster):
+    def write_values(values, heartbeat_time):
+        body = "".join(f"weld fault={value}i {time}\n" for value in values)
+        body += f"twinwarp_heartbeat alive=1i {heartbeat_time}"
+        path = "/api/v2/write?source=delayed&max_disorder=1s"
+        cluster.send_until_decided("POST", path, body.encode())
+        cluster.send_until_decided("DELETE", "/v1/sources/delayed")
+        readings = export_readings(cluster, time, max(time, get_future_time(0)))
+        return [value for sensor, _, value in readings if sensor == "weld.fault"]
+
+    time = get_future_time(6 * SECOND)
+    assert write_values("10", time) == [1, 0]
+    assert write_values("1", time) == [1, 0]
+    # A current watermark shows that the request is no copy.
+    assert write_values("1", get_future_time(30 * SECOND)) == [1, 0, 1]
+
+
 def test_telegraf_gets_no_status_that_delays_its_retry(start_cluster):
     cluster = start_cluster(plant=PLANT)
     for index in range(1, 5):

@@ -262,10 +262,14 @@ bool PrimaryAdmission::store_resends(Request& request) {
   ReadingSet admitted;
   for (const std::uint32_t index : candidates) {
     const Segment& tail = get_tail(readings[index].sensor);
+    // If both times are closed, the source may have sent later requests.
+    const bool is_current =
+        std::max(readings[index].time - 1,
+                 request.watermark.value_or(kMinTime)) >= get_frozen_time();
     const std::optional<Reading> resend = ResendPlanner::plan_resend(
         readings[index], request.admissions[index],
         histories[readings[index].sensor], get_frozen_time(),
-        request.resend_options.is_ordered_by_arrival);
+        request.resend_options.is_ordered_by_arrival && is_current);
     if (!resend ||
         (resend->time > get_frozen_time() && !is_admissible(*resend)))
       continue;
