@@ -78,6 +78,7 @@ class ObjectRevision {
       return !has_sensor(plant_, event.payload.decode<Message>().number);
     });
     revise_failure_time(step_, former_parameters_.mtbf);
+    revise_observations(step_, former_, former_parameters_);
     if (step_.get_object().has_fault_sensor != former_.has_fault_sensor) {
       schedule_failure(step_);
     }

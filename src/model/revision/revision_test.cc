@@ -102,6 +102,27 @@ EditedPlant start_line() {
   return line;
 }
 
+TEST(RevisionTest, AnEditOfJobTimesDiscardsTheirEstimate) {
+  for (const json& fields :
+       {R"({"variant_cycle_times":{"suv":"70s"}})"_json,
+        R"({"changeover":{"by":"variant","time":"5s"}})"_json}) {
+    EditedPlant line(format_plant_file(
+        R"({"name":"in","type":"source","next":["weld"]},
+           {"name":"weld","type":"station","cycle_time":"50s","next":["out"]},
+           {"name":"out","type":"sink"})",
+        R"({"name":"weld.counter","object":"weld","kind":"counter"})",
+        R"("variants":{"suv":1},)"));
+    for (int count = 0; count < 200; ++count) {
+      line.apply_reading("weld.counter", Value::from_number(count));
+      line.run_for(69 * kSecond);
+    }
+    EXPECT_TRUE(line.get_state("weld").contains("estimates"));
+    line.get_entry("weld").update(fields);
+    line.apply_file();
+    EXPECT_FALSE(line.get_state("weld").contains("estimates")) << fields;
+  }
+}
+
 TEST(RevisionTest, AnEquivalentFileIsNoRevision) {
   EditedPlant line = start_line();
   std::reverse(line.file["objects"].begin(), line.file["objects"].end());

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 
-#include "plant/estimation/records.h"
+#include "plant/estimation/observations.h"
 #include "plant/model/failure_times.h"
 
 namespace twinwarp::plant {
@@ -23,41 +24,90 @@ void set_mean(Distribution& distribution, double nanoseconds) {
   distribution.mean = (mean + unit / 2) / unit * unit;
 }
 
-double compute_rate(double count, double sample_count) {
-  return std::round(1e5 * count / sample_count) / 1e5;
-}
-
 void add_entry(Parameter parameter, double sample_count,
                ParameterEstimates& estimates) {
   estimates.entries.push_back(
       {parameter, static_cast<std::uint64_t>(std::llround(sample_count))});
 }
 
-void estimate_failures(const ObservationRecord& record,
+void estimate_failures(const ObjectDefinition& object, const StateView& state,
                        ParameterEstimates& estimates) {
   Parameters& parameters = estimates.parameters;
-  const double count = record.failure_count;
+  auto record = state.copy_record<ObservationRecord>();
+  const auto* const found = state.find_record<FaultObservationRecord>();
+  FaultObservationRecord faults = derive_fault_observations(record);
+  if (found != nullptr) {
+    faults = *found;
+    advance_observations(object, state.get_core(), record, faults);
+  }
   const auto mtbf = static_cast<double>(record.mtbf);
-  const bool has_line = record.line.failure_count > 0 && mtbf > 0;
-  if (!has_line && std::round(count) < kObjectPriorCount) return;
-  const LineFactors line = has_line ? record.line : LineFactors{};
   // Without modeled failures, there is no prior.
   const double prior_count = mtbf > 0 ? kObjectPriorCount : 0;
-  if (record.mtbf == 0) parameters.mtbf = {Distribution::Kind::kExponential};
-  if (record.mttr == 0) parameters.mttr = kDefaultRepairTime;
-  // A chattering fault bit must not multiply the events of a forecast.
-  set_mean(
-      parameters.mtbf,
-      std::max((prior_count * mtbf / line.failure_rate + record.exposure_time) /
-                   (prior_count + count),
-               mtbf > 0 ? std::min<double>(mtbf / 10, kSecond) : kSecond));
-  set_mean(parameters.mttr,
-           (prior_count * static_cast<double>(parameters.mttr.mean) *
-                line.repair_time +
-            record.repair_time) /
-               (prior_count + count));
-  for (const Parameter parameter : {Parameter::kMtbf, Parameter::kMttr})
-    add_entry(parameter, has_line ? line.failure_count : count, estimates);
+  const bool expects_failures =
+      found != nullptr && mtbf > 0 &&
+      record.exposure_time >= kObjectPriorCount * mtbf;
+  if (const bool has_line = record.line.failure_count > 0 && mtbf > 0;
+      has_line || expects_failures ||
+      std::round(record.failure_count) >= kObjectPriorCount) {
+    const double factor = has_line ? record.line.failure_rate : 1;
+    if (record.mtbf == 0) parameters.mtbf = {Distribution::Kind::kExponential};
+    // A chattering fault bit must not multiply the events of a forecast.
+    set_mean(
+        parameters.mtbf,
+        std::max((prior_count * mtbf / factor + record.exposure_time) /
+                     (prior_count + record.failure_count),
+                 mtbf > 0 ? std::min<double>(mtbf / 10, kSecond) : kSecond));
+    add_entry(Parameter::kMtbf,
+              has_line ? record.line.failure_count : record.failure_count,
+              estimates);
+  }
+  if (const bool has_line = faults.line_repair_count > 0 && mtbf > 0;
+      has_line || std::round(faults.repair_count) >= kObjectPriorCount) {
+    const double factor = has_line ? record.line.repair_time : 1;
+    parameters.mttr = get_repair_distribution(parameters);
+    set_mean(parameters.mttr,
+             (prior_count * static_cast<double>(parameters.mttr.mean) * factor +
+              record.repair_time) /
+                 (prior_count + faults.repair_count));
+    add_entry(Parameter::kMttr,
+              has_line ? faults.line_repair_count : faults.repair_count,
+              estimates);
+  }
+}
+
+// Estimates the rate of `outcome` from its `count` in `sample_count` modeled
+// inspections. A marked part has that outcome with `marked_probability`.
+void estimate_outcome_rate(const StateView& state, Outcome outcome,
+                           double count, double sample_count,
+                           std::optional<double> marked_probability,
+                           ParameterEstimates& estimates) {
+  if (sample_count <= 0) return;
+  const auto counts = state.copy_record<VerdictCountRecord>(outcome);
+  const double marked_share =
+      marked_probability ? counts.marked_count / sample_count : 0;
+  // A sensor that reports only changes or failures has too few passes in a row.
+  const bool reports_each_part =
+      counts.repeated_pass_count * counts.verdict_count >
+      0.8 * counts.pass_count * counts.pass_count;
+  if (reports_each_part &&
+      find_closed_gate(state, kCompletionGate) == nullptr &&
+      find_closed_gate(state, kReaderGate) == nullptr) {
+    // The plant is far slower than its model, or the passes are a heartbeat.
+    if (counts.verdict_count < sample_count / 2) return;
+    count = counts.outcome_count;
+    sample_count = counts.verdict_count;
+  }
+  // A forecast marks parts again.
+  count -= sample_count * marked_share * marked_probability.value_or(0);
+  sample_count *= 1 - marked_share;
+  if (sample_count < kMinInspectionCount) return;
+  const bool is_rework = outcome == kReworkOutcome;
+  (is_rework ? estimates.parameters.rework_rate
+             : estimates.parameters.scrap_rate) =
+      std::round(1e5 * std::clamp(count, 0.0, sample_count) / sample_count) /
+      1e5;
+  add_entry(is_rework ? Parameter::kReworkRate : Parameter::kScrapRate,
+            sample_count, estimates);
 }
 
 }  // namespace
@@ -76,19 +126,16 @@ ParameterEstimates estimate_parameters(const ObjectDefinition& object,
     add_entry(Parameter::kCycleTime, record->line.job_count, estimates);
   }
   if (can_fail(object.type) && record->has_failure_model(parameters))
-    estimate_failures(*record, estimates);
+    estimate_failures(object, state, estimates);
   if (!record->has_verdict_model(parameters)) return estimates;
   const auto outcomes = state.copy_record<OutcomesRecord>();
-  if (outcomes.rework_sample_count >= kMinInspectionCount) {
-    parameters.rework_rate =
-        compute_rate(outcomes.rework_count, outcomes.rework_sample_count);
-    add_entry(Parameter::kReworkRate, outcomes.rework_sample_count, estimates);
-  }
-  if (outcomes.scrap_sample_count >= kMinInspectionCount) {
-    parameters.scrap_rate =
-        compute_rate(outcomes.scrap_count, outcomes.scrap_sample_count);
-    add_entry(Parameter::kScrapRate, outcomes.scrap_sample_count, estimates);
-  }
+  // Without a rework output, every marked part is scrap.
+  estimate_outcome_rate(
+      state, kScrapOutcome, outcomes.scrap_count, outcomes.scrap_sample_count,
+      object.has_rework_output ? std::nullopt : std::optional(1.0), estimates);
+  estimate_outcome_rate(state, kReworkOutcome, outcomes.rework_count,
+                        outcomes.rework_sample_count, 1 - parameters.scrap_rate,
+                        estimates);
   return estimates;
 }
 
@@ -101,6 +148,10 @@ void end_estimation(Step& step, bool uses_estimates) {
   step.erase_all_records<ObservationRecord>();
   step.erase_all_records<OutcomesRecord>();
   step.erase_all_records<LineRecord>();
+  step.erase_all_records<LineMemberRecord>();
+  step.erase_all_records<FaultObservationRecord>();
+  step.erase_all_records<VerdictCountRecord>();
+  leave_line(step);
   if (!uses_estimates || estimates.entries.empty()) return;
   step.upsert_record<OverrideRecord>().parameters = estimates.parameters;
   step.set_condition(kHasOverrides, true);

@@ -146,5 +146,160 @@ TEST(EstimatesTest, VerdictsGiveReworkAndScrapRates) {
   EXPECT_NEAR(estimates["scrap_rate"]["estimated"], 0.02, 0.002);
 }
 
+TEST(EstimatesTest, ChangeOfAWhatIfAppliesToTheModeledIdealTime) {
+  const auto live = create_slow_line();
+  live->run_until(kShift);
+  for (const auto& [value, ideal_time, interval] :
+       {std::tuple("50s", 50, 50.0), {"60s", 60, 60.0}, {"+30s", 80, 90.0}}) {
+    TestPlant fork(*live, 2);
+    fork.add_changes(
+        Json{{"object", "weld"}, {"set", {{"cycle_time", value}}}}.dump());
+    EXPECT_NEAR(*fork.measure_until(2 * kShift).plant.oee,
+                (ideal_time + 25) / (2 * interval), 0.005)
+        << value;
+  }
+}
+
+TEST(EstimatesTest, PollingPeriodIsNoCycleTime) {
+  for (const int seconds : {10, 45, 60, 90, 110}) {
+    TestPlant live(format_series({create_station("weld", 50 * kSecond)},
+                                 {create_sensor("weld", "counter")}));
+    add_counter_samples(live, "weld.counter", {50 * kSecond, seconds * kSecond},
+                        kDay);
+    TestPlant fork(live.run_until(kDay), 2);
+    EXPECT_NEAR(fork.measure_until(2 * kDay).plant.job_count, 1728, 5)
+        << seconds;
+  }
+}
+
+TEST(EstimatesTest, OvertimeAndAlarmsKeepTheCycleTime) {
+  Json analog = create_sensor("weld", "analog");
+  analog["max"] = 1;
+  Json plant =
+      Json::parse(format_series({create_station("weld", kMinute)},
+                                {create_sensor("weld", "counter"), analog}));
+  plant.update(
+      R"({"calendar":"day","calendars":[{"name":"day","time_zone":"UTC",
+      "shifts":[{"name":"day","start":"06:00","end":"14:00"}]}]})"_json);
+  TestPlant live(plant.dump());
+  for (int day = 0; day < 3; ++day) {
+    for (int job = 1; job <= 540; ++job)
+      live.add_reading(day * kDay + job * kMinute, "weld.counter",
+                       540 * day + job);
+    live.add_reading(day * kDay + kHour, "weld.analog", 2);
+    live.add_reading(day * kDay + 3 * kHour, "weld.analog", 0);
+  }
+  EXPECT_EQ(
+      get_estimated_minutes(live.run_until(3 * kDay), "weld", "cycle_time"), 1);
+}
+
+TEST(EstimatesTest, FaultSensorWithoutAGoodReadingIsNoEvidence) {
+  for (const bool has_bad_quality : {false, true}) {
+    TestPlant live(format_series(
+        {create_failing_station()},
+        {create_sensor("weld", "counter"), create_sensor("weld", "fault")}));
+    if (has_bad_quality) {
+      live.add_reading(1, "weld.fault", 0);
+      live.add_reading(2, "weld.fault", Value::from_bad_quality());
+    }
+    for (int job = 0; job <= 15000; ++job)
+      live.add_reading(1 + (job + job / 50 * 10) * kMinute, "weld.counter",
+                       job);
+    EXPECT_EQ(live.run_until(58 * kMinute).get_status("weld"), "down");
+    EXPECT_NEAR(
+        get_estimated_minutes(live.run_until(300 * kHour), "weld", "mtbf"), 50,
+        3);
+  }
+}
+
+// The station has a fault for the last 10 minutes of each hour.
+std::unique_ptr<TestPlant> run_hourly_faults(int hour_count) {
+  auto live = std::make_unique<TestPlant>(format_series(
+      {create_failing_station()}, {create_sensor("weld", "fault")}));
+  for (int hour = 1; hour <= hour_count; ++hour) {
+    live->add_reading(hour * kHour - 10 * kMinute, "weld.fault", 1);
+    live->add_reading(hour * kHour, "weld.fault", 0);
+  }
+  live->run_until(hour_count * kHour);
+  return live;
+}
+
+TEST(EstimatesTest, SensorOutageAndPlannedStopAreNoRepair) {
+  for (const auto& [sensor, value] :
+       {std::pair("weld.fault", Value::from_bad_quality()),
+        {"weld:stop_for", Value::from_string("24h")}}) {
+    const auto live = run_hourly_faults(100);
+    live->add_reading(101 * kHour, "weld.fault", 1);
+    live->add_reading(101 * kHour + kMinute, sensor, value);
+    live->add_reading(125 * kHour, "weld.fault", 0);
+    EXPECT_NEAR(
+        get_estimated_minutes(live->run_until(126 * kHour), "weld", "mttr"), 10,
+        0.5)
+        << sensor;
+  }
+}
+
+TEST(EstimatesTest, TimeSinceTheLastFaultCountsWhileTheSensorExists) {
+  const auto live = run_hourly_faults(24);
+  EXPECT_GT(get_estimated_minutes(live->run_until(30 * kDay), "weld", "mtbf"),
+            24 * 60);
+  const auto unobserved = run_hourly_faults(100);
+  unobserved->add_changes(R"({"sensor":"weld.fault","remove":true})");
+  EXPECT_LT(
+      get_estimated_minutes(unobserved->run_until(200 * kHour), "weld", "mtbf"),
+      70);
+}
+
+TEST(EstimatesTest, ChangeDiscardsOnlyTheEstimateOfItsParameter) {
+  for (const auto& [changed, other] :
+       {std::pair("mttr", "mtbf"), {"mtbf", "mttr"}}) {
+    const auto live = run_hourly_faults(100);
+    const double expected = get_estimated_minutes(*live, "weld", other);
+    live->add_changes(
+        Json{{"object", "weld"}, {"set", {{changed, "*2"}}}}.dump());
+    live->run_until(100 * kHour + kMinute);
+    EXPECT_FALSE(get_estimates(*live, "weld").contains(changed));
+    EXPECT_NEAR(get_estimated_minutes(*live, "weld", other), expected, 0.1);
+  }
+}
+
+TEST(EstimatesTest, VerdictRatesUseTheReportedInspections) {
+  Json check = create_station("check", kMinute);
+  check.update({{"type", "inspection"}, {"rework", "repair"}, {"next", "out"}});
+  for (const int seconds : {50, 80}) {
+    TestPlant live(format_series({check, create_station("repair", kSecond)},
+                                 {create_sensor("check", "verdict")}));
+    for (int job = 1; job <= 1000; ++job) {
+      live.add_reading(kSecond * job * seconds, "check.verdict",
+                       job % 10 == 0 ? "rework" : "pass");
+    }
+    live.run_until(kSecond * 1000 * seconds)
+        .add_changes(R"({"object":"check","set":{"scrap_rate":0.01}})");
+    const Json estimates =
+        get_estimates(live.run_until(kSecond * 1001 * seconds), "check");
+    EXPECT_NEAR(estimates.at("rework_rate")["estimated"], 0.1, 0.002);
+    EXPECT_FALSE(estimates.contains("scrap_rate"));
+  }
+}
+
+TEST(EstimatesTest, PartsThatTheModelMarksAreLeftOutOfTheVerdictRates) {
+  Json check = create_station("check", 50 * kSecond);
+  check["type"] = "inspection";
+  Json analog = create_sensor("coat", "analog");
+  analog.update({{"max", 1}, {"effect", "rework"}});
+  TestPlant live(format_series({create_station("coat", kMinute), check},
+                               {create_sensor("check", "verdict"), analog}));
+  live.add_reading(100 * kMinute + kSecond, "coat.analog", 2);
+  live.add_reading(200 * kMinute - kSecond, "coat.analog", 0);
+  for (int job = 1; job <= 1000; ++job) {
+    const bool is_scrap = (job > 100 && job <= 200) || job % 20 == 0;
+    live.add_reading(job * kMinute + 45 * kSecond, "check.verdict",
+                     is_scrap ? "scrap" : "pass");
+  }
+  live.run_until(1001 * kMinute);
+  EXPECT_NEAR(get_estimates(live, "check")["scrap_rate"]["estimated"], 0.05,
+              0.003);
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

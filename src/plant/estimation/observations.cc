@@ -1,85 +1,176 @@
 #include "plant/estimation/observations.h"
 
 #include <algorithm>
-#include <cmath>
-#include <numeric>
 #include <utility>
 
-#include "plant/estimation/records.h"
+#include "plant/model/failure_times.h"
 #include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {
 
-constexpr std::uint8_t kSurveyJobCount = 64;
 // The age at which an observation has about 1/e of its weight.
-constexpr Duration kMemoryTime = 14 * kDay;
-constexpr double kMinIntervalCount = 100;
-constexpr double kMinLineFailureCount = 5;
-// The model weighs as much as this many failures of a line.
-constexpr double kLinePriorCount = 2;
-constexpr double kMaxCycleVariation = 0.25;
-constexpr std::uint64_t kMomentSampleCount = 64;
+constexpr auto kMemoryTime = static_cast<double>(14 * kDay);
 
-struct SurveyMessage {
-  MessageKind kind = MessageKind::kSurvey;
-  std::uint8_t reserved = 0;
-  // Of the conveyors between the receiver and the counter.
-  std::uint16_t slot_count = 0;
-  LineFactors factors;
-};
-
-struct SurveyReply {
-  MessageKind kind = MessageKind::kSurveyReply;
-  bool has_new_cycle_model = false;
-  bool has_new_failure_model = false;
-  std::uint8_t reserved = 0;
-  LineSurvey survey;
-};
-
-// Sets `time` to now, and returns the weight that earlier observations keep.
-double advance_memory(const Step& step, Time& time) {
-  const Time previous = std::exchange(time, step.get_time());
-  if (previous == kMinTime) return 0;
-  return static_cast<double>(kMemoryTime) /
-         static_cast<double>(kMemoryTime + step.get_time() - previous);
+bool is_fault_sensor(const Step& step, SensorIndex sensor) {
+  return step.find_sensor(sensor)->kind == SensorKind::kFault;
 }
 
-std::size_t count_active_faults(const Step& step) {
-  std::size_t count = 0;
-  step.get_view().visit_records<ActiveSensorRecord>(
-      [&](SensorIndex sensor, const ActiveSensorRecord&) {
-        count += step.find_sensor(sensor)->kind == SensorKind::kFault ? 1 : 0;
+// Returns when the oldest active fault began, or kMaxTime.
+Time find_fault_start(const Step& step) {
+  const auto* const record = step.get_view().search_records<ActiveSensorRecord>(
+      [&](SensorIndex sensor, const auto&) {
+        return is_fault_sensor(step, sensor);
       });
-  return count;
+  return record != nullptr ? record->since : kMaxTime;
+}
+
+Duration get_down_clock(const Step& step) {
+  return step.get_view()
+      .get_core()
+      .activity_times[static_cast<std::size_t>(Activity::kDown)];
+}
+
+// Like update_observations, but ignores changes of the model.
+ObservationRecord& advance_own_observations(Step& step) {
+  const ObservationRecord former = step.upsert_record<ObservationRecord>();
+  if (step.get_view().find_record<FaultObservationRecord>() == nullptr)
+    step.append_record(derive_fault_observations(former));
+  auto& faults = step.upsert_record<FaultObservationRecord>();
+  auto& record = step.upsert_record<ObservationRecord>();
+  advance_observations(step.get_object(), step.get_core(), record, faults);
+  return record;
+}
+
+// Counts the current fault, if there is one, and its time if `is_repaired`.
+void end_fault_observation(Step& step, bool is_repaired) {
+  ObservationRecord& record = advance_own_observations(step);
+  const Duration begin_clock = std::exchange(record.down_clock, kMaxTime);
+  // An object is not down outside its shifts.
+  if (get_down_clock(step) <= begin_clock) return;
+  record.failure_count += 1;
+  if (!is_repaired) return;
+  record.repair_time += static_cast<double>(get_down_clock(step) - begin_clock);
+  step.upsert_record<FaultObservationRecord>().repair_count += 1;
+}
+
+// Returns the new FaultObservationRecord::is_reporting.
+bool update_fault_reporting(Step& step) {
+  const auto has_signal = [&](bool is_good) {
+    return step.get_view().search_records<FaultSignalRecord>(
+               [&](SensorIndex sensor, const FaultSignalRecord& signal) {
+                 return (signal.is_good != 0) == is_good &&
+                        is_fault_sensor(step, sensor);
+               }) != nullptr;
+  };
+  const bool is_reporting = has_signal(true) && !has_signal(false);
+  advance_own_observations(step);
+  step.upsert_record<FaultObservationRecord>().is_reporting = is_reporting;
+  if (!is_reporting) end_fault_observation(step, false);
+  return is_reporting;
+}
+
+void discard_cycle_observations(ObservationRecord& record) {
+  record.has_new_cycle_model = true;
+  record.line.job_count = 0;
+}
+
+void discard_changed_outcomes(Step& step, const ObservationRecord& record) {
+  const StateView state = step.get_view();
+  if (state.find_record<OutcomesRecord>() == nullptr) return;
+  auto& outcomes = step.upsert_record<OutcomesRecord>();
+  const auto discard_verdicts = [&](Outcome outcome) {
+    if (const auto* counts = state.find_record<VerdictCountRecord>(outcome))
+      step.modify_record(counts) = {};
+  };
+  if (record.rework_rate != step.get_parameters().rework_rate) {
+    outcomes.rework_sample_count = outcomes.rework_count = 0;
+    discard_verdicts(kReworkOutcome);
+  }
+  if (record.scrap_rate != step.get_parameters().scrap_rate) {
+    outcomes.scrap_sample_count = outcomes.scrap_count = 0;
+    discard_verdicts(kScrapOutcome);
+  }
+}
+
+void create_verdict_counts(Step& step) {
+  if (step.get_view().find_record<VerdictCountRecord>() != nullptr) return;
+  // Those of model version 3 are for other inspections than the new counts.
+  step.erase_all_records<OutcomesRecord>();
+  for (const Outcome outcome : {kReworkOutcome, kScrapOutcome})
+    step.append_record(VerdictCountRecord{}, outcome);
+}
+
+bool has_equal_job_times(const ObjectDefinition& former,
+                         const ObjectDefinition& next) {
+  const auto get_factor = [](const ObjectDefinition& object,
+                             std::size_t index) {
+    return index < object.variant_time_factors.size()
+               ? object.variant_time_factors[index]
+               : 1;
+  };
+  for (std::size_t index = 0;
+       index < std::max(former.variant_time_factors.size(),
+                        next.variant_time_factors.size());
+       ++index) {
+    if (get_factor(former, index) != get_factor(next, index)) return false;
+  }
+  return former.changeover.is_by_color == next.changeover.is_by_color &&
+         former.changeover.default_time == next.changeover.default_time &&
+         std::ranges::equal(former.changeover.times, next.changeover.times,
+                            [](const auto& left, const auto& right) {
+                              return left.values == right.values &&
+                                     left.time == right.time;
+                            });
+}
+
+}  // namespace
+
+double advance_memory(Time now, Time& time) {
+  const Time previous = std::exchange(time, now);
+  if (previous == kMinTime) return 0;
+  // Approximates std::exp, whose last bit differs between platforms.
+  double weight =
+      kMemoryTime / (kMemoryTime + static_cast<double>(now - previous) / 64);
+  for (int exponent = 1; exponent < 64; exponent *= 2) weight *= weight;
+  return weight;
+}
+
+void advance_observations(const ObjectDefinition& object, const Core& core,
+                          ObservationRecord& record,
+                          FaultObservationRecord& faults) {
+  const Time previous_time = record.time;
+  const double weight = advance_memory(core.updated_at, record.time);
+  for (double* sum : {&record.exposure_time, &record.failure_count,
+                      &record.repair_time, &faults.repair_count}) {
+    *sum *= weight;
+  }
+  const Duration clock = get_exposure_clock(object, core);
+  const Duration exposure = clock - std::exchange(record.exposure_clock, clock);
+  if (faults.is_reporting == 0 || exposure <= 0) return;
+  const Duration elapsed = core.updated_at - previous_time;
+  const double mean_weight = elapsed < kHour ? 1
+                                             : (1 - weight) * kMemoryTime /
+                                                   static_cast<double>(elapsed);
+  record.exposure_time += static_cast<double>(exposure) * mean_weight;
 }
 
 ObservationRecord& update_observations(Step& step) {
-  const Parameters model = step.get_parameters();
-  const Core& core = step.get_core();
-  const Duration clock =
-      step.get_object().is_device()
-          ? core.work_clock
-          : core.activity_times[static_cast<std::size_t>(Activity::kWorking)];
-  if (!step.upsert_record<ObservationRecord>().has_verdict_model(model))
-    step.erase_all_records<OutcomesRecord>();
-  auto& record = step.upsert_record<ObservationRecord>();
-  double weight = advance_memory(step, record.time);
-  if (!record.has_cycle_model(model)) {
-    record.has_new_cycle_model = true;
-    record.line.job_count = 0;
-  }
-  if (!record.has_failure_model(model)) {
+  ObservationRecord& record = advance_own_observations(step);
+  auto& faults = step.upsert_record<FaultObservationRecord>();
+  const Parameters& model = step.get_parameters();
+  if (!record.has_cycle_model(model)) discard_cycle_observations(record);
+  if (record.mtbf != model.mtbf.mean) {
     record.has_new_failure_model = true;
     record.line.failure_count = 0;
-    weight = 0;
+    record.exposure_time = record.failure_count = 0;
   }
-  const Duration elapsed = clock - std::exchange(record.exposure_clock, clock);
-  if (has_sensor_kind(step, SensorKind::kFault))
-    record.exposure_time += static_cast<double>(elapsed);
-  record.exposure_time *= weight;
-  record.failure_count *= weight;
-  record.repair_time *= weight;
+  if (record.mttr != model.mttr.mean) {
+    record.has_new_repair_model = true;
+    faults.line_repair_count = 0;
+    record.repair_time = faults.repair_count = 0;
+  }
+  discard_changed_outcomes(step, record);
   record.cycle_time = model.process_time.mean;
   record.mtbf = model.mtbf.mean;
   record.mttr = model.mttr.mean;
@@ -88,240 +179,54 @@ ObservationRecord& update_observations(Step& step) {
   return record;
 }
 
-// Returns the mean of function(sample).
-template <typename Function>
-double compute_moment(const Step& step, const Distribution& distribution,
-                      Function function) {
-  double sum = 0;
-  for (std::uint64_t index = 0; index < kMomentSampleCount; ++index) {
-    sum += function(static_cast<double>(
-        step.draw_duration(distribution, Purpose::kMoment, index)));
-  }
-  return sum / kMomentSampleCount;
-}
-
-// Returns the mean cycle time of the plant's mix over that without a variant.
-double compute_variant_factor(const Step& step) {
-  if (!step.get_object().has_variant_times) return 1;
-  const std::vector<double>& weights = step.get_plant().variant_weights;
-  return std::inner_product(weights.begin(), weights.end(),
-                            step.get_object().variant_time_factors.begin(),
-                            0.0) /
-         std::accumulate(weights.begin(), weights.end(), 0.0);
-}
-
-// Returns the mean for each job.
-double compute_setup_time(const Step& step) {
-  const Core& core = step.get_view().get_core();
-  return static_cast<double>(
-             core.activity_times[static_cast<std::size_t>(Activity::kSetup)]) /
-         static_cast<double>(core.admitted_count + 1);
-}
-
-LineSurvey describe_object(const Step& step, const ObservationRecord& record,
-                           int slot_count) {
-  const ObjectDefinition& object = step.get_object();
-  const Parameters& model = step.get_parameters();
-  LineSurvey survey;
-  if (is_station(object.type) && !object.is_device()) {
-    const auto mean = static_cast<double>(model.process_time.mean);
-    survey.station_count = 1;
-    survey.cycle_time = static_cast<float>(mean * compute_variant_factor(step) +
-                                           compute_setup_time(step));
-    survey.has_variable_cycle =
-        compute_moment(step, model.process_time, [&](double time) {
-          return (time - mean) * (time - mean);
-        }) > kMaxCycleVariation * kMaxCycleVariation * mean * mean;
-  }
-  if (record.mtbf == 0) return survey;
-  const Distribution& mttr = record.mttr > 0 ? model.mttr : kDefaultRepairTime;
-  if (has_sensor_kind(step, SensorKind::kFault)) {
-    survey.failure_count = static_cast<float>(record.failure_count);
-    survey.expected_failure_count = static_cast<float>(
-        record.exposure_time / static_cast<double>(record.mtbf));
-    survey.repair_count =
-        static_cast<float>(record.repair_time / static_cast<double>(mttr.mean));
-  } else {
-    const auto cycle_time = static_cast<double>(
-        (object.is_device()
-             ? step.get_plant().objects[object.station].parameters
-             : model)
-            .process_time.mean);
-    const double rate = cycle_time / static_cast<double>(record.mtbf);
-    // The conveyors, taken as half full, hide the start of a failure.
-    const auto compute_gap = [&](double repair_time) {
-      const double gap = repair_time - cycle_time * slot_count / 2;
-      return gap > cycle_time ? gap : 0;
-    };
-    survey.expected_stop_count =
-        static_cast<float>(rate * compute_moment(step, mttr, [&](double time) {
-                             return compute_gap(time) > 0 ? 1 : 0;
-                           }));
-    survey.expected_stop_time =
-        static_cast<float>(rate * compute_moment(step, mttr, compute_gap));
-  }
-  return survey;
-}
-
-void answer_survey(Step& step, ObjectIndex counter, SurveyMessage message) {
+void observe_fault(Step& step, const Reading& reading) {
+  step.upsert_record<FaultSignalRecord>(reading.sensor).is_good =
+      reading.value.get_type() != Value::Type::kBadQuality;
+  if (!is_fault_sensor(step, reading.sensor)) return;
   ObservationRecord& record = update_observations(step);
-  if (record.has_new_cycle_model) message.factors.job_count = 0;
-  if (record.has_new_failure_model) message.factors.failure_count = 0;
-  record.line = message.factors;
-  // Changeovers keep their modeled time, so the cycle makes up for them.
-  record.line.cycle_time += static_cast<float>(
-      (record.line.cycle_time - 1) * compute_setup_time(step) /
-      static_cast<double>(std::max(record.cycle_time, kSecond)));
-  step.send_message(
-      counter, 0,
-      SurveyReply{.has_new_cycle_model =
-                      std::exchange(record.has_new_cycle_model, false),
-                  .has_new_failure_model =
-                      std::exchange(record.has_new_failure_model, false),
-                  .survey = describe_object(step, record, message.slot_count)});
+  const bool was_reporting =
+      step.get_view().copy_record<FaultObservationRecord>().is_reporting != 0;
+  if (!update_fault_reporting(step)) return;
+  const Time start_time = find_fault_start(step);
+  if (start_time == kMaxTime) return end_fault_observation(step, true);
+  // A fault that a sensor has in its first good reading began at an unknown
+  // time.
+  if (was_reporting && start_time == step.get_time() &&
+      step.get_view().copy_record<StoppageRecord>().stop_until <= start_time)
+    record.down_clock = std::min(record.down_clock, get_down_clock(step));
 }
 
-void add_survey_reply(Step& step, const SurveyReply& reply) {
-  auto& line = step.upsert_record<LineRecord>();
-  if (reply.has_new_cycle_model ||
-      (reply.has_new_failure_model && reply.survey.expected_stop_count > 0)) {
-    line.interval_count = line.interval_time = 0;
-    line.stop_count = line.stop_time = 0;
-  }
-  LineSurvey& sum = line.survey;
-  sum.cycle_time = std::max(sum.cycle_time, reply.survey.cycle_time);
-  sum.failure_count += reply.survey.failure_count;
-  sum.expected_failure_count += reply.survey.expected_failure_count;
-  sum.repair_count += reply.survey.repair_count;
-  sum.expected_stop_count += reply.survey.expected_stop_count;
-  sum.expected_stop_time += reply.survey.expected_stop_time;
-  sum.station_count += reply.survey.station_count;
-  sum.has_variable_cycle |= reply.survey.has_variable_cycle;
+void observe_planned_stop(Step& step) {
+  if (step.get_view().copy_record<ObservationRecord>().down_clock != kMaxTime)
+    end_fault_observation(step, false);
 }
 
-// `repair_count` is the repair time in units of its modeled mean.
-void set_failure_factors(double count, double expected_count,
-                         double repair_count, LineFactors& factors) {
-  if (expected_count <= 0 ||
-      std::max(count, expected_count) < kMinLineFailureCount)
-    return;
-  factors.failure_count = std::max(std::llround(count), 1LL);
-  factors.failure_rate = static_cast<float>((kLinePriorCount + count) /
-                                            (kLinePriorCount + expected_count));
-  factors.repair_time = static_cast<float>((kLinePriorCount + repair_count) /
-                                           (kLinePriorCount + count));
+void erase_removed_fault_signals(Step& step) {
+  const std::size_t count = step.get_view().count_records<FaultSignalRecord>();
+  step.erase_records<FaultSignalRecord>([&](SensorIndex sensor, const auto&) {
+    return step.find_sensor(sensor) == nullptr;
+  });
+  if (step.get_view().count_records<FaultSignalRecord>() < count &&
+      step.get_view().find_record<FaultObservationRecord>() != nullptr)
+    update_fault_reporting(step);
 }
 
-// Without `knows_space`, a stop of the line may have been one downstream.
-LineFactors compute_factors(const LineRecord& line, bool knows_space) {
-  const LineSurvey& survey = line.survey;
-  LineFactors factors;
-  if (line.interval_count >= kMinIntervalCount && survey.cycle_time > 0) {
-    factors.job_count = static_cast<std::uint32_t>(line.interval_count);
-    factors.cycle_time = static_cast<float>(
-        line.interval_time / line.interval_count / survey.cycle_time);
-  }
-  if (survey.expected_failure_count > 0) {
-    set_failure_factors(survey.failure_count, survey.expected_failure_count,
-                        survey.repair_count, factors);
-  } else if (knows_space && !survey.has_variable_cycle &&
-             survey.expected_stop_time > 0) {
-    set_failure_factors(
-        line.stop_count,
-        (line.interval_count + line.stop_count) * survey.expected_stop_count,
-        line.stop_time * survey.expected_stop_count / survey.expected_stop_time,
-        factors);
-  }
-  return factors;
-}
-
-void start_survey(Step& step) {
-  auto& line = step.upsert_record<LineRecord>();
-  // After a start without initial parts, the queue behind the line is unknown
-  // until the model's has been full.
-  const ObjectDefinition& station = step.get_object();
-  const bool knows_space =
-      line.was_blocked || station.initial_part_count > 0 ||
-      step.get_plant().objects[station.outputs[0].peer].type ==
-          ObjectType::kSink;
-  SurveyMessage message = {.factors = compute_factors(line, knows_space)};
-  step.send_message(step.get_index(), 0, message);
-  for (const GateDependent& dependent : step.get_object().gate_dependents) {
-    if (dependent.output != kNoIndex || dependent.is_reader) continue;
-    step.send_message(dependent.object, 0, message);
-    const ObjectDefinition& object = step.get_plant().objects[dependent.object];
-    if (!is_station(object.type))
-      message.slot_count += object.parameters.capacity;
-  }
-  const double weight = advance_memory(step, line.time);
-  for (double* sum : {&line.interval_count, &line.interval_time,
-                      &line.stop_count, &line.stop_time}) {
-    *sum *= weight;
-  }
-  line.survey = {};
-  line.count = 0;
-}
-
-// A gap or a queue takes about two jobs to pass each station.
-void mark_uneven(LineRecord& line) {
-  line.uneven_count =
-      static_cast<std::uint8_t>(std::max(2 * line.survey.station_count - 1, 1));
-}
-
-}  // namespace
-
-void observe_count(Step& step, bool is_single) {
-  const Core core = step.get_core();
-  const bool is_blocked = !has_space(step);
-  auto& line = step.upsert_record<LineRecord>();
-  const LineSurvey& survey = line.survey;
-  const auto interval = static_cast<double>(
-      core.work_clock - std::exchange(line.clock, core.work_clock));
-  // Variable stations in series are slower together than the slowest alone.
-  const double max_cycle_count = !survey.has_variable_cycle  ? 2
-                                 : survey.station_count == 1 ? 8
-                                                             : 0;
-  // The line may be far slower than its model.
-  line.typical_interval = std::max<double>(
-      line.typical_interval * (interval > line.typical_interval ? 1.05 : 0.95),
-      survey.cycle_time);
-  const bool is_long =
-      interval >=
-      max_cycle_count *
-          std::max<double>(survey.cycle_time, 0.75 * line.typical_interval);
-  line.was_blocked |= is_blocked;
-  // A feeder is usually blocked. If the model's never is, it lacks its queue.
-  if (is_single && survey.cycle_time > 0 && line.uneven_count == 0 &&
-      (line.was_blocked || !step.get_object().is_feeder)) {
-    if (!is_long) {
-      line.interval_count += 1;
-      line.interval_time += interval;
-    } else if (core.activity != Activity::kBlocked) {
-      line.stop_count += 1;
-      line.stop_time += interval - survey.cycle_time;
+void observe_verdict(Step& step, Verdict verdict, Verdict previous_verdict) {
+  create_verdict_counts(step);
+  const Outcome failure =
+      verdict == Verdict::kRework && step.get_object().has_rework_output
+          ? kReworkOutcome
+          : kScrapOutcome;
+  for (const Outcome outcome : {kReworkOutcome, kScrapOutcome}) {
+    auto& counts = step.upsert_record<VerdictCountRecord>(outcome);
+    counts.verdict_count += 1;
+    if (verdict == Verdict::kPass) {
+      counts.pass_count += 1;
+      if (previous_verdict == verdict) counts.repeated_pass_count += 1;
+    } else if (outcome == failure) {
+      counts.outcome_count += 1;
     }
   }
-  if (line.uneven_count > 0) --line.uneven_count;
-  if (is_blocked || is_long || !is_single) mark_uneven(line);
-  if (const ObjectIndex supplier = step.get_object().section.supplier;
-      supplier != kNoObject) {
-    step.send_message(supplier, 0, {.kind = MessageKind::kSupplyQuery});
-  }
-  if (++line.count == kSurveyJobCount || line.time == kMinTime)
-    start_survey(step);
-}
-
-void observe_fault(Step& step, bool is_active) {
-  if (count_active_faults(step) != (is_active ? 1 : 0)) return;
-  const Duration clock =
-      step.get_core().activity_times[static_cast<std::size_t>(Activity::kDown)];
-  ObservationRecord& record = update_observations(step);
-  const Duration begin_clock =
-      std::exchange(record.down_clock, is_active ? clock : kMaxTime);
-  // An object is not down outside its shifts.
-  if (is_active || clock <= begin_clock) return;
-  record.failure_count += 1;
-  record.repair_time += static_cast<double>(clock - begin_clock);
 }
 
 void observe_inspection(Step& step) {
@@ -335,6 +240,7 @@ void observe_inspection(Step& step) {
   if (!reports_rework &&
       step.get_view().find_record<OutcomesRecord>() == nullptr)
     return;
+  create_verdict_counts(step);
   update_observations(step);
   const std::uint64_t scrap_count =
       step.get_view().copy_record<TotalsRecord>().scrapped_count;
@@ -343,7 +249,7 @@ void observe_inspection(Step& step) {
       object.has_rework_output ? step.get_output(rework_output).sent_count : 0,
       scrap_count};
   auto& outcomes = step.upsert_record<OutcomesRecord>();
-  const double weight = advance_memory(step, outcomes.time);
+  const double weight = advance_memory(step.get_time(), outcomes.time);
   const auto add_departures = [&](double& sum, bool is_reported,
                                   std::size_t index) {
     if (is_reported && totals[index] > outcomes.totals[index])
@@ -355,22 +261,44 @@ void observe_inspection(Step& step) {
   add_departures(outcomes.scrap_sample_count, has_verdicts, 0);
   add_departures(outcomes.scrap_count, has_verdicts, 2);
   outcomes.totals = totals;
+  for (const Outcome outcome : {kReworkOutcome, kScrapOutcome}) {
+    auto& counts = step.upsert_record<VerdictCountRecord>(outcome);
+    for (double* sum : {&counts.verdict_count, &counts.pass_count,
+                        &counts.repeated_pass_count, &counts.outcome_count,
+                        &counts.marked_count}) {
+      *sum *= weight;
+    }
+    if (step.get_slot(0).part.needs_rework &&
+        (outcome == kReworkOutcome ? reports_rework : has_verdicts))
+      counts.marked_count += 1;
+  }
 }
 
-void handle_estimation_message(Step& step, const Event& event) {
-  if (!step.is_live()) return;
-  const auto message = event.payload.decode<Message>();
-  if (message.kind == MessageKind::kSurvey) {
-    answer_survey(step, event.sender, event.payload.decode<SurveyMessage>());
-  } else if (message.kind == MessageKind::kSurveyReply) {
-    add_survey_reply(step, event.payload.decode<SurveyReply>());
-  } else if (message.flag) {
-    mark_uneven(step.upsert_record<LineRecord>());
-  } else if (step.get_core().part_count == 0 ||
-             step.get_slot(0).stage != Stage::kFinished) {
-    step.send_message(event.sender, 0,
-                      {.kind = MessageKind::kSupplyQuery, .flag = true});
+void revise_observations(Step& step, const ObjectDefinition& former,
+                         const Parameters& former_parameters) {
+  const ObjectDefinition& object = step.get_object();
+  const StateView state = step.get_view();
+  if (state.find_record<ObservationRecord>() == nullptr) return;
+  const auto* const membership = state.find_record<LineMembershipRecord>();
+  const bool has_left_line =
+      membership != nullptr &&
+      (membership->counter == step.get_index()
+           ? !step.get_plant().objects[step.get_index()].has_completion_sensor
+           : std::ranges::count(
+                 step.get_plant().objects[membership->counter].gate_dependents,
+                 GateDependent{step.get_index()}) == 0);
+  if (has_left_line) leave_line(step);
+  if (!has_equal_job_times(former, object) ||
+      former_parameters.process_time != step.get_process_time()) {
+    discard_cycle_observations(update_observations(step));
+  } else if (former_parameters != step.get_parameters()) {
+    update_observations(step);
   }
+}
+
+void leave_line(Step& step) {
+  step.erase_all_records<LineMembershipRecord>();
+  step.set_tracking_flag(kIsInLine, false);
 }
 
 }  // namespace twinwarp::plant

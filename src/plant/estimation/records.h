@@ -21,7 +21,8 @@ struct LineFactors {
   std::uint32_t failure_count = 0;
 };
 
-// Exists on the objects of a counter's line, and from a fault or a verdict on.
+// Exists on the objects of a counter's line, and from the first reading of a
+// fault or a verdict on.
 struct ObservationRecord {
   static constexpr std::uint16_t kKind = 70;
 
@@ -36,7 +37,7 @@ struct ObservationRecord {
   }
 
   Time time = kMinTime;
-  // The modeled values at `time`. A change discards the observations.
+  // The modeled values at `time`. A change discards that value's observations.
   Duration cycle_time = 0;
   Duration mtbf = 0;
   Duration mttr = 0;
@@ -54,8 +55,28 @@ struct ObservationRecord {
   // Whether the line has yet to learn of such a change.
   bool has_new_cycle_model = false;
   bool has_new_failure_model = false;
-  std::uint16_t reserved = 0;
+  bool has_new_repair_model = false;
+  std::uint8_t reserved = 0;
 };
+
+// Accompanies ObservationRecord from model version 4 on.
+struct FaultObservationRecord {
+  static constexpr std::uint16_t kKind = 76;
+
+  // The failures in ObservationRecord::repair_time.
+  double repair_count = 0;
+  // Those on which LineFactors::repair_time is based; 0 until they suffice.
+  std::uint32_t line_repair_count = 0;
+  // Whether a `fault` sensor has a good value, and none has bad quality. Only
+  // then do work and faults count.
+  std::uint32_t is_reporting = 0;
+};
+
+// Returns the values that an absent FaultObservationRecord stands for.
+inline FaultObservationRecord derive_fault_observations(
+    const ObservationRecord& record) {
+  return {record.failure_count, record.line.failure_count};
+}
 
 // On an inspection whose outcomes a sensor has reported.
 struct OutcomesRecord {
@@ -71,48 +92,121 @@ struct OutcomesRecord {
   double scrap_count = 0;
 };
 
+enum Outcome : std::uint32_t { kReworkOutcome, kScrapOutcome };
+
+// Accompanies OutcomesRecord from model version 4 on. The key is an Outcome.
+struct VerdictCountRecord {
+  static constexpr std::uint16_t kKind = 77;
+
+  // The sensor's verdicts: all, the passes, those after a pass, and the
+  // Outcome.
+  double verdict_count = 0;
+  double pass_count = 0;
+  double repeated_pass_count = 0;
+  double outcome_count = 0;
+  // The samples of OutcomesRecord that the model itself had marked for rework.
+  double marked_count = 0;
+};
+
+// The increases of a counter from one survey of its line to the next.
+inline constexpr std::size_t kSurveyJobCount = 64;
+
 // What the objects of a line answer to its counter, alone or summed.
 struct LineSurvey {
-  // The longest modeled cycle, with its changeovers.
-  float cycle_time = 0;
-  // Of the objects with a fault sensor. A repair counts in units of its MTTR.
+  // From fault sensors. A repair counts in units of its MTTR.
   float failure_count = 0;
   float expected_failure_count = 0;
   float repair_count = 0;
-  // Of the other objects: the failures for each job that the counter can see.
+  float repair_sample_count = 0;
+  // Of the objects on which none reports: the failures for each job that the
+  // counter can see, and the delay by those that it cannot tell from a cycle.
   float expected_stop_count = 0;
   float expected_stop_time = 0;
-  std::uint16_t station_count = 0;
-  // Whether a long cycle cannot be told from a failure.
-  bool has_variable_cycle = false;
-  std::uint8_t reserved = 0;
+  float expected_delay = 0;
 };
 
-// On a station with a counter or a completion bit.
-struct LineRecord {
-  static constexpr std::uint16_t kKind = 72;
+// The intervals between counts in a LineModel.
+struct LinePace {
+  double mean_interval = 0;
+  double max_interval = 0;
+  std::uint32_t station_count = 0;
+  // Whether a long cycle cannot be told from a failure.
+  std::uint32_t has_variable_cycle = 0;
+};
 
-  // Of the last survey.
-  Time time = kMinTime;
-  // Core::work_clock at the last count.
-  Duration clock = 0;
-  // Follows the median of all intervals between counts.
-  double typical_interval = 0;
-  // The intervals between counts in which the line had supply and space.
-  double interval_count = 0;
-  double interval_time = 0;
+// The increases of a counter since its last survey.
+struct CountWindow {
+  // Of the intervals in which the line had supply and space, and no
+  // disturbance.
+  double job_count = 0;
+  double job_time = 0;
   // The long ones among them, which the sums above leave out.
   double stop_count = 0;
   double stop_time = 0;
+  std::uint32_t reading_count = 0;
+  // The readings that reported several jobs.
+  std::uint32_t multiple_increase_count = 0;
+};
+
+// A sum over observations, and what the model expected of it.
+struct ObservedRatio {
+  double sample_count = 0;
+  double observed_sum = 0;
+  double expected_sum = 0;
+};
+
+// On a station with a counter or a completion bit. The kind 72 is its
+// counterpart of model version 3, which nothing reads.
+struct LineRecord {
+  static constexpr std::uint16_t kKind = 78;
+
+  // Of the last survey.
+  Time time = kMinTime;
+  // The time of the last count, minus all time off shift until then.
+  Time clock = 0;
+  // Follows the median of all intervals between counts.
+  double typical_interval = 0;
+  // The mean of `pace`, with the estimated cycle times.
+  double estimated_interval = 0;
+  LinePace pace;
+  CountWindow window;
+  // The time of jobs, the number of stops, and their time in units of its mean.
+  ObservedRatio intervals;
+  ObservedRatio stops;
+  ObservedRatio repairs;
+  // Of the parts that were counted last.
+  std::array<std::uint8_t, kSurveyJobCount> variants{};
+  std::array<std::uint8_t, kSurveyJobCount> colors{};
   LineSurvey survey;
-  // The counts since the survey, and those until the line runs evenly again.
-  std::uint8_t count = 0;
+  // The counts until the line runs evenly again.
   std::uint8_t uneven_count = 0;
   // Whether the model has ever had no space behind the line.
   bool was_blocked = false;
-  std::uint8_t reserved = 0;
+  // In `variants` and `colors`.
+  std::uint16_t next_part_index = 0;
 };
 
-static_assert(sizeof(ObservationRecord) == 112 && sizeof(LineRecord) == 88);
+// Beside a LineRecord, for an object of the line that differs from the plant
+// file or has been disturbed since the last survey. The key is that object.
+struct LineMemberRecord {
+  static constexpr std::uint16_t kKind = 79;
+
+  Distribution process_time;
+  std::uint32_t capacity = 0;
+  std::uint32_t is_removed = 0;
+  // Since when it waits, or is stopped or slowed, for a known cause.
+  Time disturbance_time = kMaxTime;
+};
+
+// On an object with the flag kIsInLine.
+struct LineMembershipRecord {
+  static constexpr std::uint16_t kKind = 80;
+
+  ObjectIndex counter = 0;
+  // What it has last told the counter.
+  std::uint32_t is_disturbed = 0;
+};
+
+static_assert(sizeof(ObservationRecord) == 112 && sizeof(LineRecord) == 328);
 
 }  // namespace twinwarp::plant

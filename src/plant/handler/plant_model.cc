@@ -93,6 +93,7 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kSupplyQuery:
     case MessageKind::kSurvey:
     case MessageKind::kSurveyReply:
+    case MessageKind::kLineStatus:
       return handle_estimation_message(step, event);
     case MessageKind::kResumption:
       return resume_tracking(step, event.payload.decode<ResumptionMessage>());

@@ -100,6 +100,7 @@ void update_activity_and_timer(AnyStep auto& step) {
   Outlook outlook = get_outlook(step);
   if (step.is_tracked()) [[unlikely]] {
     outlook = revise_outlook(step, outlook);
+    if (step.get_core().has_tracking_flag(kIsInLine)) report_line_status(step);
   }
   Core& core = step.get_core();
   const Activity previous = std::exchange(core.activity, outlook.activity);

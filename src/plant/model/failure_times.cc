@@ -22,7 +22,7 @@ FailureAgeRecord get_last_failure(const Step& step) {
     mark_failure(step, record);
   } else if (state.get_core().work_until_failure == kMaxTime) {
     // A counter does not tell which object of its line has failed.
-    record.is_uncertain |= !step.get_object().has_fault_sensor;
+    record.is_uncertain |= !has_good_fault_signal(state);
   } else if (state.find_record<FailureAgeRecord>() == nullptr) {
     // Model version 3 wrote no FailureAgeRecord.
     record.is_uncertain = state.copy_record<StoppageRecord>().failure_count > 0;
@@ -36,6 +36,13 @@ FailureAgeRecord& store_last_failure(Step& step) {
 }
 
 }  // namespace
+
+bool has_good_fault_signal(const StateView& state) {
+  return state.search_records<FaultSignalRecord>(
+             [](SensorIndex, const FaultSignalRecord& signal) {
+               return signal.is_good != 0;
+             }) != nullptr;
+}
 
 Duration get_exposure_clock(const ObjectDefinition& object, const Core& core) {
   return object.is_device() ? core.work_clock
@@ -120,8 +127,7 @@ void revise_failure_time(Step& step, const Distribution& former_mtbf) {
 Duration draw_repair_time(Step& step, Time start_time) {
   const std::uint32_t failure_count =
       step.upsert_record<StoppageRecord>().failure_count++;
-  const Distribution& modeled = step.get_parameters().mttr;
-  const Distribution& mttr = modeled.mean > 0 ? modeled : kDefaultRepairTime;
+  const Distribution& mttr = get_repair_distribution(step.get_parameters());
   if (start_time >= step.get_time())
     return step.draw_duration(mttr, Purpose::kRepair, failure_count);
   const std::uint64_t bits =

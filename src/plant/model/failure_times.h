@@ -22,6 +22,21 @@ struct FailureAgeRecord {
   std::uint32_t abandoned_count = 0;
 };
 
+// From the first reading of a `fault` or `running` sensor, which is the key.
+struct FaultSignalRecord {
+  static constexpr std::uint16_t kKind = 75;
+
+  // Whether its last reading had good quality.
+  std::uint64_t is_good = 0;
+};
+
+// Whether a sensor would report a failure now.
+bool has_good_fault_signal(const StateView& state);
+
+inline const Distribution& get_repair_distribution(const Parameters& model) {
+  return model.mttr.mean > 0 ? model.mttr : kDefaultRepairTime;
+}
+
 // Returns the total time that has counted toward the object's failures.
 Duration get_exposure_clock(const ObjectDefinition& object, const Core& core);
 

@@ -63,6 +63,8 @@ TEST_P(ForkDistributionTest, ForkHasTheFailuresOfThePlantThatReportsThem) {
   for (const Duration time : {18 * kHour, 92 * kHour}) {
     const std::string text = format_cells(GetParam(), "fault");
     TestPlant live(text);
+    for (int index = 0; index < kCellCount; ++index)
+      live.add_reading(1, fmt::format("cell-{}.fault", index), 0);
     live.add_readings(
         GroundTruth(unwrap_result(parse_plant(text)), 7, kTestStartTime)
             .run_until(kTestStartTime + time));

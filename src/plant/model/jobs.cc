@@ -208,6 +208,7 @@ void end_job(AnyStep auto& step, Verdict verdict) {
     await_verdict(step);
   }
   if (step.kIsGeneral && step.get_object().has_completion_sensor) {
+    observe_counted_job(step);
     count_completion(step, verdict != Verdict::kNone);
   }
 }

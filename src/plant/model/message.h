@@ -99,11 +99,12 @@ enum class MessageKind : std::uint8_t {
   kReaderVacancy,
   // `link` is the output of the receiver that leads to the sender.
   kIdleBranch,
-  // See plant/estimation/observations.h. Section::supplier returns the first
-  // with `flag` unless it has a part waiting.
+  // See plant/estimation/observations.h. A neighbor of a line returns the first
+  // with `flag` unless it has a part waiting, or a free slot.
   kSupplyQuery = 80,
   kSurvey,
   kSurveyReply,
+  kLineStatus,
 };
 
 struct Message {

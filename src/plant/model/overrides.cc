@@ -1,6 +1,7 @@
 #include "plant/model/overrides.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "plant/model/availability.h"
 #include "plant/model/failure_times.h"
@@ -36,11 +37,13 @@ void apply_change(Step& step, const Parameters& parameters) {
   step.set_condition(kHasOverrides, true);
   if (step.get_core().has_condition(kIsRevised)) step.reload_object();
   revise_failure_time(step, former.mtbf);
+  revise_observations(step, step.get_object(), former);
   update_shift(step);
 }
 
 // Overlapping stops add up to their union. A duration of 0 ends the stop.
 void apply_change(Step& step, const StopChange& stop) {
+  if (stop.duration > 0) observe_planned_stop(step);
   Time& stop_until = step.upsert_record<StoppageRecord>().stop_until;
   stop_until = stop.duration == 0
                    ? kMinTime
@@ -67,6 +70,24 @@ void apply_change(Step& step, const OrderChange& change) {
   apply_order_change(step, change);
 }
 
+// In a forecast with estimates, `value` changes the estimated cycle time to
+// that of `parameters`. It changes the ideal one as it would without estimates.
+void change_estimated_cycle_time(Step& step, const Parameters& parameters,
+                                 const Value& value) {
+  Parameters modeled = step.get_parameters();
+  modeled.process_time.mean =
+      std::llround(static_cast<double>(modeled.process_time.mean) *
+                   step.get_view().copy_record<EstimatedRecord>().ideal_share);
+  const auto change = interpret_change(step.get_plant(), step.get_object(),
+                                       modeled, Parameter::kCycleTime, value);
+  if (change.ok()) modeled = std::get<Parameters>(*change);
+  checkpoint_ideal_time(step);
+  apply_change(step, parameters);
+  step.upsert_record<EstimatedRecord>().ideal_share =
+      static_cast<double>(modeled.process_time.mean) /
+      static_cast<double>(std::max<Duration>(parameters.process_time.mean, 1));
+}
+
 }  // namespace
 
 void apply_parameter_reading(Step& step, const Reading& reading) {
@@ -87,6 +108,11 @@ void apply_parameter_reading(Step& step, const Reading& reading) {
   if (!change.ok()) return;
   if (auto* const order = std::get_if<OrderChange>(&*change)) {
     order->sequence = reading.sequence;
+  }
+  if (parameter == Parameter::kCycleTime && !step.has_condition(kIsRemoved) &&
+      step.get_view().find_record<EstimatedRecord>() != nullptr) {
+    return change_estimated_cycle_time(step, std::get<Parameters>(*change),
+                                       reading.value);
   }
   std::visit([&](const auto& contents) { apply_change(step, contents); },
              *change);

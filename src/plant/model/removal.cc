@@ -33,6 +33,7 @@ void clear_removed_sensors(Step& step) {
   step.erase_records<ActiveSensorRecord>([&](SensorIndex sensor, const auto&) {
     return step.find_sensor(sensor) == nullptr;
   });
+  erase_removed_fault_signals(step);
   erase_removed_gates(step);
   update_conditions(step);
 }

@@ -65,6 +65,8 @@ enum TrackingFlag : std::uint16_t {
   kHasWithdrawnJobs = 8,
   // It is a source that has received orders.
   kHasOrders = 256,
+  // A counter has surveyed it; see plant/estimation/observations.h.
+  kIsInLine = 4096,
 };
 
 struct Part {

@@ -27,6 +27,24 @@ inline std::int64_t count_departures(const StateView& state,
 // modeled parameters.
 void end_estimation(Step& step, bool uses_estimates);
 
+// Defined in plant/estimation/line_survey.cc.
+
+// Called when a job ends at a station with a completion sensor.
+void observe_counted_job(Step& step);
+// Ends each event of an object with the flag kIsInLine.
+void report_line_status(Step& step);
+
+// Defined in plant/estimation/observations.cc.
+
+// Called when a `stop_for` begins.
+void observe_planned_stop(Step& step);
+// Called after sensors may have been removed.
+void erase_removed_fault_signals(Step& step);
+// Called after a change or an edit. Discards what was observed of the values
+// that differ from `former` and `former_parameters`.
+void revise_observations(Step& step, const ObjectDefinition& former,
+                         const Parameters& former_parameters);
+
 // Defined in plant/tracking/contents.cc.
 
 // Whether a count sensor reports more parts than this object has. Only a search
@@ -144,7 +162,6 @@ std::optional<std::size_t> divert_part(Step& step, const Slot& slot,
 
 // Defined in plant/tracking/statuses.cc.
 
-bool has_sensor_kind(const Step& step, SensorKind kind);
 // Whether a part could leave. Merges and readers grant no credit in advance, so
 // they count as free.
 bool has_space(const Step& step);

@@ -4,6 +4,7 @@
 
 #include "plant/estimation/observations.h"
 #include "plant/model/availability.h"
+#include "plant/model/failure_times.h"
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
 #include "plant/model/sensor_values.h"
@@ -51,13 +52,14 @@ void update_verdict_timing(Step& step) {
 void apply_verdict(Step& step, const SensorDefinition& sensor,
                    Verdict verdict) {
   step.set_tracking_flag(kIsTracked, true);
-  const bool was_sampling =
-      step.get_view().copy_record<VerdictRecord>().last_verdict ==
-      Verdict::kNone;
+  const Verdict previous =
+      step.get_view().copy_record<VerdictRecord>().last_verdict;
+  const bool was_sampling = previous == Verdict::kNone;
   if (!update_verdict_record(step, sensor, verdict) ||
       verdict == Verdict::kNone) {
     return;
   }
+  observe_verdict(step, verdict, previous);
   update_verdict_timing(step);
   // A gate in the repair branch has not taken the part of the last verdict, so
   // it has got that body in another way.
@@ -95,7 +97,13 @@ bool has_effect(const PlantModel& model, const Reading& reading,
                         get_current_parameters(object.get_definition(), state)
                             .process_time.mean);
   }
-  if (reading.value.get_type() == Value::Type::kBadQuality) {
+  const bool is_good = reading.value.get_type() != Value::Type::kBadQuality;
+  if (reports_faults(sensor.kind) && model.get_mode() == Mode::kLive) {
+    const auto* const signal =
+        state.find_record<FaultSignalRecord>(reading.sensor);
+    if (signal == nullptr || (signal->is_good != 0) != is_good) return true;
+  }
+  if (!is_good) {
     return (sensor.kind == SensorKind::kVerdict &&
             !reading.is_outdated_by(
                 state.copy_record<VerdictRecord>().reading_time)) ||
@@ -115,10 +123,12 @@ bool apply_reading(Step& step, const Reading& reading) {
     case SensorKind::kAnalog:
     case SensorKind::kFault:
     case SensorKind::kRunning:
-      set_sensor_active(step, reading.sensor,
-                        sensor.is_active_value(value.get_number()));
-      if (sensor.kind == SensorKind::kFault && step.is_live())
-        observe_fault(step, value.get_number() != 0);
+      if (value.get_type() != Value::Type::kBadQuality) {
+        set_sensor_active(step, reading.sensor,
+                          sensor.is_active_value(value.get_number()));
+      }
+      if (reports_faults(sensor.kind) && step.is_live())
+        observe_fault(step, reading);
       break;
     case SensorKind::kCycleComplete:
     case SensorKind::kCounter:

@@ -217,8 +217,9 @@ bool apply_completions(Step& step, const SensorDefinition& sensor,
       !is_restored;
   if (is_counter) update_former_count(step, change, value);
   if (increase > 0) {
-    observe_count(step, increase == 1 && !is_discontinuous &&
-                            modify_gate(step, kCompletionGate).is_closed());
+    observe_count(
+        step, increase,
+        !is_discontinuous && modify_gate(step, kCompletionGate).is_closed());
   }
   GateRecord& gate = modify_gate(step, kCompletionGate);
   const bool is_edge = !is_counter && value != 0 && gate.value == 0;

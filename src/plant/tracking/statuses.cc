@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plant/model/failure_times.h"
 #include "plant/tracking/gates.h"
 
 namespace twinwarp::plant {
@@ -95,21 +96,18 @@ Activity classify_job(Step& step, const GateRecord& gate, Activity modeled) {
 
 // Returns the activity of a silent station for which no neighbor is the cause.
 Activity classify_unexplained_silence(Step& step) {
-  const bool reports_no_fault = step.get_core().has_condition(kStopped)
-                                    ? has_sensor_kind(step, SensorKind::kFault)
-                                    : step.get_object().has_fault_sensor;
+  const bool reports_no_fault =
+      step.get_view().search_records<FaultSignalRecord>(
+          [&](SensorIndex sensor, const FaultSignalRecord& signal) {
+            return signal.is_good != 0 &&
+                   (!step.has_condition(kStopped) ||
+                    step.find_sensor(sensor)->kind == SensorKind::kFault);
+          }) != nullptr;
   if (!reports_no_fault) return Activity::kDown;
   return reports_occupancy(step, 1) ? Activity::kBlocked : Activity::kStarved;
 }
 
 }  // namespace
-
-bool has_sensor_kind(const Step& step, SensorKind kind) {
-  return std::ranges::any_of(step.get_object().sensors,
-                             [&](SensorIndex sensor) {
-                               return step.find_sensor(sensor)->kind == kind;
-                             });
-}
 
 bool has_space(const Step& step) {
   const ObjectDefinition& object = step.get_object();

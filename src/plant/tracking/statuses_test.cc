@@ -75,6 +75,8 @@ TEST(StatusTest, OneStopMakesOneStationDownAndAForkRepairsOnlyThatOne) {
 TEST(StatusTest, FaultSensorsDecideWhichSilentStationIsDown) {
   TestPlant plant(format_stopped_line({"counter", "fault"}));
   add_stop_readings(plant, {"counter", "fault"});
+  for (const char name : std::string_view("abcde"))
+    plant.add_reading(1, fmt::format("{}.fault", name), 0);
   plant.add_reading(90 * kMinute, "d.fault", 1);
   EXPECT_EQ(list_statuses(plant.run_until(80 * kMinute), "abcde"),
             "blocked blocked starved starved starved");

@@ -1,0 +1,492 @@
+// The observations of a counter, and its messages with the objects of its line.
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include "plant/estimation/line_model.h"
+#include "plant/estimation/observations.h"
+#include "plant/model/failure_times.h"
+#include "plant/model/tracking_hooks.h"
+
+namespace twinwarp::plant {
+namespace {
+
+constexpr double kMinIntervalCount = 100;
+constexpr double kMinLineFailureCount = 5;
+// The model weighs as much as this many failures of a line.
+constexpr double kLinePriorCount = 2;
+// With more samples of several jobs between two surveys, the intervals are
+// those of the polling.
+constexpr std::uint8_t kMaxMultipleIncreaseCount = 2;
+// Of a cycle. A shorter disturbance may be the phase of two sensors' polling.
+constexpr double kMinDisturbanceShare = 0.05;
+// Of a line's own downtime. With more from uncounted neighbors, the gaps
+// between counts say too little about the line.
+constexpr double kMaxNeighborDownShare = 0.25;
+
+struct SurveyMessage {
+  MessageKind kind = MessageKind::kSurvey;
+  std::uint8_t reserved = 0;
+  // See FaultObservationRecord::line_repair_count.
+  std::uint16_t repair_count = 0;
+  LineFactors factors;
+  // See LineModel::Member.
+  float slack_time = 0;
+  // A count that is at most this late does not count as a stop.
+  float max_delay = 0;
+};
+
+struct SurveyReply {
+  MessageKind kind = MessageKind::kSurveyReply;
+  bool has_new_cycle_model = false;
+  bool has_new_failure_model = false;
+  bool has_new_repair_model = false;
+  // The expected stops are for each job of a station, and for each nanosecond
+  // of another object's work.
+  LineSurvey survey;
+};
+
+struct LineStatusMessage {
+  MessageKind kind = MessageKind::kLineStatus;
+  bool is_disturbed = false;
+  bool is_removed = false;
+  std::uint8_t distribution_kind = 0;
+  std::uint32_t capacity = 0;
+  Duration mean_time = 0;
+  double first_shape = 0;
+  double second_shape = 0;
+};
+
+// The values of Message::number in a kSupplyQuery.
+enum NeighborQuery : std::uint32_t { kHasWaitingPart, kHasFreeSlot };
+
+bool leads_to_reader(const Step& step, const Link& output) {
+  return step.get_plant().objects[output.peer].has_body_id_sensor;
+}
+
+// Whether this object of the line of `counter` waits for something outside it,
+// as far as the counter's queries do not tell.
+bool is_waiting_in_line(const Step& step, ObjectIndex counter) {
+  const ObjectDefinition& object = step.get_object();
+  if (step.get_view().get_core().part_count == 0) {
+    if (!step.is_station() || object.is_device()) return false;
+    const Link* const input = find_only_input(object);
+    return input == nullptr ||
+           step.get_plant().objects[input->peer].outputs.size() > 1;
+  }
+  const Stage stage = step.get_slot(0).stage;
+  // Before a reader, a finished part also waits for its sighting.
+  return stage == Stage::kWaiting ||
+         (stage == Stage::kFinished && step.get_index() == counter &&
+          !is_awaiting_verdict(step) &&
+          std::ranges::none_of(object.outputs, [&](const Link& output) {
+            return leads_to_reader(step, output);
+          }));
+}
+
+// Whether it is stopped or slowed for a cause other than an unobserved failure.
+bool has_known_stoppage(const Step& step, ObjectIndex counter) {
+  if (step.has_condition(kOffShift) && step.get_index() != counter &&
+      step.get_parameters().calendar !=
+          step.get_plant().objects[counter].parameters.calendar)
+    return true;
+  if (!step.has_condition(kStopped | kSlowed)) return false;
+  const StateView state = step.get_view();
+  return state.copy_record<StoppageRecord>().stop_until > step.get_time() ||
+         state.copy_record<ObservationRecord>().down_clock != kMaxTime ||
+         state.search_records<ActiveSensorRecord>(
+             [&](SensorIndex index, const auto&) {
+               const SensorDefinition& sensor = *step.find_sensor(index);
+               return sensor.kind == SensorKind::kAnalog &&
+                      sensor.effect != AlarmEffect::kRework;
+             }) != nullptr;
+}
+
+void send_line_status(Step& step, ObjectIndex counter, bool is_disturbed) {
+  const Distribution time = step.get_process_time();
+  step.send_message(
+      counter, 0,
+      LineStatusMessage{
+          .is_disturbed = is_disturbed,
+          .is_removed = step.has_condition(kIsRemoved),
+          .distribution_kind = static_cast<std::uint8_t>(time.kind),
+          .capacity = step.get_capacity(),
+          .mean_time = time.mean,
+          .first_shape = time.first_shape,
+          .second_shape = time.second_shape});
+}
+
+// Returns the mean for each job.
+double compute_setup_time(const Step& step) {
+  const Core& core = step.get_view().get_core();
+  return static_cast<double>(
+             core.activity_times[static_cast<std::size_t>(Activity::kSetup)]) /
+         static_cast<double>(core.admitted_count + 1);
+}
+
+LineSurvey describe_object(const Step& step, const SurveyMessage& message) {
+  const auto record = step.get_view().copy_record<ObservationRecord>();
+  const auto faults = step.get_view().copy_record<FaultObservationRecord>();
+  if (record.mtbf == 0) return {};
+  const auto mtbf = static_cast<double>(record.mtbf);
+  const Distribution& mttr = get_repair_distribution(step.get_parameters());
+  LineSurvey survey = {
+      .failure_count = static_cast<float>(record.failure_count),
+      .expected_failure_count = static_cast<float>(record.exposure_time / mtbf),
+      .repair_count = static_cast<float>(record.repair_time /
+                                         static_cast<double>(mttr.mean)),
+      .repair_sample_count = static_cast<float>(faults.repair_count)};
+  if (faults.is_reporting != 0) return survey;
+  const double work_time =
+      step.is_station() && !step.get_object().is_device()
+          ? static_cast<double>(record.cycle_time) * record.line.cycle_time
+          : 1;
+  const auto samples = draw_moment_samples(mttr);
+  const double rate = work_time / mtbf / samples.size();
+  for (const double repair_time : samples) {
+    const double delay = std::max(repair_time - message.slack_time, 0.0);
+    const bool is_stop = delay > message.max_delay;
+    if (is_stop) survey.expected_stop_count += static_cast<float>(rate);
+    (is_stop ? survey.expected_stop_time : survey.expected_delay) +=
+        static_cast<float>(rate * delay);
+  }
+  return survey;
+}
+
+void answer_survey(Step& step, ObjectIndex counter,
+                   const SurveyMessage& message) {
+  if (step.has_condition(kHasOverrides | kIsRemoved))
+    send_line_status(step, counter, false);
+  if (!can_fail(step.get_object().type)) return;
+  // The end of this event reports a disturbance again.
+  step.upsert_record<LineMembershipRecord>() = {counter};
+  step.set_tracking_flag(kIsInLine, true);
+  ObservationRecord& record = update_observations(step);
+  record.line = message.factors;
+  if (record.has_new_cycle_model) record.line.job_count = 0;
+  if (record.has_new_failure_model) record.line.failure_count = 0;
+  step.upsert_record<FaultObservationRecord>().line_repair_count =
+      record.has_new_repair_model ? 0 : message.repair_count;
+  // Changeovers keep their modeled time, so the cycle makes up for them.
+  record.line.cycle_time += static_cast<float>(
+      (record.line.cycle_time - 1) * compute_setup_time(step) /
+      static_cast<double>(std::max(record.cycle_time, kSecond)));
+  step.send_message(
+      counter, 0,
+      SurveyReply{.has_new_cycle_model =
+                      std::exchange(record.has_new_cycle_model, false),
+                  .has_new_failure_model =
+                      std::exchange(record.has_new_failure_model, false),
+                  .has_new_repair_model =
+                      std::exchange(record.has_new_repair_model, false),
+                  .survey = describe_object(step, message)});
+}
+
+void add_survey_reply(Step& step, ObjectIndex sender,
+                      const SurveyReply& reply) {
+  auto& line = step.upsert_record<LineRecord>();
+  const LineSurvey& survey = reply.survey;
+  if (reply.has_new_cycle_model) line.intervals = {};
+  if (survey.expected_stop_count > 0) {
+    if (reply.has_new_failure_model) line.stops = {};
+    if (reply.has_new_repair_model) line.repairs = {};
+  }
+  const ObjectDefinition& object = step.get_plant().objects[sender];
+  double factor = compute_variant_factor(object, line);
+  if (object.is_device()) {
+    factor = line.estimated_interval;
+  } else if (!is_station(object.type)) {
+    factor = std::min(line.estimated_interval,
+                      static_cast<double>(object.parameters.process_time.mean));
+  }
+  LineSurvey& sum = line.survey;
+  sum.failure_count += survey.failure_count;
+  sum.expected_failure_count += survey.expected_failure_count;
+  sum.repair_count += survey.repair_count;
+  sum.repair_sample_count += survey.repair_sample_count;
+  for (const auto field :
+       {&LineSurvey::expected_stop_count, &LineSurvey::expected_stop_time,
+        &LineSurvey::expected_delay}) {
+    sum.*field += static_cast<float>(factor * survey.*field);
+  }
+}
+
+// Whether a line waits depends on the times of its jobs. So the more these
+// vary, the fewer may be left out.
+bool is_representative(const CountWindow& window, const LinePace& pace) {
+  const double omitted_share = 1 - window.job_count / kSurveyJobCount;
+  return omitted_share <= 0.25 ||
+         omitted_share * (pace.max_interval - pace.mean_interval) <=
+             0.1 * pace.mean_interval;
+}
+
+// Compares the counts since the last survey with what the model expected.
+void close_count_window(const Step& step, LineRecord& line) {
+  const double weight = advance_memory(step.get_time(), line.time);
+  CountWindow window = std::exchange(line.window, {});
+  if (window.multiple_increase_count > kMaxMultipleIncreaseCount) window = {};
+  const auto add_sums = [&](ObservedRatio& ratio, const ObservedRatio& sums) {
+    ratio = {ratio.sample_count * weight + sums.sample_count,
+             ratio.observed_sum * weight + sums.observed_sum,
+             ratio.expected_sum * weight + sums.expected_sum};
+  };
+  const LineSurvey& survey = line.survey;
+  add_sums(line.intervals,
+           is_representative(window, line.pace)
+               ? ObservedRatio{window.job_count, window.job_time,
+                               window.job_count * line.pace.mean_interval}
+               : ObservedRatio{});
+  if (survey.expected_stop_time <= 0) window = {};
+  add_sums(line.stops, {window.stop_count, window.stop_count,
+                        (window.job_count + window.stop_count) *
+                            survey.expected_stop_count});
+  const double repair_count =
+      window.stop_count > 0 ? window.stop_time * survey.expected_stop_count /
+                                  survey.expected_stop_time
+                            : 0;
+  add_sums(line.repairs, {window.stop_count, repair_count, window.stop_count});
+}
+
+float compute_failure_factor(const ObservedRatio& ratio) {
+  return static_cast<float>((kLinePriorCount + ratio.observed_sum) /
+                            (kLinePriorCount + ratio.expected_sum));
+}
+
+// Whether the long intervals between counts are failures of the line itself.
+bool can_attribute_stops(const Step& step, const LineRecord& line,
+                         const UncountedNeighbors& neighbors) {
+  // After a start without initial parts, the queue behind the line is unknown
+  // until the model's has been full.
+  const ObjectDefinition& station = step.get_object();
+  const bool knows_space =
+      line.was_blocked || station.initial_part_count > 0 ||
+      step.get_plant().objects[station.outputs[0].peer].type ==
+          ObjectType::kSink;
+  return knows_space && line.pace.has_variable_cycle == 0 &&
+         neighbors.max_interval <= line.pace.mean_interval &&
+         neighbors.down_share * line.pace.mean_interval <=
+             kMaxNeighborDownShare * line.survey.expected_stop_time;
+}
+
+SurveyMessage compute_factors(const Step& step, const LineRecord& line,
+                              const UncountedNeighbors& neighbors) {
+  const LineSurvey& survey = line.survey;
+  ObservedRatio failures = {survey.failure_count, survey.failure_count,
+                            survey.expected_failure_count};
+  ObservedRatio repairs = {survey.repair_sample_count, survey.repair_count,
+                           survey.repair_sample_count};
+  if (line.stops.expected_sum > failures.expected_sum &&
+      can_attribute_stops(step, line, neighbors)) {
+    failures = line.stops;
+    repairs = line.repairs;
+  }
+  SurveyMessage message;
+  LineFactors& factors = message.factors;
+  if (std::max(failures.observed_sum, failures.expected_sum) >=
+      kMinLineFailureCount) {
+    factors.failure_count = std::max(std::llround(failures.sample_count), 1LL);
+    factors.failure_rate = compute_failure_factor(failures);
+  }
+  if (repairs.sample_count >= kMinLineFailureCount) {
+    message.repair_count = std::llround(std::min<double>(
+        repairs.sample_count, std::numeric_limits<std::uint16_t>::max()));
+    factors.repair_time = compute_failure_factor(repairs);
+  }
+  const ObservedRatio& intervals = line.intervals;
+  if (intervals.sample_count < kMinIntervalCount || intervals.expected_sum <= 0)
+    return message;
+  // A forecast samples the short failures in these intervals again.
+  const double work_time = std::max(
+      intervals.observed_sum - intervals.sample_count * survey.expected_delay *
+                                   factors.failure_rate * factors.repair_time,
+      intervals.observed_sum / 4);
+  // A neighbor may be the cause of a longer interval.
+  if (work_time > intervals.expected_sum &&
+      work_time <= 1.02 * neighbors.max_interval * intervals.sample_count)
+    return message;
+  factors.job_count = static_cast<std::uint32_t>(intervals.sample_count);
+  factors.cycle_time = static_cast<float>(work_time / intervals.expected_sum);
+  return message;
+}
+
+// Returns the interval between counts from which on it is a stop.
+double compute_stop_threshold(const LineRecord& line) {
+  const LinePace& pace = line.pace;
+  // The line may be far slower than its model.
+  const double factor = std::max(
+      0.75 * line.typical_interval / std::max(pace.mean_interval, 1.0), 1.0);
+  return factor *
+         std::max((pace.has_variable_cycle != 0 ? 8 : 2) * pace.mean_interval,
+                  1.5 * pace.max_interval);
+}
+
+void start_survey(Step& step) {
+  const LineModel model =
+      simulate_line(step, *step.get_view().find_record<LineRecord>());
+  step.erase_all_records<LineMemberRecord>();
+  auto& line = step.upsert_record<LineRecord>();
+  line.pace = model.pace;
+  close_count_window(step, line);
+  SurveyMessage message =
+      compute_factors(step, line, describe_uncounted_neighbors(step, model));
+  line.survey = {};
+  line.estimated_interval =
+      line.pace.mean_interval * message.factors.cycle_time;
+  message.max_delay = static_cast<float>(
+      std::max(compute_stop_threshold(line) - line.estimated_interval, 0.0));
+  for (const LineModel::Member& member : model.members) {
+    message.slack_time = static_cast<float>(member.slack_time);
+    step.send_message(member.object, 0, message);
+    for (const ObjectIndex device :
+         step.get_plant().objects[member.object].devices)
+      step.send_message(device, 0, message);
+  }
+}
+
+// A gap or a queue takes about two jobs to pass each station.
+void mark_uneven(LineRecord& line) {
+  line.uneven_count =
+      static_cast<std::uint8_t>(2 * std::max(line.pace.station_count, 1U) - 1);
+}
+
+void account_for_disturbance(const Step& step, const LineMemberRecord& member,
+                             LineRecord& line) {
+  if (member.disturbance_time < step.get_time() &&
+      static_cast<double>(step.get_time() - member.disturbance_time) >
+          kMinDisturbanceShare * line.pace.mean_interval)
+    mark_uneven(line);
+}
+
+void update_line_member(Step& step, ObjectIndex sender,
+                        const LineStatusMessage& message) {
+  auto& member = step.upsert_record<LineMemberRecord>(sender);
+  account_for_disturbance(step, member, step.upsert_record<LineRecord>());
+  member = {{static_cast<Distribution::Kind>(message.distribution_kind),
+             message.mean_time, message.first_shape, message.second_shape},
+            message.capacity,
+            message.is_removed,
+            message.is_disturbed ? step.get_time() : kMaxTime};
+}
+
+void query_line_neighbors(Step& step) {
+  const ObjectDefinition& station = step.get_object();
+  if (station.section.supplier != kNoObject) {
+    step.send_message(
+        station.section.supplier, 0,
+        {.kind = MessageKind::kSupplyQuery, .number = kHasWaitingPart});
+  }
+  // A reader grants no credit in advance.
+  for (std::size_t output = 0; output < station.count_regular_outputs();
+       ++output) {
+    if (!leads_to_reader(step, station.outputs[output])) continue;
+    step.send_message(
+        station.outputs[output].peer, 0,
+        {.kind = MessageKind::kSupplyQuery, .number = kHasFreeSlot});
+  }
+}
+
+void answer_neighbor_query(Step& step, ObjectIndex counter,
+                           std::uint32_t query) {
+  const std::uint32_t part_count = step.get_core().part_count;
+  const bool is_ready =
+      query == kHasFreeSlot
+          ? part_count < step.get_capacity() ||
+                step.has_type(ObjectType::kSink) ||
+                (part_count > 0 &&
+                 step.get_slot(part_count - 1).arrival_time == step.get_time())
+          : part_count > 0 && step.get_slot(0).stage == Stage::kFinished;
+  if (is_ready) return;
+  step.send_message(counter, 0,
+                    {.kind = MessageKind::kSupplyQuery, .flag = true});
+}
+
+void add_count_interval(const Step& step, double interval,
+                        std::int64_t increase, LineRecord& line) {
+  // Too much of the pace of several variable stations depends on their shapes.
+  // A feeder is usually blocked. If the model's never is, it lacks its queue.
+  if (line.pace.mean_interval <= 0 || line.uneven_count > 0 ||
+      (line.pace.has_variable_cycle != 0 && line.pace.station_count > 1) ||
+      (step.get_object().is_feeder && !line.was_blocked))
+    return;
+  if (interval < compute_stop_threshold(line)) {
+    line.window.job_count += static_cast<double>(increase);
+    line.window.job_time += interval;
+  } else if (increase == 1 &&
+             step.get_view().get_core().activity != Activity::kBlocked) {
+    line.window.stop_count += 1;
+    line.window.stop_time += std::max(interval - line.estimated_interval, 0.0);
+  }
+}
+
+}  // namespace
+
+void observe_count(Step& step, std::int64_t increase, bool is_continuous) {
+  const Core core = step.get_core();
+  const bool is_blocked = !has_space(step);
+  const bool is_measurable = is_continuous && !step.has_condition(kOffShift);
+  auto& line = step.upsert_record<LineRecord>();
+  CountWindow& window = line.window;
+  const Time clock =
+      step.get_time() -
+      core.activity_times[static_cast<std::size_t>(Activity::kOffShift)];
+  const auto interval =
+      static_cast<double>(clock - std::exchange(line.clock, clock));
+  const bool is_above_median =
+      interval > line.typical_interval * static_cast<double>(increase);
+  line.typical_interval =
+      std::max(line.typical_interval * (is_above_median ? 1.05 : 0.95),
+               line.pace.mean_interval);
+  line.was_blocked |= is_blocked;
+  step.get_view().visit_records<LineMemberRecord>(
+      [&](ObjectIndex, const LineMemberRecord& member) {
+        account_for_disturbance(step, member, line);
+      });
+  if (is_measurable) add_count_interval(step, interval, increase, line);
+  if (line.uneven_count > 0) --line.uneven_count;
+  if (is_blocked || !is_measurable || interval >= compute_stop_threshold(line))
+    mark_uneven(line);
+  query_line_neighbors(step);
+  if (increase > 1) ++window.multiple_increase_count;
+  if (++window.reading_count == kSurveyJobCount || line.time == kMinTime)
+    start_survey(step);
+}
+
+void observe_counted_job(Step& step) {
+  const auto* const found = step.get_view().find_record<LineRecord>();
+  if (found == nullptr) return;
+  LineRecord& line = step.modify_record(found);
+  line.variants[line.next_part_index] = step.get_slot(0).part.variant;
+  line.colors[line.next_part_index] = step.get_slot(0).part.color;
+  line.next_part_index = (line.next_part_index + 1) % kSurveyJobCount;
+}
+
+void report_line_status(Step& step) {
+  const auto* const record =
+      step.get_view().find_record<LineMembershipRecord>();
+  const bool is_disturbed = is_waiting_in_line(step, record->counter) ||
+                            has_known_stoppage(step, record->counter);
+  if (is_disturbed == (record->is_disturbed != 0) || !step.is_live()) return;
+  step.modify_record(record).is_disturbed = is_disturbed;
+  send_line_status(step, record->counter, is_disturbed);
+}
+
+void handle_estimation_message(Step& step, const Event& event) {
+  if (!step.is_live()) return;
+  const auto message = event.payload.decode<Message>();
+  if (message.kind == MessageKind::kSurvey) {
+    answer_survey(step, event.sender, event.payload.decode<SurveyMessage>());
+  } else if (message.kind == MessageKind::kSurveyReply) {
+    add_survey_reply(step, event.sender, event.payload.decode<SurveyReply>());
+  } else if (message.kind == MessageKind::kLineStatus) {
+    update_line_member(step, event.sender,
+                       event.payload.decode<LineStatusMessage>());
+  } else if (message.flag) {
+    mark_uneven(step.upsert_record<LineRecord>());
+  } else {
+    answer_neighbor_query(step, event.sender, message.number);
+  }
+}
+
+}  // namespace twinwarp::plant
