@@ -104,6 +104,8 @@ struct ClusterView {
   std::string limiting_source;
   // The monotonic time at which this node last learned that a wave had ended.
   Time round_time = kInfinitePast;
+  // The running time of the last directive.
+  Time directive_time = kInfinitePast;
   // Readings wait for these, and no route reaches them. The epoch probes them.
   std::set<NodeIndex> unreachable_primaries;
   // This node takes part in an activated epoch, and its peers respond.

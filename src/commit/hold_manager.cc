@@ -9,6 +9,12 @@
 namespace twinwarp {
 namespace {
 
+// A watermark that is less far beyond wall-clock, or beyond the stored one, is
+// not written, because a new coordinator starts max_hold afresh.
+constexpr Duration kMinStoredLead = kSecond;
+// Bounds the writes for sources whose watermarks are always in the future.
+constexpr Duration kWatermarkWriteInterval = 500 * kMillisecond;
+
 // These two keep the sources sorted, and move only pointers: thousands of
 // sources may register or close at once.
 void insert_source(const std::string& source, pb::ControlState& state) {
@@ -28,10 +34,27 @@ void erase_source(const std::string& source, pb::ControlState& state) {
   state.set_source_version(state.source_version() + 1);
 }
 
+// Keeps the newest kMaxNonHolderCount, of those from `oldest_time` on.
+void erase_old_closes(Time oldest_time, pb::ControlState& state) {
+  auto& closes = *state.mutable_source_closes();
+  const auto first_kept = std::find_if(
+      closes.end() - std::min<int>(closes.size(), kMaxNonHolderCount),
+      closes.end(), [oldest_time](const pb::SourceClose& close) {
+        return close.time() >= oldest_time;
+      });
+  closes.erase(closes.begin(), first_kept);
+}
+
 }  // namespace
 
 void HoldManager::start_epoch() {
   const pb::ControlState& state = proposer_.get_state();
+  for (int index = 0; index < state.hold_versions_size(); ++index) {
+    sources_.restore_hold(
+        state.sources(index),
+        {state.hold_versions(index), state.future_watermarks(index)},
+        proposer_.get_commit_time(), context_.get_running_time());
+  }
   sources_.reset_sources(
       {state.sources().begin(), state.sources().end()},
       {state.lost_sources().begin(), state.lost_sources().end()},
@@ -48,19 +71,27 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
   pb::HoldReply result;
   result.set_source_version(proposer_.get_state().source_version());
   const auto& holders = proposer_.get_state().sources();
+  const Time now = context_.get_running_time();
   std::vector<std::string> added_sources;
   for (const pb::HoldRequest::Entry& entry : request.entries()) {
     const std::string& source = entry.source();
-    if (std::binary_search(holders.begin(), holders.end(), source)) continue;
-    if (sources_.precedes_close(entry, proposer_.get_ballot())) {
-      result.add_closed_sources(source);
+    if (std::binary_search(holders.begin(), holders.end(), source)) {
+      // The hold must not expire before the request's report arrives.
+      sources_.record_report(source, {.wait_duration = kUndecidedWaitDuration},
+                             now);
       continue;
     }
+    if (refuse_closed_source(entry, result)) continue;
     if (holders.size() + std::ssize(added_sources) >= kMaxHolderCount) {
       result.add_refused_sources(source);
       continue;
     }
-    if (sources_.add_holder(source, commit_time, context_.get_running_time())) {
+    if (sources_.add_holder(source, commit_time, now,
+                            result.source_version())) {
+      sources_.record_report(source,
+                             {.watermark = entry.decided_time(),
+                              .source_version = result.source_version()},
+                             now);
       added_sources.push_back(source);
     }
   }
@@ -73,6 +104,25 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
         }
       },
       done);
+}
+
+bool HoldManager::refuse_closed_source(const pb::HoldRequest::Entry& entry,
+                                       pb::HoldReply& reply) const {
+  bool is_closed = sources_.precedes_close(entry, proposer_.get_ballot());
+  bool may_precede_close = false;
+  for (const pb::SourceClose& close : proposer_.get_state().source_closes()) {
+    if (close.source() != entry.source()) continue;
+    is_closed |=
+        close.time() >= clock_.get_bounded_time() - kDelayedRequestLifetime &&
+        std::ranges::count(close.watermarks(), entry.watermark()) > 0;
+    may_precede_close |= entry.arrival_time() < close.time();
+  }
+  if (is_closed) {
+    reply.add_closed_sources(entry.source());
+  } else if (may_precede_close) {
+    reply.add_aborted_sources(entry.source());
+  }
+  return is_closed || may_precede_close;
 }
 
 void HoldManager::close_source(const std::string& source,
@@ -88,7 +138,15 @@ void HoldManager::apply_pending_closes() {
   const Time now = context_.get_running_time();
   if (pending_closes_.empty() || now < next_close_time_) return;
   std::vector<std::string> removed_sources;
+  std::vector<pb::SourceClose> records;
   for (const auto& [source, done] : pending_closes_) {
+    pb::SourceClose& record = records.emplace_back();
+    record.set_source(source);
+    record.set_time(clock_.get_bounded_time());
+    for (const Time watermark :
+         sources_.list_current_watermarks(source, record.time())) {
+      record.add_watermarks(watermark);
+    }
     if (sources_.close_source(source, proposer_.get_state().source_version(),
                               now)) {
       removed_sources.push_back(source);
@@ -97,8 +155,6 @@ void HoldManager::apply_pending_closes() {
   auto finish_closes = [closes = std::exchange(pending_closes_, {})] {
     for (const auto& [source, done] : closes) done();
   };
-  if (removed_sources.empty())
-    return proposer_.confirm_leadership(std::move(finish_closes));
   next_close_time_ =
       now + std::min(kWriteIntervalPerLp * context_.model.lp_count,
                      context_.get_call_timeout() / 4);
@@ -107,14 +163,36 @@ void HoldManager::apply_pending_closes() {
         for (const std::string& source : removed_sources) {
           erase_source(source, state);
         }
+        state.mutable_source_closes()->Add(records.begin(), records.end());
       },
       std::move(finish_closes));
+}
+
+// A source may be silent until its watermark is due, so a new coordinator would
+// not learn that from the source.
+void HoldManager::store_future_watermarks() {
+  if (context_.get_running_time() < next_watermark_write_time_) return;
+  const Time now = clock_.get_bounded_time();
+  const auto& stored = proposer_.get_state().future_watermarks();
+  const std::vector<SourceTable::StoredHold> holds =
+      sources_.list_stored_holds(now);
+  bool has_advanced = false;
+  for (int index = 0; index < std::ssize(holds); ++index) {
+    const Time stored_time = index < stored.size() ? stored[index] : 0;
+    has_advanced |= holds[index].future_watermark >
+                    std::max(stored_time, now) + kMinStoredLead;
+  }
+  next_watermark_write_time_ =
+      context_.get_running_time() +
+      kWatermarkWriteInterval / (has_advanced ? 1 : 10);
+  if (has_advanced) write_sources([](pb::ControlState&) {}, [] {});
 }
 
 void HoldManager::supervise_sources(bool is_commit_stalled) {
   proposer_.set_lowest_watermark(
       std::min(sources_.find_lowest_watermark(), clock_.get_bounded_time()));
   apply_pending_closes();
+  store_future_watermarks();
   if (const auto stepped = clock_.get_stepped_time();
       stepped && sources_.confirms_clock_step(*stepped)) {
     clock_.accept_step();
@@ -160,10 +238,23 @@ void HoldManager::write_sources(
     absl::FunctionRef<void(pb::ControlState&)> update_holders,
     std::function<void()> done) {
   const std::vector<pb::SourceStatus>& lost = sources_.get_lost_sources();
+  const Time now = clock_.get_bounded_time();
   proposer_.write_state(
       [&](pb::ControlState& state) {
         update_holders(state);
         state.mutable_lost_sources()->Assign(lost.begin(), lost.end());
+        state.clear_hold_versions();
+        state.clear_future_watermarks();
+        for (const SourceTable::StoredHold& hold :
+             sources_.list_stored_holds(now)) {
+          state.add_hold_versions(hold.version);
+          state.add_future_watermarks(hold.future_watermark);
+        }
+        TWINWARP_CHECK(state.hold_versions_size() == state.sources_size());
+        // A watermark from before this time is no longer current.
+        erase_old_closes(
+            now - kDelayedRequestLifetime - context_.get_settings().max_ahead(),
+            state);
       },
       std::move(done));
 }

@@ -27,7 +27,7 @@ class HoldManager {
   // Loads the sources from the register, at the activation of the epoch.
   void start_epoch();
 
-  // A new holder starts at `commit_time`.
+  // A new holder starts at `commit_time`, or at its entry's decided_time.
   void hold_sources(const pb::HoldRequest& request, Time commit_time,
                     Callback<pb::HoldReply> reply);
   // Calls `done` once the register does not list `source`.
@@ -42,7 +42,12 @@ class HoldManager {
   bool add_status(pb::ClusterStatus& status) const;
 
  private:
+  // Returns whether a close keeps `entry` from starting a hold, and then adds
+  // its source to `reply`.
+  bool refuse_closed_source(const pb::HoldRequest::Entry& entry,
+                            pb::HoldReply& reply) const;
   void apply_pending_closes();
+  void store_future_watermarks();
   void write_sources(absl::FunctionRef<void(pb::ControlState&)> update_holders,
                      std::function<void()> done);
 
@@ -52,6 +57,7 @@ class HoldManager {
   SourceTable& sources_;
   std::vector<std::pair<std::string, std::function<void()>>> pending_closes_;
   Time next_close_time_ = kMinTime;
+  Time next_watermark_write_time_ = kMinTime;
 };
 
 }  // namespace twinwarp

@@ -35,23 +35,31 @@ pb::HoldRequest::Entry HoldRegistrar::create_entry(const std::string& source,
   entry.set_watermark(watermark);
   entry.set_epoch(view_.configuration.epoch());
   entry.set_source_version(view_.source_version);
+  entry.set_arrival_time(clock_.is_synchronized()
+                             ? clock_.get_time() -
+                                   context_.tasks.get_max_input_age()
+                             : kMinTime);
   return entry;
 }
 
 void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
-                                    Duration timeout, StatusCallback done) {
+                                    Duration timeout,
+                                    Callback<std::uint64_t> done) {
   const std::string& source = entry.source();
   if (!clock_.is_synchronized()) {
     return done(absl::UnavailableError(fmt::format(
         "node {} does not know the cluster's time yet", context_.get_index())));
   }
-  if (view_.holders.contains(source) || !is_current(entry.watermark())) {
-    return done(absl::OkStatus());
+  if (!is_current(entry.watermark())) return done(get_source_version());
+  if (is_hold_known(source)) {
+    record_renewal(source);
+    return done(get_source_version());
   }
-  const auto pending = std::make_shared<StatusCallback>(std::move(done));
+  const auto pending =
+      std::make_shared<Callback<std::uint64_t>>(std::move(done));
   const auto handle_reply = [this, source, pending](
                                 const absl::StatusOr<pb::HoldReply>& reply) {
-    const StatusCallback done = std::exchange(*pending, nullptr);
+    const Callback<std::uint64_t> done = std::exchange(*pending, nullptr);
     if (!done) return;
     if (!reply.ok()) return done(reply.status());
     if (std::ranges::count(reply->refused_sources(), source) > 0) {
@@ -59,11 +67,22 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
           "source \"{}\" cannot hold the commit point: {} sources already do",
           source, kMaxHolderCount)));
     }
-    if (reply->source_version() >= view_.source_version &&
-        std::ranges::count(reply->closed_sources(), source) == 0) {
-      view_.holders.insert(source);
+    if (std::ranges::count(reply->aborted_sources(), source) > 0) {
+      return done(absl::AbortedError(
+          fmt::format("the request may have arrived before source \"{}\" was "
+                      "closed; repeat it to start a new hold",
+                      source)));
     }
-    done(absl::OkStatus());
+    // No later hold may use the watermark of this request.
+    if (std::ranges::count(reply->closed_sources(), source) > 0)
+      return done(std::uint64_t{0});
+    replied_source_version_ =
+        std::max(replied_source_version_, reply->source_version());
+    if (reply->source_version() >= view_.source_version) {
+      view_.holders.insert(source);
+      record_renewal(source);
+    }
+    done(reply->source_version());
   };
   queued_.add_part({{entry}, {handle_reply}});
   context_.tasks.schedule_timer(timeout, [handle_reply] {
@@ -71,6 +90,30 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
         absl::UnavailableError("the coordinator did not answer in time"));
   });
   send_request();
+}
+
+void HoldRegistrar::start_epoch() {
+  replied_source_version_ = 0;
+  finish_request(absl::UnavailableError("new epoch"));
+}
+
+bool HoldRegistrar::is_hold_known(const std::string& source) const {
+  const auto renewal = renewal_times_.find(source);
+  return view_.holders.contains(source) && renewal != renewal_times_.end() &&
+         context_.clock.get_monotonic_time() - renewal->second <
+             get_max_hold(context_.get_settings(), source) / 2;
+}
+
+void HoldRegistrar::record_renewal(const std::string& source) {
+  renewal_times_[source] = context_.clock.get_monotonic_time();
+  if (renewal_times_.size() <= 2 * view_.holders.size()) return;
+  std::erase_if(renewal_times_, [this](const auto& renewal) {
+    return !view_.holders.contains(renewal.first);
+  });
+}
+
+std::uint64_t HoldRegistrar::get_source_version() const {
+  return std::max(view_.source_version, replied_source_version_);
 }
 
 bool HoldRegistrar::is_current(Time watermark) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -22,17 +23,18 @@ class HoldRegistrar {
   // Describes a request of `source` that arrives now.
   pb::HoldRequest::Entry create_entry(const std::string& source,
                                       Time watermark) const;
-  // Calls `done`, possibly at once, when the source is in the register, was
-  // closed after the request, or has no current watermark. Fails with
-  // kUnavailable, within `timeout`, if it should be repeated.
+  // Calls `done` with the source_version for the request's reports, possibly at
+  // once, when the source is in the register, was closed after the request, or
+  // has no current watermark. Fails with kUnavailable, within `timeout`, if it
+  // should be repeated, and with kAborted if only its client may repeat it.
   void register_source(const pb::HoldRequest::Entry& entry, Duration timeout,
-                       StatusCallback done);
+                       Callback<std::uint64_t> done);
 
   // Whether `watermark` is close enough to wall-clock to start a hold.
   bool is_current(Time watermark) const;
 
   // Gives up on the request to the last epoch's parent.
-  void start_epoch() { finish_request(absl::UnavailableError("new epoch")); }
+  void start_epoch();
 
  private:
   // Requests for holds, and who waits for their reply.
@@ -41,12 +43,21 @@ class HoldRegistrar {
     std::vector<Callback<pb::HoldReply>> waiters;
   };
 
+  // Whether `source` holds, and cannot have expired without this node's
+  // knowledge.
+  bool is_hold_known(const std::string& source) const;
+  void record_renewal(const std::string& source);
+  std::uint64_t get_source_version() const;
   void send_request();
   void finish_request(const absl::StatusOr<pb::HoldReply>& reply);
 
   const NodeContext& context_;
   ClusterView& view_;
   const ClusterClock& clock_;
+  // The monotonic time of each holder's last current watermark at this node.
+  std::map<std::string, Time> renewal_times_;
+  // The highest of this epoch's replies, which may overtake the waves.
+  std::uint64_t replied_source_version_ = 0;
   // One request is outstanding at a time.
   std::uint64_t request_id_ = 0;
   std::vector<Callback<pb::HoldReply>> sent_waiters_;

@@ -172,6 +172,7 @@ void RevisionSwitcher::finish_round() {
           std::max(clock_.get_bounded_time(), driver_.get_close_time()) +
           kSwitchLead;
       directive_.set_admission_limit(last_reading_time_);
+      driver_.set_admission_limited(true);
       driver_.set_time_limit(
           std::min(last_reading_time_, get_next_switch_time()));
       return start_round(Step::kLimiting);
@@ -182,6 +183,7 @@ void RevisionSwitcher::finish_round() {
       driver_.set_time_limit(get_next_switch_time());
       return start_round(Step::kReleasing);
     default:
+      driver_.set_admission_limited(false);
       step_ = Step::kIdle;
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <optional>
 
 #include "base/time.h"
@@ -8,13 +9,19 @@
 
 namespace twinwarp {
 
+// The wait_duration that a node reports repeatedly for an undecided request.
+// That of a failed request is longer.
+inline constexpr Duration kUndecidedWaitDuration = 200 * kMillisecond;
+
 // What a node tells the coordinator about a source.
 struct SourceReport {
+  // Requires: this report is empty or has the same source_version.
   void merge_report(const SourceReport& other) {
     watermark = std::max(watermark, other.watermark);
     clock_time = std::max(clock_time, other.clock_time);
     wait_duration = std::max(wait_duration, other.wait_duration);
     is_unregistered |= other.is_unregistered;
+    source_version = other.source_version;
   }
 
   // The source's readings through this time are decided.
@@ -26,6 +33,8 @@ struct SourceReport {
   Duration wait_duration = 0;
   // The request was too far from wall-clock to make the source a holder.
   bool is_unregistered = false;
+  // The report says nothing about a hold that started at a later version.
+  std::uint64_t source_version = 0;
 };
 
 inline void pack_source_report(const SourceReport& report,
@@ -34,11 +43,13 @@ inline void pack_source_report(const SourceReport& report,
   if (report.clock_time) entry.set_clock_time(*report.clock_time);
   entry.set_wait_duration(report.wait_duration);
   entry.set_is_unregistered(report.is_unregistered);
+  entry.set_source_version(report.source_version);
 }
 
 inline SourceReport unpack_source_report(const pb::Watermarks::Entry& entry) {
   SourceReport report{.wait_duration = entry.wait_duration(),
-                      .is_unregistered = entry.is_unregistered()};
+                      .is_unregistered = entry.is_unregistered(),
+                      .source_version = entry.source_version()};
   if (entry.has_time()) report.watermark = entry.time();
   if (entry.has_clock_time()) report.clock_time = entry.clock_time();
   return report;

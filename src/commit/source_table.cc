@@ -12,8 +12,6 @@ namespace {
 
 // How long a silent source that never held remains in the status.
 constexpr Duration kNonHolderLifetime = 10 * kMinute;
-// How long requests of a closed source may still arrive.
-constexpr Duration kDelayedRequestLifetime = 10 * kSecond;
 // How long timestamps must advance below the watermark to show a wrong clock.
 constexpr Duration kRegressionDuration = 500 * kMillisecond;
 constexpr int kRegressionCount = 4;
@@ -23,15 +21,20 @@ constexpr Duration kBurstDuration = 100 * kMillisecond;
 constexpr Duration kRegressionTolerance = 250 * kMillisecond;
 // The least decrease in lag that counts as catching up.
 constexpr Duration kMinimumProgress = 100 * kMillisecond;
+// How long successful requests can keep a source from advancing: one that has
+// its old watermark, and the next one.
+constexpr Duration kMaxWaitWithoutAdvance = 2 * kRequestTimeout;
 
-void add_recent_watermark(Time watermark, std::vector<Time>& watermarks) {
-  // An older one of a source that sends 16 requests a second is not current.
-  constexpr std::size_t kMaxRecentWatermarkCount = 32;
-  if (std::ranges::count(watermarks, watermark) > 0) return;
+// Returns whether `watermark` is new.
+bool add_recent_watermark(Time watermark, std::vector<Time>& watermarks) {
+  // At 10 requests a second, these cover more than the default max_hold.
+  constexpr std::size_t kMaxRecentWatermarkCount = 128;
+  if (std::ranges::count(watermarks, watermark) > 0) return false;
   if (watermarks.size() == kMaxRecentWatermarkCount) {
     watermarks.erase(watermarks.begin());
   }
   watermarks.push_back(watermark);
+  return true;
 }
 
 pb::SourceStatus create_source_status(const std::string& name, Time watermark,
@@ -61,9 +64,11 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
     // The last epoch may have lost the readings of an admitted watermark.
     set_limit(entry, std::max(entry.second.watermark, commit_time));
     if (entry.second.watermark >= commit_time) continue;
-    entry.second = {.watermark = commit_time,
-                    .limit = entry.second.limit,
-                    .recent_watermarks = entry.second.recent_watermarks};
+    Holder& holder = entry.second;
+    holder.watermark = commit_time;
+    holder.has_reported = false;
+    holder.has_clock_regressed = false;
+    holder.is_silent_since_epoch_start = false;
   }
   // The register may have lost the writes that had these versions.
   for (auto& [name, closed] : closed_sources_) closed.source_version = 0;
@@ -73,6 +78,48 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
     if (lost.watermark() >= commit_time) unlogged_losses_.insert(lost.name());
   }
   for (auto& [name, holder] : holders_) resume_hold(holder, running_time);
+}
+
+void SourceTable::restore_hold(const std::string& source,
+                               const StoredHold& stored, Time commit_time,
+                               Time running_time) {
+  // This node may remember an earlier hold from its last tenure.
+  if (const auto known = holders_.find(source);
+      known != holders_.end() && known->second.version != stored.version) {
+    erase_holder(known);
+  }
+  add_holder(source, commit_time, running_time, stored.version);
+  auto& entry = *holders_.find(source);
+  if (stored.future_watermark != 0 &&
+      stored.future_watermark > entry.second.watermark) {
+    set_watermark(entry, stored.future_watermark);
+    add_recent_watermark(stored.future_watermark,
+                         entry.second.recent_watermarks);
+    entry.second.has_reported = true;
+  }
+}
+
+std::vector<SourceTable::StoredHold> SourceTable::list_stored_holds(
+    Time now) const {
+  std::vector<StoredHold> holds;
+  holds.reserve(holders_.size());
+  for (const auto& [name, holder] : holders_) {
+    const bool is_future = holder.watermark > now &&
+                           !is_too_far_ahead(holder.watermark, now, settings_);
+    holds.push_back({holder.version, is_future ? holder.watermark : 0});
+  }
+  return holds;
+}
+
+std::vector<Time> SourceTable::list_current_watermarks(
+    const std::string& source, Time now) const {
+  const auto holder = holders_.find(source);
+  if (holder == holders_.end()) return {};
+  std::vector<Time> watermarks = holder->second.recent_watermarks;
+  std::erase_if(watermarks, [now](Time watermark) {
+    return watermark < now - kCurrentSourceLag;
+  });
+  return watermarks;
 }
 
 Time SourceTable::find_lowest_watermark() const {
@@ -87,9 +134,10 @@ void SourceTable::extend_holds(Time running_time) {
 }
 
 bool SourceTable::add_holder(const std::string& source, Time commit_time,
-                             Time running_time) {
+                             Time running_time, std::uint64_t source_version) {
   const auto [entry, is_new] = holders_.try_emplace(source);
   if (!is_new) return false;
+  entry->second.version = source_version;
   set_watermark(*entry, commit_time);
   restart_hold(entry->second, running_time);
   erase_lost_source(source);
@@ -161,13 +209,22 @@ void SourceTable::record_report(const std::string& source,
     holder.wait_end_time =
         std::max(holder.wait_end_time, running_time + report.wait_duration);
   }
-  if (!report.watermark && !report.clock_time) return;
-  if (report.watermark) {
-    add_recent_watermark(*report.watermark, holder.recent_watermarks);
+  if (report.wait_duration > kUndecidedWaitDuration) {
+    holder.retry_end_time = holder.wait_end_time;
   }
+  if (report.source_version < holder.version ||
+      (!report.watermark && !report.clock_time)) {
+    return;
+  }
+  const bool is_repeat =
+      report.watermark &&
+      !add_recent_watermark(*report.watermark, holder.recent_watermarks);
   holder.clock_time = report.clock_time;
-  if (report.clock_time && *report.clock_time < holder.watermark &&
-      holder.has_reported) {
+  // A source that allows for more disorder lowers its watermarks, by up to
+  // kCurrentSourceLag.
+  if (report.clock_time && holder.has_reported &&
+      *report.clock_time < holder.watermark - kCurrentSourceLag) {
+    if (is_repeat) return;
     return detect_regression(holder, *report.clock_time, running_time);
   }
   holder.regression.reset();
@@ -275,11 +332,15 @@ std::vector<pb::SourceStatus> SourceTable::get_statuses(Time now) const {
 }
 
 void SourceTable::restart_hold(Holder& holder, Time running_time) {
+  // Frequent short interruptions must not excuse the source's own lag.
+  if (running_time - holder.evaluation_time >= kClientRetryDuration)
+    holder.own_lag = 0;
   holder.evaluation_time = running_time;
   holder.advance_time = holder.own_time;
-  // The next evaluation reduces it to the whole lag.
-  holder.excused_lag = kMaxTime / 2;
-  holder.catch_up.reset();
+  holder.wait_without_advance = 0;
+  holder.was_interrupted = true;
+  if (holder.catch_up && !std::exchange(holder.is_catch_up_restarted, true))
+    holder.catch_up.reset();
 }
 
 // If every epoch restarted the timeout, frequent epochs would let a dead source
@@ -316,17 +377,34 @@ void SourceTable::detect_regression(Holder& holder, Time clock_time,
       running_time - series->start_time >= kRegressionDuration;
 }
 
+Duration SourceTable::take_wait_duration(Holder& holder,
+                                         Time running_time) const {
+  const Time start_time = holder.evaluation_time;
+  TWINWARP_CHECK(start_time <= running_time);
+  const Duration duration =
+      std::clamp(holder.wait_end_time, start_time, running_time) - start_time;
+  // Overload queues the requests of all holders but the lowest.
+  if (holder.retry_end_time > start_time ||
+      (is_overloaded_ && holder.limit > limits_.begin()->first)) {
+    holder.wait_without_advance = 0;
+    return duration;
+  }
+  holder.wait_without_advance += duration;
+  return holder.wait_without_advance <= kMaxWaitWithoutAdvance ? duration : 0;
+}
+
 bool SourceTable::evaluate_hold(Holder& holder, Duration max_hold, Time now,
                                 Time running_time) const {
   if (holder.has_clock_regressed) return false;
+  const Duration wait_duration = take_wait_duration(holder, running_time);
   const Time start_time = std::exchange(holder.evaluation_time, running_time);
-  TWINWARP_CHECK(start_time <= running_time);
-  const Duration wait_duration =
-      std::clamp(holder.wait_end_time, start_time, running_time) - start_time;
   holder.own_time += running_time - start_time - wait_duration;
   const Duration lag = now - std::min(holder.watermark, now);
+  if (std::exchange(holder.was_interrupted, false))
+    holder.excused_lag = lag - std::min(holder.own_lag, lag);
   holder.excused_lag =
       is_overloaded_ ? lag : std::min(holder.excused_lag + wait_duration, lag);
+  holder.own_lag = lag - holder.excused_lag;
 
   const bool has_advanced = std::exchange(holder.has_advanced, false);
   if ((!has_advanced && lag > kCurrentSourceLag) ||
@@ -334,15 +412,18 @@ bool SourceTable::evaluate_hold(Holder& holder, Duration max_hold, Time now,
     return holder.own_time - holder.advance_time <= max_hold;
   }
   holder.advance_time = holder.own_time;
+  holder.wait_without_advance = 0;
   holder.is_silent_since_epoch_start = false;
 
-  const Duration own_lag = lag - holder.excused_lag;
+  const Duration own_lag = holder.own_lag;
   if (own_lag <= kCurrentSourceLag + max_hold) {
     holder.catch_up.reset();
+    holder.is_catch_up_restarted = false;
     return true;
   }
   if (!holder.catch_up ||
       own_lag <= holder.catch_up->own_lag - kMinimumProgress) {
+    if (holder.catch_up) holder.is_catch_up_restarted = false;
     holder.catch_up = {own_lag, holder.own_time + max_hold / 2};
   }
   return holder.own_time <= holder.catch_up->deadline;

@@ -16,6 +16,8 @@ namespace twinwarp {
 
 // A source is current while its watermark is within this of wall-clock.
 inline constexpr Duration kCurrentSourceLag = 2 * kSecond;
+// How long requests of a closed source may still arrive.
+inline constexpr Duration kDelayedRequestLifetime = 10 * kSecond;
 
 inline constexpr int kMaxHolderCount = 10000;
 // The limit for lost sources, and for those that never held.
@@ -38,6 +40,12 @@ class SourceTable {
     Time watermark = 0;
   };
 
+  // What the register keeps of a hold; see pb::ControlState.
+  struct StoredHold {
+    std::uint64_t version = 0;
+    Time future_watermark = 0;
+  };
+
   // `settings` must outlive the table.
   explicit SourceTable(const pb::Settings& settings) : settings_(settings) {}
 
@@ -47,6 +55,14 @@ class SourceTable {
   void reset_sources(const std::vector<std::string>& holders,
                      std::vector<pb::SourceStatus> lost_sources,
                      Time commit_time, Time running_time);
+  // Adopts the register's record of a holder. Call it before reset_sources.
+  void restore_hold(const std::string& source, const StoredHold& stored,
+                    Time commit_time, Time running_time);
+  // Sorted by the holder's name.
+  std::vector<StoredHold> list_stored_holds(Time now) const;
+  // The recent watermarks of a holder that could still start a hold.
+  std::vector<Time> list_current_watermarks(const std::string& source,
+                                            Time now) const;
   // Of the holders' durable watermarks; kMaxTime without a holder.
   Time find_lowest_watermark() const;
   // Starts max_hold afresh after a stall that was not the sources' fault.
@@ -55,9 +71,10 @@ class SourceTable {
   // source may be behind because another one on its machine waits.
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
-  // Returns false if `source` already holds.
+  // Returns false if `source` already holds. `source_version` is the
+  // register's.
   bool add_holder(const std::string& source, Time commit_time,
-                  Time running_time);
+                  Time running_time, std::uint64_t source_version = 0);
   // Returns false if `source` neither held nor was lost. `source_version` is
   // that of the register before the close.
   bool close_source(const std::string& source, std::uint64_t source_version,
@@ -119,6 +136,8 @@ class SourceTable {
     Duration deadline;
   };
   struct Holder {
+    // The source_version at the start of the hold.
+    std::uint64_t version = 0;
     Time watermark = kMinTime;
     // The maximum of `watermark` and the admitted watermarks.
     Time limit = kMinTime;
@@ -137,6 +156,11 @@ class SourceTable {
     // waits for the cluster.
     Time evaluation_time = 0;
     Time wait_end_time = kMinTime;
+    // The same, for failed requests only.
+    Time retry_end_time = kMinTime;
+    // How long it has waited since it last advanced or was current, a request
+    // failed, or the cluster was interrupted.
+    Duration wait_without_advance = 0;
     // The running time during which the source did not wait for the cluster.
     Duration own_time = 0;
     // The own_time at which it last advanced or was current.
@@ -145,7 +169,13 @@ class SourceTable {
     bool is_silent_since_epoch_start = false;
     // The part of its lag that the cluster caused.
     Duration excused_lag = 0;
+    // The remainder, at the last evaluation.
+    Duration own_lag = 0;
+    // Whether the next evaluation excuses any growth of the lag.
+    bool was_interrupted = false;
     std::optional<CatchUpTarget> catch_up;
+    // Whether an interruption has restarted catch_up since the last progress.
+    bool is_catch_up_restarted = false;
   };
   // A source whose watermarks are too far from wall-clock for it to hold.
   struct NonHolder {
@@ -162,6 +192,8 @@ class SourceTable {
 
   static void restart_hold(Holder& holder, Time running_time);
   static void resume_hold(Holder& holder, Time running_time);
+  // Returns the part of the time since the last evaluation that is excused.
+  Duration take_wait_duration(Holder& holder, Time running_time) const;
   static void detect_regression(Holder& holder, Time clock_time,
                                 Time running_time);
   // Returns whether `holder` may go on holding.

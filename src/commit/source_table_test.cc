@@ -145,5 +145,48 @@ TEST_F(SourceTableTest, TwoBurstsOfDelayedRequestsAreNoClockStep) {
   EXPECT_EQ(get_state(), "current");
 }
 
+TEST_F(SourceTableTest, SlowRequestsDoNotKeepTheHoldOfAConstantWatermark) {
+  run_until(20 * kSecond, [this](Time now) {
+    table_.record_report("gateway", {.wait_duration = 2 * kFlushInterval}, now);
+    return 1;
+  });
+  EXPECT_EQ(get_state(), "expired");
+}
+
+TEST_F(SourceTableTest, SlowRequestsThatAdvanceOrFailKeepTheHold) {
+  for (const bool is_failing : {false, true}) {
+    run_until(now_ + 2 * kMinute, [&](Time now) {
+      const bool has_failed = is_failing && now % (4 * kSecond) == 0;
+      table_.record_report(
+          "gateway",
+          {.wait_duration = has_failed ? 3 * kSecond : 2 * kFlushInterval},
+          now);
+      return std::min(now, 2 * kMinute) / (4 * kSecond);
+    });
+    EXPECT_EQ(get_state(), "behind");
+  }
+}
+
+TEST_F(SourceTableTest, LaggingSourceExpiresDespiteFrequentEpochs) {
+  while (now_ < 40 * kSecond && get_state() != "expired") {
+    table_.reset_sources({"gateway"}, {}, now_ / 20, now_);
+    table_.extend_holds(now_);
+    run_until(now_ + 4 * kSecond, [](Time now) { return now / 20; });
+  }
+  EXPECT_EQ(get_state(), "expired");
+}
+
+TEST_F(SourceTableTest, LargerDisorderIsNoClockStep) {
+  run_until(10 * kSecond, [](Time now) { return now; });
+  run_until(15 * kSecond, [](Time now) { return now - 1550 * kMillisecond; });
+  EXPECT_EQ(get_state(), "current");
+}
+
+TEST_F(SourceTableTest, EvenlyDelayedDuplicatesAreNoClockStep) {
+  run_until(10 * kSecond, [](Time now) { return now; });
+  run_until(15 * kSecond, [](Time now) { return now - 8 * kSecond; });
+  EXPECT_EQ(get_state(), "behind");
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "commit/source_table.h"
 #include "membership/placement.h"
 
 namespace twinwarp {
@@ -16,13 +17,16 @@ constexpr Duration kSendInterval = 60 * kMillisecond;
 
 WatermarkRelay::WatermarkRelay(
     const NodeContext& context, const ClusterView& view,
+    const ClusterClock& clock,
     std::function<void(const pb::Watermarks&)> deliver)
     : context_(context),
       view_(view),
+      clock_(clock),
       deliver_(std::move(deliver)),
       unsent_(
           [](SourceReports& total, std::pair<std::string, SourceReport> entry) {
-            total[std::move(entry.first)].merge_report(entry.second);
+            total[{std::move(entry.first), entry.second.source_version}]
+                .merge_report(entry.second);
           }) {
   context.messenger.register_receiver<pb::Watermarks>(
       [this](Peer peer, pb::Watermarks& watermarks) {
@@ -40,10 +44,16 @@ WatermarkRelay::WatermarkRelay(
 
 void WatermarkRelay::publish_report(const std::string& source,
                                     const SourceReport& report) {
-  if (report.watermark) {
+  // A repeat could reach a hold that starts after the clock is corrected.
+  if (report.watermark &&
+      !is_too_far_ahead(*report.watermark, clock_.get_time(),
+                        context_.get_settings())) {
     if (Published& last = published_[source];
-        report.watermark >= last.report.watermark) {
-      last = {{report.watermark, report.clock_time},
+        report.watermark >= last.report.watermark ||
+        report.source_version > last.report.source_version) {
+      last = {{.watermark = report.watermark,
+               .clock_time = report.clock_time,
+               .source_version = report.source_version},
               context_.get_running_time()};
     }
   }
@@ -67,9 +77,9 @@ void WatermarkRelay::flush_watermarks() {
   next_send_time_ = now + kSendInterval;
   if (!unsent_.has_parts()) return;
   pb::Watermarks watermarks;
-  for (const auto& [source, report] : unsent_.take_total()) {
+  for (const auto& [key, report] : unsent_.take_total()) {
     pb::Watermarks::Entry& entry = *watermarks.add_entries();
-    entry.set_source(source);
+    entry.set_source(key.first);
     pack_source_report(report, entry);
   }
   if (is_root) {

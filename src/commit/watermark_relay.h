@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_view.h"
 #include "cluster/node_context.h"
+#include "commit/cluster_clock.h"
 #include "commit/source_report.h"
 #include "rpc/reduction.h"
 
@@ -16,6 +17,7 @@ class WatermarkRelay {
  public:
   // `deliver` receives the watermarks while this node is the root.
   WatermarkRelay(const NodeContext& context, const ClusterView& view,
+                 const ClusterClock& clock,
                  std::function<void(const pb::Watermarks&)> deliver);
 
   void publish_report(const std::string& source, const SourceReport& report);
@@ -31,10 +33,13 @@ class WatermarkRelay {
     Time running_time = 0;
   };
 
-  using SourceReports = std::map<std::string, SourceReport>;
+  // Keyed by source and SourceReport::source_version.
+  using SourceReports =
+      std::map<std::pair<std::string, std::uint64_t>, SourceReport>;
 
   const NodeContext& context_;
   const ClusterView& view_;
+  const ClusterClock& clock_;
   const std::function<void(const pb::Watermarks&)> deliver_;
   std::map<std::string, Published> published_;
   Reduction<SourceReports, std::pair<std::string, SourceReport>> unsent_;

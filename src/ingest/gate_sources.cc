@@ -28,6 +28,7 @@ GateSources::GateSources(const NodeContext& context, const ClusterView& view)
         for (const pb::GateBindings::Entry& entry : message.entries()) {
           if (merge_entry(entry)) unstored_sensors_.insert(entry.sensor());
         }
+        store_bindings();
       });
 }
 
@@ -45,6 +46,11 @@ void GateSources::record_reading(const std::string& source,
   unsent_sensors_.insert(reading.sensor);
 }
 
+void GateSources::flush_changes() {
+  send_bindings(std::exchange(unsent_sensors_, {}), Lane::kLive);
+  store_bindings();
+}
+
 void GateSources::tick() {
   const Time now = context_.get_running_time();
   if (!view_.is_connected) next_flush_time_ = now + kGateFlushInterval;
@@ -52,10 +58,14 @@ void GateSources::tick() {
   next_flush_time_ = now + kGateFlushInterval;
   if (const std::uint64_t epoch = view_.configuration.epoch();
       std::exchange(sent_epoch_, epoch) != epoch) {
+    std::set<SensorIndex> sensors;
     for (const auto& [sensor, binding] : bindings_)
-      unsent_sensors_.insert(unsent_sensors_.end(), sensor);
+      sensors.insert(sensors.end(), sensor);
+    send_bindings(sensors, Lane::kBulk);
   }
-  send_bindings(std::exchange(unsent_sensors_, {}));
+}
+
+void GateSources::store_bindings() {
   if (unstored_sensors_.empty()) return;
   WriteBatch batch;
   for (const SensorIndex sensor : std::exchange(unstored_sensors_, {})) {
@@ -83,16 +93,20 @@ ReadingSet GateSources::create_outage_readings(
         gate->second = reading;
     };
     const Segment& tail = replicas.find_replica(lp)->tail;
-    std::ranges::for_each(tail.checkpoint.last_readings, record_last);
     absl::flat_hash_set<SensorIndex> pending;
     for (const auto& gate : gates) pending.insert(gate.first);
+    ReadingSet newest;
     tail.readings.search_backward(
         kMaxTime, [&](SensorIndex sensor) { return pending.contains(sensor); },
         [&](const Reading& reading) {
-          record_last(reading);
-          pending.erase(reading.sensor);
+          newest.insert(reading);
+          // An earlier reading decides whether a resend is outdated.
+          if (!reading.value.is_resent()) pending.erase(reading.sensor);
           return !pending.empty();
         });
+    std::vector<Reading> effective = tail.checkpoint.last_readings;
+    update_last_readings(get_readings_after(newest, kMinTime), effective);
+    std::ranges::for_each(effective, record_last);
     for (const auto& [sensor, last] : gates) {
       if (last.value.get_type() == Value::Type::kBadQuality) continue;
       outages.insert({std::max(closed_time, last.time) + 1, sensor,
@@ -110,7 +124,8 @@ bool GateSources::merge_entry(const pb::GateBindings::Entry& entry) {
   return true;
 }
 
-void GateSources::send_bindings(const std::set<SensorIndex>& sensors) const {
+void GateSources::send_bindings(const std::set<SensorIndex>& sensors,
+                                Lane lane) const {
   std::map<NodeIndex, pb::GateBindings> messages;
   for (const SensorIndex sensor : sensors) {
     for (const NodeIndex node : get_replicas(
@@ -120,7 +135,7 @@ void GateSources::send_bindings(const std::set<SensorIndex>& sensors) const {
     }
   }
   for (const auto& [node, message] : messages) {
-    context_.messenger.send_message(node, message, Lane::kBulk);
+    context_.messenger.send_message(node, message, lane);
   }
 }
 

@@ -24,7 +24,7 @@ inline bool is_outage_reading(const Reading& reading) {
 
 // Remembers which source feeds each sensor whose silence means no production,
 // so that the silence of the source itself can be logged as bad quality.
-// Each replica stores this, shortly after the reading that changes it.
+// Each replica stores this, before the reading that changes it.
 class GateSources {
  public:
   GateSources(const NodeContext& context, const ClusterView& view);
@@ -32,7 +32,11 @@ class GateSources {
   // On the primary. `source` is empty for an anonymous writer.
   void record_reading(const std::string& source, const Reading& reading);
 
-  // Stores the changes and sends them to the replicas.
+  // Stores the changes and sends them to the replicas. Call it before their
+  // readings are written: links and disks keep that order.
+  void flush_changes();
+
+  // Sends all bindings to the replicas of a new epoch.
   void tick();
 
   // Returns a bad-quality reading, after `closed_time` and after its last
@@ -51,7 +55,8 @@ class GateSources {
 
   // Returns whether `entry` replaced an older one.
   bool merge_entry(const pb::GateBindings::Entry& entry);
-  void send_bindings(const std::set<SensorIndex>& sensors) const;
+  void send_bindings(const std::set<SensorIndex>& sensors, Lane lane) const;
+  void store_bindings();
 
   const NodeContext& context_;
   const ClusterView& view_;

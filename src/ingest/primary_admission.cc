@@ -171,12 +171,13 @@ void PrimaryAdmission::decide_readings(
       }
     }
   }
-  store_readings(admitted);
   for (const Reading& reading : admitted) {
     if (context_.model.model->is_silence_significant(reading.sensor)) {
       gate_sources_.record_reading(request.source, reading);
     }
   }
+  gate_sources_.flush_changes();
+  store_readings(admitted);
   grants_.revoke_grant(deferred_time);
   // Reports and grants wait for the readings before their time, so those need
   // not be durable.

@@ -15,7 +15,7 @@ namespace twinwarp {
 namespace {
 
 // A source whose request is undecided for this long waits for the cluster.
-constexpr Duration kWaitReportInterval = 100 * kMillisecond;
+constexpr Duration kWaitReportInterval = kUndecidedWaitDuration / 2;
 
 bool has_watermark(const IngestBatch& batch) {
   return !batch.source.empty() && batch.get_watermark().has_value();
@@ -46,6 +46,8 @@ void ReadingRouter::submit_readings(IngestBatch batch, RetrySchedule retries,
       has_watermark(submitted)) {
     submission->hold = registrar_.create_entry(
         submitted.source, submitted.get_watermark().value_or(kMinTime));
+    submission->hold.set_decided_time(
+        find_decided_time(*submission).value_or(kMinTime));
   }
   start_submission(submission);
 }
@@ -66,20 +68,29 @@ void ReadingRouter::report_refusal(const std::string& source) {
 
 void ReadingRouter::start_submission(
     const std::shared_ptr<Submission>& submission) {
-  const auto start_routing = [this, submission](const absl::Status& status) {
-    if (absl::IsUnavailable(status)) {
-      return schedule_retry(
-          submission, std::string(status.message()),
-          [this, submission] { start_submission(submission); });
-    }
-    if (!status.ok()) return call_once(submission->done, status);
-    if (submission->undecided_count == 0) return finish_submission(submission);
-    Part part{submission,
-              std::vector<std::uint32_t>(submission->undecided_count)};
-    std::iota(part.positions.begin(), part.positions.end(), 0);
-    route_part(std::move(part));
-  };
-  if (!has_watermark(submission->batch)) return start_routing(absl::OkStatus());
+  const auto start_routing =
+      [this, submission](const absl::StatusOr<std::uint64_t>& source_version) {
+        const absl::Status& status = source_version.status();
+        if (absl::IsAborted(status)) {
+          return fail_submission(*submission,
+                                 absl::UnavailableError(status.message()));
+        }
+        if (absl::IsUnavailable(status)) {
+          return schedule_retry(
+              submission, std::string(status.message()),
+              [this, submission] { start_submission(submission); });
+        }
+        if (!status.ok()) return call_once(submission->done, status);
+        submission->source_version = *source_version;
+        if (submission->undecided_count == 0)
+          return finish_submission(submission);
+        Part part{submission,
+                  std::vector<std::uint32_t>(submission->undecided_count)};
+        std::iota(part.positions.begin(), part.positions.end(), 0);
+        route_part(std::move(part));
+      };
+  if (!has_watermark(submission->batch))
+    return start_routing(view_.source_version);
   submission->is_unregistered =
       !registrar_.is_current(submission->hold.watermark());
   registrar_.register_source(submission->hold, get_remaining_time(*submission),
@@ -139,7 +150,7 @@ void ReadingRouter::tick() {
     const auto submission = wait_reports_.front().second.lock();
     wait_reports_.pop_front();
     if (!submission || !submission->done) continue;
-    report_waiting(*submission, 2 * kWaitReportInterval);
+    report_waiting(*submission, kUndecidedWaitDuration);
     wait_reports_.emplace_back(now + kWaitReportInterval, submission);
   }
 }
@@ -248,7 +259,7 @@ void ReadingRouter::finish_submission(
   // restart. And a source that is answered by a node that is cut off would not
   // turn to another node, and would lose its hold.
   if (view_.configuration.epoch() == 0 ||
-      (has_watermark(batch) && !view_.is_connected)) {
+      (has_watermark(batch) && !can_deliver_watermark(batch.source))) {
     return schedule_retry(
         submission,
         fmt::format("node {} cannot reach the cluster", context_.get_index()),
@@ -258,7 +269,8 @@ void ReadingRouter::finish_submission(
       .watermark = batch.get_watermark(),
       .clock_time = batch.watermark ? batch.watermark
                                     : batch.derived_watermark.clock_time,
-      .is_unregistered = submission->is_unregistered};
+      .is_unregistered = submission->is_unregistered,
+      .source_version = submission->source_version.value_or(0)};
   if (!batch.source.empty() && (report.watermark || report.clock_time)) {
     relay_.publish_report(batch.source, report);
   }
@@ -280,18 +292,37 @@ void ReadingRouter::fail_submission(Submission& submission,
 
 void ReadingRouter::report_waiting(const Submission& submission,
                                    Duration wait_duration) {
-  const IngestBatch& batch = submission.batch;
   SourceReport report{.wait_duration = wait_duration};
-  if (std::optional<Time> watermark = batch.get_watermark()) {
+  if (submission.source_version) {
+    report.watermark = find_decided_time(submission);
+    report.source_version = *submission.source_version;
+  }
+  relay_.publish_report(submission.batch.source, report);
+}
+
+std::optional<Time> ReadingRouter::find_decided_time(
+    const Submission& submission) {
+  const IngestBatch& batch = submission.batch;
+  std::optional<Time> watermark = batch.get_watermark();
+  if (watermark) {
     for (std::size_t index = 0; index < batch.readings.size(); ++index) {
       if (!submission.is_decided[index] &&
           batch.readings[index].time <= *watermark) {
         watermark = std::max(batch.readings[index].time, kInfinitePast) - 1;
       }
     }
-    report.watermark = watermark;
   }
-  relay_.publish_report(batch.source, report);
+  return watermark;
+}
+
+// Nodes that are cut off together respond to each other, but get no waves.
+bool ReadingRouter::can_deliver_watermark(const std::string& source) const {
+  const pb::Settings& settings = context_.get_settings();
+  const Duration timeout = std::clamp(get_max_hold(settings, source) / 4,
+                                      kSecond, kDirectiveTimeout);
+  return view_.is_connected &&
+         context_.get_running_time() - view_.directive_time <
+             timeout + settings.round_interval();
 }
 
 void ReadingRouter::schedule_retry(

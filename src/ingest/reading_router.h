@@ -56,6 +56,8 @@ class ReadingRouter {
     bool is_watermark_forwarded = false;
     // As in SourceReport.
     bool is_unregistered = true;
+    // As in SourceReport. Empty while the source is being registered.
+    std::optional<std::uint64_t> source_version;
     // Of a batch with a watermark.
     pb::HoldRequest::Entry hold;
   };
@@ -80,6 +82,11 @@ class ReadingRouter {
   // Tells the coordinator that the source waits for `wait_duration`, and
   // advances its watermark over the readings that are decided.
   void report_waiting(const Submission& submission, Duration wait_duration);
+  // The watermark, but before the readings that are undecided.
+  static std::optional<Time> find_decided_time(const Submission& submission);
+  // Whether a watermark reaches a coordinator well before the hold would
+  // expire.
+  bool can_deliver_watermark(const std::string& source) const;
   // Runs `retry` after a delay, or fails the submission at its deadline.
   void schedule_retry(const std::shared_ptr<Submission>& submission,
                       const std::string& failure_reason, TaskQueue::Task retry);

@@ -46,7 +46,11 @@ SensorHistories search_histories(std::span<const Reading> candidates,
     SensorHistory& history = histories[stored.sensor];
     if (!history.last) history.last = stored;
     if (is_outage_reading(stored)) return true;
-    if (!history.newest) history.newest = stored;
+    if (!history.newest ||
+        (!has_bad_quality(stored) &&
+         history.newest->is_outdated_by(stored.get_original_time()))) {
+      history.newest = stored;
+    }
     if (stored.value == candidate.value.with_original_time(candidate.time))
       history.resend = stored;
     if (history.resend || stored.time < candidate.time)

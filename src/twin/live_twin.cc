@@ -19,7 +19,7 @@ LiveTwin::LiveTwin(const NodeContext& context)
       coordinator_(context),
       operator_client_(context),
       registrar_(context, state_.view, state_.clock),
-      relay_(context, state_.view,
+      relay_(context, state_.view, state_.clock,
              [this](const pb::Watermarks& watermarks) {
                if (control_node_) control_node_->record_watermarks(watermarks);
              }),

@@ -13,6 +13,8 @@ namespace {
 // The error of the cluster's time that a node tolerates when it first learns
 // it.
 constexpr Duration kMaxDirectiveDelay = 500 * kMillisecond;
+// Long enough for the event loop to poll every connection.
+constexpr Duration kDirectiveDeferral = 2 * kMillisecond;
 
 }  // namespace
 
@@ -36,7 +38,7 @@ void Participant::tick() {
   const Time now = context_.get_running_time();
   const bool is_connected = epoch_ && epoch_->is_connected();
   state_.view.is_connected = is_connected && epoch_->is_active();
-  if (is_connected && now - directive_time_ < kDirectiveTimeout) {
+  if (is_connected && now - state_.view.directive_time < kDirectiveTimeout) {
     next_join_time_ = now + context_.get_failure_timeout();
     join_interval_ = 0;
   } else if (now >= next_join_time_) {
@@ -57,7 +59,7 @@ NodeStatistics Participant::get_statistics() const {
   // Peers also answer while no quorum exists, but waves stop.
   statistics.is_ready =
       state_.view.is_connected &&
-      context_.get_running_time() - directive_time_ <
+      context_.get_running_time() - state_.view.directive_time <
           kDirectiveTimeout + context_.get_settings().round_interval();
   return statistics;
 }
@@ -65,7 +67,7 @@ NodeStatistics Participant::get_statistics() const {
 void Participant::register_handlers() {
   Messenger& messenger = context_.messenger;
   messenger.register_receiver<pb::Directive>(
-      [this](Peer, pb::Directive& directive) { handle_directive(directive); });
+      [this](Peer, pb::Directive& directive) { receive_directive(directive); });
   messenger.register_receiver<pb::Report>(
       [this](Peer peer, pb::Report& report) {
         if (Epoch* epoch = find_epoch(report.epoch())) {
@@ -151,6 +153,20 @@ Epoch* Participant::find_epoch(std::uint64_t number) const {
   return epoch_ && epoch_->get_number() == number ? epoch_.get() : nullptr;
 }
 
+// After a suspension, the connections are read in any order. A wave must not
+// close the time of a reading that arrived before it.
+void Participant::receive_directive(pb::Directive& directive) {
+  if (deferred_directives_.empty()) {
+    if (!directive.has_wave() || context_.tasks.get_max_input_age() == 0)
+      return handle_directive(directive);
+    context_.tasks.schedule_timer(kDirectiveDeferral, [this] {
+      for (pb::Directive& deferred : std::exchange(deferred_directives_, {}))
+        handle_directive(deferred);
+    });
+  }
+  deferred_directives_.push_back(std::move(directive));
+}
+
 void Participant::handle_directive(pb::Directive& directive) {
   const Time cluster_time = directive.now();
   bool is_recent = false;
@@ -173,10 +189,11 @@ void Participant::handle_directive(pb::Directive& directive) {
   } else {
     return;
   }
-  directive_time_ = context_.get_running_time();
+  state_.view.directive_time = context_.get_running_time();
   if (epoch_->get_parent() != context_.get_index()) {
     state_.clock.set_time(cluster_time, is_recent);
-    context_.backoff.get_delays().adopt_delays(directive, directive_time_);
+    context_.backoff.get_delays().adopt_delays(directive,
+                                               state_.view.directive_time);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "membership/peer_connector.h"
 #include "replication/replica_server.h"
@@ -26,6 +27,7 @@ class Participant {
   void register_handlers();
   // Returns null unless this node is in the epoch `number`.
   Epoch* find_epoch(std::uint64_t number) const;
+  void receive_directive(pb::Directive& directive);
   void handle_directive(pb::Directive& directive);
   bool start_epoch(const pb::Directive& compressed);
   void end_epoch();
@@ -42,8 +44,7 @@ class Participant {
   std::unique_ptr<Epoch> epoch_;
   // Applies once epoch_ is activated.
   pb::DiskOwnerTable next_disk_owners_;
-  // The running time of the last directive.
-  Time directive_time_ = kInfinitePast;
+  std::vector<pb::Directive> deferred_directives_;
   Time next_join_time_ = 0;
   Duration join_interval_ = 0;
 };

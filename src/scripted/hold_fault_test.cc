@@ -1,0 +1,204 @@
+#include "commit/source_table.h"
+#include "ingest/gate_sources.h"
+#include "scripted/source_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+class HoldFaultTest : public SourceFixture {
+ protected:
+  absl::Status send_watermark(NodeIndex node, Time watermark) {
+    return write_batch(node, {.source = "gateway", .watermark = watermark})
+        .status();
+  }
+  void send_gate_reading(Time time) {
+    const auto result = write_batch(2, {.source = "gateway",
+                                        .watermark = get_cluster().get_time(),
+                                        .readings = {{time, kGateSensor}}});
+    ASSERT_EQ(result.value().admissions.at(0), Admission::kAccepted);
+  }
+  void expect_one_outage(Duration lead) {
+    ASSERT_TRUE(wait_for_commit(2, lead));
+    EXPECT_EQ(
+        std::ranges::count_if(list_readings(2, kGateSensor), is_outage_reading),
+        1);
+  }
+  // Expects the commit point to stay at `watermark` through a silence.
+  void expect_hold(Time watermark) {
+    get_cluster().run_for(4 * kSecond);
+    EXPECT_EQ(read_commit_point(2).value(), watermark);
+  }
+};
+
+TEST_F(HoldFaultTest, AFutureWatermarkSurvivesARestartOfAllNodes) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat();
+  const Time watermark = cluster.get_time() + 25 * kSecond;
+  ASSERT_TRUE(send_watermark(2, watermark).ok());
+  cluster.run_for(200 * kMillisecond);
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.start_nodes(cluster.list_nodes());
+  cluster.run_for(25 * kSecond);
+  expect_hold(watermark);
+}
+
+TEST_F(HoldFaultTest, AnEpochRepeatsNoWatermarkFromBeforeTheHold) {
+  for (const Duration lead : {kHour, 50 * kSecond}) {
+    ScriptedCluster& cluster = start_cluster();
+    ASSERT_TRUE(send_watermark(3, cluster.get_time() + lead).ok());
+    cluster.run_for(200 * kMillisecond);
+    if (lead < kHour) {
+      ASSERT_TRUE(close_source().ok());
+    }
+    const Time watermark = send_heartbeat();
+    cluster.stop_nodes({0});
+    expect_hold(watermark);
+  }
+}
+
+TEST_F(HoldFaultTest, AClosedSourceHoldsAgainThroughARestartingNode) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat();
+  ASSERT_TRUE(close_source().ok());
+  cluster.stop_nodes({3});
+  cluster.get_network().cut_links(3, {0, 1, 2, 4});
+  cluster.start_nodes({3});
+  cluster.run_for(10 * kMillisecond);
+  const Time watermark = cluster.get_time() + kSecond;
+  const auto result =
+      submit_batch(3, {.source = "gateway", .watermark = watermark});
+  cluster.run_for(300 * kMillisecond);
+  cluster.get_network().heal_links();
+  ASSERT_TRUE(cluster.wait_for_result(result).ok() ||
+              send_watermark(3, watermark).ok());
+  expect_hold(watermark);
+}
+
+TEST_F(HoldFaultTest, ARequestInAPausedNodeDoesNotUndoAClose) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat();
+  cluster.get_network().cut_links(3, {0, 1, 2, 4});
+  const auto result = submit_batch(
+      3, {.source = "gateway", .watermark = cluster.get_time() + kSecond});
+  cluster.get_machine(3).port.reset_link(0);
+  cluster.get_machine(3).is_paused = true;
+  ASSERT_TRUE(close_source().ok());
+  cluster.get_machine(3).is_paused = false;
+  cluster.get_network().heal_links();
+  cluster.run_for(3 * kSecond);
+  EXPECT_TRUE(result->has_value());
+  EXPECT_EQ(read_source_state(), "");
+}
+
+TEST_F(HoldFaultTest, ARepeatedRequestDoesNotUndoACloseAfterAFailover) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time watermark = cluster.get_time() + 2 * kSecond;
+  ASSERT_TRUE(send_watermark(2, watermark).ok());
+  ASSERT_TRUE(close_source().ok());
+  cluster.stop_nodes({0});
+  cluster.run_for(2 * kSecond);
+  ASSERT_TRUE(send_watermark(3, watermark).ok());
+  EXPECT_EQ(read_source_state(), "");
+}
+
+TEST_F(HoldFaultTest, ANodeThatMissedAnExpiryRegistersTheSourceAgain) {
+  ScriptedCluster& cluster = start_cluster();
+  ASSERT_TRUE(send_watermark(3, cluster.get_time()).ok());
+  cluster.run_for(kCurrentSourceLag + get_default_settings().max_hold() -
+                  50 * kMillisecond);
+  cluster.get_network().cut_lane(0, 3, Lane::kLive);
+  cluster.run_for(150 * kMillisecond);
+  ASSERT_EQ(read_source_state(), "expired");
+  const Time watermark = cluster.get_time();
+  const auto result =
+      submit_batch(3, {.source = "gateway", .watermark = watermark});
+  cluster.get_network().heal_links();
+  ASSERT_TRUE(cluster.wait_for_result(result).ok());
+  expect_hold(watermark);
+}
+
+TEST_F(HoldFaultTest, CommitContinuesWhileSourcesRegister) {
+  ScriptedCluster& cluster = start_cluster();
+  for (int index = 0; index < 1500; ++index) {
+    submit_batch(index % 5, {.source = std::to_string(index),
+                             .watermark = cluster.get_time() + 50 * kSecond});
+    cluster.run_for(kMillisecond);
+  }
+  EXPECT_GT(cluster.get_service(0).get_statistics().commit_point,
+            cluster.get_time() - 2 * kSecond);
+}
+
+TEST_F(HoldFaultTest, ANodeThatIsCutOffWithItsParentAcknowledgesNoWatermark) {
+  ScriptedCluster& cluster = start_cluster();
+  ASSERT_TRUE(set_drained(4, true).ok());
+  cluster.run_for(5 * kSecond);
+  ASSERT_TRUE(send_watermark(4, cluster.get_time()).ok());
+  for (const NodeIndex node : {0, 4})
+    cluster.get_network().cut_links(node, {1, 2, 3});
+  const Time deadline = cluster.get_time() + 7 * kSecond;
+  while (cluster.get_time() < deadline &&
+         send_watermark(4, cluster.get_time()).ok()) {
+    cluster.run_for(100 * kMillisecond);
+  }
+  EXPECT_LT(cluster.get_time(), deadline);
+}
+
+TEST_F(HoldFaultTest, AGateKeepsItsSourceIfThePrimaryCrashesAfterTheReply) {
+  for (const bool is_power_loss : {false, true}) {
+    ScriptedCluster& cluster = start_cluster();
+    send_gate_reading(cluster.get_time());
+    cluster.stop_nodes(is_power_loss ? cluster.list_nodes()
+                                     : std::vector<NodeIndex>{3});
+    if (is_power_loss) cluster.start_nodes(cluster.list_nodes());
+    expect_one_outage(kSecond);
+  }
+}
+
+TEST_F(HoldFaultTest, ALostHoldIsLoggedAfterAnOutdatedResendOfBadQuality) {
+  start_cluster();
+  const Reading late{read_commit_point(2).value(), kGateSensor, 0,
+                     Value::from_bad_quality()};
+  ASSERT_TRUE(send_watermark(2, late.time).ok());
+  const auto result = write_batch(
+      2, {.readings = {late}, .resend_options = {.resends_late_states = true}});
+  send_gate_reading(result.value().resends.at(0).time);
+  expect_one_outage(kSecond);
+}
+
+TEST_F(HoldFaultTest, AHoldThatIsLostDuringAnEditIsLogged) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 24});
+  send_gate_reading(cluster.get_time() + 14 * kSecond);
+  cluster.run_for(kCurrentSourceLag + get_default_settings().max_hold() -
+                  100 * kMillisecond);
+  cluster.get_service(0).apply_revision(
+      create_revision(0, "edit"),
+      [](const absl::StatusOr<pb::VersionSwitch>& chosen) {
+        EXPECT_TRUE(chosen.ok());
+      });
+  // This delays two rounds of the switch, but no wave. The hold expires in the
+  // second, which sets the admission limit.
+  for (const Duration delay : {50 * kMillisecond, 150 * kMillisecond}) {
+    cluster.get_network().cut_lane(23, 0, Lane::kLive);
+    cluster.run_for(delay);
+    cluster.get_network().heal_links();
+    cluster.run_for(kMillisecond);
+  }
+  expect_one_outage(3 * kSecond);
+}
+
+TEST_F(HoldFaultTest, APausedPrimaryAdmitsAReadingThatPrecededTheWaves) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.run_for(2 * kSecond);
+  cluster.get_machine(3).is_paused = true;
+  cluster.get_network().cut_links(3, {0, 1, 2, 4});
+  const auto result = submit_batch(
+      1, {.readings = {{cluster.get_time() - 900 * kMillisecond, 3}}});
+  cluster.run_for(250 * kMillisecond);
+  cluster.get_machine(3).is_paused = false;
+  cluster.get_network().heal_links();
+  EXPECT_EQ(cluster.wait_for_result(result).value().admissions.at(0),
+            Admission::kAccepted);
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
