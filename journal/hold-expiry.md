@@ -72,9 +72,8 @@ each. A feed that starts 10,000 gateways at once still takes the lag to 3.2-3.4 
 
 A lost hold is logged for the gates of its source, and only the primary's memory knew those. The
 register is too small for them, and a source name beside each reading in the log would cost every
-reading. So the primary sends changes to the replicas within 250 ms, each stores them, and every node
-repeats what it knows at each epoch. A gate whose source changed in the last 250 ms before a crash is
-known again with its next reading.
+reading. So the primary sends changes to the replicas before their readings, each stores them, and every node
+repeats what it knows at each epoch. Sending them within 250 ms [was too late](bugs/crash_loses_gate_binding.md).
 
 ## A closed source that held again
 

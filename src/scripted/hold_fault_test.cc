@@ -162,28 +162,38 @@ TEST_F(HoldFaultTest, ALostHoldIsLoggedAfterAnOutdatedResendOfBadQuality) {
   const auto result = write_batch(
       2, {.readings = {late}, .resend_options = {.resends_late_states = true}});
   send_gate_reading(result.value().resends.at(0).time);
+  EXPECT_EQ(write_batch(2, {.readings = {late},
+                            .resend_options = {.resends_late_states = true}})
+                .value()
+                .resends.at(0)
+                .time,
+            result->resends.at(0).time);
   expect_one_outage(kSecond);
 }
 
 TEST_F(HoldFaultTest, AHoldThatIsLostDuringAnEditIsLogged) {
-  ScriptedCluster& cluster = start_cluster({.node_count = 24});
-  send_gate_reading(cluster.get_time() + 14 * kSecond);
-  cluster.run_for(kCurrentSourceLag + get_default_settings().max_hold() -
-                  100 * kMillisecond);
-  cluster.get_service(0).apply_revision(
-      create_revision(0, "edit"),
-      [](const absl::StatusOr<pb::VersionSwitch>& chosen) {
-        EXPECT_TRUE(chosen.ok());
-      });
-  // This delays two rounds of the switch, but no wave. The hold expires in the
-  // second, which sets the admission limit.
-  for (const Duration delay : {50 * kMillisecond, 150 * kMillisecond}) {
-    cluster.get_network().cut_lane(23, 0, Lane::kLive);
-    cluster.run_for(delay);
-    cluster.get_network().heal_links();
-    cluster.run_for(kMillisecond);
+  // The hold expires under the admission limit of one of these edits.
+  for (Duration lead = 100 * kMillisecond; lead <= 500 * kMillisecond;
+       lead += 100 * kMillisecond) {
+    SCOPED_TRACE(lead);
+    ScriptedCluster& cluster = start_cluster({.node_count = 12});
+    send_gate_reading(cluster.get_time() + 14 * kSecond);
+    cluster.run_for(kCurrentSourceLag + get_default_settings().max_hold() -
+                    lead);
+    cluster.get_service(0).apply_revision(
+        create_revision(0, "edit"),
+        [](const absl::StatusOr<pb::VersionSwitch>& chosen) {
+          EXPECT_TRUE(chosen.ok());
+        });
+    // Node 11 is no child of the root, so this delays the switch but no wave.
+    for (int round = 0; round < 8; ++round) {
+      cluster.get_network().cut_lane(11, 0, Lane::kLive);
+      cluster.run_for(80 * kMillisecond);
+      cluster.get_network().heal_links();
+      cluster.run_for(kMillisecond);
+    }
+    expect_one_outage(3 * kSecond);
   }
-  expect_one_outage(3 * kSecond);
 }
 
 TEST_F(HoldFaultTest, APausedPrimaryAdmitsAReadingThatPrecededTheWaves) {
