@@ -185,9 +185,9 @@ TEST_F(HoldFaultTest, AHoldThatIsLostDuringAnEditIsLogged) {
         [](const absl::StatusOr<pb::VersionSwitch>& chosen) {
           EXPECT_TRUE(chosen.ok());
         });
-    // Node 4 is no child of the root, so this delays the switch but no wave.
+    // Node 1 is no child of the root, so this delays the switch but no wave.
     for (int round = 0; round < 8; ++round) {
-      cluster.get_network().cut_lane(4, 0, Lane::kLive);
+      cluster.get_network().cut_lane(1, 0, Lane::kLive);
       cluster.run_for(80 * kMillisecond);
       cluster.get_network().heal_links();
       cluster.run_for(kMillisecond);
