@@ -97,6 +97,6 @@ class RandomPlantBuilder:
         first = self._add_station([first], TAKT_TIME)
         self._serial_stations.append(first)
         self._add_object("source", first)
-        header = generator.choice((HEADER, {"format": 1}))
+        header: Any = generator.choice((HEADER, {"format": 1}))
         sensors = self._draw_sensors()
         return header | {"objects": self._objects[::-1], "sensors": sensors}

@@ -25,6 +25,8 @@ SCRIPTED_TESTS = "build/bin/scripted_test"
 SIMULATOR = "build/bin/twinwarp_simulator"
 # A mutant may loop forever.
 CPU_LIMIT_SECONDS = 60
+# Keeps passing scripted tests far below that limit, which would count as a detection.
+SHARD_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -89,8 +91,13 @@ def run_program(
 
 
 def find_failed_test(tree: Path, mutation: Mutation) -> Failure | None:
-    result = run_program(tree, mutation, [SCRIPTED_TESTS, "--gtest_fail_fast"])
-    if result.returncode == 0:
+    for shard_index in range(SHARD_COUNT):
+        command = ["env", f"GTEST_TOTAL_SHARDS={SHARD_COUNT}"]
+        command += [f"GTEST_SHARD_INDEX={shard_index}", SCRIPTED_TESTS]
+        result = run_program(tree, mutation, [*command, "--gtest_fail_fast"])
+        if result.returncode != 0:
+            break
+    else:
         return None
     pattern = r"^\[ RUN +\] (\S+)\n(?!.*Skipped|\[  SKIPPED)"
     name = re.findall(pattern, result.stdout, re.MULTILINE)[-1]

@@ -201,7 +201,7 @@ TEST(StatusTest, CountedJobsAreWorkAlthoughTheModelSuppliesTheirPartsLate) {
         StateView(bytes)
             .get_core()
             .activity_times[static_cast<std::size_t>(Activity::kWorking)],
-        kShift / minutes, 5 * kMinute);
+        static_cast<double>(kShift) / minutes, 5 * kMinute);
   }
 }
 
