@@ -9,9 +9,12 @@
 namespace twinwarp {
 namespace {
 
-// A received event of at least this zero-delay depth waits for the next GVT
-// report.
+// A received event below this zero-delay depth is never deferred.
 constexpr std::uint32_t kDeferredDepth = 128;
+// Deeper chains of one instant wait for a GVT report after this many arrivals.
+// They then wait at each arrival while anti-messages follow them, and otherwise
+// after as many again, or a quarter more.
+constexpr std::uint32_t kMinUndeferredArrivalCount = 64;
 
 // Set in the serial numbers that a receiver gives to readings and to the events
 // of its snapshot, to keep them apart from those that senders give.
@@ -131,10 +134,26 @@ std::size_t TimeWarpEngine::Implementation::run_events(
 
 // A wrong zero-delay chain can traverse a cycle of workers up to
 // kMaxZeroDelayDepth, with its anti-messages behind it in the same batches.
-// They catch up only if the chain waits.
+// They catch up only if the chain waits. Depth alone is no sign of a cycle, and
+// a wait in every deep chain would make GVT advance by one chain in each wave.
+bool TimeWarpEngine::Implementation::record_deep_arrival(const Event& event) {
+  DeepInstant& instant = deep_instants_[event.time];
+  if (event.depth <= instant.max_depth) return true;
+  const std::uint32_t deferral_count =
+      instant.has_anti_message ? 0 : instant.last_deferral_count;
+  if (instant.arrival_count - deferral_count >=
+      std::max(kMinUndeferredArrivalCount, deferral_count / 4)) {
+    return false;
+  }
+  instant.max_depth = event.depth;
+  ++instant.arrival_count;
+  return true;
+}
+
 inline void TimeWarpEngine::Implementation::receive_transmission(
     const Transmission& transmission) {
-  if (transmission.depth < kDeferredDepth) [[likely]] {
+  if (transmission.depth < kDeferredDepth || record_deep_arrival(transmission))
+      [[likely]] {
     return enqueue_transmission(transmission,
                                 get_local_index(transmission.receiver));
   }
@@ -149,6 +168,9 @@ inline void TimeWarpEngine::Implementation::receive_transmission(
 Time TimeWarpEngine::Implementation::prepare_gvt_report() {
   for (const Transmission& event : deferred_events_) {
     queue_.push_item(event, get_local_index(event.receiver));
+    DeepInstant& instant = deep_instants_[event.time];
+    instant.last_deferral_count = instant.arrival_count;
+    instant.has_anti_message = false;
   }
   deferred_events_.clear();
   queue_.set_blocked(log_.get_memory_bytes() < get_log_allowance() / 4 * 3);
@@ -192,6 +214,10 @@ void TimeWarpEngine::receive_batch(WorkerIndex /*sender*/,
   BatchContents::visit_messages<AntiMessage>(
       contents.anti_messages, [&](const AntiMessage& anti_message) {
         engine.anti_messages_.push_back(anti_message);
+        const auto instant = engine.deep_instants_.find(anti_message.time);
+        if (instant != engine.deep_instants_.end()) {
+          instant->second.has_anti_message = true;
+        }
       });
   engine.apply_anti_messages();
 }
@@ -269,6 +295,8 @@ void TimeWarpEngine::commit_through(Time time, CommitSink* sink) {
     engine.history_.release_through(time);
   }
   engine.committed_time_ = time;
+  engine.deep_instants_.erase(engine.deep_instants_.begin(),
+                              engine.deep_instants_.upper_bound(time));
   engine.snapshot_index_.release_through(time);
   engine.statistics_.committed_count += engine.log_.release_through(time);
 }

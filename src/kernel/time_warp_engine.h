@@ -101,7 +101,7 @@ class TimeWarpEngine {
   // reports at the earliest time at which it may still add a reading.
   void add_reading(const Reading& reading);
 
-  // Events deep in a zero-delay chain run only after the next GVT report.
+  // Events deep in a zero-delay chain may wait for the next GVT report.
   void receive_batch(WorkerIndex sender, std::string_view batch);
 
   // Executes at most `event_limit` events at or before `horizon`. Returns the

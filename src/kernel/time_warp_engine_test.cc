@@ -104,10 +104,45 @@ TEST(TimeWarpEngineTest, DeepZeroDelayChainWaitsForTheNextGvtReport) {
     return event_count;
   };
   first.add_reading({.time = 10});
-  EXPECT_EQ(run_chain(), 128);
+  // The first 128 hops, and 64 deeper arrivals at each worker.
+  EXPECT_EQ(run_chain(), 256);
 
   EXPECT_EQ(first.report_gvt(1).minimum_time, 10);
   EXPECT_EQ(run_chain(), 1);
+}
+
+// Returns the GVT waves for which `chain_count` zero-delay chains of
+// `hop_count` hops between two workers wait. Each chain starts the next.
+std::uint64_t count_awaited_waves(Time chain_count, std::uint32_t hop_count) {
+  const FunctionModel model([&](const Event& event, EventContext& context) {
+    context.send_event(1 - context.get_object(),
+                       event.depth < hop_count ? 0 : 1, {});
+  });
+  TimeWarpEngine first = create_engine(model, {0, 1}, 0);
+  TimeWarpEngine second = create_engine(model, {0, 1}, 1);
+  first.add_reading({.time = 1});
+  for (std::uint64_t wave = 1;; ++wave) {
+    while (first.run_events(chain_count, 10) +
+               second.run_events(chain_count, 10) >
+           0) {
+      deliver_batches(first, second);
+      deliver_batches(second, first);
+    }
+    if (std::min(first.get_pending_time(), second.get_pending_time()) >
+        chain_count) {
+      return wave - 1;
+    }
+    first.report_gvt(wave);
+    second.report_gvt(wave);
+  }
+}
+
+TEST(TimeWarpEngineTest, DeepChainsWithFewArrivalsWaitForNoWave) {
+  EXPECT_EQ(count_awaited_waves(50, 160), 0U);
+}
+
+TEST(TimeWarpEngineTest, LongChainWaitsForFewWaves) {
+  EXPECT_LT(count_awaited_waves(1, 4000), 30U);
 }
 
 TEST(TimeWarpEngineTest, StragglersOfAHotSensorKeepTheirOrder) {

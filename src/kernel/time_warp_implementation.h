@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -46,6 +47,17 @@ class TimeWarpEngine::Implementation {
     HeldOutputs held_outputs;
   };
 
+  // The received events of one uncommitted instant that may be deferred.
+  struct DeepInstant {
+    std::uint32_t max_depth = 0;
+    // Of the events that raised max_depth, which a re-execution does not.
+    std::uint32_t arrival_count = 0;
+    // The value of arrival_count when a deferred event was last queued.
+    std::uint32_t last_deferral_count = 0;
+    // Whether one has been received since then.
+    bool has_anti_message = false;
+  };
+
   // time_warp_engine.cc
   std::uint32_t get_local_index(ObjectIndex object) const;
   void add_external_event(const Event& event);
@@ -57,6 +69,8 @@ class TimeWarpEngine::Implementation {
                                    std::uint32_t index, RecordLink& link);
   void send_output(const Event& event, std::uint32_t sender_index,
                    Transmission& output);
+  // Returns false if `event` must wait for the next GVT report.
+  bool record_deep_arrival(const Event& event);
   void receive_transmission(const Transmission& transmission);
   Time prepare_gvt_report();
   void prefetch_upcoming(const QueueEntry* next);
@@ -115,6 +129,7 @@ class TimeWarpEngine::Implementation {
   BlockedQueue queue_;
   // Received, and queued at the next GVT report.
   std::vector<Transmission> deferred_events_;
+  std::map<Time, DeepInstant> deep_instants_;
 };
 
 [[gnu::always_inline]] inline void
