@@ -48,7 +48,7 @@ Handling a batch's anti-messages before its events was thought to be enough. The
 1363 of that version): a wrong zero-delay chain circled a rework loop across nodes, with its anti-messages one lap behind
 in the same batches, until the depth limit of 65,536. Commit stalled for minutes. A received event of depth 128 or more
 now waits for the next GVT report, so the anti-messages catch up. A correct chain that deep pays one wave for each hop
-between workers.
+between workers. That proved too costly: see [slow_node_lag_grows](bugs/slow_node_lag_grows.md).
 
 ## Each rule has a test that fails without it
 

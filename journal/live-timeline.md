@@ -59,3 +59,6 @@ catch-up advances by at most one width in each.
 
 The width at first belonged to the epoch, so every new epoch repeated the storm. It now belongs to the node. In a
 [bulk step](bulk-catch-up.md) it may grow to 30 minutes.
+
+The window now applies at all times, is the same on all nodes, and has a minimum that follows the duration of a wave:
+see [slow_node_lag_grows](bugs/slow_node_lag_grows.md).

@@ -46,7 +46,7 @@ std::optional<Time> BulkSteps::start_step(Time final_time, Time close_time,
                                           Time target_time, Time running_time) {
   TWINWARP_CHECK(!is_active() || close_time == end_times_.back());
   if (target_time - close_time < min_length_ ||
-      end_times_.size() == kMaxStepCount ||
+      end_times_.size() >= kMaxStepCount ||
       (is_active() && final_time < close_time)) {
     return std::nullopt;
   }
@@ -60,8 +60,24 @@ std::optional<Time> BulkSteps::start_step(Time final_time, Time close_time,
   length_ =
       std::clamp(static_cast<Duration>(static_cast<double>(length_) * growth),
                  min_length_, std::min(max_length_, target_time - close_time));
-  start_time_ = running_time;
+  start_time_ = part_start_time_ = running_time;
+  part_begin_time_ = close_time + kWriteAheadMargin;
   return end_times_.emplace_back(close_time + length_);
+}
+
+std::optional<Time> BulkSteps::split_slow_step(Time final_time,
+                                               Time running_time) {
+  if (final_time <= part_begin_time_) part_start_time_ = running_time;
+  // Each LP needs the end of a segment in what remains of both parts.
+  const Time split_time = final_time + min_length_;
+  if (!is_active() || end_times_.back() - split_time < min_length_ ||
+      running_time - part_start_time_ < max_step_duration_ * 3 / 2) {
+    return std::nullopt;
+  }
+  end_times_.insert(end_times_.end() - 1, split_time);
+  part_begin_time_ = split_time;
+  part_start_time_ = running_time;
+  return split_time;
 }
 
 std::optional<Time> BulkSteps::take_written_step(Time final_time,

@@ -28,6 +28,9 @@ class BulkSteps {
   // must then close that time.
   std::optional<Time> start_step(Time final_time, Time close_time,
                                  Time target_time, Time running_time);
+  // If the last step takes much longer than planned, divides it and returns the
+  // end of the first part. A wave must then announce that time.
+  std::optional<Time> split_slow_step(Time final_time, Time running_time);
   // Returns the latest end through `final_time` and before `unwritten_time`.
   std::optional<Time> take_written_step(Time final_time, Time unwritten_time);
 
@@ -41,6 +44,10 @@ class BulkSteps {
   // Of the last step.
   Duration length_ = 0;
   Time start_time_ = 0;
+  // Of the last part of that step: its beginning in simulated time, and the
+  // last running time at which it had not begun.
+  Time part_begin_time_ = 0;
+  Time part_start_time_ = 0;
 };
 
 }  // namespace twinwarp

@@ -39,6 +39,25 @@ TEST_F(BulkStepsTest, OnlyTheEndOfAFinalAndWrittenStepIsCommitted) {
   EXPECT_FALSE(steps.is_active());
 }
 
+TEST_F(BulkStepsTest, AStepThatBecomesSlowIsCommittedInParts) {
+  Time time = 0;
+  for (int count = 0; count < 4; ++count) {
+    time = steps.start_step(time, time, 100 * kHour, 0).value_or(0);
+    ASSERT_EQ(steps.take_written_step(time, kMaxTime), time);
+  }
+  const Time end = steps.start_step(time, time, 100 * kHour, 0).value_or(0);
+  ASSERT_GT(end - time, kHour);
+  Time commit_running_time = 0;
+  for (Time now = 0; steps.is_active(); now += kSecond) {
+    time = std::min(end, time + 10 * kSecond);
+    if (const auto split_time = steps.split_slow_step(time, now)) {
+      ASSERT_GT(std::min(*split_time - time, end - *split_time), kMinute);
+    }
+    if (steps.take_written_step(time, kMaxTime)) commit_running_time = now;
+    ASSERT_LT(now - commit_running_time, 30 * kSecond);
+  }
+}
+
 TEST_F(BulkStepsTest, StepsTakeLongerAsTheEpochLasts) {
   constexpr Duration kSpeed = 500;
   Time time = 0;

@@ -32,6 +32,9 @@ constexpr Duration kSlowBacklog = kSecond;
 constexpr Duration kWaveDuration = 15 * kMillisecond;
 // While grants advance the commit point, waves are this many rounds apart.
 constexpr int kGrantedRoundsPerWave = 5;
+// Many, so that a rollback storm does not widen the CatchUpWindow by its
+// delays.
+constexpr std::uint64_t kAveragedWaveCount = 64;
 
 std::vector<std::uint64_t> list_batch_counts(const pb::Report& report) {
   std::vector<std::uint64_t> counts(std::ranges::max(report.primaries()) + 1);
@@ -45,7 +48,7 @@ std::vector<std::uint64_t> list_batch_counts(const pb::Report& report) {
 
 CommitDriver::CommitDriver(const NodeContext& context, Proposer& proposer,
                            const ClusterClock& clock, SourceTable& sources,
-                           Time& reopen_end_time, Time pacing_end_time)
+                           Time& reopen_end_time, Time& pacing_end_time)
     : context_(context),
       proposer_(proposer),
       clock_(clock),
@@ -76,14 +79,17 @@ bool CommitDriver::advance_bulk_steps() {
     start_wave();
   } else if (bulk_steps_.is_active() &&
              now - wave_start_time_ >= kBulkWaveInterval) {
-    start_wave();
+    start_wave(bulk_steps_.split_slow_step(final_time_, now));
   }
   return bulk_steps_.is_active();
 }
 
 void CommitDriver::advance_round() {
-  if (advance_bulk_steps()) return;
   const Time now = context_.get_running_time();
+  reopen_end_time_ = std::min(reopen_end_time_, get_max_reopen_end_time());
+  pacing_end_time_ =
+      std::min(pacing_end_time_, now + context_.get_settings().lateness());
+  if (advance_bulk_steps()) return;
   const Time target = std::min(get_target_time(), commit_time_ + kMaxCloseStep);
   const bool may_repeat =
       waves_.empty() && (failed_wave_count_ < kUnpacedWaveCount ||
@@ -140,13 +146,13 @@ void CommitDriver::handle_report(const pb::Report& report) {
   if (is_stalled() || report.is_ingest_blocked()) sources_.extend_holds(now);
   const Wave wave = std::move(waves_.front());
   waves_.pop_front();
+  mean_wave_duration_ +=
+      (now - wave.start_time - mean_wave_duration_) /
+      static_cast<Duration>(std::min(report.wave(), kAveragedWaveCount));
   for (const auto& done : wave.broadcast_waiters) done();
   report_ = report;
   // Readings must not become late while we refuse them.
-  if (report.is_ingest_blocked()) {
-    reopen_end_time_ =
-        now + kBlockedDuration + context_.get_settings().lateness();
-  }
+  if (report.is_ingest_blocked()) reopen_end_time_ = get_max_reopen_end_time();
   control_flow(report.flow());
   const std::optional<Time> gvt =
       GvtReport{report.minimum_time(), report.in_flight_count()}.get_gvt();
@@ -294,8 +300,19 @@ std::string CommitDriver::describe_limit() const {
                        format_duration((clock_.get_time() - limit->watermark) /
                                        kMillisecond * kMillisecond));
   }
+  const Duration lateness = context_.get_settings().lateness();
+  if (get_clock_limit() < clock_.get_bounded_time() - lateness - kSlowBacklog) {
+    return fmt::format(
+        "lateness ({}), which writers get again after an interruption",
+        format_duration(lateness));
+  }
   return fmt::format("wall-clock minus lateness ({})",
-                     format_duration(context_.get_settings().lateness()));
+                     format_duration(lateness));
+}
+
+Time CommitDriver::get_max_reopen_end_time() const {
+  return context_.get_running_time() + kBlockedDuration +
+         context_.get_settings().lateness();
 }
 
 Time CommitDriver::get_clock_limit() const {
@@ -312,7 +329,7 @@ Time CommitDriver::get_target_time() const {
                    flow_.get_close_limit(), time_limit_});
 }
 
-void CommitDriver::start_wave() {
+void CommitDriver::start_wave(std::optional<Time> bulk_split_time) {
   TWINWARP_CHECK(commit_time_ <= final_time_ && final_time_ <= close_time_);
   wave_start_time_ = context_.get_running_time();
   pb::Directive directive;
@@ -323,6 +340,11 @@ void CommitDriver::start_wave() {
   wave.set_close_time(close_time_);
   wave.set_final_time(final_time_);
   wave.set_is_bulk(bulk_steps_.is_active());
+  if (bulk_split_time) wave.set_bulk_split_time(*bulk_split_time);
+  wave.set_mean_duration(mean_wave_duration_);
+  if (report_ && report_->has_window_width()) {
+    wave.set_window_width(report_->window_width());
+  }
   wave.set_has_lost_messages(in_flight_since_ &&
                              wave_start_time_ - *in_flight_since_ >
                                  2 * context_.get_heartbeat_interval());

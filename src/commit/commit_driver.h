@@ -29,10 +29,11 @@ class CommitDriver {
   // `proposer` must be destroyed together with the driver. No time is closed
   // before the running time `reopen_end_time`, which the driver may raise.
   // Until `pacing_end_time` the commit point advances but does not catch up, so
-  // that the interruption does not count against `lateness`.
+  // that the interruption does not count against `lateness`. The driver lowers
+  // both times when `lateness` is lowered.
   CommitDriver(const NodeContext& context, Proposer& proposer,
                const ClusterClock& clock, SourceTable& sources,
-               Time& reopen_end_time, Time pacing_end_time);
+               Time& reopen_end_time, Time& pacing_end_time);
 
   // Starts a wave if one is due. Cheap; called after anything that may matter.
   void advance_round();
@@ -78,13 +79,15 @@ class CommitDriver {
     std::vector<std::function<void()>> broadcast_waiters;
   };
 
+  // The value of reopen_end_time_ if ingest is blocked now.
+  Time get_max_reopen_end_time() const;
   Time get_clock_limit() const;
   // The time to which ingest could be closed now.
   Time get_target_time() const;
   Duration get_wave_interval(Time target) const;
   // Returns whether bulk steps determine the waves.
   bool advance_bulk_steps();
-  void start_wave();
+  void start_wave(std::optional<Time> bulk_split_time = std::nullopt);
   void record_grant(const pb::Grant& grant);
   void use_grants(Time target);
   void control_flow(const pb::FlowReport& report);
@@ -101,7 +104,7 @@ class CommitDriver {
   // Before this running time, writers that waited for disk space can still
   // write.
   Time& reopen_end_time_;
-  const Time pacing_end_time_;
+  Time& pacing_end_time_;
   // The first commit time minus the running time of the activation.
   const Duration pacing_offset_;
 
@@ -114,6 +117,7 @@ class CommitDriver {
   Time wave_start_time_ = kInfinitePast;
   // The same without the waves that only repeat an earlier one.
   Time round_start_time_ = kInfinitePast;
+  Duration mean_wave_duration_ = 0;
   // The answered waves since final_time_ advanced.
   std::uint32_t failed_wave_count_ = 0;
   // The start of the first wave since the last one that gave a GVT.

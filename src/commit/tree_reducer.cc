@@ -20,6 +20,11 @@ void merge_report(pb::Report& merged, pb::Report report) {
        report.unwritten_time() < merged.unwritten_time())) {
     merged.set_unwritten_time(report.unwritten_time());
   }
+  if (report.has_window_width() &&
+      (!merged.has_window_width() ||
+       report.window_width() < merged.window_width())) {
+    merged.set_window_width(report.window_width());
+  }
   merged.mutable_bulk_busy_times()->insert(report.bulk_busy_times().begin(),
                                            report.bulk_busy_times().end());
   merge_load_report(report.load(), *merged.mutable_load());

@@ -76,6 +76,49 @@ TEST_F(BulkStepTest, APowerCutAtAnyPointOfTheStepsLosesNothing) {
   }
 }
 
+TEST_F(BulkStepTest, ASlowStepIsCommittedInPartsThatSurviveAPowerCut) {
+  ClusterOptions options;
+  // A step is then planned to take 256 ms.
+  options.memory_budget_bytes = 16 << 20;
+  options.settings.set_failure_timeout(10 * kSecond);
+  options.settings.set_segment_duration(kSecond);
+  for (const bool has_power_cut : {false, true}) {
+    ScriptedCluster& cluster = start_cluster(options);
+    set_lateness(10 * kMinute);
+    cluster.stop_nodes(cluster.list_nodes());
+    cluster.run_for(5 * kMinute);
+    cluster.start_nodes(cluster.list_nodes());
+    cluster.run_for(10 * kSecond);
+    // With events throughout, a step needs many waves.
+    for (int index = 0; index < 30; ++index) {
+      ASSERT_TRUE(write_reading(0, index < kReadingCount ? 0 : 1,
+                                get_reading_time(index) - cluster.get_time()));
+    }
+    set_lateness(0);
+    const TwinService& service = cluster.get_service(0);
+    ASSERT_TRUE(cluster.run_until(5 * kSecond, [&] {
+      return service.get_statistics().bulk_step_count == 3;
+    }));
+    // That step lasts from about 40 s to about 300 s.
+    while (service.get_statistics().commit_point < kStartTime + kMinute) {
+      cluster.get_network().cut_links(3, cluster.list_nodes());
+      cluster.run_for(400 * kMillisecond);
+      cluster.get_network().heal_links();
+      cluster.run_for(10 * kMillisecond);
+    }
+    EXPECT_TRUE(service.get_statistics().is_in_bulk_step);
+    EXPECT_EQ(service.get_statistics().bulk_step_count, 3U);
+    EXPECT_LT(service.get_statistics().commit_point, kStartTime + 4 * kMinute);
+    if (has_power_cut) {
+      cluster.stop_nodes(cluster.list_nodes());
+      cluster.start_nodes(cluster.list_nodes());
+    }
+
+    expect_complete_history();
+    EXPECT_EQ(count_readings(0, 1), 30 - kReadingCount);
+  }
+}
+
 TEST_F(BulkStepTest, NoStepIsCommittedUntilEveryReplicaHasSyncedIt) {
   ScriptedCluster& cluster = restart_after_downtime();
   cluster.get_disk(2).is_stalled = true;

@@ -106,6 +106,14 @@ class ClusterFixture : public ::testing::Test {
         }))
         .status();
   }
+  void set_lateness(Duration lateness) {
+    pb::SettingsChange change;
+    change.set_lateness(lateness);
+    const auto future = start_future<pb::Settings>([&](const auto& done) {
+      get_cluster().get_service(0).change_settings(change, done);
+    });
+    ASSERT_TRUE(get_cluster().wait_for_result(future).ok());
+  }
   absl::Status set_drained(NodeIndex node, bool is_drained) {
     return run_command([&](StatusCallback done) {
       get_cluster().get_service(0).set_drained(node, is_drained,

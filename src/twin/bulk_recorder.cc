@@ -53,6 +53,13 @@ void BulkRecorder::add_step(Time begin_time, Time end_time) {
   for (Lp& lp : lps_) lp.step_end_time = std::min(lp.step_end_time, end_time);
 }
 
+void BulkRecorder::split_step(Time time) {
+  TWINWARP_CHECK(!steps_.empty() && steps_.back().begin_time < time &&
+                 time < steps_.back().end_time);
+  add_step(time, std::exchange(steps_.back().end_time, time));
+  for (Lp& lp : lps_) lp.step_end_time = std::min(lp.step_end_time, time);
+}
+
 void BulkRecorder::add_state(const Transmission& event, std::uint32_t index,
                              std::size_t size,
                              std::span<const ChangedWord> words) {

@@ -23,6 +23,9 @@ class BulkRecorder final : public ExecutionObserver {
 
   // Requires: a segment of each LP ends in the step.
   void add_step(Time begin_time, Time end_time);
+  // Divides the last step at `time`. Requires: a segment of each LP ends in the
+  // unpacked history of each part.
+  void split_step(Time time);
 
   void add_state(const Transmission& event, std::uint32_t index,
                  std::size_t size, std::span<const ChangedWord> words) override;

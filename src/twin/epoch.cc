@@ -93,6 +93,11 @@ void Epoch::handle_directive(const pb::Directive& directive) {
   view.limiting_source = wave.limiting_source();
   active_->admission.handle_wave(wave);
   timeline_->close_time(wave.close_time(), wave.is_bulk());
+  if (wave.has_bulk_split_time()) {
+    timeline_->split_bulk_step(wave.bulk_split_time());
+  }
+  state_.window.record_wave(wave, timeline_->get_statistics(),
+                            context_.get_running_time());
   if (timeline_->release_through(wave.final_time())) {
     ++statistics_.commit_round_count;
     links_.release_through(wave.final_time());
@@ -292,6 +297,9 @@ void Epoch::report_wave(const Wave& wave) {
                                    state_.missing_record_count);
   report.set_committed_event_count(engine.committed_count);
   report.set_rolled_back_count(engine.rolled_back_count);
+  if (!recoveries_.empty()) {
+    report.set_window_width(state_.window.get_requested_width());
+  }
   timeline_->add_problems(state_.view.commit_point.time(), report);
   report.set_is_ingest_blocked(!recoveries_.empty() &&
                                is_disk_full(context_.storage.get_space()));

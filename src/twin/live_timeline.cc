@@ -196,7 +196,7 @@ bool LiveTimeline::advance_horizon() {
 
 Time LiveTimeline::get_execution_limit() const {
   const Time limit = std::min(horizon_, get_bulk_limit());
-  return context_.has_unbounded_optimism || closed_time_ - final_time_ <= kLead
+  return context_.has_unbounded_optimism
              ? limit
              : std::min(limit, final_time_ + window_.get_width());
 }
@@ -348,15 +348,13 @@ bool LiveTimeline::release_through(Time time) {
   TWINWARP_CHECK(time < get_unbatched_time());
   engine_.commit_through(time, nullptr);
   final_time_ = time;
-  window_.record_advance(
-      engine_.get_statistics(),
-      is_bulk() ? CatchUpWindow::kMaxBulkWidth : CatchUpWindow::kMaxWidth);
   return true;
 }
 
 pb::SpeculativeReply LiveTimeline::read_state(ObjectIndex object) const {
   const PartitionedModel& model = context_.model;
-  const Time time = std::clamp(clock_.get_time(), final_time_, horizon_);
+  const Time time = std::clamp(clock_.get_time(), final_time_,
+                               std::max(final_time_, get_execution_limit()));
   pb::SpeculativeReply reply;
   reply.set_time(time);
   reply.set_version(version_);

@@ -34,6 +34,10 @@ class LiveTimeline {
   // No further reading at or before `time` will be added.
   // `is_bulk` is that of the wave.
   void close_time(Time time, bool is_bulk);
+  // See Wave.bulk_split_time.
+  void split_bulk_step(Time time) {
+    if (!lps_.empty()) recorder_.value().split_step(time);
+  }
   std::uint64_t get_bulk_step_count() const { return bulk_step_count_; }
   // The monotonic time during which bulk steps had work for this node.
   Duration get_bulk_busy_time() const { return bulk_busy_time_; }
