@@ -66,16 +66,18 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
   absl::Status create_edit(const ModelSource& source,
                            const plant::PlantDefinition& current,
                            const LiveParameters& live) {
-    TWINWARP_ASSIGN_OR_RETURN(
-        edit_, create_plant_edit(source, current, std::exchange(text_, {})));
-    // A repeated request finds its own result.
-    if (edit_.delta.empty()) return absl::OkStatus();
+    auto edit = create_plant_edit(source, current, std::exchange(text_, {}));
+    // A repeated request finds its own result. A file may be invalid only
+    // because it is stale.
+    const bool is_unchanged = edit.ok() && edit->delta.empty();
     if (const auto base = options_.base_revision;
-        base && *base != current.revision) {
+        base && *base != current.revision && !is_unchanged) {
       return absl::AlreadyExistsError(
           fmt::format("base_revision={} is not the newest revision, {}", *base,
                       current.revision));
     }
+    TWINWARP_ASSIGN_OR_RETURN(edit_, std::move(edit));
+    if (is_unchanged) return absl::OkStatus();
     if (current.revision > 0) used_spares_.clear();
     for (const std::uint32_t index : used_spares_)
       version2::add_spare_difference(current, *edit_.definition, index,

@@ -56,6 +56,17 @@ absl::StatusOr<nlohmann::json> request_until_decided(
   return response;
 }
 
+// Whether an earlier request has made the revision of `outcome`, which may not
+// be committed yet.
+bool is_switch_pending(HttpClient& client, const nlohmann::json& outcome) {
+  if (outcome["after"].is_null()) return false;
+  const Time switch_time =
+      get_or_throw(parse_time(outcome["after"].get<std::string>()));
+  const auto summary = request_until_decided(client, "GET", "/v1/summary");
+  return !summary.ok() ||
+         get_or_throw(parse_time(summary->value("time", ""))) <= switch_time;
+}
+
 // Waits until the instant after `switch_time` is committed. Returns the number
 // of parts that the switch has withdrawn.
 absl::StatusOr<std::uint64_t> await_switch(HttpClient& client,
@@ -99,7 +110,8 @@ void run_apply(const ApplyOptions& options) {
                                         ? "No difference from"
                                         : "Dry run: the plant stays at",
                                     revision);
-  if (outcome["applied"] == true) {
+  if (outcome["applied"] == true ||
+      (!options.is_dry_run && is_switch_pending(client, outcome))) {
     const std::string time = outcome["after"];
     fmt::print(stderr, "Waiting for the commit point to pass {}\n", time);
     const auto withdrawn_count =
