@@ -60,9 +60,7 @@ plant::ParameterOverrides convert_overrides(
     const plant::ObjectDefinition& former = live.plant->objects[index];
     const plant::ObjectDefinition& next = plant.objects[index];
     overrides[index] = {
-        .parameters = former.type == next.type
-                          ? plant::merge_overrides(former, next, parameters)
-                          : next.parameters,
+        .parameters = plant::merge_overrides(former, next, parameters),
         .is_removed = is_removed != 0 &&
                       plant::has_parameter(next, plant::Parameter::kRemove)};
   }

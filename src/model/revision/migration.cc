@@ -10,6 +10,7 @@
 #include "model/resumption_event.h"
 #include "model/revision/link_migration.h"
 #include "plant/model/availability.h"
+#include "plant/model/exit_reservation.h"
 #include "plant/model/failure_times.h"
 #include "plant/model/flow.h"
 #include "plant/model/held_parts.h"
@@ -42,6 +43,18 @@ bool restarts_jobs(const ObjectDefinition& former,
          (former.type != next.type || former.pool != next.pool);
 }
 
+// Omits trailing zeros, so that an added name without weight is no difference.
+std::vector<double> get_declared_mix(const PlantDefinition& plant,
+                                     const ObjectDefinition& object,
+                                     bool is_color) {
+  std::vector<double> weights =
+      is_color ? object.color_weights : object.variant_weights;
+  if (weights.empty())
+    weights = is_color ? plant.color_weights : plant.variant_weights;
+  while (!weights.empty() && weights.back() == 0) weights.pop_back();
+  return weights;
+}
+
 // Adapts one object to its new definition. The steps are those of the event
 // handler, and the events that they send are deferred.
 class ObjectRevision {
@@ -63,6 +76,7 @@ class ObjectRevision {
         events_(events) {}
 
   void revise_object() {
+    revise_exit_capacity();
     revise_removal();
     revise_overrides();
     if (former_plant_.pools != plant_.pools) revise_carriers();
@@ -71,6 +85,7 @@ class ObjectRevision {
          migrate_links(former_plant_, former_, step_, events_)) {
       withdraw_arrival(component);
     }
+    update_exit_reservation(step_);
     revise_parts();
     revise_directory();
     revise_tracking(step_, former_);
@@ -122,19 +137,19 @@ class ObjectRevision {
 
   // A value that a change has set stays, unless the file changes it too.
   void revise_overrides() {
-    if (entry_.variant_weights != former_entry_.variant_weights ||
-        entry_.color_weights != former_entry_.color_weights ||
-        plant_.variant_weights != former_plant_.variant_weights ||
-        plant_.color_weights != former_plant_.color_weights ||
-        !entry_.is_declared()) {
-      step_.erase_all_records<WeightRecord>();
-    }
+    step_.erase_records<WeightRecord>([&](std::uint32_t key, const auto&) {
+      const bool is_color = key >= WeightRecord::kColorKeyBase;
+      return !entry_.is_declared() ||
+             get_declared_mix(plant_, entry_, is_color) !=
+                 get_declared_mix(former_plant_, former_entry_, is_color);
+    });
     if (entry_.changeover.is_by_color != former_.changeover.is_by_color) {
       step_.erase_all_records<SetupRecord>();
     }
     const auto* const record = step_.get_view().find_record<OverrideRecord>();
     if (record == nullptr) return;
-    if (entry_.type == former_entry_.type) {
+    if (entry_.type == former_entry_.type ||
+        (entry_.is_declared() && former_entry_.is_declared())) {
       step_.modify_record(record).parameters =
           merge_parameters(record->parameters);
     } else {
@@ -208,6 +223,14 @@ class ObjectRevision {
     }
   }
 
+  void revise_exit_capacity() {
+    if (!entry_.has_default_reservation || !former_.has_default_reservation ||
+        entry_.outputs[0].peer != former_.outputs[0].peer ||
+        !former_plant_.objects[former_.outputs[0].peer].is_declared()) {
+      step_.erase_all_records<ExitCapacityRecord>();
+    }
+  }
+
   std::uint32_t get_part_count() { return step_.get_core().part_count; }
 
   // Returns how many parts may stay. Those beyond a capacity that a change has
@@ -218,7 +241,9 @@ class ObjectRevision {
     const auto* const record = step_.get_view().find_record<OverrideRecord>();
     const std::uint32_t capacity =
         (record != nullptr ? record->parameters : entry_.parameters).capacity;
-    return entry_.type != former_entry_.type ||
+    return (entry_.type != former_entry_.type &&
+            !(former_entry_.is_declared() &&
+              has_parameter(entry_, Parameter::kCapacity))) ||
                    entry_.parameters.capacity !=
                        former_entry_.parameters.capacity
                ? std::max(capacity, 1U)

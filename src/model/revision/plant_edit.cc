@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <map>
+#include <set>
+#include <utility>
+
 #include "base/compression.h"
 #include "base/status.h"
 #include "model/revision/numbering.h"
@@ -31,23 +35,40 @@ std::string join_plant_file(const PlantFileParts& parts) {
                      fmt::join(parts.sensors, ","));
 }
 
+// The time zones for which each list of offsets has been stored.
+using OffsetZones = std::map<std::string, std::set<std::string>>;
+
+void add_offset_zones(const PlantFileParts& file, OffsetZones& zones) {
+  for (auto calendar :
+       file.fields.value("calendars", nlohmann::ordered_json())) {
+    zones[calendar["utc_offsets"].dump()].insert(calendar["time_zone"].dump());
+  }
+}
+
 // A downloaded plant file has the offsets of its time zones, which would
-// override an edited time_zone. Returns whether any were erased.
-bool erase_outdated_offsets(const PlantFileParts& current,
-                            PlantFileParts& edited) {
-  bool has_erased = false;
+// override an edited time_zone. It may stem from any revision of `source`.
+// Returns whether any were erased.
+absl::StatusOr<bool> erase_outdated_offsets(const ModelSource& source,
+                                            const PlantFileParts& current,
+                                            PlantFileParts& edited) {
   if (!edited.fields.contains("calendars")) return false;
-  for (auto former :
-       current.fields.value("calendars", nlohmann::ordered_json())) {
-    for (auto& calendar : edited.fields["calendars"]) {
-      if (calendar["name"] == former["name"] &&
-          calendar["time_zone"] != former["time_zone"] &&
-          calendar.contains("utc_offsets") &&
-          calendar["utc_offsets"] == former["utc_offsets"]) {
-        calendar.erase("utc_offsets");
-        has_erased = true;
-      }
+  OffsetZones zones;
+  add_offset_zones(current, zones);
+  bool has_all_revisions = source.deltas.empty();
+  bool has_erased = false;
+  for (auto& calendar : edited.fields["calendars"]) {
+    if (!calendar.contains("utc_offsets")) continue;
+    const std::set<std::string>& names = zones[calendar["utc_offsets"].dump()];
+    const std::string name = calendar["time_zone"].dump();
+    if (!names.contains(name) && !std::exchange(has_all_revisions, true)) {
+      const auto add_file = [&](std::string_view text) {
+        add_offset_zones(split_plant_file(text), zones);
+      };
+      TWINWARP_RETURN_IF_ERROR(read_delta_base(source, add_file).status());
     }
+    if (names.empty() || names.contains(name)) continue;
+    calendar.erase("utc_offsets");
+    has_erased = true;
   }
   return has_erased;
 }
@@ -64,7 +85,10 @@ absl::StatusOr<PlantEdit> create_plant_edit(
                             read_revised_plant(source));
   const std::string current_text = minify_json(revised.file());
   const PlantFileParts current_parts = split_plant_file(current_text);
-  if (erase_outdated_offsets(current_parts, edited_parts)) {
+  TWINWARP_ASSIGN_OR_RETURN(
+      const bool has_erased_offsets,
+      erase_outdated_offsets(source, current_parts, edited_parts));
+  if (has_erased_offsets) {
     TWINWARP_ASSIGN_OR_RETURN(
         edited, plant::parse_plant(join_plant_file(edited_parts)));
   }

@@ -8,6 +8,17 @@
 #include "plant/file/plant_file.h"
 
 namespace twinwarp {
+namespace {
+
+absl::StatusOr<pb::RevisedPlant> decode_revised_plant(
+    const std::string& bytes) {
+  pb::RevisedPlant plant;
+  if (plant.ParseFromString(bytes)) return plant;
+  return absl::DataLossError(
+      "a plant revision is not a valid Protobuf message");
+}
+
+}  // namespace
 
 std::string minify_json(std::string_view text) {
   if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
@@ -19,12 +30,18 @@ std::string minify_json(std::string_view text) {
   return minified;
 }
 
-absl::StatusOr<std::string> read_delta_base(const ModelSource& source) {
+absl::StatusOr<std::string> read_delta_base(
+    const ModelSource& source,
+    const std::function<void(std::string_view)>& visit_file) {
   TWINWARP_ASSIGN_OR_RETURN(std::string base,
                             decompress_bytes(source.definition));
   base = minify_json(base);
+  if (visit_file) visit_file(base);
   for (const std::string& delta : source.deltas) {
     TWINWARP_ASSIGN_OR_RETURN(base, decompress_delta(base, delta));
+    if (!visit_file) continue;
+    TWINWARP_ASSIGN_OR_RETURN(const auto plant, decode_revised_plant(base));
+    visit_file(plant.file());
   }
   return base;
 }
@@ -37,9 +54,7 @@ absl::StatusOr<pb::RevisedPlant> read_revised_plant(const ModelSource& source) {
     return plant;
   }
   TWINWARP_ASSIGN_OR_RETURN(const std::string bytes, read_delta_base(source));
-  if (plant.ParseFromString(bytes)) return plant;
-  return absl::DataLossError(
-      "a plant revision is not a valid Protobuf message");
+  return decode_revised_plant(bytes);
 }
 
 absl::StatusOr<std::shared_ptr<plant::PlantDefinition>> load_definition(

@@ -8,9 +8,9 @@ void migrate_snapshot(
     const std::shared_ptr<const plant::PlantDefinition>& definition,
     Snapshot& snapshot) {
   // The request of a spare that was deferred by 1 ns. The spare stays unused.
-  constexpr plant::MessageKind kDivert{23};
   std::erase_if(snapshot.pending_events, [](const Event& event) {
-    return event.payload.decode<plant::MessageKind>() == kDivert;
+    return event.payload.decode<plant::MessageKind>() ==
+           plant::MessageKind::kDivert;
   });
   for (const ObjectState& state : snapshot.objects) {
     const plant::ObjectDefinition& object = definition->objects[state.object];

@@ -6,13 +6,23 @@
 namespace twinwarp::version3 {
 
 // Without readers, version 3 did not register a source at the home objects of
-// its orders.
+// its orders. Changes left the records of removed sensors and the reservations
+// of ovens as they were, and the removal of a transfer took its travel time.
 void migrate_snapshot(const std::shared_ptr<const plant::PlantDefinition>&,
                       Snapshot& snapshot) {
+  for (Event& event : snapshot.pending_events) {
+    if (event.payload.decode<plant::MessageKind>() ==
+        plant::MessageKind::kOutputStatus) {
+      event.time = snapshot.time + 1;
+    }
+  }
   for (const ObjectState& state : snapshot.objects) {
     // A failed object may have no state.
-    if (get_model_bytes(state.bytes).size() >= sizeof(plant::Core) &&
-        plant::has_orders(plant::StateView(state.bytes))) {
+    if (get_model_bytes(state.bytes).size() < sizeof(plant::Core)) continue;
+    const plant::StateView view(state.bytes);
+    if (plant::has_orders(view) ||
+        view.get_core().has_condition(plant::kHasOverrides | plant::kIsRevised |
+                                      plant::kStopped)) {
       add_resumption_event(snapshot, state.object, 4, {});
     }
   }

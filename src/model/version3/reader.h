@@ -9,6 +9,9 @@ namespace twinwarp::version3 {
 class Reader : public PlantVersion {
  public:
   using PlantVersion::PlantVersion;
+
+  nlohmann::json describe_state(ObjectIndex object,
+                                std::string_view state) const override;
 };
 
 std::shared_ptr<const PlantVersion> create_reader(

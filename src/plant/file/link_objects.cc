@@ -131,10 +131,13 @@ void configure_oven(PlantDraft& draft, ObjectIndex index) {
   const bool can_reserve = oven.outputs.size() == 1 &&
                            successor.inputs.size() == 1 &&
                            exit.credit_mode <= CreditMode::kImmediate;
-  oven.reserves_exit = draft.objects[index].reserves_exit.value_or(
-      can_reserve && successor.type == ObjectType::kBuffer &&
-      successor.parameters.capacity >= oven.parameters.capacity);
-  if (!oven.reserves_exit) return;
+  const std::optional<bool> declared = draft.objects[index].reserves_exit;
+  oven.has_default_reservation =
+      !declared && can_reserve && successor.type == ObjectType::kBuffer;
+  oven.reserves_exit = declared.value_or(oven.has_default_reservation &&
+                                         successor.parameters.capacity >=
+                                             oven.parameters.capacity);
+  if (!oven.reserves_exit && !oven.has_default_reservation) return;
   if (!can_reserve) {
     return draft.add_object_error(
         index, "reserve_exit",

@@ -6,12 +6,14 @@
 #include "plant/estimation/observations.h"
 #include "plant/kpi/disagreement.h"
 #include "plant/model/availability.h"
+#include "plant/model/exit_reservation.h"
 #include "plant/model/flow.h"
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
 #include "plant/model/orders.h"
 #include "plant/model/overrides.h"
 #include "plant/model/removal.h"
+#include "plant/model/retired_changes.h"
 #include "plant/model/sensors.h"
 #include "plant/model/specialized_step.h"
 #include "plant/tracking/contents.h"
@@ -46,6 +48,10 @@ void handle_timer(AnyStep auto& step) {
 }
 
 void dispatch_message(Step& step, const Event& event, const Message& message) {
+  if (step.get_plant().has_spares && intercept_message(step, event, message))
+      [[unlikely]] {
+    return;
+  }
   switch (message.kind) {
     case MessageKind::kTimer:
       return handle_timer(step);
@@ -99,6 +105,15 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       return resume_tracking(step, event.payload.decode<ResumptionMessage>());
     case MessageKind::kOutputStatus:
       return update_output_status(step, message);
+    case MessageKind::kTransferStatus:
+      step.get_output(message.link).is_suspended = message.flag;
+      return;
+    case MessageKind::kExitCapacity:
+      return set_exit_capacity(step, message.number);
+    case MessageKind::kDivert:
+    case MessageKind::kAttach:
+    case MessageKind::kRelink:
+      return handle_insertion_message(step, event);
     default:
       return handle_link_message(step, event, message);
   }

@@ -231,6 +231,14 @@ Json convert_state_to_json(const PlantDefinition& definition,
   const CurrentObject current(definition, object, view);
   result["parameters"] =
       list_parameters(definition, current.get_definition(), view);
+  // A smaller capacity takes effect as parts leave.
+  if (Json& parameters = result["parameters"];
+      view.get_core().has_condition(kHasOverrides | kIsRemoved) &&
+      parameters.contains("capacity") &&
+      parameters["capacity"] < result["part_count"]) {
+    result["target_capacity"] =
+        std::exchange(parameters["capacity"], result["part_count"]);
+  }
   if (Json estimates =
           convert_estimates(definition, current.get_definition(), view);
       !estimates.empty()) {

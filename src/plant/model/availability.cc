@@ -143,7 +143,7 @@ void update_conditions(Step& step) {
       });
   const auto stoppage = state.copy_record<StoppageRecord>();
   if (std::max(stoppage.stop_until, stoppage.repair_time) > step.get_time() ||
-      stoppage.stopped_device_count > 0) {
+      (stoppage.stopped_device_count > 0 && !core.has_condition(kIsRemoved))) {
     core.conditions |= kStopped;
   }
   if (core.has_condition(kMarksRework)) {

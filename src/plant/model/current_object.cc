@@ -53,6 +53,15 @@ void CurrentObject::revise_definition(const StateView& state) {
       [&](std::uint32_t input, const InputRecord& record) {
         object.inputs[input] = record.link;
       });
+  if (const auto* const record = state.find_record<ExitCapacityRecord>();
+      record != nullptr && object.has_default_reservation) {
+    const std::uint32_t exit_capacity =
+        record->capacity == ExitCapacityRecord::kDeclaredCapacity
+            ? plant_->objects[object.outputs[0].peer].parameters.capacity
+            : record->capacity;
+    object.reserves_exit =
+        exit_capacity >= get_current_parameters(object, state).capacity;
+  }
   if (state.get_core().has_condition(kIsRemoved)) apply_removal(state, object);
   revise_sensors(state);
 }

@@ -328,6 +328,9 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   // Whether the flow can do without this object: each predecessor has another
   // successor, or it is a source, a sink or a device.
   bool is_avoidable = false;
+  // Whether `reserves_exit` follows from the capacities of this oven and of its
+  // successor.
+  bool has_default_reservation = false;
   // The last type of a removed object.
   ObjectType former_type = ObjectType::kRemoved;
   std::vector<SensorIndex> sensors;

@@ -156,7 +156,7 @@ bool apply_rate_changes(const PlantDefinition& plant,
     const Parameters former = get_effective_parameters(object, current);
     if (const auto* const removal = std::get_if<RemovalChange>(&*result)) {
       current.is_removed = removal->is_removed;
-    } else if (!current.is_removed) {
+    } else {
       current.parameters = std::get<Parameters>(*result);
     }
     const Parameters& next = get_effective_parameters(object, current);

@@ -57,11 +57,28 @@ void release_credits(AnyStep auto& step, std::size_t output, bool is_reply) {
       {.kind = MessageKind::kRelease, .flag = is_reply, .number = count});
 }
 
+bool is_entry_suspended(AnyStep auto& step) {
+  return (step.has_condition(kStopped) && !is_idle_gate(step)) ||
+         (step.has_condition(kIsRemoved) && step.get_object().is_avoidable);
+}
+
+// Revoking and granting credits would each take the transfer's travel time, so
+// its sender keeps them.
+void report_transfer_status(AnyStep auto& step) {
+  const bool is_suspended = is_entry_suspended(step);
+  if (step.get_input(0).is_suspended == is_suspended) return;
+  step.get_input(0).is_suspended = is_suspended;
+  const Link& link = step.get_input_links()[0];
+  step.send_message(link.peer, 0,
+                    {.kind = MessageKind::kTransferStatus,
+                     .flag = is_suspended,
+                     .link = link.peer_link});
+}
+
 bool is_admitting(AnyStep auto& step) {
   if (!step.kIsGeneral) return true;
   const Core& core = step.get_core();
-  return (!core.has_condition(kStopped) || is_idle_gate(step)) &&
-         !(core.has_condition(kIsRemoved) && step.get_object().is_avoidable) &&
+  return (!is_entry_suspended(step) || step.has_type(ObjectType::kTransfer)) &&
          find_closed_gate(step.get_view(), kReaderGate) == nullptr &&
          !(core.has_tracking_flag(kIsTracked) &&
            step.get_view().template find_record<MissingPartsRecord>() !=
@@ -87,7 +104,7 @@ std::uint32_t compute_slot_limit(AnyStep auto& step) {
   // The limit is the space beyond the exit.
   std::uint32_t credit_count = 0;
   for (const OutputState& output : step.get_view().get_outputs()) {
-    credit_count += output.credit_count;
+    if (output.has_usable_credit()) credit_count += output.credit_count;
   }
   return std::min(credit_count, std::max(capacity, 1U));
 }
@@ -234,6 +251,8 @@ std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
 
 void finish_event(AnyStep auto& step) {
   release_shared_credits(step);
+  if (step.kIsGeneral && step.has_type(ObjectType::kTransfer))
+    report_transfer_status(step);
   grant_credits(step);
   if (step.is_tracked()) [[unlikely]] {
     report_reader_vacancy(step);

@@ -50,7 +50,11 @@ enum class MessageKind : std::uint8_t {
   // The sender has sighted it. With `flag`, a body that has shipped returns.
   kLookup,
 
-  // The values 20 to 25 are those of earlier model versions.
+  // The values 20 to 22 are those of earlier model versions.
+  // See plant/model/retired_changes.h.
+  kDivert = 23,
+  kAttach,
+  kRelink,
   // `flag` is whether the receiver of the output `link` has been removed.
   kOutputStatus = 26,
 
@@ -80,6 +84,12 @@ enum class MessageKind : std::uint8_t {
   // To a sink; see RecallRecord. With `flag`, `part` has shipped, if it has an
   // ID, and `number` jobs are added.
   kRecall,
+
+  // From a transfer, without delay: `flag` is whether it is stopped or out of
+  // service. `link` is the receiver's output.
+  kTransferStatus = 56,
+  // See plant/model/exit_reservation.h.
+  kExitCapacity,
 
   // See plant/model/orders.cc.
   kOrder = 63,

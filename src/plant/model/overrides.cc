@@ -4,10 +4,12 @@
 #include <cmath>
 
 #include "plant/model/availability.h"
+#include "plant/model/exit_reservation.h"
 #include "plant/model/failure_times.h"
 #include "plant/model/ideal_time.h"
 #include "plant/model/orders.h"
 #include "plant/model/removal.h"
+#include "plant/model/retired_changes.h"
 #include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
@@ -26,9 +28,6 @@ void begin_forecast(Step& step, bool uses_estimates) {
 }
 
 void apply_change(Step& step, const Parameters& parameters) {
-  if (step.get_core().has_condition(kIsRemoved)) {
-    return record_discrepancy(step, Discrepancy::kRejectedChange);
-  }
   const Parameters former = step.get_parameters();
   if (parameters.process_time != step.get_parameters().process_time) {
     checkpoint_ideal_time(step);
@@ -36,6 +35,7 @@ void apply_change(Step& step, const Parameters& parameters) {
   step.upsert_record<OverrideRecord>().parameters = parameters;
   step.set_condition(kHasOverrides, true);
   if (step.get_core().has_condition(kIsRevised)) step.reload_object();
+  update_exit_reservation(step);
   revise_failure_time(step, former.mtbf);
   revise_observations(step, step.get_object(), former);
   update_shift(step);
@@ -91,20 +91,26 @@ void change_estimated_cycle_time(Step& step, const Parameters& parameters,
 }  // namespace
 
 void apply_parameter_reading(Step& step, const Reading& reading) {
-  const Parameter parameter = get_parameter(reading.sensor);
+  Parameter parameter = get_parameter(reading.sensor);
   if (parameter == Parameter::kFork)
     return begin_forecast(step, reading.value.get_number() == 0);
-  // A change by area sent these to every spare, used or not.
-  if (parameter == Parameter::kSelection ||
-      parameter == Parameter::kSelectedValue) {
-    return;
+  if (is_retired(parameter)) {
+    const auto selected = apply_retired_change(step, parameter, reading.value);
+    if (!selected) return;
+    parameter = *selected;
   }
-  if (!has_parameter(step.get_object(), parameter)) {
+  // The change is for the object in service, and not for its bypass.
+  const ObjectDefinition& entry = step.get_plant().objects[step.get_index()];
+  const ObjectDefinition& object =
+      entry.is_declared() ? entry : step.get_object();
+  if (!has_parameter(object, parameter)) {
     return record_discrepancy(step, Discrepancy::kRejectedChange);
   }
-  auto change =
-      interpret_change(step.get_plant(), step.get_object(),
-                       step.get_parameters(), parameter, reading.value);
+  const auto* const record = step.get_view().find_record<OverrideRecord>();
+  auto change = interpret_change(
+      step.get_plant(), object,
+      record != nullptr ? record->parameters : entry.parameters, parameter,
+      reading.value);
   if (!change.ok()) return;
   if (auto* const order = std::get_if<OrderChange>(&*change)) {
     order->sequence = reading.sequence;

@@ -299,10 +299,23 @@ Parameters merge_overrides(const ObjectDefinition& former,
           fields),
      ...);
   };
-  merge_fields(&Parameters::capacity, &Parameters::batch_size,
-               &Parameters::process_time, &Parameters::mtbf, &Parameters::mttr,
-               &Parameters::overtime, &Parameters::scrap_rate);
-  if (next.has_rework_output) merge_fields(&Parameters::rework_rate);
+  const auto is_shared = [&](Parameter parameter) {
+    return has_parameter(former, parameter) && has_parameter(next, parameter);
+  };
+  using enum Parameter;
+  merge_fields(&Parameters::overtime);
+  if (is_shared(kCapacity) || is_shared(kCount))
+    merge_fields(&Parameters::capacity);
+  if (is_shared(kCapacity) && next.type != ObjectType::kBuffer)
+    merged.capacity = std::max(merged.capacity, 1U);
+  if (is_shared(kBatchSize)) merge_fields(&Parameters::batch_size);
+  if (std::ranges::any_of(
+          std::array{kCycleTime, kInterval, kTravelTime, kDwellTime},
+          is_shared))
+    merge_fields(&Parameters::process_time);
+  if (is_shared(kMtbf)) merge_fields(&Parameters::mtbf, &Parameters::mttr);
+  if (is_shared(kScrapRate)) merge_fields(&Parameters::scrap_rate);
+  if (is_shared(kReworkRate)) merge_fields(&Parameters::rework_rate);
   return merged;
 }
 

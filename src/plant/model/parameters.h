@@ -124,9 +124,9 @@ absl::StatusOr<ParameterChange> interpret_change(const PlantDefinition& plant,
                                                  Parameter parameter,
                                                  const Value& value);
 
-// Returns the parameters of `next`, an edit of `former` with the same type. A
-// value of `overrides` stays unless the edit changes it too. The calendar is
-// that of `next`.
+// Returns the parameters of `next`, an edit of `former`. A value of `overrides`
+// stays if both have its parameter, unless the edit changes it too. The
+// calendar is that of `next`.
 Parameters merge_overrides(const ObjectDefinition& former,
                            const ObjectDefinition& next,
                            const Parameters& overrides);

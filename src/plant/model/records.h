@@ -161,6 +161,17 @@ struct ClosedOutputRecord {
   std::uint64_t reserved = 0;
 };
 
+// Marks an oven whose default reservation follows from changed capacities.
+struct ExitCapacityRecord {
+  static constexpr std::uint16_t kKind = 140;
+
+  static constexpr std::uint32_t kDeclaredCapacity = 0xffffffff;
+
+  // Of the successor.
+  std::uint32_t capacity = kDeclaredCapacity;
+  std::uint32_t reserved = 0;
+};
+
 // Defines a sensor slot. The key is the sensor.
 struct AddedSensorRecord {
   static constexpr std::uint16_t kKind = 25;

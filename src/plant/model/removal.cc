@@ -1,6 +1,7 @@
 #include "plant/model/removal.h"
 
 #include "plant/model/availability.h"
+#include "plant/model/exit_reservation.h"
 #include "plant/model/ideal_time.h"
 #include "plant/model/jobs.h"
 #include "plant/model/tracking_hooks.h"
@@ -30,9 +31,31 @@ void refresh_object(Step& step) {
 }  // namespace
 
 void clear_removed_sensors(Step& step) {
-  step.erase_records<ActiveSensorRecord>([&](SensorIndex sensor, const auto&) {
+  const auto is_removed = [&](SensorIndex sensor, const auto&...) {
     return step.find_sensor(sensor) == nullptr;
-  });
+  };
+  const auto has_kind = [&](SensorKind kind) {
+    return std::ranges::any_of(step.get_object().sensors,
+                               [&](SensorIndex sensor) {
+                                 return step.find_sensor(sensor)->kind == kind;
+                               });
+  };
+  step.erase_records<ActiveSensorRecord>(is_removed);
+  step.erase_records<OccupancyRecord>(is_removed);
+  const auto* const counter =
+      step.get_view().find_record<GateRecord>(kCompletionGate);
+  if (counter != nullptr && is_removed(counter->sensor)) {
+    step.erase_all_records<FormerCountRecord>();
+  }
+  // After bad quality, the record has count=0 and names no sensor.
+  const auto* const level = step.get_view().find_record<LevelRecord>();
+  if (level != nullptr && (!has_kind(SensorKind::kCount) ||
+                           (level->count > 0 && is_removed(level->sensor)) ||
+                           step.get_object().type < ObjectType::kBuffer)) {
+    step.erase_record(level);
+    step.erase_all_records<MissingPartsRecord>();
+  }
+  if (!has_kind(SensorKind::kVerdict)) step.erase_all_records<VerdictRecord>();
   erase_removed_fault_signals(step);
   erase_removed_gates(step);
   update_conditions(step);
@@ -40,8 +63,10 @@ void clear_removed_sensors(Step& step) {
 
 void send_output_status(Step& step, bool is_closed) {
   for (const Link& link : step.get_object().inputs) {
-    step.send_over_link(
-        link, {.kind = MessageKind::kOutputStatus, .flag = is_closed});
+    step.send_message(link.peer, 0,
+                      {.kind = MessageKind::kOutputStatus,
+                       .flag = is_closed,
+                       .link = link.peer_link});
   }
 }
 
@@ -54,6 +79,7 @@ void apply_change(Step& step, const RemovalChange& change) {
   step.set_condition(kIsRemoved, change.is_removed);
   discard_source_part(step);
   refresh_object(step);
+  update_exit_reservation(step);
   schedule_failure(step);
   update_shift(step);
   if (step.get_object().is_avoidable)

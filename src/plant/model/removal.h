@@ -17,7 +17,7 @@ void send_output_status(Step& step, bool is_closed);
 // Handles kOutputStatus.
 void update_output_status(Step& step, const Message& message);
 
-// Ends the alarms and gates of the sensors that step.find_sensor does not find.
+// Ends the effects of the sensors that step.find_sensor does not find.
 void clear_removed_sensors(Step& step);
 
 }  // namespace twinwarp::plant

@@ -12,7 +12,7 @@ using Request = OutputState::Request;
 // Returns whether `output` has a credit; if not, makes sure that one will come.
 bool acquire_credit(AnyStep auto& step, std::size_t output, bool needs_reply) {
   OutputState& state = step.get_output(output);
-  if (state.credit_count > 0) return true;
+  if (state.credit_count > 0) return state.is_suspended == 0;
   const Link& link = step.get_output_links()[output];
   if (link.credit_mode == CreditMode::kOnRequest &&
       state.request == Request::kNone) {

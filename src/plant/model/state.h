@@ -124,23 +124,31 @@ inline constexpr Slot kEmptySlot = {
     .part = {.carrier_pool = 0}, .previous_object = 0, .vehicle = 0};
 
 struct OutputState {
-  enum class Request : std::uint32_t {
+  enum class Request : std::uint16_t {
     kNone,
     kSent,
     // Queued at the receiver, which has replied that it has no free slot.
     kQueued,
   };
 
+  bool has_usable_credit() const {
+    return credit_count > 0 && is_suspended == 0;
+  }
+
   std::uint64_t sent_count = 0;
   std::uint32_t credit_count = 0;
   Request request = Request::kNone;
+  // The last kTransferStatus. While it is set, the credits must not be used.
+  std::uint16_t is_suspended = 0;
 };
 
 struct InputState {
   // Credits that the sender holds, or that it has used for parts in transit.
   std::uint32_t granted_count = 0;
   // Orders the queued requests. 0 means none.
-  std::uint32_t request_order : 31 = 0;
+  std::uint32_t request_order : 30 = 0;
+  // As in the sender's OutputState.
+  std::uint32_t is_suspended : 1 = 0;
   std::uint32_t is_revoking : 1 = 0;
 };
 

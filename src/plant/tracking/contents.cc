@@ -284,6 +284,7 @@ void apply_occupancy(Step& step, SensorIndex sensor, const Value& value) {
 }
 
 void handle_debounce_timer(Step& step, SensorIndex sensor) {
+  if (step.find_sensor(sensor) == nullptr) return;
   step.upsert_record<OccupancyRecord>(sensor).has_timer = 0;
   debounce_occupancy(step, sensor);
 }
@@ -339,7 +340,8 @@ bool enter_missing_parts(Step& step) {
 
 bool is_below_reported_level(const Step& step) {
   const auto level = step.get_view().copy_record<LevelRecord>();
-  return step.get_view().get_core().part_count < level.count &&
+  return step.get_view().get_core().part_count <
+             std::min(level.count, step.get_capacity()) &&
          step.find_sensor(level.sensor) != nullptr;
 }
 

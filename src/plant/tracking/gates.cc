@@ -544,6 +544,10 @@ void count_contradiction(Step& step, GateKind kind) {
   record_discrepancy(step, Discrepancy::kLastingDebt);
 }
 
+void schedule_gate_timeouts(Step& step) {
+  for (const GateKind kind : kGateKinds) schedule_timeout(step, kind);
+}
+
 void check_gate_timeouts(Step& step) {
   for (const GateKind kind : kGateKinds) {
     if (get_deadline(step, kind) > step.get_time()) {

@@ -35,6 +35,8 @@ void discard_evidence(Step& step, GateKind kind);
 // Counts a part that a gate's sensor should have reported and did not.
 void count_contradiction(Step& step, GateKind kind);
 
+// Sets a timer for each timeout that has none early enough.
+void schedule_gate_timeouts(Step& step);
 // Releases the gates whose timeout has expired.
 void check_gate_timeouts(Step& step);
 

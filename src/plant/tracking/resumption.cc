@@ -1,6 +1,7 @@
 #include "plant/tracking/resumption.h"
 
 #include "plant/model/availability.h"
+#include "plant/model/exit_reservation.h"
 #include "plant/model/ideal_time.h"
 #include "plant/model/jobs.h"
 #include "plant/model/orders.h"
@@ -40,36 +41,13 @@ void send_deferred_events(Step& step) {
   step.erase_all_records<DeferredEventRecord>();
 }
 
-void erase_sensor_records(Step& step) {
-  const auto is_removed = [&](SensorIndex sensor) {
-    return !has_sensor(step.get_plant(), sensor);
-  };
-  const auto* const counter =
-      step.get_view().find_record<GateRecord>(kCompletionGate);
-  if (counter != nullptr && is_removed(counter->sensor)) {
-    step.erase_all_records<FormerCountRecord>();
-  }
-  step.erase_records<OccupancyRecord>(
-      [&](SensorIndex sensor, const auto&) { return is_removed(sensor); });
-  const auto* const level = step.get_view().find_record<LevelRecord>();
-  if (level != nullptr && (is_removed(level->sensor) ||
-                           step.get_object().type < ObjectType::kBuffer)) {
-    step.erase_record(level);
-    step.erase_all_records<MissingPartsRecord>();
-  }
-  if (std::ranges::none_of(step.get_object().sensors, [&](SensorIndex sensor) {
-        return step.find_sensor(sensor)->kind == SensorKind::kVerdict;
-      })) {
-    step.erase_all_records<VerdictRecord>();
-  }
-  clear_removed_sensors(step);
-}
-
 }  // namespace
 
 void resume_tracking(Step& step, const ResumptionMessage& message) {
   send_deferred_events(step);
   remove_surplus_parts(step, message.slot_count);
+  if (step.has_condition(kIsRevised)) clear_removed_sensors(step);
+  update_exit_reservation(step);
   notify_devices(step);
   register_orders(step);
   if (!step.is_live()) return;
@@ -90,7 +68,8 @@ void resume_tracking(Step& step, const ResumptionMessage& message) {
 void revise_tracking(Step& step, const ObjectDefinition& former) {
   // The migration has dropped the messages of all searches.
   step.set_tracking_flag(kIsLocked, false);
-  erase_sensor_records(step);
+  clear_removed_sensors(step);
+  if (step.is_live()) schedule_gate_timeouts(step);
   erase_split_records(step);
   const bool had_dependency = has_closed_dependency(step, kNoIndex);
   step.erase_records<ClosedGateRecord>([&](ObjectIndex gate,

@@ -166,7 +166,7 @@ std::uint16_t select_first_output(Step& step) {
   }
   for (std::size_t offset = 0; offset < count; ++offset) {
     const std::size_t output = (selected + offset) % count;
-    if (count_credits(step, output) > 0) return output;
+    if (step.get_output(output).has_usable_credit()) return output;
   }
   return selected;
 }
@@ -204,7 +204,7 @@ std::optional<std::size_t> find_open_output(Step& step, SearchRecord& search) {
   for (std::size_t index = std::max<int>(search.tried_count - 1, 0);
        index < end; ++index) {
     const std::size_t output = get_link(step, search, index);
-    if (count_credits(step, output) > 0 &&
+    if (step.get_output(output).has_usable_credit() &&
         check_level(search, get_output_level(step, output))) {
       return output;
     }
@@ -509,9 +509,8 @@ bool has_free_slot(Step& step) {
   const std::uint32_t used_count = core.part_count + core.granted_count;
   if (capacity > 0) return used_count < capacity;
   return used_count == 0 &&
-         std::ranges::any_of(
-             step.get_view().get_outputs(),
-             [](const OutputState& output) { return output.credit_count > 0; });
+         std::ranges::any_of(step.get_view().get_outputs(),
+                             &OutputState::has_usable_credit);
 }
 
 bool has_served_push(const Step& step) {

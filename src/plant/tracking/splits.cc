@@ -81,7 +81,7 @@ std::optional<std::size_t> divert_part(Step& step, const Slot& slot,
   if (idle == nullptr || idle->time < slot.arrival_time) return std::nullopt;
   const ObjectDefinition& object = step.get_object();
   for (std::size_t other = 0; other < object.count_regular_outputs(); ++other) {
-    if (step.get_output(other).credit_count == 0 ||
+    if (!step.get_output(other).has_usable_credit() ||
         step.get_plant().objects[object.outputs[other].peer].is_in_side_branch)
       continue;
     step.modify_record(idle) = {};

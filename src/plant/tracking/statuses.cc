@@ -114,7 +114,7 @@ bool has_space(const Step& step) {
   for (std::size_t output = 0; output < object.count_regular_outputs();
        ++output) {
     const Link& link = object.outputs[output];
-    if (step.get_view().get_outputs()[output].credit_count > 0 ||
+    if (step.get_view().get_outputs()[output].has_usable_credit() ||
         link.credit_mode == CreditMode::kOnRequest ||
         step.get_plant().objects[link.peer].has_body_id_sensor) {
       return true;

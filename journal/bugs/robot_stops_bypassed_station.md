@@ -1,0 +1,9 @@
+# A robot stopped a bypassed station
+
+- **Found by:** the plant tester, with `robot_stops_bypassed_station.py`.
+- **Symptom:** No part passed a station out of service whose robot reported `running` = 0.
+- **Cause:** `update_conditions` counted the stopped robots of a removed station.
+- **Fix:** They count only while it is in service.
+- **Test:** `ARobotStopsItsStationOnlyInService` in src/model/revision/equivalence_test.cc, which failed
+  before the fix.
+- **Cost:** Model version 4.
