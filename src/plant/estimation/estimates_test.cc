@@ -160,6 +160,17 @@ TEST(EstimatesTest, ChangeOfAWhatIfAppliesToTheModeledIdealTime) {
   }
 }
 
+TEST(EstimatesTest, PaceOfACountedBottleneckIsNoCycleTime) {
+  TestPlant live(format_series(
+      {create_station("cut", kMinute), create_buffer("queue", 6),
+       create_station("weld", 90 * kSecond)},
+      {create_sensor("cut", "counter"), create_sensor("weld", "counter")}));
+  // The real queue is full from the start, and the twin's never is.
+  for (const char* sensor : {"cut.counter", "weld.counter"})
+    add_counter_samples(live, sensor, {90 * kSecond, 90 * kSecond}, kShift);
+  EXPECT_TRUE(get_estimates(live.run_until(kShift), "cut").empty());
+}
+
 TEST(EstimatesTest, PollingPeriodIsNoCycleTime) {
   for (const int seconds : {10, 45, 60, 90, 110}) {
     TestPlant live(format_series({create_station("weld", 50 * kSecond)},

@@ -107,12 +107,14 @@ void simulate_line_job(const std::vector<LineStage*>& stages,
   }
 }
 
-struct UncountedObject {
+struct LineNeighbor {
   ObjectIndex object = 0;
   // Its jobs for each job of the line, if branches have equal shares.
   double job_share = 1;
   // Of the stores between it and the line.
   double slot_count = 0;
+  // Whether it is in or beyond the line of another counter.
+  bool is_counted = false;
 };
 
 double count_main_links(const ObjectDefinitions& objects, const Links& links) {
@@ -123,14 +125,14 @@ double count_main_links(const ObjectDefinitions& objects, const Links& links) {
   return std::max(static_cast<double>(count), 1.0);
 }
 
-std::vector<UncountedObject> list_uncounted_objects(
-    const ObjectDefinitions& objects, const LineModel& model,
-    bool is_upstream) {
+std::vector<LineNeighbor> list_line_neighbors(const ObjectDefinitions& objects,
+                                              const LineModel& model,
+                                              bool is_upstream) {
   const auto forward =
       is_upstream ? &ObjectDefinition::inputs : &ObjectDefinition::outputs;
   const auto backward =
       is_upstream ? &ObjectDefinition::outputs : &ObjectDefinition::inputs;
-  std::vector<UncountedObject> queue;
+  std::vector<LineNeighbor> queue;
   absl::flat_hash_set<ObjectIndex> counted;
   for (const LineModel::Member& member : model.members) {
     queue.push_back({member.object});
@@ -138,7 +140,7 @@ std::vector<UncountedObject> list_uncounted_objects(
   }
   absl::flat_hash_set<ObjectIndex> visited = counted;
   for (std::size_t next = 0; next < queue.size(); ++next) {
-    const UncountedObject entry = queue[next];
+    const LineNeighbor entry = queue[next];
     const ObjectDefinition& object = objects[entry.object];
     const double share =
         entry.job_share / count_main_links(objects, object.*forward);
@@ -156,17 +158,16 @@ std::vector<UncountedObject> list_uncounted_objects(
           if (dependent.output == kNoIndex && !dependent.is_reader)
             counted.insert(dependent.object);
         }
-        continue;
       }
       queue.push_back(
           {link.peer,
            std::min(share * count_main_links(objects, peer.*backward), 1.0),
-           slot_count});
+           slot_count, entry.is_counted || peer.has_completion_sensor});
     }
   }
-  std::erase_if(queue, [&](const UncountedObject& entry) {
-    return counted.contains(entry.object);
-  });
+  queue.erase(queue.begin(), queue.begin() + std::ssize(model.members));
+  for (LineNeighbor& entry : queue)
+    entry.is_counted |= counted.contains(entry.object);
   return queue;
 }
 
@@ -178,15 +179,16 @@ double compute_unreported_down_share(const ObjectDefinition& object) {
 }
 
 // Stores between a neighbor and the line even out its variation.
-double compute_neighbor_interval(const Step& step,
-                                 const UncountedObject& entry) {
+double compute_neighbor_interval(const Step& step, const LineNeighbor& entry) {
   const ObjectDefinition& object = step.get_plant().objects[entry.object];
   const Distribution& time = object.parameters.process_time;
   const double mean = static_cast<double>(time.mean) *
                       compute_variant_factor(
                           object, *step.get_view().find_record<LineRecord>());
-  const double variation = compute_longest_job_time(object, time.mean) - mean +
-                           2 * compute_standard_deviation(time);
+  const double variation =
+      entry.is_counted ? 0
+                       : compute_longest_job_time(object, time.mean) - mean +
+                             2 * compute_standard_deviation(time);
   return entry.job_share *
          std::max((mean + variation / (1 + entry.slot_count)) /
                       std::max(object.parameters.capacity, 1U),
@@ -252,16 +254,18 @@ double compute_variant_factor(const ObjectDefinition& object,
   return sum / kSurveyJobCount;
 }
 
-UncountedNeighbors describe_uncounted_neighbors(const Step& step,
-                                                const LineModel& model) {
+LineNeighbors describe_line_neighbors(const Step& step,
+                                      const LineModel& model) {
   const ObjectDefinitions& objects = step.get_plant().objects;
-  UncountedNeighbors neighbors;
+  LineNeighbors neighbors;
   for (const bool is_upstream : {true, false}) {
-    for (const UncountedObject& entry :
-         list_uncounted_objects(objects, model, is_upstream)) {
+    for (const LineNeighbor& entry :
+         list_line_neighbors(objects, model, is_upstream)) {
       const ObjectDefinition& object = objects[entry.object];
-      neighbors.max_interval = std::max(neighbors.max_interval,
-                                        compute_neighbor_interval(step, entry));
+      double& interval = entry.is_counted ? neighbors.counted_interval
+                                          : neighbors.max_interval;
+      interval = std::max(interval, compute_neighbor_interval(step, entry));
+      if (entry.is_counted) continue;
       neighbors.down_share += compute_unreported_down_share(object);
       for (const ObjectIndex device : object.devices)
         neighbors.down_share += compute_unreported_down_share(objects[device]);

@@ -31,17 +31,18 @@ LineModel simulate_line(const Step& step, const LineRecord& line);
 double compute_variant_factor(const ObjectDefinition& object,
                               const LineRecord& line);
 
-// The objects between a line and the next counters' lines. The twin only
-// samples them, so it cannot tell when they starve or block the line.
-struct UncountedNeighbors {
-  // The longest mean interval between counts that they can cause.
+// What the objects before and behind a line can do to its counts.
+struct LineNeighbors {
+  // The interval between counts that the slowest counted one would set.
+  double counted_interval = 0;
+  // The twin only samples the others, so it cannot tell when they starve or
+  // block the line. This is the longest mean interval that they can cause.
   double max_interval = 0;
   // The sum of mttr / mtbf of those without a sensor for their failures.
   double down_share = 0;
 };
 
-UncountedNeighbors describe_uncounted_neighbors(const Step& step,
-                                                const LineModel& model);
+LineNeighbors describe_line_neighbors(const Step& step, const LineModel& model);
 
 // Returns stratified samples whose mean is that of `distribution`.
 std::array<double, 64> draw_moment_samples(const Distribution& distribution);

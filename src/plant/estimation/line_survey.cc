@@ -240,8 +240,7 @@ void close_count_window(const Step& step, LineRecord& line) {
                : ObservedRatio{});
   if (survey.expected_stop_time <= 0) window = {};
   add_sums(line.stops, {window.stop_count, window.stop_count,
-                        (window.job_count + window.stop_count) *
-                            survey.expected_stop_count});
+                        window.exposed_job_count * survey.expected_stop_count});
   const double repair_count =
       window.stop_count > 0 ? window.stop_time * survey.expected_stop_count /
                                   survey.expected_stop_time
@@ -256,7 +255,7 @@ float compute_failure_factor(const ObservedRatio& ratio) {
 
 // Whether the long intervals between counts are failures of the line itself.
 bool can_attribute_stops(const Step& step, const LineRecord& line,
-                         const UncountedNeighbors& neighbors) {
+                         const LineNeighbors& neighbors) {
   // After a start without initial parts, the queue behind the line is unknown
   // until the model's has been full.
   const ObjectDefinition& station = step.get_object();
@@ -270,8 +269,17 @@ bool can_attribute_stops(const Step& step, const LineRecord& line,
              kMaxNeighborDownShare * line.survey.expected_stop_time;
 }
 
+// Whether a neighbor explains the `observed` mean interval between counts. That
+// may be a counted one, because the twin's queues can be off by a few parts.
+bool has_neighbor_pace(double observed, double modeled,
+                       const LineNeighbors& neighbors) {
+  return (observed > modeled && observed <= 1.02 * neighbors.max_interval) ||
+         (neighbors.counted_interval > 1.1 * modeled &&
+          std::abs(observed / neighbors.counted_interval - 1) < 0.03);
+}
+
 SurveyMessage compute_factors(const Step& step, const LineRecord& line,
-                              const UncountedNeighbors& neighbors) {
+                              const LineNeighbors& neighbors) {
   const LineSurvey& survey = line.survey;
   ObservedRatio failures = {survey.failure_count, survey.failure_count,
                             survey.expected_failure_count};
@@ -302,9 +310,9 @@ SurveyMessage compute_factors(const Step& step, const LineRecord& line,
       intervals.observed_sum - intervals.sample_count * survey.expected_delay *
                                    factors.failure_rate * factors.repair_time,
       intervals.observed_sum / 4);
-  // A neighbor may be the cause of a longer interval.
-  if (work_time > intervals.expected_sum &&
-      work_time <= 1.02 * neighbors.max_interval * intervals.sample_count)
+  if (has_neighbor_pace(work_time / intervals.sample_count,
+                        intervals.expected_sum / intervals.sample_count,
+                        neighbors))
     return message;
   factors.job_count = static_cast<std::uint32_t>(intervals.sample_count);
   factors.cycle_time = static_cast<float>(work_time / intervals.expected_sum);
@@ -330,7 +338,7 @@ void start_survey(Step& step) {
   line.pace = model.pace;
   close_count_window(step, line);
   SurveyMessage message =
-      compute_factors(step, line, describe_uncounted_neighbors(step, model));
+      compute_factors(step, line, describe_line_neighbors(step, model));
   line.survey = {};
   line.estimated_interval =
       line.pace.mean_interval * message.factors.cycle_time;
@@ -411,13 +419,37 @@ void add_count_interval(const Step& step, double interval,
       (step.get_object().is_feeder && !line.was_blocked))
     return;
   if (interval < compute_stop_threshold(line)) {
+    line.window.exposed_job_count += static_cast<double>(increase);
+    if (line.backlog_time > 0) return;
     line.window.job_count += static_cast<double>(increase);
     line.window.job_time += interval;
   } else if (increase == 1 &&
              step.get_view().get_core().activity != Activity::kBlocked) {
+    line.window.exposed_job_count += 1;
     line.window.stop_count += 1;
     line.window.stop_time += std::max(interval - line.estimated_interval, 0.0);
   }
+}
+
+// After a delay, parts queue behind the line's slowest station, and the counter
+// runs at the pace of the faster ones until they have left.
+void update_line_backlog(double interval, LineRecord& line) {
+  // Where job times vary, such queues come and go all the time.
+  if (line.pace.max_interval > 1.2 * line.pace.mean_interval) {
+    line.backlog_time = 0;
+    return;
+  }
+  const double mean = line.estimated_interval;
+  const bool is_uneven = line.uneven_count > 0 || line.backlog_time > 0;
+  line.regular_count =
+      is_uneven && interval >= 0.98 * mean && interval < 1.5 * mean
+          ? std::min(line.regular_count + 1, 3)
+          : 0;
+  line.backlog_time =
+      is_uneven && line.regular_count < 3 && line.typical_interval < 1.4 * mean
+          ? std::clamp(line.backlog_time + interval - mean, 0.0,
+                       mean * (std::max(line.pace.station_count, 1U) - 1))
+          : 0;
 }
 
 }  // namespace
@@ -447,6 +479,7 @@ void observe_count(Step& step, std::int64_t increase, bool is_continuous) {
   if (line.uneven_count > 0) --line.uneven_count;
   if (is_blocked || !is_measurable || interval >= compute_stop_threshold(line))
     mark_uneven(line);
+  update_line_backlog(interval, line);
   query_line_neighbors(step);
   if (increase > 1) ++window.multiple_increase_count;
   if (++window.reading_count == kSurveyJobCount || line.time == kMinTime)

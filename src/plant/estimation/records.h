@@ -143,6 +143,8 @@ struct CountWindow {
   // The long ones among them, which the sums above leave out.
   double stop_count = 0;
   double stop_time = 0;
+  // The jobs during which a stop would have counted.
+  double exposed_job_count = 0;
   std::uint32_t reading_count = 0;
   // The readings that reported several jobs.
   std::uint32_t multiple_increase_count = 0;
@@ -168,6 +170,8 @@ struct LineRecord {
   double typical_interval = 0;
   // The mean of `pace`, with the estimated cycle times.
   double estimated_interval = 0;
+  // The delay that the line has yet to make up for.
+  double backlog_time = 0;
   LinePace pace;
   CountWindow window;
   // The time of jobs, the number of stops, and their time in units of its mean.
@@ -183,7 +187,9 @@ struct LineRecord {
   // Whether the model has ever had no space behind the line.
   bool was_blocked = false;
   // In `variants` and `colors`.
-  std::uint16_t next_part_index = 0;
+  std::uint8_t next_part_index = 0;
+  // The last intervals that have not reduced backlog_time. Three end it.
+  std::uint8_t regular_count = 0;
 };
 
 // Beside a LineRecord, for an object of the line that differs from the plant
@@ -207,6 +213,6 @@ struct LineMembershipRecord {
   std::uint32_t is_disturbed = 0;
 };
 
-static_assert(sizeof(ObservationRecord) == 112 && sizeof(LineRecord) == 328);
+static_assert(sizeof(ObservationRecord) == 112 && sizeof(LineRecord) == 344);
 
 }  // namespace twinwarp::plant
