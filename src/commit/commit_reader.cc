@@ -1,5 +1,7 @@
 #include "commit/commit_reader.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -44,6 +46,17 @@ void CommitReader::read_commit_point(Callback<Time> done) {
   }
   reads_.push_back(
       {++last_read_id_, now, view_.received_wave, std::move(done)});
+}
+
+void CommitReader::confirm_epoch(std::uint64_t epoch, StatusCallback done) {
+  read_commit_point(
+      [this, epoch, done = std::move(done)](const absl::StatusOr<Time>& time) {
+        if (std::max(delegated_epoch_, view_.configuration.epoch()) > epoch) {
+          return done(
+              absl::UnavailableError(fmt::format("epoch {} has ended", epoch)));
+        }
+        done(time.status());
+      });
 }
 
 void CommitReader::start_epoch() {
@@ -162,6 +175,7 @@ void CommitReader::delegate_reads() {
         [this, id = read->id](const absl::StatusOr<pb::CommitPoint>& point) {
           if (point.ok()) {
             view_.record_coordinator_point(*point);
+            delegated_epoch_ = std::max(delegated_epoch_, point->epoch());
             return answer_reads(id);
           }
           answer_reads(id, point.status());

@@ -27,6 +27,8 @@ class CommitReader {
 
   // Fails with kUnavailable after kRequestTimeout.
   void read_commit_point(Callback<Time> done);
+  // See TwinService::confirm_epoch.
+  void confirm_epoch(std::uint64_t epoch, StatusCallback done);
 
   // Must be called when the view shows a newly activated epoch.
   void start_epoch();
@@ -74,6 +76,8 @@ class CommitReader {
   std::uint64_t last_read_id_ = 0;
   // The reads through this one wait for coordinator_.
   std::uint64_t last_delegated_id_ = 0;
+  // The newest epoch whose coordinator has answered a delegated read.
+  std::uint64_t delegated_epoch_ = 0;
   // The reads through this one have had a round in this epoch.
   std::uint64_t last_attempted_id_ = 0;
   std::unique_ptr<Round> round_;

@@ -33,6 +33,7 @@ void LoadMeter::tick() {
   const double delay_share =
       divide_durations(std::exchange(tick_delay_, 0), window);
   utilization_ = cpu_share_ + delay_share;
+  starvation_.record_window(delay_share, cpu_share_);
   if (context_.genesis.node_count() >= kLargeClusterNodeCount) {
     stalls_.record_window(delay_share, cpu_share_);
   }
@@ -43,8 +44,9 @@ pb::LoadReport LoadMeter::create_report(const PeerMonitor& monitor) const {
       context_.get_running_time() - idle_time_, kSlowBusyDuration);
   return create_load_report(
       {.node = context_.get_index(),
-       .slowness = std::max(
-           {monitor.get_slowness(), engine_slowness, stalls_.get_slowness()}),
+       .slowness = std::max({monitor.get_slowness(),
+                             starvation_.is_starved() ? 1.0 : 0.0,
+                             engine_slowness, stalls_.get_slowness()}),
        .is_ambiguous = monitor.has_single_peer(),
        .cpu_share = cpu_share_,
        .utilization = utilization_});

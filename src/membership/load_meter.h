@@ -23,6 +23,7 @@ class LoadMeter {
  private:
   const NodeContext& context_;
   StallMeter& stalls_;
+  StarvationMeter starvation_;
   Time idle_time_ = context_.get_running_time();
   // These are monotonic times.
   Time tick_time_ = context_.clock.get_monotonic_time();

@@ -45,4 +45,26 @@ class StallMeter {
   int quiet_window_count_ = 0;
 };
 
+// Detects a protocol thread that keeps getting almost no CPU time. Its round
+// trips do not show that, because running time omits suspensions.
+class StarvationMeter {
+ public:
+  // See StallMeter::record_window.
+  void record_window(double delay_share, double cpu_share) {
+    window_count_ = delay_share >= kMinDelayShare && cpu_share <= kMaxCpuShare
+                        ? std::min(window_count_ + 1, kMinWindowCount)
+                        : 0;
+  }
+
+  bool is_starved() const { return window_count_ == kMinWindowCount; }
+
+ private:
+  static constexpr double kMinDelayShare = 0.75;
+  static constexpr double kMaxCpuShare = 0.1;
+  static constexpr int kMinWindowCount = 8;
+
+  // The latest consecutive windows with starvation.
+  int window_count_ = 0;
+};
+
 }  // namespace twinwarp

@@ -42,5 +42,20 @@ TEST(StallMeterTest, NoMachineIsSlowAloneAroundACommonStall) {
   EXPECT_EQ(worst.get_slowness(), 1);
 }
 
+TEST(StarvationMeterTest, NeedsConsecutiveLateWindowsWithoutCpuTime) {
+  const auto is_starved = [](int count, double delay_share, double cpu_share) {
+    StarvationMeter meter;
+    for (int window = 0; window < 20; ++window) meter.record_window(1, 0);
+    meter.record_window(0, 0);
+    for (int window = 0; window < count; ++window)
+      meter.record_window(delay_share, cpu_share);
+    return meter.is_starved();
+  };
+  EXPECT_TRUE(is_starved(8, 0.95, 0.01));
+  EXPECT_FALSE(is_starved(7, 0.95, 0.01));
+  EXPECT_FALSE(is_starved(8, 0.5, 0.01));
+  EXPECT_FALSE(is_starved(8, 0.95, 0.9));
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "membership/placement.h"
 #include "simulator/scenario_fixture.h"
 
 namespace twinwarp::simulator {
@@ -234,6 +235,76 @@ TEST_F(ScenarioFaultTest, SchedulerWithAnEmptyDiskListsAllScenariosOrFails) {
     ASSERT_GE(list->records_size(), kScenarioCount);
   }
   EXPECT_GT(list_count, 0);
+}
+
+TEST_F(ScenarioFaultTest, FormerMachineCompletesNoQuorum) {
+  ASSERT_EQ(find_scheduler_node(), 4U);
+  SimulatedNetwork& network = cluster_.get_network();
+  cluster_.replace_machine(1, {});
+  environment_.run_until(kMinute, [this] {
+    return cluster_.get_machine(1).get_service() != nullptr;
+  });
+  // The replacement votes, but cannot take part.
+  network.add_fault({[](NodeIndex sender, NodeIndex receiver) {
+                       return (sender == 1 && receiver == 0) ||
+                              (sender == 0 && receiver == 1);
+                     },
+                     0, Lane::kBulk});
+  environment_.run_for(kSecond);
+  ASSERT_FALSE(is_participant(cluster_.find_newest_configuration(), 1));
+  ASSERT_NE(cluster_.get_machine(1).get_service(), nullptr);
+  network.set_former_peers(1, {3, 4});
+  network.add_fault({[](NodeIndex sender, NodeIndex receiver) {
+    return sender != 1 && receiver != 1 && (sender >= 3) != (receiver >= 3);
+  }});
+
+  // The first request only exposes the connections to the replacement as stale.
+  constexpr int kRequestCount = 4;
+  int refusal_count = 0;
+  for (int index = 0; index < kRequestCount; ++index) {
+    cluster_.send_request<pb::ScenarioRecord>(
+        4,
+        [this](TwinService& twin, Callback<pb::ScenarioRecord> done) {
+          get_scenarios(twin).submit_scenario(create_request(),
+                                              std::move(done));
+        },
+        [&refusal_count](const auto& record) {
+          refusal_count += absl::IsUnavailable(record.status()) ? 1 : 0;
+        });
+    environment_.run_for(50 * kMillisecond);
+  }
+  environment_.run_for(4 * kSecond);
+
+  EXPECT_EQ(refusal_count, kRequestCount);
+}
+
+class ScenarioRelayTest : public ScenarioFixture {
+ protected:
+  ScenarioRelayTest() : ScenarioFixture({.node_count = 12}) {}
+};
+
+TEST_F(ScenarioRelayTest, NodeWithoutALinkToTheSchedulerAnswers) {
+  const std::string id = run_scenario(create_request()).request().id();
+  const std::uint64_t epoch = cluster_.find_newest_configuration().epoch();
+  const NodeIndex scheduler =
+      find_scheduler(cluster_.find_newest_configuration(), 5);
+  constexpr NodeIndex kNode = 11;
+  cluster_.get_network().add_fault({[=](NodeIndex sender, NodeIndex receiver) {
+    return (sender == kNode && receiver == scheduler) ||
+           (sender == scheduler && receiver == kNode);
+  }});
+
+  const auto record = cluster_.wait_for_result<pb::ScenarioRecord>(
+      15 * kSecond,
+      [=, this](TwinService& twin, Callback<pb::ScenarioRecord> done) {
+        if (twin.get_node_index() != kNode)
+          return done(absl::UnavailableError("not the selected node"));
+        get_scenarios(twin).read_scenario(id, pb::ScenarioRead::RESULT,
+                                          std::move(done));
+      });
+
+  EXPECT_TRUE(record.ok()) << record.status();
+  EXPECT_EQ(cluster_.find_newest_configuration().epoch(), epoch);
 }
 
 }  // namespace

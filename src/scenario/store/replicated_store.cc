@@ -15,11 +15,16 @@ namespace {
 constexpr Duration kCallTimeout = 2 * kSecond;
 constexpr Duration kRepairInterval = kSecond;
 
-// Counts the replies of the control nodes to one request.
+// Counts the replies of the control nodes to one request. A replaced machine
+// may reply under its index, so success also requires that the epoch is
+// current.
 class Quorum {
  public:
-  Quorum(NodeIndex node_count, bool waits_for_all, StatusCallback done)
-      : node_count_(node_count),
+  Quorum(TwinService& twin, NodeIndex node_count, bool waits_for_all,
+         StatusCallback done)
+      : twin_(twin),
+        epoch_(twin.get_configuration().epoch()),
+        node_count_(node_count),
         waits_for_all_(waits_for_all),
         done_(std::move(done)) {}
 
@@ -32,15 +37,17 @@ class Quorum {
     const bool is_decided =
         reply_count_ == node_count_ || (has_quorum && !waits_for_all_);
     if (!is_decided || !done_) return;
-    std::exchange(done_, nullptr)(
-        has_quorum ? absl::OkStatus()
-                   : absl::UnavailableError(fmt::format(
-                         "only {} of the {} control nodes that store scenarios "
-                         "responded",
-                         success_count_, node_count_)));
+    if (has_quorum)
+      return twin_.confirm_epoch(epoch_, std::exchange(done_, nullptr));
+    std::exchange(done_, nullptr)(absl::UnavailableError(
+        fmt::format("only {} of the {} control nodes that store scenarios "
+                    "responded",
+                    success_count_, node_count_)));
   }
 
  private:
+  TwinService& twin_;
+  std::uint64_t epoch_;
   NodeIndex node_count_;
   bool waits_for_all_;
   StatusCallback done_;
@@ -120,8 +127,9 @@ void ReplicatedStore::tick() {
 
 void ReplicatedStore::write_record(const pb::ScenarioRecord& record,
                                    StatusCallback done) {
-  const auto quorum = std::make_shared<Quorum>(
-      control_node_count_, /*waits_for_all=*/false, std::move(done));
+  const auto quorum =
+      std::make_shared<Quorum>(context_.twin, control_node_count_,
+                               /*waits_for_all=*/false, std::move(done));
   for (NodeIndex node = 0; node < control_node_count_; ++node) {
     const bool is_local = node == context_.twin.get_node_index();
     context_.twin.get_messenger().call_peer<pb::Empty>(
@@ -202,7 +210,7 @@ void ReplicatedStore::fence_stores(std::uint64_t epoch,
 void ReplicatedStore::fetch_indexes(bool is_complete, Callback<Indexes> done) {
   const auto indexes = std::make_shared<Indexes>();
   const auto quorum = std::make_shared<Quorum>(
-      control_node_count_, /*waits_for_all=*/true,
+      context_.twin, control_node_count_, /*waits_for_all=*/true,
       [indexes, done = std::move(done)](const absl::Status& status) {
         if (!status.ok()) return done(status);
         done(std::move(*indexes));

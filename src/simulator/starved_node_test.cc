@@ -1,0 +1,34 @@
+#include <gtest/gtest.h>
+
+#include "cluster/settings.h"
+#include "membership/placement.h"
+#include "simulator/simulated_cluster.h"
+
+namespace twinwarp::simulator {
+namespace {
+
+TEST(StarvedNodeTest, IsRelievedDespiteALongFailureTimeout) {
+  Parameters parameters{.node_count = 5,
+                        .uses_plant = true,
+                        .settings = get_default_settings(),
+                        .memory_budget_bytes = std::size_t{512} << 20,
+                        .tick_interval = TwinNode::kTickInterval,
+                        .max_sync_duration = kMillisecond};
+  parameters.settings.set_failure_timeout(2 * kSecond);
+  Environment environment(0);
+  const TestModel model =
+      create_plant_model(parameters.lp_count, environment.get_random());
+  SimulatedCluster cluster(environment, parameters, model);
+  cluster.create_cluster();
+  environment.run_for(3 * kSecond);
+
+  cluster.get_machine(4).get_process()->set_max_scheduling_delay(400 *
+                                                                 kMillisecond);
+  environment.run_for(12 * kSecond);
+
+  const pb::Configuration& configuration = cluster.find_newest_configuration();
+  EXPECT_EQ(find_member(configuration, 4)->state(), pb::Member::RELIEVED);
+}
+
+}  // namespace
+}  // namespace twinwarp::simulator
