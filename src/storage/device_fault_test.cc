@@ -25,6 +25,8 @@ struct Device {
   // Runs before a record of the log is written.
   std::function<void()> on_log_sync;
   std::atomic<bool> is_segment_sync_blocked = false;
+  // As when a large folio of the page cache includes a bad sector.
+  std::atomic<bool> fails_cached_reads = false;
   fs::path unreadable_file;
   std::uint64_t unreadable_offset = 0;
   // Decides for each read of a file whether it fails.
@@ -66,6 +68,8 @@ bool is_unreadable(int descriptor, std::uint64_t offset, std::size_t size) {
   Device* device = active_device;
   if (device == nullptr) return false;
   const std::lock_guard lock(device->mutex);
+  if (device->fails_cached_reads && get_path(descriptor).extension() == ".log")
+    return (fcntl(descriptor, F_GETFL) & O_DIRECT) == 0;
   if (device->fails_read) return device->fails_read(get_path(descriptor));
   return offset <= device->unreadable_offset &&
          device->unreadable_offset < offset + size &&
@@ -219,6 +223,17 @@ TEST_F(DeviceFaultTest, AnUnreadableSectorOfTheLogCostsOneRecord) {
   ASSERT_TRUE(reopen_storage().ok());
   EXPECT_THAT(scan_entries("a", "d"),
               testing::ElementsAre(testing::Key("a"), testing::Key("c")));
+}
+
+TEST_F(DeviceFaultTest, TheLogOpensIfOnlyDirectReadsSucceed) {
+  ASSERT_TRUE(reopen_storage().ok());
+  ASSERT_TRUE(put_value("a", "value"));
+  if (!open_file(directory / "log/1.log", O_RDONLY | O_DIRECT).ok())
+    GTEST_SKIP() << "the file system lacks O_DIRECT";
+  device.fails_cached_reads = true;
+
+  ASSERT_TRUE(reopen_storage().ok());
+  EXPECT_EQ(scan_entries("a", "b").size(), 1);
 }
 
 // The parameter is the number of consecutive reads that fail.

@@ -64,9 +64,10 @@ absl::Status LogFiles::open_end(RecordAddress end) {
   }
   buffer_.clear();
   if (const std::uint64_t size = end.offset % kBlockSize; size > 0) {
+    // A cached read also fails for a bad sector elsewhere in the same folio.
     TWINWARP_ASSIGN_OR_RETURN(
         const BlockReader reader,
-        BlockReader::open(path_, BlockReader::Source::kPageCache));
+        BlockReader::open(path_, BlockReader::Source::kDevice));
     const std::string block = reader.read_range(end.offset - size, size);
     // The next append writes these bytes over the last records.
     TWINWARP_RETURN_IF_ERROR(reader.check_reads());
