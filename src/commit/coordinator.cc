@@ -57,6 +57,13 @@ void Coordinator::tick() {
   if (!is_elected() || has_ended()) return;
   if (machine_.get_phase() == Phase::kCheckingHealth) return check_health();
   if (switcher_ && switcher_->needs_new_epoch()) return machine_.end_epoch();
+  // An epoch outlasts a pause of all nodes, but only a new one records
+  // downtime.
+  if (const Time now = clock_.get_time();
+      now - std::exchange(last_tick_time_, now) >=
+      get_min_downtime(context_.get_settings())) {
+    return machine_.end_epoch();
+  }
   if (const Time now = context_.get_running_time();
       now >= next_supervision_time_ ||
       membership_.has_suspects(configuration_.epoch())) {
@@ -223,6 +230,7 @@ void Coordinator::check_health() {
 void Coordinator::start_recovery() {
   const pb::Configuration& previous = proposer_.get_state().configuration();
   TWINWARP_CHECK(previous.epoch() < proposer_.get_ballot());
+  last_tick_time_ = clock_.get_time();
   configuration_.set_epoch(proposer_.get_ballot());
   configuration_.set_coordinator(context_.get_index());
   membership_.set_lost_nodes(get_lost_nodes());

@@ -113,6 +113,8 @@ class Coordinator {
   CoordinatorMachine machine_{state_.recovery_attempts,
                               context_.get_running_time()};
   Time next_supervision_time_ = 0;
+  // By clock_, from the start of the recovery on.
+  Time last_tick_time_ = 0;
   pb::Configuration configuration_;
   Proposer proposer_;
   HoldManager holds_{context_, proposer_, clock_, state_.sources};

@@ -52,6 +52,10 @@ void activate_settings(const NodeContext& context, Proposer& proposer,
       floor > context.genesis.start_time()) {
     settings.set_retention_floor(floor);
   }
+  // A shorter retention must free space, also on disks that a catch-up filled.
+  if (settings.retention() < context.get_settings().retention()) {
+    settings.clear_downtimes();
+  }
   spdlog::info("changing the settings to {}", settings.ShortDebugString());
   proposer.write_state(
       [&](pb::ControlState& state) {
@@ -64,17 +68,21 @@ void activate_settings(const NodeContext& context, Proposer& proposer,
       });
 }
 
-pb::Settings add_downtime(pb::Settings settings, Time commit_time, Time now) {
+Duration get_min_downtime(const pb::Settings& settings) {
+  if (settings.retention() == 0) return kMaxTime;
   // These keep failovers out of the list, and so bound its length.
   constexpr Duration kMinDowntime = 2 * kSecond;
   constexpr int kRetentionDivisor = 100;
+  return std::max(kMinDowntime, settings.retention() / kRetentionDivisor);
+}
+
+pb::Settings add_downtime(pb::Settings settings, Time commit_time, Time now) {
   auto& downtimes = *settings.mutable_downtimes();
   const Time last_end_time =
       downtimes.empty() ? kMinTime : downtimes.rbegin()->end_time();
   const Time end_time = now - settings.lateness();
-  if (settings.retention() == 0 ||
-      end_time - std::max(commit_time, last_end_time) <
-          std::max(kMinDowntime, settings.retention() / kRetentionDivisor)) {
+  if (end_time - std::max(commit_time, last_end_time) <
+      get_min_downtime(settings)) {
     return settings;
   }
   const Time floor = get_retention_floor(settings, commit_time);

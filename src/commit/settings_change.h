@@ -22,6 +22,9 @@ void request_settings(const NodeContext& context, Proposer& proposer,
 void activate_settings(const NodeContext& context, Proposer& proposer,
                        std::function<void()> done);
 
+// A shorter interruption counts toward the retention.
+Duration get_min_downtime(const pb::Settings& settings);
+
 // Returns the settings of an epoch that starts at `commit_time` and at the
 // wall-clock time `now`. If that is much later, they record it as downtime.
 pb::Settings add_downtime(pb::Settings settings, Time commit_time, Time now);

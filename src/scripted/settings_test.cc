@@ -110,6 +110,45 @@ TEST_F(SettingsTest, DowntimeDoesNotCountTowardRetention) {
       query_instant(read_commit_point(0).value() - 21 * kSecond)));
 }
 
+TEST_F(SettingsTest, APauseOfAllNodesIsDowntime) {
+  ClusterOptions options;
+  options.settings.set_segment_duration(kSecond);
+  options.settings.set_retention(20 * kSecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  cluster.run_for(5 * kSecond);
+  const Time pause_time = read_commit_point(0).value();
+  for (const NodeIndex node : cluster.list_nodes())
+    cluster.get_machine(node).is_paused = true;
+  cluster.run_for(40 * kSecond);
+  for (const NodeIndex node : cluster.list_nodes())
+    cluster.get_machine(node).is_paused = false;
+  cluster.run_for(8 * kSecond);
+  ASSERT_GT(read_commit_point(0).value(), pause_time + 40 * kSecond);
+  EXPECT_TRUE(query_instant(pause_time).ok());
+}
+
+TEST_F(SettingsTest, OnlyAShorterRetentionDeletesTheHistoryOfADowntime) {
+  ClusterOptions options;
+  options.settings.set_segment_duration(kSecond);
+  options.settings.set_retention(20 * kSecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  const Time stop_time = cluster.get_time();
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.run_for(40 * kSecond);
+  cluster.start_nodes(cluster.list_nodes());
+  ASSERT_TRUE(wait_for_commit(0));
+  cluster.run_for(3 * kSecond);
+  const auto query_with_retention = [&](Duration retention) {
+    pb::SettingsChange change;
+    change.set_retention(retention);
+    change_settings(change);
+    cluster.run_for(2 * kSecond);
+    return query_instant(stop_time + kSecond);
+  };
+  EXPECT_TRUE(query_with_retention(30 * kSecond).ok());
+  EXPECT_TRUE(absl::IsOutOfRange(query_with_retention(25 * kSecond)));
+}
+
 // No repair copies them, so their damage would last.
 TEST_F(SettingsTest, NoSegmentStaysBelowARetentionFloorThatNoLongerMoves) {
   ClusterOptions options;
