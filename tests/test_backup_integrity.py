@@ -88,6 +88,37 @@ def test_damaged_manifest_does_not_shorten_a_restore(one_node, start_cluster, tm
     assert read_history(restored, *interval) == read_history(one_node, *interval)
 
 
+def test_manifest_without_checksum_may_begin_after_the_start(
+    one_node, start_cluster, tmp_path
+):
+    expire_history(one_node, time.time_ns())
+    interval = create_backup(one_node, tmp_path)
+    edit_manifest(tmp_path)
+
+    restored = start_cluster(backup=tmp_path, node_count=1)
+
+    assert read_history(restored, *interval) == read_history(one_node, *interval)
+    assert create_backup(one_node, tmp_path)[0] <= interval[0]
+
+
+@pytest.mark.parametrize("name", ["manifest.json", "genesis"])
+def test_backup_replaces_lost_metadata(start_cluster, tmp_path, name):
+    options = ("--initial-downtime=20m", "--forecast-horizon=0s")
+    cluster = start_cluster(*options, plant=PLANT, node_count=1)
+    cluster.wait_for_commit(time.time_ns())
+    interval = create_backup(cluster, tmp_path)
+    expected = read_history(cluster, *interval)
+    run_twinwarp("cluster", "set", "--url", cluster.url, "--retention=10m")
+    cluster.wait_for_commit(time.time_ns())
+    (tmp_path / name).unlink()
+
+    result = attempt_backup(cluster, tmp_path)
+
+    assert result.returncode == 0 and name in result.stderr
+    restored = start_cluster("--retention=0s", backup=tmp_path, node_count=1)
+    assert read_history(restored, *interval) == expected
+
+
 def test_backup_copies_lost_files_again(one_node, start_cluster, tmp_path):
     commit_counter_readings(one_node)
     create_backup(one_node, tmp_path)

@@ -200,6 +200,27 @@ absl::Status extend_backup(RetryingClient& client, BackupCopier& copier,
   return copy_history(copier, cluster, retained_time, archive);
 }
 
+// Fills a directory that has no manifest. If that is lost, the files may have
+// the only copy of expired history.
+absl::Status start_backup(RetryingClient& client, BackupCopier& copier,
+                          const BackupArchive& cluster,
+                          BackupArchive& archive) {
+  const Time time = cluster.interval.first_time;
+  const BackupInterval stored =
+      BackupReader(cluster).extend_interval({time, time});
+  const bool has_history = stored.last_time > time;
+  if (has_history) archive.interval = stored;
+  if (fs::exists(cluster.directory / "segments")) {
+    fmt::print(stderr,
+               "warning: \"{}\" has segments but no manifest.json; the new one "
+               "begins at {}\n",
+               cluster.directory.string(),
+               format_time(archive.interval.first_time));
+  }
+  return has_history ? extend_backup(client, copier, cluster, archive)
+                     : copy_history(copier, cluster, time, archive);
+}
+
 }  // namespace
 
 absl::StatusOr<BackupArchive> back_up_history(
@@ -215,12 +236,12 @@ absl::StatusOr<BackupArchive> back_up_history(
       cluster.drained_addresses,
       fetch_drained_addresses(client_options, retry_timeout));
   BackupCopier copier(client_options, retry_timeout, cluster);
-  absl::StatusOr<BackupArchive> archive = BackupArchive::open(directory);
+  absl::StatusOr<BackupArchive> archive =
+      BackupArchive::open(directory, &cluster.genesis);
   absl::Status status = archive.status();
   if (absl::IsNotFound(status)) {
     archive = cluster;
-    status =
-        copy_history(copier, cluster, cluster.interval.first_time, *archive);
+    status = start_backup(client, copier, cluster, *archive);
   } else if (status.ok()) {
     status = extend_backup(client, copier, cluster, *archive);
   }

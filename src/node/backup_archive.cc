@@ -45,7 +45,8 @@ absl::Status read_message(const fs::path& path,
 
 }  // namespace
 
-absl::StatusOr<BackupArchive> BackupArchive::open(const fs::path& directory) {
+absl::StatusOr<BackupArchive> BackupArchive::open(
+    const fs::path& directory, const pb::Genesis* cluster_genesis) {
   const fs::path path = directory / kManifestFile;
   if (!fs::exists(path)) {
     return absl::NotFoundError(
@@ -80,8 +81,14 @@ absl::StatusOr<BackupArchive> BackupArchive::open(const fs::path& directory) {
   BackupArchive archive{.directory = directory,
                         .lp_count = lp_count,
                         .interval = {*first_time, *last_time}};
-  TWINWARP_RETURN_IF_ERROR(
-      read_message(directory / kGenesisFile, archive.genesis));
+  if (absl::Status status =
+          read_message(directory / kGenesisFile, archive.genesis);
+      !status.ok()) {
+    if (cluster_genesis == nullptr) return status;
+    fmt::print(stderr, "warning: {}\n", std::string(status.message()));
+    // read_segments refuses the files if it is that of another cluster.
+    archive.genesis = *cluster_genesis;
+  }
   if (*first_time < archive.genesis.start_time()) {
     return create_damage_error(path);
   }

@@ -37,9 +37,11 @@ struct BackupArchive {
   // The number of consecutive LPs that share a file.
   static constexpr LpIndex kGroupSize = 64;
 
-  // Fails with kNotFound if `directory` has no manifest.
+  // Fails with kNotFound if `directory` has no manifest. Uses
+  // `cluster_genesis`, unless it is null, if the backup has lost its own.
   static absl::StatusOr<BackupArchive> open(
-      const std::filesystem::path& directory);
+      const std::filesystem::path& directory,
+      const pb::Genesis* cluster_genesis = nullptr);
 
   SegmentLayout get_layout() const {
     return create_segment_layout(genesis, lp_count);

@@ -45,6 +45,8 @@ BackupCopier::BackupCopier(const ClientOptions& options, Duration retry_timeout,
 absl::Status BackupCopier::copy_step(BackupInterval interval, Time end_time) {
   // A step that failed may have left one.
   TWINWARP_RETURN_IF_ERROR(finish_write());
+  // No entry of a new interval may depend on a span in an earlier file.
+  if (interval.first_time == interval.last_time) ranges_.clear();
   const auto [first_index, last_index] =
       layout_.find_index_range(interval.last_time, end_time);
   for (SegmentId id = {0, first_index}; id.index <= last_index; ++id.index) {

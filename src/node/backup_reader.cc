@@ -40,8 +40,10 @@ BackupInterval BackupReader::extend_interval(BackupInterval interval) {
     while (first.index > 0 && is_complete(first.index - 1)) --first.index;
     SegmentId last = layout_.find_segment(lp, interval.last_time);
     while (is_complete(last.index)) ++last.index;
+    // The begin time of a segment belongs to the previous one, if there is one.
     common.first_time =
-        std::max(common.first_time, layout_.get_begin_time(first));
+        std::max(common.first_time,
+                 layout_.get_begin_time(first) + (first.index > 0 ? 1 : 0));
     common.last_time =
         std::min(common.last_time,
                  std::max(layout_.get_begin_time(last), read_end_time(last)));
