@@ -58,7 +58,7 @@ class RecordedCluster:
 
     def stop_between_sealings(self) -> None:
         """Stops the cluster while the LP's replicas have sealed the same segments."""
-        index = (time.time_ns() - self.times[0]) // SECOND_NS + 2
+        index = (time.time_ns() - self.times[0]) // SECOND_NS + 5
         watermark = self.times[0] + index * SECOND_NS + SECOND_NS // 2
         body = {"source": "gateway", "watermark": watermark, "readings": []}
         response = self.cluster.send_until_decided("POST", "/v1/readings", body)

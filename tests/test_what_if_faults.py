@@ -47,8 +47,8 @@ def test_scenario_that_loses_nodes_has_the_same_result(
         assert api.get_json(path, node=nodes[-1])["result"] == scenario["result"]
 
 
-def test_new_scheduler_continues_after_the_saved_replications(start_cluster):
-    api = ApiClient(start_cluster("--forecast-horizon", "0s"))
+def kill_scheduler_during_replications(api):
+    """Returns the scenario's path, and its lowest replication count after the kill."""
     request = {"horizon": "2h", "sample_interval": "2h", "replications": 60}
     path = submit_scenario(api, engine="sequential", **request)
     counts = []
@@ -62,7 +62,17 @@ def test_new_scheduler_continues_after_the_saved_replications(start_cluster):
     api.cluster.kill_node(find_scheduler(api.cluster))
     counts.clear()
     wait_until(lambda: count_replications() == 60, timeout=300)
-    assert 0 < min(counts) < 60
+    return path, min(counts)
+
+
+def test_new_scheduler_continues_after_the_saved_replications(start_cluster):
+    # If all replications finish before the kill, no fault has been injected.
+    for _ in range(4):
+        api = ApiClient(start_cluster("--forecast-horizon", "0s"))
+        path, lowest_count = kill_scheduler_during_replications(api)
+        if lowest_count < 60:
+            break
+    assert 0 < lowest_count < 60
     scenario = wait_for_scenario(api, path)
     assert run_scenario(api, **scenario["request"])["result"] == scenario["result"]
 

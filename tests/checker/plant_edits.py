@@ -46,8 +46,7 @@ class PlantEditor:
         path = f"/v1/plant?base_revision={revision}"
         reply = self._client.send_request("POST", path, self._draw_plant(current.json))
         # An earlier edit with an unknown outcome may have been applied meanwhile.
-        is_outdated = reply.status == 409 or b"renamed_from" in reply.body
-        if reply.is_decided and reply.status != 200 and not is_outdated:
+        if reply.is_decided and reply.status not in (200, 409):
             raise RuntimeError(f"POST {path}: status={reply.status} {reply.body!r}")
 
     def _draw_plant(self, current: Any) -> Any:
