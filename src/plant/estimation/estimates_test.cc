@@ -171,6 +171,19 @@ TEST(EstimatesTest, PaceOfACountedBottleneckIsNoCycleTime) {
   EXPECT_TRUE(get_estimates(live.run_until(kShift), "cut").empty());
 }
 
+TEST(EstimatesTest, StopsBeyondThoseOfUncountedNeighborsAreLearned) {
+  Json neighbor = create_failing_station();
+  neighbor.update({{"name", "cut"}, {"cycle_time", "40s"}});
+  TestPlant live(
+      format_series({neighbor, create_buffer("queue", 20),
+                     create_failing_station(), create_buffer("exit", 5)},
+                    {create_sensor("weld", "counter")}));
+  for (int job = 0; job <= 5000; ++job)
+    live.add_reading(1 + (job + job / 50 * 10) * kMinute, "weld.counter", job);
+  EXPECT_LT(get_estimated_minutes(live.run_until(100 * kHour), "weld", "mtbf"),
+            75);
+}
+
 TEST(EstimatesTest, PollingPeriodIsNoCycleTime) {
   for (const int seconds : {10, 45, 60, 90, 110}) {
     TestPlant live(format_series({create_station("weld", 50 * kSecond)},

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <optional>
 #include <utility>
 
 #include "plant/estimation/line_model.h"
@@ -253,20 +254,32 @@ float compute_failure_factor(const ObservedRatio& ratio) {
                             (kLinePriorCount + ratio.expected_sum));
 }
 
-// Whether the long intervals between counts are failures of the line itself.
-bool can_attribute_stops(const Step& step, const LineRecord& line,
-                         const LineNeighbors& neighbors) {
-  // After a start without initial parts, the queue behind the line is unknown
-  // until the model's has been full.
+// Returns how many of the long intervals between counts are failures of the
+// line itself, or nothing if they do not tell.
+std::optional<double> count_own_stops(const Step& step, const LineRecord& line,
+                                      const LineNeighbors& neighbors) {
+  // After a start without initial parts, the queue between two counters is
+  // unknown until the model's has been full.
   const ObjectDefinition& station = step.get_object();
   const bool knows_space =
-      line.was_blocked || station.initial_part_count > 0 ||
+      neighbors.counted_interval == 0 || line.was_blocked ||
+      station.initial_part_count > 0 ||
       step.get_plant().objects[station.outputs[0].peer].type ==
           ObjectType::kSink;
-  return knows_space && line.pace.has_variable_cycle == 0 &&
-         neighbors.max_interval <= line.pace.mean_interval &&
-         neighbors.down_share * line.pace.mean_interval <=
-             kMaxNeighborDownShare * line.survey.expected_stop_time;
+  const double own_time = line.survey.expected_stop_time;
+  if (!knows_space || line.pace.has_variable_cycle != 0 || own_time <= 0 ||
+      neighbors.max_interval >= 2 * line.pace.mean_interval)
+    return std::nullopt;
+  const double neighbor_share =
+      neighbors.down_share * line.pace.mean_interval / own_time;
+  if (neighbor_share <= kMaxNeighborDownShare &&
+      neighbors.max_interval <= line.pace.mean_interval)
+    return line.stops.observed_sum;
+  // Only a significant excess over what the neighbors can add is evidence.
+  const double expected_count = (1 + neighbor_share) * line.stops.expected_sum;
+  const double excess_count = line.stops.observed_sum - expected_count;
+  if (excess_count <= 2 * std::sqrt(expected_count)) return std::nullopt;
+  return line.stops.expected_sum + excess_count;
 }
 
 // Whether a neighbor explains the `observed` mean interval between counts. That
@@ -285,9 +298,9 @@ SurveyMessage compute_factors(const Step& step, const LineRecord& line,
                             survey.expected_failure_count};
   ObservedRatio repairs = {survey.repair_sample_count, survey.repair_count,
                            survey.repair_sample_count};
-  if (line.stops.expected_sum > failures.expected_sum &&
-      can_attribute_stops(step, line, neighbors)) {
-    failures = line.stops;
+  if (const auto stop_count = count_own_stops(step, line, neighbors);
+      stop_count && line.stops.expected_sum > failures.expected_sum) {
+    failures = {*stop_count, *stop_count, line.stops.expected_sum};
     repairs = line.repairs;
   }
   SurveyMessage message;
