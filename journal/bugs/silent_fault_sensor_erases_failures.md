@@ -9,7 +9,8 @@ Scripts: `silent_fault_sensor_erases_failures`, `sensor_outage_counts_as_repair`
 - **Cause.** The state did not say whether a sensor had a good value, so exposure counted whenever one was declared. The
   sums advanced only at a fault or a survey.
 - **Fix.** `FaultSignalRecord` keeps each sensor's quality. Exposure and faults count only while it is good; otherwise
-  the counter's gaps stand in, and a silent station shows `down`. Bad quality or a planned stop ends the measurement of a
+  the counter's gaps stand in. With bad quality, a silent station shows `down`.
+  Bad quality or a planned stop ends the measurement of a
   repair. An estimate adds the work since the last update, and 5 expected failures suffice for it.
 - **Test.** `EstimatesTest`: `FaultSensorWithoutAGoodReadingIsNoEvidence`, `SensorOutageAndPlannedStopAreNoRepair` and
   `TimeSinceTheLastFaultCountsWhileTheSensorExists`.

@@ -14,8 +14,8 @@ Scripts: `variable_line_estimated_too_slow`, `long_jobs_left_out_of_estimate`, `
   windows with rare polling, and a pace that a neighbor explains.
 - **Test.** `ForecastPropertiesTest` on seeded lines, and `EstimatesTest` for polling and overtime.
 - **Cost.** Two events for each disturbance, and about 250 more bytes for each counter; CPU time was not measured. After
-  an upgrade, a counter collects its 100 jobs and 5 gaps again. The car plant's forecasts rise by up to a point, which
-  is a larger bias in two rows of the benchmark. Its carrier loader had 4 to 10 times too many estimated failures, which
+  an upgrade, a counter collects its 100 jobs and 5 gaps again. With counters alone, the car plant's forecasts
+  rise: with `--known-start`, the bias is +0.93% instead of +0.12% on 12 seeds. Its carrier loader had 4 to 10 times too many estimated failures, which
   made up for losses that nothing estimates. On four seeds, giving the twin the true travel and dwell times lowered the
   bias by 0.4 points, and the true `mtbf` as its prior by 0.4.
 - **Failed attempts.** Taking the variant at the count missed the parts that the count pulls, which are the slow ones.
