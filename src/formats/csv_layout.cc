@@ -63,8 +63,10 @@ class LayoutFinder {
     } else if (layout_.value) {
       find_declared_tag_columns();
     }
-    if (layout_.value)
+    if (layout_.value) {
       layout_.sequence = find_best_column(FieldRole::kSequence);
+      layout_.text_value = find_column({"vvalue"});
+    }
     find_quality_columns();
     return layout_;
   }

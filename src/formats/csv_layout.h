@@ -17,6 +17,8 @@ struct QualityColumn {
   // Whether `codes` follows from the cells.
   bool infers_convention =
       codes.convention == QualityCodes::Convention::kUnknown;
+  // Whether a cell is 192, the good quality of OPC DA.
+  bool has_opc_da_code = false;
 };
 
 // The roles of the columns of a historian's export.
@@ -26,7 +28,8 @@ struct CsvLayout {
 
   bool is_long() const { return !tags.empty() && value; }
 
-  // Whether `column` is one of those below, except `other_times`.
+  // Whether `column` is one of those below, except `text_value` and
+  // `other_times`.
   bool has_role(std::size_t column) const;
 
   std::optional<std::size_t> time;
@@ -39,6 +42,8 @@ struct CsvLayout {
   // The segments of the tag, devices first. Without `value`, only devices.
   std::vector<std::size_t> tags;
   std::optional<std::size_t> value;
+  // AVEVA's vValue, which has the value of a string tag.
+  std::optional<std::size_t> text_value;
   // Those of `tags` that have the role kLocation.
   std::vector<std::size_t> locations;
   // A value is good only if each of these is.

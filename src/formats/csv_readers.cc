@@ -27,13 +27,24 @@ absl::StatusOr<CsvHeader> create_missing_header(
                            first_row.separator);
 }
 
-bool is_mtconnect_row(const CsvHeader& candidate) {
-  return candidate.separator == '|' && candidate.names.size() >= 3 &&
-         is_calendar_time(candidate.row.cells[0]);
+// Whether a column of the wide `header` is a device or a known tag.
+bool has_series_column(const CsvHeader& header,
+                       const ReadingCollector& collector) {
+  for (std::size_t column = 0; column < header.names.size(); ++column) {
+    if (collector.get_resolver().is_known_series(
+            {.tag = header.row.cells[column],
+             .short_names = {
+                 std::string(get_name_without_unit(header, column))}})) {
+      return true;
+    }
+  }
+  return !CsvLayout::from_header(header, collector.get_options().fields)
+              .tags.empty();
 }
 
-absl::StatusOr<CsvHeader> find_readings_header(std::string_view text,
-                                               const FieldOptions& fields) {
+absl::StatusOr<CsvHeader> find_readings_header(
+    std::string_view text, const ReadingCollector& collector) {
+  const FieldOptions& fields = collector.get_options().fields;
   constexpr std::string_view kExpectation =
       "a time column and either tag and value columns or one column for each "
       "tag; name them with --time-column, --tag-column and --value-column, or "
@@ -52,7 +63,15 @@ absl::StatusOr<CsvHeader> find_readings_header(std::string_view text,
   };
   auto header = find_csv_header(text, is_long_header, kExpectation);
   if (header.ok()) return header;
-  return find_csv_header(text, is_wide_header, kExpectation);
+  header = find_csv_header(text, is_wide_header, kExpectation);
+  if (!header.ok() || has_series_column(*header, collector)) return header;
+  // A row of types, such as "DateTime,Float", may precede the header.
+  const auto is_next_header = [&](const CsvHeader& candidate) {
+    return candidate.row.number == header->row.number + 1 &&
+           is_wide_header(candidate) && has_series_column(candidate, collector);
+  };
+  const auto next_header = find_csv_header(text, is_next_header, "");
+  return next_header.ok() ? next_header : header;
 }
 
 }  // namespace
@@ -68,11 +87,11 @@ absl::Status read_csv_readings(std::string_view text,
         fmt::format("none of the first rows fits --columns={}",
                     fmt::join(options.column_names, ",")));
   }
-  const auto header = find_readings_header(text, options.fields);
+  const auto header = find_readings_header(text, collector);
+  if (absl::IsInvalidArgument(header.status())) return header.status();
   // A tag of an MTConnect log may have the name of a column, such as "time".
-  const auto log_row = find_csv_header(text, is_mtconnect_row, "");
-  if (log_row.ok() &&
-      (!header.ok() || log_row->row.number <= header->row.number)) {
+  const auto log_row = find_mtconnect_row(text);
+  if (log_row && (!header.ok() || *log_row <= header->row.number)) {
     return read_mtconnect_log(text, collector);
   }
   TWINWARP_RETURN_IF_ERROR(header.status());

@@ -24,6 +24,9 @@ bool is_influx_csv_header(const CsvHeader& header);
 absl::Status read_influx_csv(std::string_view text, const CsvHeader& header,
                              ReadingCollector& collector);
 
+// Returns the number of the first of the leading rows that fits the log below.
+std::optional<std::size_t> find_mtconnect_row(std::string_view text);
+
 // Reads the log of an MTConnect adapter: "TIME|TAG|VALUE|TAG|VALUE".
 absl::Status read_mtconnect_log(std::string_view text,
                                 ReadingCollector& collector);

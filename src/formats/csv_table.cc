@@ -2,6 +2,7 @@
 
 #include <csv.h>
 #include <fmt/format.h>
+#include <re2/re2.h>
 #include <simdjson.h>
 
 #include <algorithm>
@@ -15,20 +16,8 @@
 namespace twinwarp {
 namespace {
 
-constexpr std::size_t kMaxHeaderRowNumber = 50;
 constexpr std::size_t kChunkSize = 4096;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-
-std::string_view trim_spaces(std::string_view text) {
-  for (std::size_t size = 0; size != text.size();) {
-    size = text.size();
-    for (const std::string_view space : {" ", "\t", "\u00A0"}) {
-      if (text.starts_with(space)) text.remove_prefix(space.size());
-      if (text.ends_with(space)) text.remove_suffix(space.size());
-    }
-  }
-  return text;
-}
 
 // Collects the callbacks of libcsv into rows.
 struct RowParser {
@@ -143,6 +132,23 @@ bool CsvHeader::is_comment_column(std::size_t column) const {
          std::ranges::count(kNames, names[column]) > 0;
 }
 
+std::string_view trim_spaces(std::string_view text) {
+  for (std::size_t size = 0; size != text.size();) {
+    size = text.size();
+    for (const std::string_view space : {" ", "\t", "\u00A0"}) {
+      if (text.starts_with(space)) text.remove_prefix(space.size());
+      if (text.ends_with(space)) text.remove_suffix(space.size());
+    }
+  }
+  return text;
+}
+
+bool is_total_label(const std::string& cell) {
+  static const RE2 kLabel(
+      R"((?i)((grand|sub)[ -]?)?(totals?|sum|summe|gesamt|ergebnis):?)");
+  return RE2::FullMatch(cell, kLabel);
+}
+
 std::string format_column(std::size_t column) {
   std::string letters;
   for (std::size_t rest = column + 1; rest > 0; rest = (rest - 1) / 26) {
@@ -252,6 +258,13 @@ void NumberFormat::add_sample(std::string_view cell) {
   has_decimal_comma_ |= allows_comma && !allows_point;
 }
 
+void NumberFormat::add_unused_sample(std::string_view cell) {
+  if (has_unused_decimal_comma_ || cell.find(',') == cell.npos) return;
+  NumberFormat format;
+  format.add_sample(cell);
+  has_unused_decimal_comma_ = format.has_decimal_comma_;
+}
+
 absl::StatusOr<std::optional<std::string>> NumberFormat::normalize_number(
     std::string_view cell) const {
   const std::string text = normalize_signs(cell);
@@ -265,7 +278,7 @@ absl::StatusOr<std::optional<std::string>> NumberFormat::normalize_number(
   }
   // Locales that group digits with points separate cells with semicolons.
   if (!has_decimal_comma_ && !is_semicolon_file_ &&
-      text.find(',') == std::string::npos) {
+      !has_unused_decimal_comma_ && text.find(',') == std::string::npos) {
     return with_point;
   }
   return absl::InvalidArgumentError(

@@ -12,6 +12,8 @@
 // CSV as spreadsheets and historians save it.
 namespace twinwarp {
 
+inline constexpr std::size_t kMaxHeaderRowNumber = 50;
+
 struct CsvRow {
   // Returns an empty cell past the end of the row.
   std::string_view get_cell(std::size_t column) const {
@@ -43,6 +45,11 @@ struct CsvHeader {
   std::vector<std::string> units;
   char separator = ',';
 };
+
+std::string_view trim_spaces(std::string_view text);
+
+// Whether `cell` is what spreadsheets put before a sum, such as "Total".
+bool is_total_label(const std::string& cell);
 
 // Returns a spreadsheet's name for the column with this index: "A", "AB".
 std::string format_column(std::size_t column);
@@ -77,6 +84,9 @@ class NumberFormat {
   explicit NumberFormat(std::string_view decimal_separator = {});
 
   void add_sample(std::string_view cell);
+  // For a cell that may be text. It can make "1.234" ambiguous, but decides
+  // nothing.
+  void add_unused_sample(std::string_view cell);
 
   // Returns `cell` in the syntax of std::from_chars, or nothing if it is not a
   // number. Fails if it has two meanings, as "1,234" may.
@@ -91,6 +101,7 @@ class NumberFormat {
   bool has_decimal_point_;
   bool has_decimal_comma_;
   bool is_semicolon_file_ = false;
+  bool has_unused_decimal_comma_ = false;
 };
 
 }  // namespace twinwarp

@@ -97,9 +97,12 @@ int parse_month(const std::string& text) {
   return 0;
 }
 
+bool starts_with_day_and_month(const TimeFields& fields) {
+  return fields.first.size() <= 2 && absl::ascii_isdigit(fields.second[0]);
+}
+
 bool needs_date_order(const TimeFields& fields) {
-  return fields.first.size() <= 2 && absl::ascii_isdigit(fields.second[0]) &&
-         fields.separator != ".";
+  return starts_with_day_and_month(fields) && fields.separator != ".";
 }
 
 absl::Status create_time_error(std::string_view cell, std::string_view reason) {
@@ -125,7 +128,8 @@ absl::StatusOr<absl::CivilSecond> convert_to_civil(const TimeFields& fields,
   }
   const bool is_month_first =
       absl::ascii_isalpha(fields.first[0]) ||
-      (needs_date_order(fields) && format.date_order == "mdy");
+      (starts_with_day_and_month(fields) && format.date_order == "mdy" &&
+       (needs_date_order(fields) || !format.is_date_order_inferred));
   const std::string& year_text = is_year_first ? fields.first : fields.third;
   const int year = parse_digits(year_text) + (year_text.size() == 2 ? 2000 : 0);
   const int month = parse_month(is_month_first ? fields.first : fields.second);
@@ -232,6 +236,7 @@ void infer_date_order(std::string_view cell, TimeFormat& format) {
   const bool is_second_day = parse_digits(fields->second) > 12;
   if (is_first_day != is_second_day) {
     format.date_order = is_first_day ? "dmy" : "mdy";
+    format.is_date_order_inferred = true;
   }
 }
 

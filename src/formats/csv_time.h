@@ -17,8 +17,10 @@ struct TimeFormat {
   // For numbers: "s", "ms", "us" or "ns" since the Unix epoch, or "excel" for
   // local days since 1899-12-30, or "wincc" for millionths of those days.
   std::string unit;
-  // "dmy" or "mdy", for dates with slashes or hyphens that end with the year.
+  // "dmy" or "mdy", for numeric dates that end with the year.
   std::string date_order;
+  // An inferred order does not apply to dates with points, which are "dmy".
+  bool is_date_order_inferred = false;
 };
 
 // Whether `cell` has the syntax of a date with a time of day.

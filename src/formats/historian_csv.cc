@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "absl/container/flat_hash_set.h"
 #include "base/status.h"
@@ -16,8 +17,8 @@ struct ValueColumn {
   std::size_t column = 0;
   // The last segment of the tag in a wide table.
   std::string tag;
-  // A column such as "TAG Quality".
-  std::optional<QualityColumn> quality;
+  // Columns such as "TAG Quality", which replace those of the layout.
+  std::vector<QualityColumn> qualities;
 };
 
 // A column that yields no reading.
@@ -26,6 +27,13 @@ struct SkippedColumn {
   // Empty if the column's tag was refused.
   std::string rule;
 };
+
+// Whether `cell` has only the characters of a number or a numeric timestamp.
+bool is_numeric_cell(std::string_view cell) {
+  return cell.find_first_of("0123456789") != std::string_view::npos &&
+         cell.find_first_not_of("0123456789-:.,/+ TZ") ==
+             std::string_view::npos;
+}
 
 class HistorianReader {
  public:
@@ -45,6 +53,7 @@ class HistorianReader {
     }
     if (!layout_.value) release_sensor_columns();
     classify_columns();
+    find_repeated_time_columns();
   }
 
   absl::Status check_declared_columns() const {
@@ -63,10 +72,16 @@ class HistorianReader {
   void inspect_row(const CsvRow& row) {
     if (is_units_row(row)) return;
     collector_.start_row(row.number);
+    check_changed_header(row);
     infer_date_order(get_time_text(row), collector_.get_time_format());
     for (ValueColumn& value : value_columns_) {
-      collector_.get_number_format().add_sample(row.get_cell(value.column));
-      if (value.quality) infer_convention(row, *value.quality);
+      if (const std::string_view cell =
+              row.get_cell(select_value_column(row, value));
+          !cell.empty()) {
+        collector_.add_number_sample(get_series_name(row, value.tag), cell);
+      }
+      for (QualityColumn& quality : value.qualities)
+        infer_convention(row, quality);
     }
     for (QualityColumn& quality : layout_.qualities)
       infer_convention(row, quality);
@@ -75,6 +90,7 @@ class HistorianReader {
   void read_row(const CsvRow& row) {
     collector_.start_row(row.number);
     if (is_units_row(row)) return collector_.add_ignored("row of units");
+    check_repeated_times(row);
     if (layout_.value) return read_long_row(row);
     const std::size_t value_count = std::ranges::count_if(
         value_columns_,
@@ -103,6 +119,73 @@ class HistorianReader {
 
   bool is_known_tag(std::string_view tag) const {
     return collector_.get_resolver().is_known_series({.tag = std::string(tag)});
+  }
+
+  // The rows below another header would be read with the wrong columns.
+  void check_changed_header(const CsvRow& row) {
+    if (std::ranges::any_of(row.cells, is_numeric_cell) ||
+        std::ranges::none_of(
+            row.cells,
+            [this](const std::string& cell) {
+              return fields_.find_role(cell) == FieldRole::kTime ||
+                     fields_.find_role(
+                         trim_spaces(std::string_view(cell).substr(
+                             0, cell.find_first_of("([")))) == FieldRole::kTime;
+            }) ||
+        is_calendar_time(get_time_text(row))) {
+      return;
+    }
+    const CsvHeader other = create_csv_header(row, header_.separator);
+    for (std::size_t column = 0; column < other.names.size(); ++column) {
+      if (column < header_.names.size() &&
+          other.names[column] == header_.names[column] &&
+          other.units[column] == header_.units[column]) {
+        continue;
+      }
+      return collector_.add_fatal_error(
+          column, absl::InvalidArgumentError(
+                      fmt::format("the header changes to \"{:.80}\"; put each "
+                                  "table in a file of its own",
+                                  row.cells[column])));
+    }
+  }
+
+  // Finds "time", "time.1" and "TAG time" beside the column "time".
+  void find_repeated_time_columns() {
+    const absl::flat_hash_set<std::string> names(header_.names.begin(),
+                                                 header_.names.end());
+    for (const auto used : {layout_.time, layout_.date, layout_.milliseconds}) {
+      if (!used) continue;
+      const std::string& used_name = header_.names[*used];
+      for (std::size_t column = 0; column < header_.names.size(); ++column) {
+        const std::string& name = header_.names[column];
+        const std::size_t separator = name.find_last_of("_.");
+        const bool has_same_name =
+            name.substr(0, name.find_last_not_of("0123456789_.") + 1) ==
+                used_name ||
+            (name.substr(separator + 1) == used_name &&
+             names.contains(name.substr(0, separator)));
+        if (has_same_name && column != used &&
+            header_.units[column] == header_.units[*used] &&
+            fields_.find_declared_role(header_.row.cells[column]) !=
+                FieldRole::kIgnored &&
+            !is_known_tag(get_column_tag(column))) {
+          repeated_times_.emplace_back(column, *used);
+        }
+      }
+    }
+  }
+
+  void check_repeated_times(const CsvRow& row) {
+    for (const auto& [column, used] : repeated_times_) {
+      const std::string_view cell = row.get_cell(column);
+      if (cell.empty() || cell == row.get_cell(used)) continue;
+      collector_.add_fatal_error(
+          column, absl::InvalidArgumentError(
+                      fmt::format("\"{:.60}\" differs from the time in column "
+                                  "{}; export one time for each row",
+                                  cell, format_column(used))));
+    }
   }
 
   // In a wide table a known tag has no other role, whatever its name.
@@ -134,6 +217,44 @@ class HistorianReader {
       }
     }
     classify_tag_columns(tag_columns);
+    if (!layout_.value) assign_repeated_qualities(tag_columns);
+  }
+
+  // Each of several quality columns with one name belongs to the tag before it.
+  void assign_repeated_qualities(const std::vector<std::size_t>& tag_columns) {
+    std::map<std::string, std::vector<QualityColumn>> qualities_by_name;
+    for (const QualityColumn& quality : layout_.qualities) {
+      qualities_by_name[header_.names[quality.column]].push_back(quality);
+    }
+    if (qualities_by_name.size() == layout_.qualities.size()) return;
+    layout_.qualities.clear();
+    for (const auto& [name, qualities] : qualities_by_name) {
+      if (qualities.size() == 1) {
+        layout_.qualities.push_back(qualities[0]);
+      } else {
+        assign_qualities_to_tags(qualities, tag_columns);
+      }
+    }
+    for (ValueColumn& value : value_columns_) {
+      if (value.qualities.empty()) continue;
+      std::ranges::copy(layout_.qualities, std::back_inserter(value.qualities));
+    }
+  }
+
+  void assign_qualities_to_tags(const std::vector<QualityColumn>& qualities,
+                                const std::vector<std::size_t>& tag_columns) {
+    auto tag = tag_columns.begin();
+    for (const QualityColumn& quality : qualities) {
+      if (std::ranges::lower_bound(tag_columns, quality.column) - tag != 1) {
+        return collector_.add_fatal_error(
+            quality.column, absl::InvalidArgumentError(
+                                "a repeated quality column must follow exactly "
+                                "one tag; name it \"TAG Quality\""));
+      }
+      const auto value =
+          std::ranges::find(value_columns_, *tag++, &ValueColumn::column);
+      if (value != value_columns_.end()) value->qualities.push_back(quality);
+    }
   }
 
   std::string format_column_name(std::size_t column) const {
@@ -191,9 +312,9 @@ class HistorianReader {
       value_columns_.push_back({column, tag});
       if (const auto entry = quality_columns.find(tag);
           entry != quality_columns.end()) {
-        value_columns_.back().quality = {
-            entry->second,
-            fields_.get_quality_codes(header_.row.cells[entry->second])};
+        value_columns_.back().qualities.push_back(
+            {entry->second,
+             fields_.get_quality_codes(header_.row.cells[entry->second])});
       }
     }
   }
@@ -226,6 +347,7 @@ class HistorianReader {
 
   static void infer_convention(const CsvRow& row, QualityColumn& quality) {
     using Convention = QualityCodes::Convention;
+    quality.has_opc_da_code |= row.get_cell(quality.column) == "192";
     if (!quality.infers_convention) return;
     Convention& convention = quality.codes.convention;
     const Convention shown =
@@ -274,10 +396,24 @@ class HistorianReader {
   // In a wide table an empty cell is no reading, unless it has a quality.
   bool has_reading(const CsvRow& row, const ValueColumn& value) const {
     if (!row.get_cell(value.column).empty()) return true;
-    return value.quality &&
-           !parse_is_good_quality(row.get_cell(value.quality->column),
-                                  value.quality->codes)
-                .value_or(false);
+    return std::ranges::any_of(
+        value.qualities, [&](const QualityColumn& quality) {
+          return !parse_is_good_quality(row.get_cell(quality.column),
+                                        quality.codes)
+                      .value_or(false);
+        });
+  }
+
+  std::size_t select_value_column(const CsvRow& row,
+                                  const ValueColumn& value) const {
+    const auto is_null = [&](std::size_t column) {
+      const std::string name = canonicalize_name(row.get_cell(column));
+      return name.empty() || name == "null" || name == "(null)";
+    };
+    return layout_.text_value && is_null(value.column) &&
+                   !is_null(*layout_.text_value)
+               ? *layout_.text_value
+               : value.column;
   }
 
   void count_skipped_cells(const CsvRow& row) {
@@ -356,6 +492,17 @@ class HistorianReader {
                      Sample& sample) {
     const std::string_view cell = row.get_cell(quality.column);
     if (!cell.empty() && !quality.codes.is_quality(cell)) {
+      if (quality.has_opc_da_code && is_numeric_cell(cell) &&
+          !parse_is_good_quality(cell, {QualityCodes::Convention::kOpcDa})
+               .value_or(true)) {
+        collector_.add_error(
+            quality.column,
+            absl::InvalidArgumentError(fmt::format(
+                "\"{:.60}\" may be a bad OPC DA quality, since another row has "
+                "192; give the column to --quality-field or --ignore-field",
+                cell)));
+        return false;
+      }
       collector_.add_ignored(format_unused_rule(quality.column));
     }
     const absl::StatusOr<bool> is_good =
@@ -367,17 +514,27 @@ class HistorianReader {
 
   void read_value(const CsvRow& row, const ValueColumn& value,
                   SensorIndex sensor, Sample sample) {
-    const std::string_view cell = row.get_cell(value.column);
+    using plant::SensorKind;
+    const std::size_t column = select_value_column(row, value);
+    const std::string_view cell = row.get_cell(column);
     sample.value = cell;
-    sample.is_good = !cell.empty();
-    if (value.quality) {
-      if (!apply_quality(row, *value.quality, sample)) return;
-    } else {
-      for (const QualityColumn& quality : layout_.qualities) {
-        if (!apply_quality(row, quality, sample)) return;
-      }
+    bool has_quality = false;
+    for (const QualityColumn& quality :
+         value.qualities.empty() ? layout_.qualities : value.qualities) {
+      if (!apply_quality(row, quality, sample)) return;
+      const std::string_view text = row.get_cell(quality.column);
+      has_quality |= !text.empty() && quality.codes.is_quality(text);
     }
-    collector_.add_sample(value.column, sensor, sample);
+    // With a good quality, an empty ID and the alarm text "None" are values.
+    if (cell.empty()) {
+      sample.is_good &= has_quality &&
+                        collector_.has_sensor_kind(sensor, SensorKind::kBodyId);
+    } else if (has_quality &&
+               collector_.has_sensor_kind(sensor, SensorKind::kFault) &&
+               canonicalize_name(cell) == "none") {
+      sample.value = Value::from_boolean(false);
+    }
+    collector_.add_sample(column, sensor, sample);
   }
 
   const CsvHeader& header_;
@@ -387,6 +544,8 @@ class HistorianReader {
   std::size_t time_column_;
   std::vector<ValueColumn> value_columns_;
   std::vector<SkippedColumn> skipped_columns_;
+  // An unused column, and the time column whose name it repeats.
+  std::vector<std::pair<std::size_t, std::size_t>> repeated_times_;
 };
 
 }  // namespace

@@ -315,5 +315,137 @@ TEST_F(HistorianCsvTest, ReadsMtconnectLogWithOrWithoutHeader) {
               ElementsAre(HasSubstr("--columns")));
 }
 
+TEST_F(HistorianCsvTest, ChangedHeaderFailsTheWholeFile) {
+  options.handle_invalid_row = [](const std::string&) {};
+  options.tag_map = create_tag_map("a,a\nb,weld.b\n*,");
+
+  EXPECT_THAT(parse_text("time,a,b\n$0,7,300\ntime,b,a\n$1,301,8"),
+              ElementsAre(HasSubstr("row 3, column B")));
+  EXPECT_THAT(parse_text("time,tag,value\n$0,a,7\ntag,time,value\na,$1,8"),
+              ElementsAre(HasSubstr("row 3, column A")));
+  EXPECT_THAT(parse_text("time,a\n$0,7\nDate,2027-01-07\nTime,A\n$1,8"),
+              ElementsAre("a@0=7", "a@1000=8"));
+}
+
+TEST_F(HistorianCsvTest, TypeRowMayPrecedeOrFollowTheHeader) {
+  options.tag_map = create_tag_map("I,a\n*,");
+
+  for (const std::string header :
+       {"DateTime,Float\ntime,I", "time,I\nDateTime,Float"}) {
+    EXPECT_THAT(parse_text(header + "\n$0,7"), ElementsAre("a@0=7"));
+  }
+}
+
+TEST_F(HistorianCsvTest, OnlyADeclaredDateOrderAppliesToDatesWithPoints) {
+  EXPECT_THAT(parse_text("time,a\n07.01.2027 07:00,1\n1/13/2027 07:00,2"),
+              ElementsAre("a@0=1", "a@518400000=2"));
+  options.time_format.date_order = "mdy";
+  EXPECT_THAT(parse_text("time,a\n01.07.2027 07:00,1"), ElementsAre("a@0=1"));
+}
+
+TEST_F(HistorianCsvTest, RepeatedQualityColumnBelongsToThePrecedingTag) {
+  EXPECT_THAT(parse_text("time,a,Quality,weld.b,Quality\n$0,1,Good,2,Bad"),
+              ElementsAre("a@0=1", "weld.b@0=null"));
+  EXPECT_THAT(parse_text("time,Quality,a,Quality,weld.b\n$0,Good,1,Bad,2"),
+              ElementsAre(HasSubstr("row 1, column B")));
+}
+
+TEST_F(HistorianCsvTest, TimeColumnsOfSeveralTagsMustAgree) {
+  options.tag_map = create_tag_map("a,a\nb,weld.b\n*,");
+
+  for (const std::string name : {"time", "Time.1", "b Time"}) {
+    const std::string header = "time,a," + name + ",b\n";
+    EXPECT_THAT(parse_text(header + "$0,1,$1,2"),
+                ElementsAre(HasSubstr("row 2, column C")));
+    EXPECT_THAT(parse_text(header + "$0,1,$0,2"),
+                ElementsAre("a@0=1", "weld.b@0=2"));
+  }
+}
+
+TEST_F(HistorianCsvTest, OnlyNumericSensorsDecideTheDecimalSeparator) {
+  options.tag_map = create_tag_map("Program,");
+
+  for (const std::string text :
+       {"time;tag;value\n$0;Program;2.1\n$1;a;7,500",
+        "time;seal.body;a\n$0;2.1;7,500",
+        "time\ttag\tvalue\n$0\tProgram\t2,1\n$1\ta\t7.500",
+        "_time;_value;_field;_measurement\n$0;2.1;Program;m\n$1;7,500;a;m"}) {
+    EXPECT_THAT(parse_text(text), ElementsAre(HasSubstr("--decimal-separator")))
+        << text;
+  }
+}
+
+TEST_F(HistorianCsvTest, StatusWithOpcDaCodesMustBeNamedOrIgnored) {
+  const std::string text = "time,tag,value,status\n$0,a,1,192\n$1,a,2,24";
+
+  EXPECT_THAT(parse_text(text), ElementsAre(HasSubstr("row 3, column D")));
+  options.fields = {.quality = "status"};
+  EXPECT_THAT(parse_text(text), ElementsAre("a@0=1", "a@1000=null"));
+  options.fields = {.ignored = {"status"}};
+  EXPECT_THAT(parse_text(text), ElementsAre("a@0=1", "a@1000=2"));
+}
+
+TEST_F(HistorianCsvTest, ReadsWonderwareStringTags) {
+  EXPECT_THAT(parse_text("DateTime,TagName,Value,vValue\n$0,seal.body,NULL,V1\n"
+                         "$1,seal.body,,V2\n$2,a,NULL,NULL"),
+              ElementsAre("seal.body@0=\"V1\"", "seal.body@1000=\"V2\"",
+                          "a@2000=null"));
+}
+
+TEST_F(HistorianCsvTest, EmptyIdRegisterIsNotBadQuality) {
+  EXPECT_THAT(parse_text("time,tag,value,quality\n$0,seal.body,n/a\n"
+                         "$1,seal.body,,Good\n$2,seal.body,I/O Timeout\n"
+                         "$3,seal.body,,Bad"),
+              ElementsAre("seal.body@0=\"n/a\"", "seal.body@1000=\"\"",
+                          "seal.body@2000=null", "seal.body@3000=null"));
+  EXPECT_THAT(parse_text("$0|seal.body|UNAVAILABLE"),
+              ElementsAre("seal.body@0=null"));
+}
+
+TEST_F(HistorianCsvTest, FaultTextNoneNeedsAGoodQuality) {
+  EXPECT_THAT(parse_text("time,tag,value,quality\n$0,weld.fault,None,Good"),
+              ElementsAre("weld.fault@0=false"));
+  EXPECT_THAT(parse_text("time,tag,value\n$0,weld.fault,None"),
+              ElementsAre(HasSubstr("row 2, column C")));
+}
+
+TEST_F(HistorianCsvTest, InfluxQualityMayBeATagOrLackAValue) {
+  const std::string header = "_time,_value,_field,_measurement,sensor";
+
+  EXPECT_THAT(parse_text(header + ",Quality\n$0,0,value,opcua,a,Bad\n"
+                                  "$0,5,value,opcua,a,Good"),
+              ElementsAre("a@0=5", "a@0#1=null"));
+  EXPECT_THAT(parse_text(header + "\n$0,Good,Quality,opcua,a\n"
+                                  "$1,Bad,Quality,opcua,a\n$0,5,value,opcua,a"),
+              ElementsAre("a@0=5", "a@1000=null"));
+}
+
+TEST_F(HistorianCsvTest, MtconnectConditionsApplyInTimeOrder) {
+  EXPECT_THAT(parse_text("$2|weld.fault|FAULT|B|||\n$0|weld.fault|FAULT|A|||\n"
+                         "$1|weld.fault|NORMAL|A|||"),
+              ElementsAre("weld.fault@0=true", "weld.fault@1000=false",
+                          "weld.fault@2000=true"));
+}
+
+TEST_F(HistorianCsvTest, MtconnectPairsAreNotLostAfterALevelOrAMessage) {
+  options.tag_map = create_tag_map("alarm,weld.fault\n*,");
+
+  EXPECT_THAT(parse_text("$0|mode|NORMAL|alarm|0"),
+              ElementsAre("weld.fault@0=0"));
+  EXPECT_THAT(parse_text("$0|alarm|1\r\n\r\n$1|message|E17|Closed|alarm|0"),
+              ElementsAre(HasSubstr("row 3, column E")));
+  EXPECT_THAT(parse_text("$0|alarm|0|message|E17|Closed"),
+              ElementsAre("weld.fault@0=0"));
+}
+
+TEST_F(HistorianCsvTest, MtconnectTextMayContainQuotationMarks) {
+  for (const std::string text :
+       {R"(Door "A" is open)", R"("A" is open)", R"("A)", R"("A|B")"}) {
+    EXPECT_THAT(parse_text("$0|weld.fault|FAULT|E17|1||" + text +
+                           "\n$1|\"weld.fault\"|NORMAL||||"),
+                ElementsAre("weld.fault@0=true", "weld.fault@1000=false"));
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp

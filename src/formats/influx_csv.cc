@@ -29,42 +29,93 @@ class InfluxCsvReader {
   // The first pass.
   void collect_quality(const CsvRow& row) {
     if (!start_row(row)) return;
-    collector_.get_number_format().add_sample(row.get_cell(value_column_));
-    if (!is_quality_row()) return;
-    qualities_[get_point_key(row)].push_back(parse_is_good_quality(
-        row.get_cell(value_column_), fields_.get_quality_codes(field_)));
+    const std::string_view cell = row.get_cell(value_column_);
+    if (is_quality_row()) {
+      apply_quality(field_, cell, points_[get_point_key(row)].is_good);
+    } else if (fields_.find_declared_role(field_) != FieldRole::kIgnored) {
+      collector_.add_number_sample(get_name(), cell);
+      if (!apply_quality_tags(row, true).value_or(true))
+        points_.try_emplace(get_point_key(row));
+    }
+  }
+
+  // The second pass.
+  void record_value(const CsvRow& row) {
+    if (points_.empty() || !start_row(row) || is_quality_row()) return;
+    const auto point = points_.find(get_point_key(row));
+    if (point == points_.end()) return;
+    point->second.has_value = true;
+    point->second.has_good_tag |= !quality_columns_.empty() &&
+                                  apply_quality_tags(row, true).value_or(false);
   }
 
   void read_row(const CsvRow& row) {
     if (!start_row(row)) return collector_.add_ignored("annotation or header");
-    if (is_quality_row() && fields_.get_quality_codes(field_).is_quality(
-                                row.get_cell(value_column_))) {
-      return;
-    }
-    if (is_quality_row() ||
-        fields_.find_declared_role(field_) == FieldRole::kIgnored) {
+    const std::string_view cell = row.get_cell(value_column_);
+    if (is_quality_row() &&
+        fields_.get_quality_codes(field_).is_quality(cell)) {
+      Point& point = points_[get_point_key(row)];
+      if (std::exchange(point.has_value, true)) return;
+      if (point.is_good.value_or(false)) {
+        return collector_.add_ignored("unused field " + field_);
+      }
+      // Telegraf omits the field of a node that has never had a good value.
+      field_ = "value";
+    } else if (is_quality_row() ||
+               fields_.find_declared_role(field_) == FieldRole::kIgnored) {
       return collector_.add_ignored("unused field " + field_);
     }
     const auto sensor = collector_.accept_series(value_column_, get_name());
     const auto time = sensor ? collector_.accept_time(
                                    time_column_, row.get_cell(time_column_))
                              : std::nullopt;
-    if (!time) return;
-    const std::string_view cell = row.get_cell(value_column_);
-    Sample sample{.time = *time, .value = cell, .is_good = !cell.empty()};
-    if (const auto entry = qualities_.find(get_point_key(row));
-        entry != qualities_.end()) {
-      for (const absl::StatusOr<bool>& is_good : entry->second) {
-        if (!is_good.ok()) {
-          return collector_.add_error(value_column_, is_good.status());
-        }
-        sample.is_good = sample.is_good && *is_good;
-      }
-    }
-    collector_.add_sample(value_column_, *sensor, sample);
+    if (time) read_value(row, *sensor, {.time = *time, .value = cell});
   }
 
  private:
+  // A point that has a quality field, or a bad quality as a tag.
+  struct Point {
+    absl::StatusOr<bool> is_good = true;
+    bool has_value = false;
+    bool has_good_tag = false;
+  };
+
+  void apply_quality(std::string_view name, std::string_view text,
+                     absl::StatusOr<bool>& is_good) const {
+    const absl::StatusOr<bool> result =
+        parse_is_good_quality(text, fields_.get_quality_codes(name));
+    if (is_good.ok() && !result.value_or(false)) is_good = result;
+  }
+
+  absl::StatusOr<bool> apply_quality_tags(const CsvRow& row,
+                                          absl::StatusOr<bool> is_good) const {
+    for (const std::size_t column : quality_columns_) {
+      apply_quality(names_[column], row.get_cell(column), is_good);
+    }
+    return is_good;
+  }
+
+  void read_value(const CsvRow& row, SensorIndex sensor, Sample sample) {
+    const auto entry = points_.find(get_point_key(row));
+    const Point point = entry == points_.end() ? Point() : entry->second;
+    const absl::StatusOr<bool> is_good = apply_quality_tags(row, point.is_good);
+    if (!is_good.ok())
+      return collector_.add_error(value_column_, is_good.status());
+    // As in line protocol, it follows the good point with the same timestamp.
+    if (!*is_good && point.has_good_tag) sample.sequence = 1;
+    sample.is_good = *is_good && (!row.get_cell(value_column_).empty() ||
+                                  collector_.has_sensor_kind(
+                                      sensor, plant::SensorKind::kBodyId));
+    collector_.add_sample(value_column_, sensor, sample);
+  }
+
+  // A field such as "Q" is more often a physical quantity.
+  bool is_quality_name(std::string_view name) const {
+    return (name.size() > 1
+                ? fields_.find_role(name)
+                : fields_.find_declared_role(name)) == FieldRole::kQuality;
+  }
+
   // Returns false for an annotation, and for the header of another table.
   bool start_row(const CsvRow& row) {
     if (row.cells[0].starts_with('#')) return false;
@@ -75,6 +126,7 @@ class InfluxCsvReader {
     collector_.start_row(row.number);
     series_ = {};
     field_.clear();
+    quality_columns_.clear();
     for (std::size_t column = 0; column < names_.size(); ++column) {
       const std::string& name = names_[column];
       const std::string_view cell = row.get_cell(column);
@@ -85,7 +137,12 @@ class InfluxCsvReader {
       } else if (column != time_column_ && column != value_column_ &&
                  !cell.empty() && !contains_name(kQueryColumnNames, name) &&
                  fields_.find_declared_role(name) != FieldRole::kIgnored) {
-        series_.tags.emplace_back(name, cell);
+        if (is_quality_name(name) &&
+            fields_.get_quality_codes(name).is_quality(cell)) {
+          quality_columns_.push_back(column);
+        } else {
+          series_.tags.emplace_back(name, cell);
+        }
       }
     }
     std::ranges::sort(series_.tags);
@@ -98,8 +155,7 @@ class InfluxCsvReader {
   }
 
   bool is_quality_row() const {
-    return field_.size() > 1 &&
-           fields_.find_role(field_) == FieldRole::kQuality &&
+    return is_quality_name(field_) &&
            !collector_.get_resolver().is_known_series(get_name());
   }
 
@@ -116,8 +172,8 @@ class InfluxCsvReader {
   // Of the current row.
   InfluxSeries series_;
   std::string field_;
-  absl::flat_hash_map<std::string, std::vector<absl::StatusOr<bool>>>
-      qualities_;
+  std::vector<std::size_t> quality_columns_;
+  absl::flat_hash_map<std::string, Point> points_;
 };
 
 }  // namespace
@@ -139,6 +195,8 @@ absl::Status read_influx_csv(std::string_view text, const CsvHeader& header,
                         .separator = header.separator};
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
       text, start, [&](const CsvRow& row) { reader.collect_quality(row); }));
+  TWINWARP_RETURN_IF_ERROR(read_csv_rows(
+      text, start, [&](const CsvRow& row) { reader.record_value(row); }));
   std::size_t skipped_count = 0;
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
       text, start, [&](const CsvRow& row) { reader.read_row(row); },

@@ -77,13 +77,41 @@ absl::StatusOr<nlohmann::json> convert_order_cell(const std::string& field,
   return absl::InvalidArgumentError("yes, no, true, false, 1 or 0");
 }
 
-// Spreadsheets put a label and a sum below a table.
-bool is_total_row(const CsvRow& row) {
-  static const RE2 kLabel(
-      R"((?i)((grand|sub)[ -]?)?(totals?|sum|summe|gesamt|ergebnis):?)");
+// A column "ID" beside "VIN" may be a row number.
+absl::Status check_id_columns(const CsvHeader& header) {
+  const auto id = header.find_column({"id"});
+  const auto body_id = header.find_column({"body_id", "vin"});
+  if (!id || !body_id) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "{}: may be the body's ID, and so may column {}; start the name of one "
+      "with # to ignore it",
+      header.describe_cell(header.row.number, *body_id), format_column(*id)));
+}
+
+// Spreadsheets put a label and a sum below a table. A customer may have the
+// same name as the label.
+absl::StatusOr<bool> is_total_row(
+    const CsvRow& row, const CsvHeader& header,
+    const std::map<std::string, std::size_t>& columns) {
   const auto first = std::ranges::find_if_not(
       row.cells, [](const std::string& cell) { return cell.empty(); });
-  return first != row.cells.end() && RE2::FullMatch(*first, kLabel);
+  if (first == row.cells.end() || !is_total_label(*first)) return false;
+  const std::size_t label_column = first - row.cells.begin();
+  if (row.get_cell(columns.at("id")).empty()) return true;
+  std::size_t cell_count = 0;
+  bool has_text = false;
+  for (const auto& [field, column] : columns) {
+    if (column == label_column) return true;
+    if (row.get_cell(column).empty()) continue;
+    ++cell_count;
+    has_text |= !parse_sequence_cell(row.cells[column]);
+  }
+  if (cell_count == 1) return true;
+  if (has_text) return false;
+  return absl::InvalidArgumentError(
+      fmt::format("{}: the row \"{}\" may be a sum or an order; remove the row "
+                  "or that cell",
+                  header.describe_cell(row.number, label_column), *first));
 }
 
 }  // namespace
@@ -101,10 +129,19 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
   const CsvHeader& header = *found;
   const auto columns = find_order_columns(header);
   TWINWARP_RETURN_IF_ERROR(check_other_columns(header, columns));
+  TWINWARP_RETURN_IF_ERROR(check_id_columns(header));
   nlohmann::json orders = nlohmann::json::array();
   absl::Status status;
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(text, header, [&](const CsvRow& row) {
-    if (!status.ok() || is_total_row(row)) return;
+    const absl::StatusOr<bool> is_total = is_total_row(row, header, columns);
+    status.Update(is_total.status());
+    if (!status.ok() || *is_total) return;
+    if (row.cells.size() > header.names.size()) {
+      return status.Update(absl::InvalidArgumentError(
+          header.describe_cell(row.number, row.cells.size() - 1) +
+          ": the row has more cells than the header; name the column, or quote "
+          "cells that contain the separator"));
+    }
     nlohmann::json order;
     for (const auto& [field, column] : columns) {
       const std::string cell(row.get_cell(column));

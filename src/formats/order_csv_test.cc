@@ -36,5 +36,24 @@ TEST(OrderCsvTest, ErrorsNameTheCause) {
   }
 }
 
+TEST(OrderCsvTest, RowWithAnOrderIsNoTotal) {
+  const auto orders = parse_order_csv(
+      "Customer,VIN,Seq,Model,Color\nA,V1,1,suv,red\nTotal,V2,2,suv,red\n"
+      "Total,2\nTotal,,3");
+  ASSERT_TRUE(orders.ok()) << orders.status();
+  ASSERT_EQ(orders->size(), 2);
+  EXPECT_EQ(orders->back()["id"], "V2");
+}
+
+TEST(OrderCsvTest, AmbiguousTablesAreErrors) {
+  for (const auto& [text, expected] :
+       {std::pair("ID,VIN,Seq,Model,Color\n77,V,3,suv,red", "row 1, column B"),
+        {"VIN,Seq,Model,Color\nV,4,suv,red,true", "row 2, column E"},
+        {"Notes,VIN,Seq\n,V,4\nTotal,1,4", "row 3, column A"}}) {
+    EXPECT_THAT(parse_order_csv(text).status().ToString(),
+                testing::HasSubstr(expected));
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp

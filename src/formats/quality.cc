@@ -56,7 +56,8 @@ bool is_good_opc_da_code(std::uint32_t code) {
 std::optional<bool> interpret_unambiguous_code(std::uint32_t code) {
   if (is_good_opc_da_code(code)) return true;
   const bool is_opc_da_bad = code >= 4 && code <= 32 && code % 4 == 0;
-  const bool is_opc_da_uncertain = code >= 0x40 && code <= 0x5B;
+  // The other uncertain codes, up to 91, are also usual percentages.
+  const bool is_opc_da_uncertain = code == 0x40;
   if (is_opc_da_bad || is_opc_da_uncertain || code == kSparkplugStaleCode ||
       (code & kOpcUaSeverityMask) != 0) {
     return false;

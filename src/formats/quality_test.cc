@@ -19,6 +19,8 @@ TEST(QualityTest, MeansWhatTheConventionMeans) {
       {"0", "error", "bad", "good", "good"},
       {"1", "error", "bad", "error", "bad"},
       {"24", "bad", "bad", "bad", "bad"},
+      {"64", "bad", "bad", "bad", "bad"},
+      {"88", "error", "bad", "error", "bad"},
       {"133", "error", "bad", "error", "good"},
       {"192.0", "good", "good", "good", "bad"},
       {"0xC0", "good", "good", "good", "bad"},

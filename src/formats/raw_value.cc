@@ -15,6 +15,7 @@
 #include "formats/field_names.h"
 #include "formats/parse_number.h"
 #include "formats/quality.h"
+#include "plant/model/sensor_values.h"
 #include "plant/model/sensors.h"
 
 namespace twinwarp {
@@ -106,6 +107,16 @@ absl::StatusOr<Value> convert_text(std::string_view text,
   // "none" is a value of the parameter "calendar".
   if (!kind) return convert_string_to_value(text);
   const std::string name = canonicalize_name(text);
+  if (is_id && contains_name(kMissingValueNames, name)) {
+    // An empty register is a good reading.
+    absl::StatusOr<Value> value = convert_string_to_value(text);
+    if (value.ok() && !plant::parse_body_id(*value)) return value;
+  }
+  if (kind == SensorKind::kFault && name == "none") {
+    return absl::InvalidArgumentError(fmt::format(
+        "value=\"{:.60}\" may mean no fault or no value; write 0 or null",
+        text));
+  }
   // The PI System prints an error as "[-11059] No Good Data For Calculation".
   if (contains_name(kMissingValueNames, name) || text.starts_with("[-")) {
     // A bad part is not a bad measurement.

@@ -23,12 +23,34 @@ void ReadingCollector::start_row(std::size_t row_number) {
   builder_.set_index(static_cast<std::uint32_t>(row_number));
 }
 
-std::optional<SensorIndex> ReadingCollector::accept_series(
-    std::size_t column, const SeriesName& name) {
+const SeriesResolution& ReadingCollector::resolve_series(
+    const SeriesName& name) {
   const auto [entry, is_new] = resolutions_.try_emplace(name.tag);
   if (is_new) entry->second = resolver_.resolve_series(name);
+  return entry->second;
+}
+
+void ReadingCollector::add_number_sample(const SeriesName& name,
+                                         std::string_view cell) {
+  const SeriesResolution& resolution = resolve_series(name);
+  if (resolution.outcome == SeriesResolution::Outcome::kSensor &&
+      !has_sensor_kind(resolution.sensor, plant::SensorKind::kBodyId)) {
+    get_number_format().add_sample(cell);
+  } else {
+    get_number_format().add_unused_sample(cell);
+  }
+}
+
+bool ReadingCollector::has_sensor_kind(SensorIndex sensor,
+                                       plant::SensorKind kind) const {
+  const auto& sensors = resolver_.get_plant().sensors;
+  return sensor < sensors.size() && sensors[sensor].kind == kind;
+}
+
+std::optional<SensorIndex> ReadingCollector::accept_series(
+    std::size_t column, const SeriesName& name) {
   const std::optional<SensorIndex> sensor =
-      builder_.accept_resolution(entry->second);
+      builder_.accept_resolution(resolve_series(name));
   report_refusals(column);
   return sensor;
 }

@@ -28,6 +28,11 @@ class ReadingCollector {
   std::optional<SensorIndex> accept_series(std::size_t column,
                                            const SeriesName& name);
 
+  // Lets `cell` decide the decimal separator if `name` is a numeric sensor.
+  void add_number_sample(const SeriesName& name, std::string_view cell);
+
+  bool has_sensor_kind(SensorIndex sensor, plant::SensorKind kind) const;
+
   // Returns the time, or else accounts for `value_count` invalid values.
   std::optional<Time> accept_time(std::size_t column, std::string_view text,
                                   std::size_t value_count = 1);
@@ -51,6 +56,7 @@ class ReadingCollector {
   absl::StatusOr<ReadingsFile> take_result();
 
  private:
+  const SeriesResolution& resolve_series(const SeriesName& name);
   std::string describe_position(std::size_t column) const;
   void report_error(std::string message);
   void report_refusals(std::size_t column);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <tuple>
 
@@ -28,7 +29,21 @@ struct Entry {
   Json fields;
   // By field of the plant file. The empty key has the entry's own row.
   std::vector<std::pair<std::string, Origin>> origins;
+  // The notations among its weights or shares.
+  bool has_percentage = false;
+  bool has_weight_above_one = false;
 };
+
+// A break without days, below a row with `days_above`.
+struct DailyBreak {
+  std::string calendar_name;
+  Json days_above;
+  Origin origin;
+};
+
+constexpr std::string_view kBlankDaysReason =
+    "is empty, which may mean every day or the days above; write the days, "
+    "such as Mon-Sun";
 
 // Returns an empty string for a blank or invalid cell.
 std::string get_text(const Row& row, const char* field) {
@@ -47,7 +62,23 @@ class PlantBuilder {
  public:
   void add_table(PlantTable& table) {
     table_ = &table;
+    days_above_.reset();
+    is_below_break_ = false;
     table.read_rows([this](Row& row) { add_row(row); });
+  }
+
+  // Reports the empty cells that are ambiguous, given all tables.
+  void check_blank_cells() {
+    for (const auto& [name, index] : object_indexes_) check_shares(index);
+    for (const DailyBreak& entry : daily_breaks_) {
+      const Json& shifts = find_calendar(entry.calendar_name)->fields["shifts"];
+      if (std::any_of(shifts.begin(), shifts.end(), [&](const Json& shift) {
+            return shift.value("days", Json()) != entry.days_above;
+          })) {
+        entry.origin.table->add_error(entry.origin.row_number, "days",
+                                      kBlankDaysReason);
+      }
+    }
   }
 
   std::string format_plant() const {
@@ -109,6 +140,75 @@ class PlantBuilder {
     return entry == attributes_.end() ? nullptr : &entry->second;
   }
 
+  // A successor without a share would get no parts.
+  void check_shares(std::size_t object_index) const {
+    const Json& fields = sections_.at("objects")[object_index].fields;
+    if (!fields.contains("shares") || !fields.contains("next")) return;
+    for (const Json& successor : fields["next"]) {
+      const auto name = successor.get<std::string>();
+      if (fields["shares"].contains(name)) continue;
+      plant::PlantError error;
+      error.section = "objects";
+      error.index = object_index;
+      error.field = "shares." + name;
+      error.reason =
+          "is required, since another successor has a share; write 0 for no "
+          "parts";
+      locate_error(error);
+    }
+  }
+
+  // Beside 45%, the weight 35 would be 3500%.
+  void check_weight_notation(Entry& entry, const Row& row,
+                             const char* field) const {
+    if (has_invalid_cell(row) ||
+        (entry.has_percentage && entry.has_weight_above_one))
+      return;
+    entry.has_percentage |= row.has_percentage;
+    entry.has_weight_above_one |= !row.has_percentage && row.values[field] > 1;
+    if (entry.has_percentage && entry.has_weight_above_one) {
+      table_->add_error(row.number, field,
+                        "percentages are mixed with numbers above 1; write % "
+                        "in each row or in none");
+    }
+  }
+
+  // The row `column`="Total" must have the sum of the weights above it.
+  void check_total(const Entry& entry, const Row& row,
+                   const std::string& column) const {
+    // The weights may be rounded.
+    constexpr double kRelativeTolerance = 0.05;
+    if (has_invalid_cell(row)) return;
+    double sum = 0;
+    for (const Json& weight : entry.fields) sum += weight.get<double>();
+    if (std::abs(row.values["weight"].get<double>() - sum) >
+        kRelativeTolerance * sum) {
+      table_->add_error(
+          row.number, column,
+          fmt::format("is the label of a total, but the weights above it add "
+                      "up to {:g}; remove or rename the row",
+                      sum));
+    }
+  }
+
+  // A spreadsheet saves a merged cell only in its first row.
+  void check_merged_shift_cells(const Row& row) {
+    if (row.values.contains("kind")) {
+      is_below_break_ = get_text(row, "kind") == "break";
+    } else if (is_below_break_) {
+      table_->add_error(row.number, "kind",
+                        "is empty below a break; write shift or break");
+    }
+    if (row.values.contains("days")) {
+      days_above_.emplace(row.values["days"]);
+    } else if (days_above_ && is_below_break_) {
+      daily_breaks_.push_back(
+          {calendar_name_, *days_above_, {table_, row.number}});
+    } else if (days_above_) {
+      table_->add_error(row.number, "days", kBlankDaysReason);
+    }
+  }
+
   void add_row(Row& row) {
     const TableKind kind = table_->get_kind();
     if (kind == TableKind::kObjects) {
@@ -160,6 +260,8 @@ class PlantBuilder {
     if (name.empty()) return;
     Entry& entry =
         attributes_.emplace(column + 's', create_entry(row)).first->second;
+    if (is_total_label(name)) return check_total(entry, row, column);
+    check_weight_notation(entry, row, "weight");
     if (entry.fields.contains(name)) {
       return table_->add_error(row.number, column,
                                fmt::format("\"{}\" is listed twice", name));
@@ -180,7 +282,12 @@ class PlantBuilder {
   void add_shift(const Row& row) {
     const std::string name = get_text(row, "calendar");
     // A blank cell continues the calendar of the row above, as merged cells do.
-    if (!name.empty()) calendar_name_ = name;
+    if (!name.empty() && name != calendar_name_) {
+      calendar_name_ = name;
+      days_above_.reset();
+      is_below_break_ = false;
+    }
+    check_merged_shift_cells(row);
     Entry* calendar = find_calendar(calendar_name_);
     if (calendar == nullptr) {
       calendar = &sections_["calendars"].emplace_back(create_entry(row));
@@ -260,11 +367,12 @@ class PlantBuilder {
       add_origin(*receiver, "component_variants." + component, row, "variants");
       add_origin(*receiver, "component_variants", row, "variants");
     }
+    add_origin(*object, "shares." + successor, row, "share");
     if (!row.values.contains("share")) return;
+    check_weight_notation(*object, row, "share");
     object->fields.emplace("routing", Json("percentage"));
     object->fields["shares"][successor] =
         has_invalid_cell(row) ? Json(1) : row.values["share"];
-    add_origin(*object, "shares." + successor, row, "share");
     add_origin(*object, "shares", row, "share");
   }
 
@@ -311,6 +419,10 @@ class PlantBuilder {
   std::map<std::string, std::vector<Entry>> sections_;
   absl::flat_hash_map<std::string, std::size_t> object_indexes_;
   std::string calendar_name_ = "default";
+  // The last cells that are not empty in the current table and calendar.
+  std::optional<Json> days_above_;
+  bool is_below_break_ = false;
+  std::vector<DailyBreak> daily_breaks_;
 };
 
 }  // namespace
@@ -328,6 +440,7 @@ ImportResult import_plant(std::span<const TableFile> files,
   std::ranges::stable_sort(tables, {}, &PlantTable::get_kind);
   PlantBuilder builder;
   for (PlantTable& table : tables) builder.add_table(table);
+  builder.check_blank_cells();
   result.plant_text = builder.format_plant();
   for (const plant::PlantError& error :
        plant::validate_plant(result.plant_text)) {

@@ -63,8 +63,9 @@ TEST(PlantImportTest, ConvertsDurations) {
     EXPECT_EQ(convert_to_text(cell, CellType::kDuration, "s"), "\"1m30s\"")
         << cell;
   }
-  EXPECT_EQ(convert_to_text("Uniform(1,5; 2 h)", CellType::kDuration, "min"),
-            "\"uniform 1m30s 2h\"");
+  EXPECT_EQ(
+      convert_to_text("Uniform(1,5 min; 2 h)", CellType::kDuration, "min"),
+      "\"uniform 1m30s 2h\"");
   for (const char* cell :
        {"90", "1:30", "-5s", "5 kg", "uniform 5s", "1,234 s"}) {
     EXPECT_EQ(convert_to_text(cell, CellType::kDuration), "error") << cell;
@@ -132,6 +133,79 @@ TEST(PlantImportTest, RejectsFilesThatAreNoTable) {
   EXPECT_THAT(
       list_errors({{"a", "x,y\n1,2"}, {"b", "name,type\n\xFF"}}),
       ElementsAre(HasSubstr("objects (name, type)"), HasSubstr("UTF-8")));
+}
+
+TEST(PlantImportTest, AmbiguousDurationsAreErrors) {
+  for (const char* cell :
+       {"normal 5 1 min", "triangular 2 4 10 min", "Uniform(1,5; 2 h)",
+        "48 54 s", "90 120", "50s 60s", "50s 1m", "1 0:00:55"}) {
+    EXPECT_EQ(convert_to_text(cell, CellType::kDuration, "s"), "error") << cell;
+  }
+  EXPECT_EQ(convert_to_text("uniform 48 54 sec", CellType::kDuration, "s"),
+            "\"uniform 48s 54s\"");
+  for (const char* cell : {"1 h 30 m", "5 400 s"}) {
+    EXPECT_EQ(convert_to_text(cell, CellType::kDuration), "\"1h30m\"") << cell;
+  }
+}
+
+TEST(PlantImportTest, OffsetsAreNotConvertedToUtc) {
+  EXPECT_EQ(convert_to_text("06:00+01:00", CellType::kTimeOfDay), "error");
+  EXPECT_EQ(convert_to_text("2027-12-24T00:00:00+01:00", CellType::kDate),
+            "\"2027-12-24\"");
+}
+
+TEST(PlantImportTest, TotalRowIsNoVariant) {
+  const std::string table = "variant,share\nsedan,70%\nsuv,30%\nTotal,";
+
+  EXPECT_EQ(import_json({{"o", kObjects}, {"v", table + "100%"}})["variants"],
+            json::parse(R"({"sedan": 0.7, "suv": 0.3})"));
+  EXPECT_THAT(list_errors({{"o", kObjects}, {"v", table + "20%"}}),
+              ElementsAre(StartsWith("v: row 4, column A")));
+}
+
+TEST(PlantImportTest, PercentagesDoNotMixWithWeightsAboveOne) {
+  EXPECT_THAT(
+      list_errors({{"o", kObjects}, {"c", "color,share\na,45%\nb,35\nc,20%"}}),
+      ElementsAre(StartsWith("c: row 3, column B")));
+  EXPECT_EQ(convert_to_text("a=45%; b=55", CellType::kWeights), "error");
+}
+
+TEST(PlantImportTest, EachSuccessorNeedsAShareIfOneHasIt) {
+  EXPECT_THAT(
+      list_errors({{"l", "from,to,share\nin,a,\nin,b,5%"},
+                   {"o", "name,type,interval\nin,source,1m\na,sink\nb,sink"}}),
+      ElementsAre(StartsWith("l: row 2, column C")));
+  EXPECT_THAT(
+      list_errors({{"o",
+                    "name,type,interval,next,routing,shares\n"
+                    "in,source,1m,a;b,percentage,b=5%\na,sink\nb,sink"}}),
+      ElementsAre(StartsWith("o: row 2, column F")));
+}
+
+TEST(PlantImportTest, ShiftCellsThatMayBeMergedAreErrors) {
+  const auto list_shift_errors = [](const std::string& rows) {
+    return list_errors(
+        {{"o", kObjects},
+         {"s",
+          "kind,days,start,end,zone\nshift,Mon-Fri,6:00,14:00,UTC\n" + rows}});
+  };
+
+  EXPECT_THAT(list_shift_errors(",,14:00,22:00"),
+              ElementsAre(StartsWith("s: row 3, column B")));
+  EXPECT_THAT(list_shift_errors("break,,9:00,9:15\n,Mon-Fri,12:00,12:30"),
+              ElementsAre(StartsWith("s: row 4, column A")));
+  EXPECT_THAT(list_shift_errors("break,,9:00,9:15\nshift,Sat,6:00,12:00"),
+              ElementsAre(StartsWith("s: row 3, column B")));
+  EXPECT_THAT(list_shift_errors(",Mon-Fri,14:00,22:00\nbreak,,9:00,9:15"),
+              IsEmpty());
+}
+
+TEST(PlantImportTest, ReadsTheModeOfASensor) {
+  const json plant = import_json(
+      {{"o", kObjects},
+       {"s", "name,object,kind,mode\ndone,weld,cycle_complete,Level"}});
+
+  EXPECT_EQ(plant["sensors"][0].value("mode", ""), "level");
 }
 
 }  // namespace

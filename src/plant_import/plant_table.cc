@@ -188,6 +188,9 @@ PlantTable::Row PlantTable::convert_row(const CsvRow& row) const {
         add_cell_error(row.number, index,
                        std::string(value.status().message()));
       }
+      result.has_percentage |=
+          column->type == CellType::kFraction &&
+          (cell.ends_with('%') || header_.units[index] == "%");
       result.values[std::string(column->field)] =
           std::move(value).value_or(nullptr);
     }

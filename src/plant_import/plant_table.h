@@ -42,6 +42,8 @@ class PlantTable {
     std::size_t number = 0;
     // By ColumnSchema::field. A blank cell is absent, and an invalid one null.
     nlohmann::ordered_json values;
+    // Whether a fraction is in percent, by its cell or its header.
+    bool has_percentage = false;
   };
 
   // Recognizes the table by its header. The arguments must outlive the result,

@@ -137,10 +137,20 @@ absl::StatusOr<double> parse_seconds(std::string_view cell,
                                     {"millisecond", {1, 1000}},
                                     {"milliseconds", {1, 1000}}};
   static const RE2 kClockPattern(R"((\d{1,6}):([0-5]\d):([0-5]\d(?:\.\d+)?))");
+  static const RE2 kDescendingUnits(
+      R"(0|(\d+ *d *)?(\d+ *h *)?(\d+ *m *)?(\d+ *s *)?)"
+      R"((\d+ *ms *)?(\d+ *us *)?(\d+ *ns)?)");
+  // "5 400" has a thousands separator, but "90 120" may be a range.
+  static const RE2 kTwoNumbers(R"(\d\d +\d|\d +\d\d?(\D|$))");
+  if (RE2::PartialMatch(std::string(cell), kTwoNumbers)) {
+    return create_error(cell,
+                        "one duration; remove the space, or name a "
+                        "distribution such as uniform");
+  }
   const std::string text = absl::StrReplaceAll(std::string(cell), {{" ", ""}});
   // This keeps "1h30m" and "0" as the plant file reads them.
-  const bool has_point = text.find('.') != std::string::npos;
-  if (const auto duration = parse_duration(text); duration.ok() && !has_point) {
+  if (const auto duration = parse_duration(text);
+      duration.ok() && RE2::FullMatch(std::string(cell), kDescendingUnits)) {
     return static_cast<double>(*duration) / kSecond;
   }
   double hours = 0;
@@ -169,6 +179,22 @@ absl::StatusOr<std::string> convert_duration(std::string_view cell,
   return format_duration(std::llround(seconds * kSecond));
 }
 
+// In "normal 5 1 min", the last unit may apply to each of the `durations`.
+absl::Status check_trailing_unit(const std::vector<std::string>& durations,
+                                 std::string_view unit,
+                                 const CellFormat& format) {
+  for (const std::string& duration : durations) {
+    const std::string last_unit = split_quantity(durations.back(), unit).unit;
+    if (parse_seconds(duration, last_unit, format) !=
+        parse_seconds(duration, unit, format)) {
+      return absl::InvalidArgumentError(fmt::format(
+          "\"{:.80}\" may be in {} or in {}; give each argument a unit",
+          duration, unit, last_unit));
+    }
+  }
+  return absl::OkStatus();
+}
+
 // Accepts "uniform 50s 60s" and "Uniform(50 s; 60 s)".
 absl::StatusOr<std::string> convert_distribution(std::string_view cell,
                                                  std::string_view unit,
@@ -194,6 +220,7 @@ absl::StatusOr<std::string> convert_distribution(std::string_view cell,
     absl::StrReplaceAll({{",", ";"}}, &arguments);
   }
   rest = arguments;
+  std::vector<std::string> durations;
   for (const std::string_view name : names) {
     std::string argument;
     if (!RE2::Consume(&rest, kArgument, &argument))
@@ -204,12 +231,14 @@ absl::StatusOr<std::string> convert_distribution(std::string_view cell,
                                 parse_number(argument, format));
       result += fmt::format(" {}", shape);
     } else {
+      durations.push_back(argument);
       TWINWARP_ASSIGN_OR_RETURN(argument,
                                 convert_duration(argument, unit, format));
       result += ' ' + argument;
     }
   }
   if (!rest.empty()) return create_error(cell, expected);
+  TWINWARP_RETURN_IF_ERROR(check_trailing_unit(durations, unit, format));
   return result;
 }
 
@@ -237,6 +266,10 @@ absl::StatusOr<Json> convert_map(std::string_view cell, CellType type,
     } else {
       TWINWARP_ASSIGN_OR_RETURN(map[pair[0]],
                                 parse_fraction(pair[1], "", format));
+      if (map[pair[0]] > 1 && !pair[1].ends_with('%') &&
+          cell.find('%') != std::string_view::npos) {
+        return create_error(cell, "a list with % after each weight or none");
+      }
     }
   }
   return map;
@@ -244,6 +277,10 @@ absl::StatusOr<Json> convert_map(std::string_view cell, CellType type,
 
 absl::StatusOr<std::string> convert_time_of_day(std::string_view cell) {
   if (cell == "24:00" || cell == "24:00:00") return "24:00";
+  static const RE2 kNonzeroOffset(R"([+-][0:]*[1-9])");
+  if (RE2::PartialMatch(std::string(cell), kNonzeroOffset)) {
+    return create_error(cell, "a time of day without an offset, such as 06:00");
+  }
   const absl::StatusOr<Time> time = parse_csv_time(
       fmt::format("1970-01-01 {}", cell), {.zone = absl::UTCTimeZone()});
   if (!time.ok() || *time < 0 || *time >= 24 * kHour || *time % kMinute != 0) {
@@ -287,7 +324,11 @@ absl::StatusOr<std::string> convert_date(std::string_view cell,
                                          TimeFormat format) {
   format.zone = absl::UTCTimeZone();
   format.unit = "excel";
-  TWINWARP_ASSIGN_OR_RETURN(const Time time, parse_csv_time(cell, format));
+  // The date counts as written, not as it is in UTC.
+  static const RE2 kOffset(R"((:\d\d[^+-]*)[+-]\d\d.*)");
+  std::string text(cell);
+  RE2::Replace(&text, kOffset, R"(\1)");
+  TWINWARP_ASSIGN_OR_RETURN(const Time time, parse_csv_time(text, format));
   if (time < 0) return create_error(cell, "a date from 1970");
   return format_time(time).substr(0, std::string_view("YYYY-MM-DD").size());
 }

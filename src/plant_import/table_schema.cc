@@ -60,6 +60,7 @@ std::vector<ColumnSchema> list_sensor_columns() {
           {"max", kNumber, {"maximum"}},
           {"unit"},
           {"effect", kKeyword},
+          {"mode", kKeyword},
           {"timeout", kDuration},
           {"debounce", kDuration},
           {"vehicle", kNumber},
