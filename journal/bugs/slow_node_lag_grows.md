@@ -18,8 +18,8 @@ minimum over all primaries, and is at least six mean wave durations. Waves still
 **Cost.** Three fields on the wire. A wrong chain makes up to 64 more laps. During a storm, and some seconds after it,
 speculative reads of one object are for an earlier time on all nodes. Speed was not measured.
 
-**Still open.** With conflicting body IDs the lag is 1 to 6 s, not below 2 s. All runs were on a machine with a load average
-above 100 on 32 cores. The searches of all readers form sequential chains across nodes, which probably wait for each hop.
+**Still open.** With conflicting body IDs only one of seven runs stayed below 2 s; the others peaked at 2.8 to 6.2 s. The machine's load average
+was about 50 to 110 on 32 cores. The searches of all readers form sequential chains across nodes, which probably wait for each hop.
 
 | Failed attempt, one run each | Result |
 |---|---|
