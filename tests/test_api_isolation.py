@@ -154,6 +154,49 @@ def test_history_of_large_states_is_truncated_by_size(start_cluster):
     assert parse_time(second["states"][1]["time"]) == parse_time(first["to"]) + 1
 
 
+def test_export_leaves_memory_for_the_history_of_an_object(start_cluster):
+    objects = [
+        {"name": "in", "type": "source", "next": ["store"]},
+        {"name": "store", "type": "buffer", "capacity": 100, "next": ["seal"]},
+        {"name": "seal", "type": "station", "cycle_time": "60s", "next": ["out-0"]},
+    ]
+    objects = [{**entry, "lp": 0} for entry in objects]
+    # With this many LPs, an export reserves over a quarter of memory_budget.
+    for lp in range(25):
+        source = {"type": "source", "interval": "1h", "next": [f"out-{lp}"]}
+        objects.append({"name": f"in-{lp}", "lp": lp, **source})
+        objects.append({"name": f"out-{lp}", "lp": lp, "type": "sink"})
+    sensors = [{"name": "current", "object": "seal", "kind": "analog"}]
+    cluster = start_cluster(
+        "--initial-downtime=2h",
+        "--memory-budget=100MiB",
+        "--lateness=10s",
+        plant={"format": 1, "objects": objects, "sensors": sensors},
+        node_count=1,
+    )
+    wait_until(lambda: cluster.get_commit_point() > time.time_ns() - 15 * SECOND)
+    now = time.time_ns()
+    readings = [
+        {"sensor": "current", "time": now + index, "value": index}
+        for index in range(150_000)
+    ]
+    cluster.send_until_decided("POST", "/v1/readings", {"readings": readings})
+    cluster.wait_for_commit(now + SECOND)
+
+    # The export exceeds the socket buffers, so it stays in progress.
+    with open_connection(cluster) as export:
+        export.sendall(
+            b"GET /v1/readings?from=%d HTTP/1.1\r\nHost: localhost\r\n\r\n" % now
+        )
+        assert export.recv(12) == b"HTTP/1.1 200"
+        history = cluster.send_request(
+            "GET", f"/v1/objects/store/history?from={now - 3600 * SECOND}"
+        )
+
+    assert history.status == 200, history.body
+    assert len(history.body) > 64 * 1024
+
+
 def test_metrics_escape_a_field_name_that_is_not_utf8(node):
     line = b'weld T\xfcr=1,T\xfcr_status="open"'
     assert node.send_until_decided("POST", "/api/v2/write", line).status == 422

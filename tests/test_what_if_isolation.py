@@ -87,6 +87,52 @@ def test_run_that_outgrows_the_memory_budget_fails(start_api):
     run_scenario(api, horizon="10m", changes=set_capacity(10_000))
 
 
+def test_run_that_outgrows_one_node_continues_on_several(start_api):
+    plant = create_lines(4)
+    for index, entry in enumerate(plant["objects"]):
+        entry["lp"] = index // 4
+    api = start_api(plant, "--memory-budget", "128MiB")
+    changes = [
+        {"type": "source", "set": {"interval": "100ms"}},
+        {"type": "buffer", "set": {"capacity": 90_000}},
+    ]
+
+    scenario = run_scenario(api, horizon="24h", replications=2, changes=changes)
+
+    assert scenario["execution"]["worker_count"] > 1
+
+
+def test_results_of_one_planner_leave_memory_for_another(start_api):
+    # Each result takes 29 MiB of the 64 MiB for results.
+    api = start_api(create_lines(80), "--memory-budget", "128MiB")
+    request = {
+        "horizon": "16h",
+        "sample_interval": "8m",
+        "replications": 200,
+        "changes": [{"type": "station", "set": {"cycle_time": "1s"}}],
+    }
+    paths = [submit_scenario(api, planner="a", **request) for _ in range(2)]
+
+    def list_statuses():
+        return [api.cluster.get_json(path)["status"] for path in paths]
+
+    wait_until(lambda: list_statuses() == ["running"] * 2)
+    run_scenario(api, planner="b", horizon="2m", sample_interval="1s", replications=2)
+
+    assert list_statuses() == ["running"] * 2
+
+
+def test_area_that_only_the_edited_plant_has_can_be_selected(start_api):
+    api = start_api(create_lines(1))
+    path = submit_scenario(api, horizon="1h", plant=create_lines(2))
+    wait_for_scenario(api, path)
+
+    series = api.get_json(path + "?area=line-1")["result"]["series"]
+
+    assert series["area"] == "line-1"
+    assert api.send_request("GET", path + "?area=line-2").status == 400
+
+
 def test_result_beyond_the_memory_budget_is_refused(start_api):
     api = start_api(create_lines(200))
     sweep = {"type": "buffer", "parameter": "capacity", "values": [*range(1, 17)]}

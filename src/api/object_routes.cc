@@ -21,7 +21,7 @@ constexpr Duration kMaxHistoryLength = 8 * kHour;
 constexpr std::uint64_t kDefaultChangeCount = 1000;
 constexpr std::uint64_t kMaxChangeCount = 10'000;
 constexpr std::size_t kMaxHistoryBytes = 16 << 20;
-// A smaller history does not wait for the memory of whole-plant queries.
+// A smaller history is never refused for its memory.
 constexpr std::size_t kUnreservedHistoryBytes = 64 << 10;
 // The protocol thread copies the result for one segment in one step.
 constexpr std::size_t kMaxSegmentChangeBytes = 1 << 20;
@@ -253,7 +253,7 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
     if (bytes <= kUnreservedHistoryBytes) return true;
     responder.on_result<Quota::Reservation>([this](Quota::Reservation granted) {
       reservation = std::move(granted);
-    })(context.service.get_query_service().reserve_memory(bytes));
+    })(context.service.get_query_service().reserve_point_memory(bytes));
     return reservation != nullptr;
   }
 

@@ -13,6 +13,7 @@
 #include "flow/overload_error.h"
 #include "http/request_parsing.h"
 #include "plant/kpi/state_json.h"
+#include "plant/model/names.h"
 #include "scenario/request.h"
 
 namespace twinwarp {
@@ -20,6 +21,7 @@ namespace {
 
 using nlohmann::json;
 using OptionalArea = std::optional<plant::AreaIndex>;
+using AreaName = std::optional<std::string>;
 
 struct ScenarioApi {
   ApiContext& context;
@@ -28,7 +30,7 @@ struct ScenarioApi {
       std::make_shared<Quota>(kMaxBufferedBodyBytes);
 };
 
-pb::ScenarioRead::Detail get_detail(OptionalArea area) {
+pb::ScenarioRead::Detail get_detail(const AreaName& area) {
   return area ? pb::ScenarioRead::AREA_SERIES : pb::ScenarioRead::RESULT;
 }
 
@@ -46,12 +48,13 @@ absl::Status check_revision(const ScenarioApi& api, std::uint32_t revision) {
       fmt::format("this node lacks revision={} of the plant", revision));
 }
 
-// Returns a callback that answers with render(plant, record), on a worker
-// thread. `plant` is the revision of the record, which must have `area`.
+// Returns a callback that answers with render(plant, record, area_index), on a
+// worker thread. `plant` is the simulated one, which must have `area`.
 template <typename Render>
 Callback<pb::ScenarioRecord> render_record(const ScenarioApi& api,
                                            const Responder& responder,
-                                           OptionalArea area, Render render) {
+                                           const AreaName& area,
+                                           Render render) {
   return responder.on_result<pb::ScenarioRecord>(
       [=](pb::ScenarioRecord received) {
         const auto record =
@@ -62,12 +65,20 @@ Callback<pb::ScenarioRecord> render_record(const ScenarioApi& api,
           return responder.send_error(status);
         }
         const auto respond = [=](const SharedModel& model) {
-          if (area >= model->get_plant().get_definition().areas.size()) {
-            return responder.send_error(absl::InvalidArgumentError(
-                "area is not an area of that revision of the plant"));
+          OptionalArea area_index;
+          if (area) {
+            area_index = plant::find_name<plant::AreaIndex>(
+                model->get_plant().get_definition().areas, *area);
+            if (!area_index) {
+              return responder.send_error(
+                  absl::InvalidArgumentError(fmt::format(
+                      "area={} is not an area of that revision of the plant",
+                      quote_text(*area))));
+            }
           }
           api.context.scenario_workers.respond_from_worker(responder, [=] {
-            return render(model->get_plant().get_definition(), *record);
+            return render(model->get_plant().get_definition(), *record,
+                          area_index);
           });
         };
         const TwinService& twin = api.context.service;
@@ -82,12 +93,12 @@ Callback<pb::ScenarioRecord> render_record(const ScenarioApi& api,
 
 Callback<pb::ScenarioRecord> render_scenario(const ScenarioApi& api,
                                              const Responder& responder,
-                                             OptionalArea area,
+                                             const AreaName& area_name,
                                              bool has_full_detail = false) {
   return render_record(
-      api, responder, area,
-      [area, has_full_detail](const plant::PlantDefinition& plant,
-                              const pb::ScenarioRecord& record) {
+      api, responder, area_name,
+      [has_full_detail](const plant::PlantDefinition& plant,
+                        const pb::ScenarioRecord& record, OptionalArea area) {
         json body = describe_scenario(record);
         if (has_full_detail)
           body["text"] = describe_request_text(record.request());
@@ -174,13 +185,12 @@ absl::Status list_scenarios(const ScenarioApi& api, HttpRequest& request,
 absl::Status get_scenario(const ScenarioApi& api, HttpRequest& request,
                           const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(const std::string id, parse_id(request));
-  TWINWARP_ASSIGN_OR_RETURN(const OptionalArea area,
-                            parse_area(api.context, request));
+  const AreaName area_name(request.find_query("area"));
   TWINWARP_ASSIGN_OR_RETURN(const bool has_full_detail,
                             parse_full_detail(request));
   api.scenarios.read_scenario(
-      id, get_detail(area),
-      render_scenario(api, responder, area, has_full_detail));
+      id, get_detail(area_name),
+      render_scenario(api, responder, area_name, has_full_detail));
   return absl::OkStatus();
 }
 
@@ -196,7 +206,8 @@ absl::Status get_scenario_csv(const ScenarioApi& api, HttpRequest& request,
                               const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(const std::string id, parse_id(request));
   const auto render_csv = [id](const plant::PlantDefinition& plant,
-                               const pb::ScenarioRecord& record) {
+                               const pb::ScenarioRecord& record,
+                               OptionalArea /*area*/) {
     if (record.result().empty()) {
       return create_error_response(
           409, "conflict",
@@ -219,12 +230,12 @@ absl::Status get_scenario_csv(const ScenarioApi& api, HttpRequest& request,
 
 absl::Status get_forecast(const ScenarioApi& api, HttpRequest& request,
                           const Responder& responder) {
-  TWINWARP_ASSIGN_OR_RETURN(const OptionalArea area,
-                            parse_area(api.context, request));
+  const AreaName area_name(request.find_query("area"));
   TWINWARP_ASSIGN_OR_RETURN(const Time now,
                             api.context.service.get_cluster_time());
-  const auto render_forecast = [area, now](const plant::PlantDefinition& plant,
-                                           const pb::ScenarioRecord& record) {
+  const auto render_forecast = [now](const plant::PlantDefinition& plant,
+                                     const pb::ScenarioRecord& record,
+                                     OptionalArea area) {
     const Time commit_point = record.request().fork_time();
     return create_json_response(
         {{"consistency", "speculative"},
@@ -235,7 +246,8 @@ absl::Status get_forecast(const ScenarioApi& api, HttpRequest& request,
          {"result", describe_result(plant, record, area)}});
   };
   api.scenarios.read_forecast(
-      get_detail(area), render_record(api, responder, area, render_forecast));
+      get_detail(area_name),
+      render_record(api, responder, area_name, render_forecast));
   return absl::OkStatus();
 }
 

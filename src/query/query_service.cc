@@ -29,6 +29,7 @@ QueryService::QueryService(const NodeContext& node, const ClusterView& view,
     : context_{node, view, segments, replicas, loader},
       memory_(memory),
       result_bytes_(get_max_result_bytes(memory)),
+      point_result_bytes_(memory.get_budget_bytes() / 8),
       refusal_backoff_(kRefusalBackoff) {}
 
 void QueryService::run_query(HistoryQuery query, Callback<HistoryResult> done) {
@@ -76,6 +77,19 @@ absl::StatusOr<Quota::Reservation> QueryService::reserve_memory(
       get_max_result_bytes(memory_)));
 }
 
+absl::StatusOr<Quota::Reservation> QueryService::reserve_point_memory(
+    std::size_t bytes) {
+  const std::size_t used_bytes = point_result_bytes_.get_used_amount();
+  if (used_bytes == 0 || memory_.has_room(bytes)) {
+    if (auto reservation = point_result_bytes_.reserve_amount(bytes))
+      return reservation;
+  }
+  return create_overload_error(fmt::format(
+      "node {} has no memory for a history of {} bytes beside the {} bytes of "
+      "those in progress",
+      context_.node.get_index(), bytes, used_bytes));
+}
+
 void QueryService::tick(Duration tick_interval) {
   const Time now = context_.node.get_running_time();
   const Duration delay = now - std::exchange(tick_time_, now) - tick_interval;
@@ -87,7 +101,9 @@ void QueryService::tick(Duration tick_interval) {
   if (context_.view.flow || waiting_ids_.size() > kMaxRunningQueryCount)
     context_.plant_scheduler.record_flood();
   memory_.set_usage(MemoryConsumer::kQueries,
-                    result_bytes_.get_used_amount() + context_.buffered_bytes);
+                    result_bytes_.get_used_amount() +
+                        point_result_bytes_.get_used_amount() +
+                        context_.buffered_bytes);
   if (context_.view.is_connected) {
     connected_time_ = now;
   } else if (now - connected_time_ < kMaxFailoverPause) {

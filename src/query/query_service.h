@@ -41,6 +41,8 @@ class QueryService {
 
   // Reserves memory for the results of queries. Fails with an overload error.
   absl::StatusOr<Quota::Reservation> reserve_memory(std::size_t bytes);
+  // Likewise for a query of one object, from a quota that no other query uses.
+  absl::StatusOr<Quota::Reservation> reserve_point_memory(std::size_t bytes);
 
   QueryScheduler& get_point_scheduler() { return context_.point_scheduler; }
   QueryScheduler& get_plant_scheduler() { return context_.plant_scheduler; }
@@ -55,6 +57,7 @@ class QueryService {
   QueryContext context_;
   MemoryAccount& memory_;
   Quota result_bytes_;
+  Quota point_result_bytes_;
   CursorServer cursors_{context_};
   std::uint64_t last_run_id_ = 0;
   std::map<std::uint64_t, std::unique_ptr<QueryRun>> runs_;

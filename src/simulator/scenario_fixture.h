@@ -15,6 +15,7 @@ namespace twinwarp::simulator {
 
 struct ScenarioClusterOptions {
   std::uint32_t node_count = 5;
+  std::uint32_t lp_count = 5;
   Duration max_bulk_latency = 5 * kMillisecond;
   // Of the what-ifs on each node.
   std::size_t memory_budget_bytes = std::size_t{256} << 20;
@@ -25,6 +26,7 @@ class ScenarioFixture : public testing::Test {
  protected:
   explicit ScenarioFixture(const ScenarioClusterOptions& options = {})
       : parameters_{.node_count = options.node_count,
+                    .lp_count = options.lp_count,
                     .uses_plant = true,
                     .runs_scenarios = true,
                     .scenario_memory_budget_bytes = options.memory_budget_bytes,

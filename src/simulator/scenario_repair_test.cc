@@ -44,5 +44,49 @@ TEST_F(ScenarioRepairTest, AControlNodeIsRepairedOnlyWithAllWhatIfs) {
   EXPECT_EQ(count_scenario_keys(machine), key_count);
 }
 
+TEST_F(ScenarioRepairTest, RestartedSchedulerFinishesWhatIfsBesideAFrozenDisk) {
+  cluster_.get_machine(2).get_disk().max_sync_duration = 10 * kHour;
+  environment_.run_for(20 * kSecond);
+  run_scenario(create_request());
+
+  Machine& scheduler = cluster_.get_machine(find_scheduler_node());
+  scheduler.begin_outage(Machine::StopMode::kKill);
+  scheduler.end_outage();
+  environment_.run_for(20 * kSecond);
+
+  EXPECT_EQ(count_replications(run_scenario(create_request())), 1);
+}
+
+class ScenarioRollingRestartTest : public ScenarioFixture {
+ protected:
+  ScenarioRollingRestartTest()
+      : ScenarioFixture({.node_count = 20, .lp_count = 20}) {}
+};
+
+TEST_F(ScenarioRollingRestartTest, FirstLossOfEachNodeDoesNotCount) {
+  for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node)
+    cluster_.get_machine(node).set_scenario_task_interval(10 * kSecond);
+  pb::ScenarioRequest request = create_request();
+  request.set_horizon(kMinute);
+  request.set_engine(pb::ScenarioRequest::TIME_WARP);
+  request.set_worker_count(cluster_.get_node_count());
+  const std::string id = submit_scenario(request);
+
+  // 40 losses of 15 nodes, of which 25 are repeated ones.
+  for (NodeIndex count = 0; count < 40; ++count) {
+    Machine& machine = cluster_.get_machine(5 + count % 15);
+    environment_.run_until(10 * kSecond, [&] {
+      return machine.get_scenarios().get_statistics().active_worker_count > 0;
+    });
+    machine.begin_outage(Machine::StopMode::kKill);
+    machine.end_outage();
+    environment_.run_for(2 * kSecond);
+  }
+  for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node)
+    cluster_.get_machine(node).set_scenario_task_interval(0);
+
+  EXPECT_GT(wait_until_done(id).execution().failed_attempt_count(), 33);
+}
+
 }  // namespace
 }  // namespace twinwarp::simulator

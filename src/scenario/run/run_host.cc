@@ -30,6 +30,7 @@ constexpr std::size_t kMinCoveredStateBytes = std::size_t{1} << 20;
 // Further state is also in spare capacity, in freed buffers, in a snapshot and
 // in what a sample derives from that.
 constexpr std::size_t kRunBytesPerStateByte = 5;
+constexpr std::size_t kTimeWarpBytesPerStateByte = 6;
 
 std::optional<WorkerIndex> find_worker(
     const pb::RunSpecification& specification, NodeIndex node) {
@@ -71,7 +72,8 @@ struct RunHost::Run {
     const std::size_t covered_bytes =
         kMinCoveredStateBytes + object_count * kCoveredStateBytesPerObject;
     return object_count * kRunBytesPerObject +
-           kRunBytesPerStateByte *
+           (specification.nodes_size() > 1 ? kTimeWarpBytesPerStateByte
+                                           : kRunBytesPerStateByte) *
                (std::max(driver->get_state_bytes(), covered_bytes) -
                 covered_bytes);
   }
@@ -216,7 +218,11 @@ void RunHost::stop_oversized_runs() {
     if (!run->is_active() || run->driver == nullptr) continue;
     const std::size_t size_bytes = run->estimate_used_bytes();
     if (size_bytes > run->get_reserved_bytes(context_)) {
-      if (size_bytes > context_.memory_budget_bytes) {
+      const std::size_t speculation_bytes =
+          run->specification.nodes_size() > 1
+              ? context_.get_speculation_budget_bytes()
+              : 0;
+      if (size_bytes + speculation_bytes > context_.memory_budget_bytes) {
         reject_run(
             *run, pb::MEMORY_EXCEEDED,
             fmt::format(

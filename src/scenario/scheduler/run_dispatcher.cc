@@ -21,6 +21,8 @@ constexpr Duration kSuspicionDuration = 2 * kSecond;
 // A scenario with one replication may take one in this many threads from those
 // with several.
 constexpr std::size_t kPreemptedThreadDivisor = 3;
+// Beyond the budget for results, for planners that have none in memory.
+constexpr std::size_t kFirstResultReserveBytes = std::size_t{48} << 20;
 
 // Returns the number of workers for the next run of `job`, which may use
 // `thread_count` threads in all. The first replication also gets the threads
@@ -46,6 +48,7 @@ std::size_t estimate_scheduler_bytes(const ScenarioContext& context,
 }  // namespace
 
 void RunDispatcher::add_job(ScenarioJob& job) {
+  job.allow_more_workers();
   entries_[job.get_request().id()] = {
       .job = &job,
       .turn = ++turn_count_,
@@ -170,19 +173,24 @@ RunDispatcher::PlannerLoads RunDispatcher::measure_planner_loads() const {
 std::vector<RunDispatcher::Entry*> RunDispatcher::list_admitted_entries() {
   std::size_t started_replicated_count = 0;
   std::size_t started_bytes = 0;
+  std::set<std::string_view> started_planners;
   for (const auto& [id, entry] : entries_) {
     if (!entry.job->is_replicated() || !entry.job->is_started()) continue;
     ++started_replicated_count;
     started_bytes += entry.result_bytes;
+    started_planners.insert(entry.job->get_request().planner());
   }
   std::vector<Entry*> admitted_entries;
   for (auto& [id, entry] : entries_) {
+    const std::size_t budget_bytes =
+        started_planners.contains(entry.job->get_request().planner())
+            ? context_.get_result_budget_bytes()
+            : context_.get_result_budget_bytes() + kFirstResultReserveBytes;
     if (entry.job->can_start_run() &&
         (entry.job->is_started() || !entry.job->is_replicated() ||
          started_replicated_count == 0 ||
          (started_replicated_count < kMaxStartedReplicatedCount &&
-          started_bytes + entry.result_bytes <=
-              context_.get_result_budget_bytes()))) {
+          started_bytes + entry.result_bytes <= budget_bytes))) {
       admitted_entries.push_back(&entry);
     }
   }
@@ -273,7 +281,7 @@ ScenarioJob::StartOutcome RunDispatcher::start_next_run(
   }
   if (outcome != Outcome::kNeedsNodes) return outcome;
   // It fitted at submission, so it waits for the missing nodes.
-  const auto range = pool.get_worker_range(job.get_request());
+  const auto range = job.get_next_worker_range(pool);
   if (!range.ok()) return outcome;
   // Unnamed scenarios may belong to different users.
   Sharing sharing = Sharing::kNever;

@@ -131,8 +131,12 @@ std::vector<NodeIndex> ScenarioJob::tick() {
       complete_run(entry->first, std::move(entry->second));
       runs_.erase(entry);
     } else if (status.failure().is_permanent()) {
-      fail_job(status.failure().cause(), status.failure().message());
-      break;
+      if (!raise_worker_count(entry->first, *entry->second)) {
+        fail_job(status.failure().cause(), status.failure().message());
+        break;
+      }
+      retry_run(entry->first, status.failure());
+      runs_.erase(entry);
     } else if (status.has_failure()) {
       suspected_nodes.push_back(status.failure().suspected_node());
       retry_run(entry->first, status.failure());
@@ -177,7 +181,9 @@ ScenarioJob::StartOutcome ScenarioJob::start_planned_run(NodePool& pool,
     if (!is_in_window(index)) break;
     if (cached_runs_.contains(index)) continue;
     const BaselinePlan::Step step =
-        baseline_plan_.take_step(index, idle_nodes, has_spare_nodes, now);
+        raised_worker_counts_.contains(index)
+            ? BaselinePlan::Step()
+            : baseline_plan_.take_step(index, idle_nodes, has_spare_nodes, now);
     if (step.kind == Kind::kWait) continue;
     if (step.kind == Kind::kIndependent) {
       next_run_index_ = index;
@@ -212,6 +218,20 @@ void ScenarioJob::add_baseline_demand() {
   }
 }
 
+absl::StatusOr<WorkerRange> ScenarioJob::get_next_worker_range(
+    const NodePool& pool) const {
+  if (const auto entry = raised_worker_counts_.find(next_run_index_);
+      entry != raised_worker_counts_.end()) {
+    pb::ScenarioRequest distributed;
+    distributed.set_engine(pb::ScenarioRequest::TIME_WARP);
+    distributed.set_worker_count(entry->second);
+    // A small memory budget has no room for Time Warp.
+    if (auto range = pool.get_worker_range(distributed); range.ok())
+      return range;
+  }
+  return pool.get_worker_range(get_request());
+}
+
 void ScenarioJob::start_run(const std::vector<NodeIndex>& nodes,
                             std::uint32_t checkpoint_stride) {
   TWINWARP_CHECK(pending_runs_.contains(next_run_index_));
@@ -241,7 +261,9 @@ void ScenarioJob::start_backup_runs(NodePool& pool) {
   for (const auto& [index, run] : runs_) {
     const std::optional<Duration> remaining =
         run->estimate_remaining_duration();
-    if (!remaining || backup_runs_.contains(index)) continue;
+    if (!remaining || backup_runs_.contains(index) ||
+        raised_worker_counts_.contains(index))
+      continue;
     const bool is_slow =
         stragglers_.get_median_duration() == 0
             ? !run->get_status().is_differential() && baseline_plan_.is_narrow()
@@ -396,6 +418,24 @@ void ScenarioJob::retry_run(std::uint32_t run_index,
   stall_timeout_ = std::min(2 * stall_timeout_, kMaxStallTimeout);
 }
 
+bool ScenarioJob::raise_worker_count(std::uint32_t run_index,
+                                     const RunMonitor& failed_run) {
+  if (!allows_more_workers_ ||
+      failed_run.get_status().failure().cause() != pb::MEMORY_EXCEEDED ||
+      get_request().engine() == pb::ScenarioRequest::SEQUENTIAL ||
+      get_request().worker_count() != 0) {
+    return false;
+  }
+  std::size_t& raised_count = raised_worker_counts_[run_index];
+  const std::size_t failed_count =
+      std::max(raised_count, failed_run.get_nodes().size());
+  raised_count = 2 * failed_count;
+  return failed_count <
+         std::min<std::size_t>(
+             context_.definition->lp_count,
+             list_worker_nodes(context_.twin.get_configuration()).size());
+}
+
 void ScenarioJob::check_lost_workers(std::uint32_t run_index,
                                      const RunMonitor& failed_run) {
   const NodeIndex node = failed_run.get_status().failure().suspected_node();
@@ -405,13 +445,15 @@ void ScenarioJob::check_lost_workers(std::uint32_t run_index,
       failed_workers_[run_index].emplace(node,
                                          failed_run.get_incarnations()[worker]);
   }
-  const auto is_lost = [this](const auto& worker) {
-    return get_active_incarnation(context_.twin.get_configuration(),
-                                  worker.first) != worker.second;
-  };
-  if (std::ranges::count_if(failed_workers_[run_index], is_lost) <
-      kMaxLostProcessCount)
-    return;
+  std::set<NodeIndex> lost_nodes;
+  std::uint32_t repeated_loss_count = 0;
+  for (const auto& [index, incarnation] : failed_workers_[run_index]) {
+    if (get_active_incarnation(context_.twin.get_configuration(), index) !=
+            incarnation &&
+        !lost_nodes.insert(index).second)
+      ++repeated_loss_count;
+  }
+  if (repeated_loss_count < kMaxLostProcessCount) return;
   fail_job(pb::NODES_LOST,
            fmt::format("a run lost a node {} times", kMaxLostProcessCount));
 }

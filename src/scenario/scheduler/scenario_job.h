@@ -18,7 +18,8 @@
 namespace twinwarp {
 
 // A scenario fails once this many processes that ran or scheduled it were lost
-// without its progress, since it may be the cause.
+// without its progress, since it may be the cause. A run's first loss of each
+// node does not count, so that it survives a rolling restart of any cluster.
 inline constexpr std::uint32_t kMaxLostProcessCount = 32;
 
 // The runs of one unfinished scenario or forecast, and its record so far.
@@ -35,6 +36,9 @@ class ScenarioJob {
   void restore_progress(const pb::ScenarioRecord& record);
   // Takes the results that nodes have cached instead of computing them again.
   void recover_results(const ResultLocations& locations);
+  // A run that outgrows the memory of its nodes then starts again on twice as
+  // many, unless the request fixes their number.
+  void allow_more_workers() { allows_more_workers_ = true; }
   // Makes the next aggregation create a record with saved replications.
   void request_progress_record() { is_progress_requested_ = true; }
   std::optional<pb::ScenarioRecord> take_progress_record() {
@@ -50,6 +54,8 @@ class ScenarioJob {
   // Starts the first run or recording that the baseline plan can place on an
   // idle node of `pool`. After kNeedsNodes, the caller may call start_run.
   StartOutcome start_planned_run(NodePool& pool, bool has_spare_nodes);
+  // For the run that start_run would start.
+  absl::StatusOr<WorkerRange> get_next_worker_range(const NodePool& pool) const;
   // A run with checkpoints stays on its nodes; see find_retained_run.
   void start_run(const std::vector<NodeIndex>& nodes,
                  std::uint32_t checkpoint_stride = 0);
@@ -110,6 +116,9 @@ class ScenarioJob {
                               ResultCollector::Replications replications);
   void complete_aggregation(ResultCollector::Update& update);
   void update_progress();
+  // Returns whether the permanently failed run gets another attempt.
+  bool raise_worker_count(std::uint32_t run_index,
+                          const RunMonitor& failed_run);
   void check_lost_workers(std::uint32_t run_index,
                           const RunMonitor& failed_run);
 
@@ -141,6 +150,9 @@ class ScenarioJob {
   // By run: the suspected node of each failed attempt, and its incarnation.
   std::map<std::uint32_t, std::set<std::pair<NodeIndex, std::uint64_t>>>
       failed_workers_;
+  bool allows_more_workers_ = false;
+  // By run, for those that have outgrown the memory of fewer nodes.
+  std::map<std::uint32_t, std::size_t> raised_worker_counts_;
   Time retry_time_ = 0;
   Duration stall_timeout_;
   // The collector has the runs before this index, and early_replications_.

@@ -89,14 +89,18 @@ void ReplicatedStore::register_calls() {
              const Callback<pb::ScenarioIndex>& reply) {
         promised_epoch_ = std::max(promised_epoch_, index.promised_epoch());
         index.set_promised_epoch(promised_epoch_);
-        store_.flush_writes([this, index, reply]() mutable {
+        auto send_index = [this, index, reply]() mutable {
           if (!index.has_digest() || index.digest() != store_.get_digest()) {
             for (const auto& [id, entry] : store_.get_index()) {
               *index.add_entries() = entry;
             }
           }
           reply(std::move(index));
-        });
+        };
+        // Only a fence needs the pending writes, which a frozen disk never
+        // completes.
+        if (index.has_digest()) return send_index();
+        store_.flush_writes(std::move(send_index));
       });
 }
 
