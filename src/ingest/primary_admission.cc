@@ -262,6 +262,10 @@ bool PrimaryAdmission::store_resends(Request& request) {
         search_histories(selected, replicas_.find_replica(lp)->tail));
   ReadingSet admitted;
   for (const std::uint32_t index : candidates) {
+    if (!resend_planner_.is_resendable(readings[index],
+                                       histories[readings[index].sensor])) {
+      continue;
+    }
     const Segment& tail = get_tail(readings[index].sensor);
     // If both times are closed, the source may have sent later requests.
     const bool is_current =

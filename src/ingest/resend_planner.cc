@@ -102,9 +102,18 @@ std::vector<std::uint32_t> ResendPlanner::select_candidates(
     ResendOptions options) const {
   auto indexes = select_newest_readings(readings, admissions, options);
   std::erase_if(indexes, [&](std::uint32_t index) {
-    return !is_repeatable(readings[index]);
+    return !is_repeatable(readings[index]) && !is_count(readings[index]);
   });
   return indexes;
+}
+
+bool ResendPlanner::is_resendable(const Reading& candidate,
+                                  const SensorHistory& history) const {
+  if (is_repeatable(candidate)) return true;
+  const std::optional<Reading>& newest = history.newest;
+  // A retry reports the resend of its first attempt.
+  return newest && newest->get_original_time() == candidate.time &&
+         (has_bad_quality(*newest) || newest == history.resend);
 }
 
 std::optional<Reading> ResendPlanner::plan_resend(const Reading& candidate,
@@ -157,12 +166,19 @@ std::vector<Reading> ResendPlanner::plan_corrections(const Reading& reading) {
        entry != open_resends_.end() && entry->first.first == reading.sensor;
        ++entry) {
     Reading& resend = entry->second;
-    if (resend.get_original_time() <= reading.time && is_repeatable(reading)) {
+    if (resend.get_original_time() <= reading.time &&
+        (is_repeatable(reading) ||
+         (is_count(reading) && !has_bad_quality(resend)))) {
       resend =
           corrections.emplace_back(create_resend(reading, resend.time, resend));
     }
   }
   return corrections;
+}
+
+bool ResendPlanner::is_count(const Reading& reading) const {
+  return reading.value.get_type() != Value::Type::kString &&
+         model_.model->is_counter_sensor(reading.sensor);
 }
 
 bool ResendPlanner::is_repeatable(const Reading& reading) const {

@@ -14,10 +14,6 @@
 
 namespace twinwarp {
 
-// Resends count from this sequence, or from that of the last reading at their
-// time if it is higher.
-inline constexpr std::uint32_t kFirstResendSequence = 0xff000000;
-
 // What an LP has stored for the sensor of a candidate.
 struct SensorHistory {
   std::optional<Reading> last;
@@ -47,10 +43,14 @@ class ResendPlanner {
  public:
   explicit ResendPlanner(const PartitionedModel& model) : model_(model) {}
 
-  // As select_newest_readings, without events and counters.
+  // As select_newest_readings, without events.
   std::vector<std::uint32_t> select_candidates(
       std::span<const Reading> readings, std::span<const Admission> admissions,
       ResendOptions options) const;
+
+  // A count is resent only to end bad quality with its own timestamp.
+  bool is_resendable(const Reading& candidate,
+                     const SensorHistory& history) const;
 
   // Returns the resend of `candidate`, which an earlier attempt may have put in
   // `history`, or nothing if that has a newer value. A new one is after
@@ -69,11 +69,13 @@ class ResendPlanner {
 
   // Returns the resends that keep the newly admitted `reading` from being
   // superseded by a recorded resend of an older value, and records them.
-  // An event or a counter needs none; see Reading::is_outdated_by.
+  // After bad quality, an event or a count needs none; see
+  // Reading::is_outdated_by.
   std::vector<Reading> plan_corrections(const Reading& reading);
   bool has_open_resends() const { return !open_resends_.empty(); }
 
  private:
+  bool is_count(const Reading& reading) const;
   bool is_repeatable(const Reading& reading) const;
 
   const PartitionedModel& model_;

@@ -72,6 +72,9 @@ class Model {
   // it invents no event. An old count after a newer one would be a reset.
   virtual bool is_state_sensor(SensorIndex /*sensor*/) const { return false; }
 
+  // Whether repeating the newest value of `sensor`, and only that, is harmless.
+  virtual bool is_counter_sensor(SensorIndex /*sensor*/) const { return false; }
+
   // For status reports. `state` includes the kernel header.
   virtual std::optional<Disagreement> find_disagreement(
       std::string_view /*state*/) const {

@@ -110,6 +110,10 @@ struct Reading {
   Value value;
 };
 
+// Resends count from this sequence, or from that of the last reading at their
+// time if it is higher.
+inline constexpr std::uint32_t kFirstResendSequence = 0xff000000;
+
 struct ReadingOrder {
   bool operator()(const Reading& left, const Reading& right) const {
     return left.get_identity() < right.get_identity();

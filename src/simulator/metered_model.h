@@ -34,6 +34,9 @@ class MeteredModel : public Model {
   bool is_silence_significant(SensorIndex sensor) const override {
     return model_->is_silence_significant(sensor);
   }
+  bool is_counter_sensor(SensorIndex sensor) const override {
+    return model_->is_counter_sensor(sensor);
+  }
   bool is_state_sensor(SensorIndex sensor) const override {
     return model_->is_state_sensor(sensor);
   }

@@ -312,6 +312,11 @@ bool PlantModel::is_state_sensor(SensorIndex sensor) const {
          kind == SensorKind::kCount;
 }
 
+bool PlantModel::is_counter_sensor(SensorIndex sensor) const {
+  return sensor < definition_->sensors.size() &&
+         definition_->sensors[sensor].kind == SensorKind::kCounter;
+}
+
 bool PlantModel::is_silence_significant(SensorIndex sensor) const {
   return sensor < definition_->sensors.size() &&
          is_gate(definition_->sensors[sensor].kind);

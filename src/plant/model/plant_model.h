@@ -39,6 +39,7 @@ class PlantModel : public Model {
   // Does not call an override of handle_event.
   void handle_events(EventLoop& loop) const override;
   bool has_sensor(SensorIndex sensor) const override;
+  bool is_counter_sensor(SensorIndex sensor) const override;
   bool is_state_sensor(SensorIndex sensor) const override;
   bool is_silence_significant(SensorIndex sensor) const override;
   std::optional<Disagreement> find_disagreement(

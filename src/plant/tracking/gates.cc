@@ -118,6 +118,11 @@ bool is_job_half_done(Step& step) {
              get_cycle_time(step) / 2;
 }
 
+bool is_resent_count(const SensorDefinition& sensor, const Reading& reading) {
+  return sensor.kind == SensorKind::kCounter &&
+         reading.sequence >= kFirstResendSequence;
+}
+
 bool has_ended_first_job(Step& step) {
   const Core& core = step.get_core();
   return core.admitted_count > 1 || core.part_count == 0 ||
@@ -375,6 +380,11 @@ bool changes_gate(const StateView& state, const SensorDefinition& sensor,
   if (gate->sensor != reading.sensor) return !is_bad && !gate->is_closed();
   if (reading.is_outdated_by(gate->reading_time)) return false;
   if (is_bad) return gate->status != GateStatus::kBadQuality;
+  // A newer count at the time of the resend would make it a reset.
+  if (is_resent_count(sensor, reading) && reading.time == gate->reading_time &&
+      reading.value.get_number() < gate->value) {
+    return false;
+  }
   if (sensor.timeout || gate->status == GateStatus::kBadQuality) return true;
   if (sensor.kind == SensorKind::kBodyId) {
     return is_new_sighting(sensor, *gate, parse_body_id(reading.value));
@@ -409,12 +419,16 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
     return set_gate_status(step, kind, GateStatus::kBadQuality);
   }
   const PartId last_id = modify_gate(step, kind).last_id;
+  // Bad quality with the count's original time may follow again.
+  const bool keeps_reading_time =
+      is_resent_count(sensor, reading) &&
+      modify_gate(step, kind).status == GateStatus::kBadQuality;
   const bool reports_part =
       kind == kReaderGate
           ? apply_sighting(step, sensor, reading.value)
           : apply_completions(step, sensor, reading.value.get_number());
   GateRecord& gate = modify_gate(step, kind);
-  gate.reading_time = step.get_time();
+  if (!keeps_reading_time) gate.reading_time = step.get_time();
   if (reports_part) {
     if (gate.sampling_interval == 0 &&
         (kind == kReaderGate ||
