@@ -229,7 +229,8 @@ TEST(EstimatesTest, FaultSensorWithoutAGoodReadingIsNoEvidence) {
     for (int job = 0; job <= 15000; ++job)
       live.add_reading(1 + (job + job / 50 * 10) * kMinute, "weld.counter",
                        job);
-    EXPECT_EQ(live.run_until(58 * kMinute).get_status("weld"), "down");
+    EXPECT_EQ(live.run_until(58 * kMinute).get_status("weld"),
+              has_bad_quality ? "down" : "starved");
     EXPECT_NEAR(
         get_estimated_minutes(live.run_until(300 * kHour), "weld", "mtbf"), 50,
         3);

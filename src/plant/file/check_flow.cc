@@ -41,8 +41,10 @@ void assign_line_intervals(PlantDefinition& plant) {
     }
     if (rates.empty()) rates = bound_part_rates(plant, {});
     if (rates[index] == 0) continue;
-    object.section.line_interval =
-        static_cast<Duration>(std::min<double>(kSecond / rates[index], kHour));
+    // Live changes may make the line faster, so this gate accepts at least as
+    // many parts as one whose object takes a second.
+    object.section.line_interval = static_cast<Duration>(
+        std::min<double>(kSecond / rates[index], kSecond));
   }
 }
 

@@ -26,6 +26,8 @@ enum OrderMessageStep : std::uint16_t {
   kOrderMoved,
   // The reply to `number` if the order stays with the sender.
   kOrderRejected,
+  // The reply otherwise, with the attributes that the order had at the sender.
+  kOrderReleased,
 };
 
 // With readers, only a reading can give a part a real ID. A component has its
@@ -121,10 +123,13 @@ void resolve_order_conflict(Step& step, const Order& order, Message message) {
       (order.end_time == step.get_time() &&
        step.get_index() < message.number)) {
     message.link = kOrderRejected;
-    step.send_message(message.number, 0, message);
   } else {
     OrderTable(step).erase_order(order.id);
+    message.link = kOrderReleased;
+    message.part.variant = order.variant;
+    message.part.color = order.color;
   }
+  step.send_message(message.number, 0, message);
 }
 
 void answer_order_query(Step& step, ObjectIndex source, Message message) {
@@ -250,6 +255,11 @@ void handle_order_message(Step& step, ObjectIndex sender, Message message) {
   } else if (message.link == kOrderRejected) {
     OrderTable(step).erase_order(order->id);
     record_discrepancy(step, Discrepancy::kRejectedChange, message.part.id);
+  } else if (message.link == kOrderReleased) {
+    OrderChange change = {.id = order->id, .sequence = order->sequence};
+    copy_attributes(message.part, change);
+    copy_attributes(*order, change);
+    upsert_order(step, change);
   } else {
     mark_order_started(step, *order);
   }

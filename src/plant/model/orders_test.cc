@@ -222,7 +222,8 @@ std::string format_two_source_plant() {
          {"name":"other","type":"source","interval":"10s","next":["store"]},
          {"name":"store","type":"conveyor","capacity":99,"travel_time":"1h",
           "next":["out"]},
-         {"name":"out","type":"sink"})");
+         {"name":"out","type":"sink"})",
+      "", kOrderMix);
 }
 
 void add_source_order(TestPlant& plant, std::string_view source) {
@@ -253,6 +254,17 @@ TEST(OrdersTest, PlannedOrderMovesToASecondSource) {
 
   EXPECT_EQ(count_bodies(plant.run_until(kMinute), "V1"), 1);
   EXPECT_EQ(plant.get_part_id("store"), "V1");
+}
+
+TEST(OrdersTest, MovedOrderKeepsTheAttributesThatItsUpdateOmits) {
+  TestPlant plant(format_two_source_plant());
+  plant.add_changes(R"({"orders":[
+      {"id":"V1","sequence":1,"source":"in","variant":"suv","color":"white"}]})");
+  plant.run_until(kSecond).add_changes(
+      R"({"orders":[{"id":"V1","sequence":1,"source":"other","color":"red"}]})");
+
+  EXPECT_THAT(describe_parts(plant.run_until(11 * kSecond)),
+              ElementsAre("V1 suv red"));
 }
 
 TEST(OrdersTest, OneOfTwoSimultaneousOrdersIsBuilt) {

@@ -363,6 +363,17 @@ struct SightingRecord {
   bool is_first = false;
 };
 
+inline constexpr std::size_t kMaxSightingCount = 256;
+
+// See plant/tracking/sighting_queue.h. The oldest is first.
+struct SightingPageRecord {
+  static constexpr std::uint16_t kKind = 125;
+
+  Time due_time = 0;
+  std::uint64_t id_count = 0;
+  std::array<PartId, kMaxSightingCount> ids{};
+};
+
 enum class SearchKind : std::uint8_t {
   // Upstream, for the next part.
   kPull,

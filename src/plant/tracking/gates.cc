@@ -12,6 +12,7 @@
 #include "plant/tracking/outages.h"
 #include "plant/tracking/pacing.h"
 #include "plant/tracking/report_rate.h"
+#include "plant/tracking/sighting_queue.h"
 #include "plant/tracking/signals.h"
 #include "plant/tracking/splits.h"
 
@@ -22,8 +23,6 @@ namespace {
 // the model moves its bodies past a released reader.
 constexpr std::size_t kMaxPassageCount = 1024;
 constexpr std::size_t kMaxInitialPassageCount = 32;
-// A reader ignores further IDs while this many wait for their parts.
-constexpr std::size_t kMaxSightingCount = 256;
 constexpr std::int64_t kMaxBaselineError = 6;
 constexpr std::array kGateKinds = {kCompletionGate, kReaderGate};
 
@@ -287,26 +286,8 @@ bool apply_sighting(Step& step, const SensorDefinition& sensor,
   if (!is_new_sighting(sensor, gate, id)) return false;
   const bool is_first = gate.sensor_count == 0;
   gate.last_id = id.value_or(PartId{});
-  const bool has_failed = id == kFailedReadId;
-  if (!id || (has_failed && is_first)) return false;
-  const StateView state = step.get_view();
-  if (state.find_record_by_id<SightingRecord>(*id) != nullptr ||
-      (holds_part(state, *id) &&
-       state.find_record_by_id<PassageRecord>(*id) == nullptr)) {
+  if (!id || (id == kFailedReadId && is_first) || !add_sighting(step, *id))
     return false;
-  }
-  if (state.count_records<SightingRecord>() >= kMaxSightingCount) {
-    record_discrepancy(step, Discrepancy::kExcessReadings);
-    return false;
-  }
-  if (!admit_reported_parts(step, kReaderGate, 1, gate.reading_time)) {
-    return false;
-  }
-  ++modify_gate(step, kReaderGate).sensor_count;
-  step.append_record(SightingRecord{
-      .id = *id,
-      .stage = has_failed ? SightingStage::kUnusable : SightingStage::kNew,
-      .is_first = is_first});
   if (is_first) {
     const Duration clock = step.get_core().work_clock;
     step.upsert_record<OutageRecord>(kReaderGate).first_clock = clock;
@@ -355,6 +336,7 @@ void erase_sightings(Step& step) {
     step.erase_record(found);
     cancel_reservation(step, sighting);
   }
+  step.erase_all_records<SightingPageRecord>();
   step.erase_all_records<PassageRecord>();
   step.erase_all_records<OvertakenRecord>();
 }
@@ -652,6 +634,7 @@ void end_tracking(Step& step) {
   step.erase_all_records<OutageRecord>();
   step.erase_all_records<GateRecord>();
   step.erase_all_records<SightingRecord>();
+  step.erase_all_records<SightingPageRecord>();
   step.erase_all_records<PassageRecord>();
   step.erase_all_records<OvertakenRecord>();
   step.erase_all_records<SightedIdRecord>();

@@ -34,6 +34,47 @@ TEST(InputBoundsTest, ReaderKeepsALimitedNumberOfSightings) {
   EXPECT_EQ(plant.get_part_id("weld"), "NEXT");
 }
 
+TestPlant create_buffered_line(int capacity) {
+  return TestPlant(format_series(
+      {create_buffer("store", capacity), create_station("weld", kSecond)},
+      {create_sensor("in", "body_id")}));
+}
+
+// The source reads `id_count` IDs, `interval` apart, from 1 s on.
+void add_lot_readings(TestPlant& plant, int id_count, Duration interval) {
+  for (int index = 0; index < id_count; ++index) {
+    plant.add_reading(kSecond + index * interval, "in.body_id",
+                      fmt::format("V{}", index));
+  }
+}
+
+TEST(InputBoundsTest, ReaderAdmitsALotThatFitsTheBufferInOrder) {
+  for (const Duration interval : {Duration{0}, kMillisecond}) {
+    TestPlant plant = create_buffered_line(2000);
+    add_lot_readings(plant, 2000, interval);
+    EXPECT_LE(plant.run_until(kSecond + kMillisecond).get_totals().entered,
+              256);
+    EXPECT_EQ(plant.run_until(1501 * kSecond + kSecond / 2).get_part_id("weld"),
+              "V1500");
+    EXPECT_EQ(plant.run_until(kHour).get_totals().shipped, 2000);
+  }
+}
+
+TEST(InputBoundsTest, LotSizeHasALimitInAnyBuffer) {
+  TestPlant plant = create_buffered_line(100000);
+  add_lot_readings(plant, 12000, 0);
+  EXPECT_EQ(plant.run_until(kMinute).get_totals().entered, 10000);
+}
+
+TEST(InputBoundsTest, RemovalOfAReaderDiscardsItsQueuedIds) {
+  TestPlant plant = create_buffered_line(2000);
+  add_lot_readings(plant, 2000, 0);
+  plant.run_until(kSecond + kMillisecond)
+      .add_changes(R"({"sensor":"in.body_id","remove":true})");
+  EXPECT_FALSE(
+      plant.run_until(10 * kMinute).get_part_id("weld").starts_with("V"));
+}
+
 TEST(InputBoundsTest, GateIgnoresPartsBeyondItsReportRate) {
   for (const std::string kind : {"counter", "cycle_complete", "body_id"}) {
     SCOPED_TRACE(kind);
@@ -64,6 +105,16 @@ TEST(InputBoundsTest, LineBoundsTheCounterOfAStationWithoutCycleTime) {
   EXPECT_EQ(plant.run_until(2 * kSecond).get_last_discrepancy("weld"),
             "counter_jump");
   EXPECT_EQ(plant.run_until(kHour).get_totals().shipped, 1);
+}
+
+TEST(InputBoundsTest, CounterOfAFastStationFollowsAChangeOfItsLine) {
+  for (const Duration cycle_time : {Duration{0}, 800 * kMillisecond}) {
+    TestPlant plant = create_gated_line("counter", cycle_time);
+    plant.add_changes(R"({"object":"cut","set":{"cycle_time":"1s"}})");
+    for (int count = 0; count <= 3000; count += 300)
+      plant.add_reading((1 + count) * kSecond, "weld.counter", count);
+    EXPECT_EQ(plant.run_until(kHour).get_totals().shipped, 3000);
+  }
 }
 
 TEST(InputBoundsTest, LargeBacklogIsServedOverTime) {

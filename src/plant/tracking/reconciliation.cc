@@ -15,6 +15,7 @@
 #include "plant/tracking/pacing.h"
 #include "plant/tracking/report_rate.h"
 #include "plant/tracking/search.h"
+#include "plant/tracking/sighting_queue.h"
 #include "plant/tracking/splits.h"
 #include "plant/tracking/statuses.h"
 
@@ -698,6 +699,8 @@ bool serve_evidence(Step& step) {
                ? run_search(step, SearchKind::kPush, false)
                : enter_missing_parts(step);
   }
+  if (step.get_object().has_body_id_sensor && dequeue_sightings(step))
+    return true;
   const bool has_backlog = count_backlog(step) > 0;
   if (!has_backlog && !has_sighting(step))
     step.erase_all_records<ToleranceRecord>();

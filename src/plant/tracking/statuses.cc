@@ -97,12 +97,17 @@ Activity classify_job(Step& step, const GateRecord& gate, Activity modeled) {
 // Returns the activity of a silent station for which no neighbor is the cause.
 Activity classify_unexplained_silence(Step& step) {
   const bool reports_no_fault =
-      step.get_view().search_records<FaultSignalRecord>(
-          [&](SensorIndex sensor, const FaultSignalRecord& signal) {
-            return signal.is_good != 0 &&
-                   (!step.has_condition(kStopped) ||
-                    step.find_sensor(sensor)->kind == SensorKind::kFault);
-          }) != nullptr;
+      std::ranges::any_of(step.get_object().sensors, [&](SensorIndex sensor) {
+        const SensorKind kind = step.find_sensor(sensor)->kind;
+        if (step.has_condition(kStopped) ? kind != SensorKind::kFault
+                                         : !reports_faults(kind))
+          return false;
+        // A sensor that reports changes may have had none since the start, or
+        // since the migration from model version 3.
+        const auto* const signal =
+            step.get_view().find_record<FaultSignalRecord>(sensor);
+        return signal == nullptr || signal->is_good != 0;
+      });
   if (!reports_no_fault) return Activity::kDown;
   return reports_occupancy(step, 1) ? Activity::kBlocked : Activity::kStarved;
 }

@@ -72,11 +72,21 @@ TEST(StatusTest, OneStopMakesOneStationDownAndAForkRepairsOnlyThatOne) {
   }
 }
 
+TEST(StatusTest, FaultSensorWithBadQualityDoesNotRuleOutAFailure) {
+  TestPlant plant(format_series(
+      {create_station("a", kMinute)},
+      {create_sensor("a", "counter"), create_sensor("a", "fault")}));
+  plant.add_reading(1, "a.counter", 0);
+  plant.add_reading(kHour + 1, "a.fault", Value::from_bad_quality());
+  plant.add_reading(2 * kHour + 1, "a.fault", 0);
+  EXPECT_EQ(list_statuses(plant.run_until(kHour), "a"), "starved");
+  EXPECT_EQ(list_statuses(plant.run_until(2 * kHour), "a"), "down");
+  EXPECT_EQ(list_statuses(plant.run_until(3 * kHour), "a"), "starved");
+}
+
 TEST(StatusTest, FaultSensorsDecideWhichSilentStationIsDown) {
   TestPlant plant(format_stopped_line({"counter", "fault"}));
   add_stop_readings(plant, {"counter", "fault"});
-  for (const char name : std::string_view("abcde"))
-    plant.add_reading(1, fmt::format("{}.fault", name), 0);
   plant.add_reading(90 * kMinute, "d.fault", 1);
   EXPECT_EQ(list_statuses(plant.run_until(80 * kMinute), "abcde"),
             "blocked blocked starved starved starved");
