@@ -5,6 +5,9 @@ set_source_files_properties(
   model/routing.cc
   PROPERTIES UNITY_GROUP handler)
 
+# Boost.Graph hides the overloads of get() that boost::disjoint_sets needs.
+set_source_files_properties(file/kpi_roles.cc PROPERTIES UNITY_GROUP kpi_roles)
+
 twinwarp_add_layer(plant DEPENDS
   ${METIS_LIBRARY}
   absl::flat_hash_map

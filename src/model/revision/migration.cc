@@ -413,6 +413,14 @@ class StateMigration {
                           {.kind = MessageKind::kDeviceStatus});
       }
     }
+    if (former.station != next.station &&
+        step.get_core().has_condition(kAlarmConditions)) {
+      step.get_core().conditions &= ~kAlarmConditions;
+      if (former.is_device()) {
+        step.send_message(former.station, 0,
+                          {.kind = MessageKind::kDeviceAlarm});
+      }
+    }
     step.erase_all_records<InsertionRecord>();
     step.erase_all_records<OutputRecord>();
     step.erase_all_records<InputRecord>();

@@ -8,8 +8,10 @@ namespace twinwarp::version3 {
 // Without readers, version 3 did not register a source at the home objects of
 // its orders. Changes left the records of removed sensors and the reservations
 // of ovens as they were, and the removal of a transfer took its travel time.
-void migrate_snapshot(const std::shared_ptr<const plant::PlantDefinition>&,
-                      Snapshot& snapshot) {
+// A device had the default calendar, and its alarms did not reach its station.
+void migrate_snapshot(
+    const std::shared_ptr<const plant::PlantDefinition>& definition,
+    Snapshot& snapshot) {
   for (Event& event : snapshot.pending_events) {
     if (event.payload.decode<plant::MessageKind>() ==
         plant::MessageKind::kOutputStatus) {
@@ -21,6 +23,7 @@ void migrate_snapshot(const std::shared_ptr<const plant::PlantDefinition>&,
     if (get_model_bytes(state.bytes).size() < sizeof(plant::Core)) continue;
     const plant::StateView view(state.bytes);
     if (plant::has_orders(view) ||
+        definition->objects[state.object].is_device() ||
         view.get_core().has_condition(plant::kHasOverrides | plant::kIsRevised |
                                       plant::kStopped)) {
       add_resumption_event(snapshot, state.object, 4, {});

@@ -1,6 +1,10 @@
 #include "model/version3/reader.h"
 
+#include <map>
 #include <nlohmann/json.hpp>
+#include <set>
+
+#include "plant/model/records.h"
 
 namespace twinwarp::version3 {
 
@@ -11,7 +15,58 @@ nlohmann::json Reader::describe_state(ObjectIndex object,
     description["parameters"]["capacity"] = description["target_capacity"];
     description.erase("target_capacity");
   }
+  // A device had the default calendar.
+  const plant::PlantDefinition& plant = get_definition();
+  if (plant.objects[object].has_station_calendar &&
+      description.contains("/parameters/calendar"_json_pointer) &&
+      !plant::StateView(std::string(state))
+           .get_core()
+           .has_condition(plant::kHasOverrides)) {
+    description["parameters"]["calendar"] =
+        plant.default_calendar == plant::kNoIndex
+            ? "none"
+            : plant.calendars[plant.default_calendar].name;
+  }
   return description;
+}
+
+// An object that was stopped or off shift waited for nothing.
+std::vector<plant::Wait> Reader::list_waits(const Snapshot& snapshot) const {
+  std::set<ObjectIndex> paused_objects;
+  for (const ObjectState& state : snapshot.objects) {
+    const plant::Activity activity =
+        plant::StateView(state.bytes).get_core().activity;
+    if (activity == plant::Activity::kDown ||
+        activity == plant::Activity::kOffShift)
+      paused_objects.insert(state.object);
+  }
+  std::vector<plant::Wait> waits = PlantVersion::list_waits(snapshot);
+  std::erase_if(waits, [&](const plant::Wait& wait) {
+    return wait.reason != plant::Wait::Reason::kNone &&
+           wait.reason != plant::Wait::Reason::kReturn &&
+           paused_objects.contains(wait.object);
+  });
+  return waits;
+}
+
+plant::KpiTotals Reader::count_kpis(const Snapshot& snapshot) const {
+  return plant::count_kpis(get_definition(), snapshot,
+                           plant::FlowRules::kVersion3);
+}
+
+// The whole active time of a station counted in its last area.
+nlohmann::json Reader::describe_kpis(const plant::KpiTotals& from,
+                                     const plant::KpiTotals& to) const {
+  std::map<ObjectIndex, plant::AreaIndex> last_areas;
+  for (const plant::ActiveTime& entry : to.stations)
+    last_areas[entry.object] = entry.area;
+  const auto assign_last_areas = [&](plant::KpiTotals totals) {
+    for (plant::ActiveTime& entry : totals.stations)
+      entry.area = last_areas[entry.object];
+    return totals;
+  };
+  return PlantVersion::describe_kpis(assign_last_areas(from),
+                                     assign_last_areas(to));
 }
 
 std::shared_ptr<const PlantVersion> create_reader(

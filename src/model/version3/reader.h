@@ -12,6 +12,10 @@ class Reader : public PlantVersion {
 
   nlohmann::json describe_state(ObjectIndex object,
                                 std::string_view state) const override;
+  std::vector<plant::Wait> list_waits(const Snapshot& snapshot) const override;
+  plant::KpiTotals count_kpis(const Snapshot& snapshot) const override;
+  nlohmann::json describe_kpis(const plant::KpiTotals& from,
+                               const plant::KpiTotals& to) const override;
 };
 
 std::shared_ptr<const PlantVersion> create_reader(

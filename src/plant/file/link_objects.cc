@@ -87,6 +87,7 @@ void create_links(PlantDraft& draft, ObjectIndex index,
   const ObjectDraft& fields = draft.objects[index];
   const std::vector<ObjectIndex>& priority = fields.merge_priority;
   object.has_merge_priority = !priority.empty();
+  object.priority_input_count = priority.size();
   std::stable_sort(predecessors.begin(), predecessors.end(),
                    [&](ObjectIndex left, ObjectIndex right) {
                      return std::find(priority.begin(), priority.end(), left) <

@@ -40,7 +40,6 @@ struct PlantDraft {
   FileSection object_section;
   FileSection sensor_section;
   PlantErrorList errors;
-  std::uint16_t default_calendar = kNoIndex;
   std::optional<std::uint32_t> lp_count;
   // Null for revision 0.
   const pb::Numbering* numbering = nullptr;
@@ -59,6 +58,8 @@ void check_flow(PlantDraft& draft);
 void find_gate_dependents(PlantDefinition& plant);
 // Requires ObjectDefinition::is_in_side_branch.
 void assign_flow_ranks(ObjectDefinitions& objects);
+// Requires the results of check_flow.
+void assign_kpi_roles(PlantDefinition& plant);
 void assign_lps(PlantDraft& draft);
 void assign_positions(PlantDraft& draft);
 

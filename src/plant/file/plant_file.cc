@@ -66,6 +66,7 @@ void read_draft(std::string_view text, std::size_t max_error_count,
   file.reject_unread_fields();
   link_objects(draft);
   if (draft.errors.empty()) check_flow(draft);
+  if (draft.errors.empty()) assign_kpi_roles(draft.plant);
 }
 
 void mark_remote_devices(ObjectDefinitions& objects) {

@@ -133,7 +133,7 @@ void read_calendars(FieldReader& file, PlantDraft& draft) {
     }
     draft.plant.calendars.push_back(std::move(calendar));
   }
-  draft.default_calendar =
+  draft.plant.default_calendar =
       read_calendar_name(file, draft.plant).value_or(kNoIndex);
 }
 

@@ -94,10 +94,10 @@ class ObjectReader {
       object_.station =
           read_object_name(reader_, "station", plant_).value_or(kNoObject);
     }
-    parameters_.calendar =
-        read_calendar_name(reader_, plant_)
-            .value_or(follows_shifts(object_.type) ? default_calendar
-                                                   : kNoIndex);
+    const auto calendar = read_calendar_name(reader_, plant_);
+    object_.has_station_calendar = object_.is_device() && !calendar;
+    parameters_.calendar = calendar.value_or(
+        follows_shifts(object_.type) ? default_calendar : kNoIndex);
     read_location();
     if (can_fail(object_.type)) read_failures();
     if (is_pool(object_.type)) {
@@ -449,11 +449,16 @@ void read_objects(FieldReader& file, PlantDraft& draft) {
   for (ObjectIndex index = 0; index < object_count; ++index) {
     if (!plant.objects[index].is_declared()) continue;
     const std::string_view area =
-        ObjectReader(draft, index).read_object(draft.default_calendar);
+        ObjectReader(draft, index).read_object(plant.default_calendar);
     const auto entry =
         area_indexes.emplace(std::string(area), plant.areas.size());
     if (entry.second) plant.areas.emplace_back(area);
     plant.objects[index].area = entry.first->second;
+  }
+  for (ObjectDefinition& object : plant.objects) {
+    if (!object.has_station_calendar) continue;
+    object.parameters.calendar =
+        plant.objects[object.station].parameters.calendar;
   }
 }
 

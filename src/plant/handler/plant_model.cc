@@ -65,6 +65,10 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       step.upsert_record<StoppageRecord>().stopped_device_count +=
           message.flag ? 1 : -1;
       return update_conditions(step);
+    case MessageKind::kDeviceAlarm:
+      step.upsert_record<DeviceAlarmRecord>(event.sender).conditions =
+          message.number;
+      return update_conditions(step);
     case MessageKind::kStationActivity:
       step.upsert_record<StationActivityRecord>().activity =
           static_cast<Activity>(message.number);

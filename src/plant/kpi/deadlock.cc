@@ -21,6 +21,27 @@ void add_slot_waits(ObjectIndex index, const ObjectDefinition& object,
   }
 }
 
+// Whether the activity hides what the object waits for.
+bool is_paused(const Core& core) {
+  return !core.is_running() && (core.activity == Activity::kDown ||
+                                core.activity == Activity::kOffShift);
+}
+
+// Whether the first part may leave by `output` once the object runs again.
+bool may_select_output(const ObjectDefinition& object, const StateView& state,
+                       std::size_t output) {
+  const Slot& slot = state.get_slot(0);
+  if (slot.verdict == Verdict::kRework ||
+      state.get_core().has_condition(kIsRevised) ||
+      get_current_parameters(object, state).batch_size > 1) {
+    return true;
+  }
+  if (object.routing == Routing::kVariant)
+    return output == object.attribute_outputs[slot.part.variant];
+  return object.routing != Routing::kColor ||
+         output == object.attribute_outputs[slot.part.color];
+}
+
 // An object with fixed routing has credits for the outputs that it cannot use.
 void add_blocked_waits(ObjectIndex index, const ObjectDefinition& object,
                        const StateView& state, std::vector<Wait>& waits) {
@@ -32,9 +53,13 @@ void add_blocked_waits(ObjectIndex index, const ObjectDefinition& object,
         object.outputs[output].credit_mode == CreditMode::kOnRequest &&
         link.request == OutputState::Request::kNone;
     if (link.credit_count == 0 && !is_unrequested) continue;
-    std::erase_if(candidates, [&](const Wait& wait) {
-      return wait.target == object.outputs[output].peer;
-    });
+    const std::size_t erased_count =
+        std::erase_if(candidates, [&](const Wait& wait) {
+          return wait.target == object.outputs[output].peer;
+        });
+    if (erased_count > 0 && is_paused(state.get_core()) &&
+        may_select_output(object, state, output))
+      return;
   }
   waits.insert(waits.end(), candidates.begin(), candidates.end());
 }
@@ -63,10 +88,25 @@ void add_object_waits(ObjectIndex index, const ObjectDefinition& object,
   // A silent gate shows as blocked or starved, but waits for its reading.
   const Stage stage =
       core.part_count > 0 ? state.get_slot(0).stage : Stage::kWaiting;
-  if (core.activity == Activity::kBlocked && stage == Stage::kFinished) {
+  Activity activity = core.activity;
+  if (is_paused(core)) {
+    // Its predecessors may wait only for the end of the pause.
+    if (core.part_count == 0 &&
+        (core.has_condition(kStopped) || !is_station(object.type)))
+      return;
+    if (object.outputs.empty() ||
+        (core.part_count > 0 && state.get_slot(0).verdict == Verdict::kScrap))
+      return;
+    if (!is_station(object.type) && !object.reserves_exit &&
+        core.part_count < get_current_parameters(object, state).capacity)
+      return;
+    activity =
+        stage == Stage::kFinished ? Activity::kBlocked : Activity::kStarved;
+  }
+  if (activity == Activity::kBlocked && stage == Stage::kFinished) {
     return add_blocked_waits(index, object, state, waits);
   }
-  if (core.activity != Activity::kStarved || stage != Stage::kWaiting) return;
+  if (activity != Activity::kStarved || stage != Stage::kWaiting) return;
   if (core.has_condition(kIsRemoved) && object.is_avoidable) return;
   if (core.part_count == 0) {
     const bool is_admitting = !awaits_exit_slot(object, state);

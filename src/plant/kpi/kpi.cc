@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "absl/container/flat_hash_map.h"
 #include "base/cooperative_yield.h"
 #include "base/record_codec.h"
 #include "plant/model/current_object.h"
@@ -23,6 +24,8 @@ struct ObjectCounters {
   KpiCounters counters;
   std::int64_t sent_count = 0;
   std::int64_t area_exit_count = 0;
+  // Those of the exits after which the body returns.
+  std::int64_t repair_trip_count = 0;
   YieldRecord yield;
 };
 
@@ -67,29 +70,38 @@ ObjectCounters read_counters(const ObjectDefinition& object,
   for (std::size_t output = 0; output < object.outputs.size(); ++output) {
     const std::int64_t count = count_departures(state, output);
     result.sent_count += count;
-    if (object.outputs[output].crosses_areas) result.area_exit_count += count;
+    if (!object.outputs[output].crosses_areas) continue;
+    result.area_exit_count += count;
+    if (std::ranges::count(object.repair_trip_outputs, output) > 0)
+      result.repair_trip_count += count;
   }
   return result;
 }
 
 void add_flow(const PlantDefinition& plant, const ObjectDefinition& object,
-              const ObjectCounters& own, KpiShare& share) {
+              const ObjectCounters& own, FlowRules rules, KpiShare& share) {
   const auto add_parts = [&](KpiCounters& counters) {
-    counters.job_count += own.counters.job_count;
     counters.scrap_count += own.counters.scrap_count;
     counters.part_milliseconds += own.counters.part_milliseconds;
   };
   const YieldRecord& yield = own.yield;
+  const bool is_current = rules == FlowRules::kCurrent;
+  const AreaProfile& area = plant.area_profiles[object.area];
+  share.plant.job_count += own.counters.job_count;
+  share.area.job_count += own.counters.job_count;
   // Components are no bodies.
-  if (!object.is_feeder) {
+  const bool holds_bodies =
+      !object.is_feeder && !(is_current && object.holds_components);
+  if (holds_bodies) {
     add_parts(share.plant);
     share.plant.inspected_count += yield.plant_inspected_count;
     share.plant.passed_count +=
         yield.plant_inspected_count - yield.plant_failed_count;
   }
-  if (!object.is_feeder || !plant.area_profiles[object.area].has_main_flow) {
+  if (holds_bodies || !(is_current ? area.has_bodies : area.has_main_flow)) {
     add_parts(share.area);
     share.area.job_count += own.area_exit_count;
+    if (is_current) share.area.job_count -= own.repair_trip_count;
   }
   share.area.inspected_count += yield.area_inspected_count;
   share.area.passed_count +=
@@ -111,22 +123,30 @@ void assign_bottlenecks(const PlantDefinition& plant, const KpiTotals& from,
                         const KpiTotals& to, KpiReport& report) {
   if (from.stations.size() != to.stations.size()) return;
   std::vector<std::int64_t> active_times(plant.objects.size());
-  std::vector<AreaIndex> areas(plant.objects.size());
-  for (const ActiveTime& entry : to.stations) {
-    areas.at(entry.object) = entry.area;
-    active_times.at(entry.object) += entry.milliseconds;
-  }
-  for (const ActiveTime& entry : from.stations) {
-    active_times.at(entry.object) -= entry.milliseconds;
-  }
-  for (ObjectIndex object = 0; object < active_times.size(); ++object) {
-    if (active_times[object] <= 0) continue;
-    for (Kpis* kpis : {&report.plant, &report.areas.at(areas[object])}) {
-      if (!kpis->bottleneck ||
-          active_times[object] > active_times[*kpis->bottleneck]) {
-        kpis->bottleneck = object;
-      }
+  // An edit can move a station to another area.
+  absl::flat_hash_map<std::pair<ObjectIndex, AreaIndex>, std::int64_t>
+      area_times(to.stations.size());
+  for (const auto& [totals, sign] : {std::pair(&to, 1), std::pair(&from, -1)}) {
+    for (const ActiveTime& entry : totals->stations) {
+      active_times.at(entry.object) += sign * entry.milliseconds;
+      area_times[{entry.object, entry.area}] += sign * entry.milliseconds;
     }
+  }
+  // The lowest index wins a tie.
+  const auto consider_station = [](ObjectIndex object, std::int64_t time,
+                                   std::int64_t& max_time, Kpis& kpis) {
+    if (time > max_time || (time == max_time && object < kpis.bottleneck)) {
+      max_time = time;
+      kpis.bottleneck = object;
+    }
+  };
+  std::int64_t max_plant_time = 0;
+  std::vector<std::int64_t> max_area_times(report.areas.size());
+  for (const auto& [key, time] : area_times) {
+    const auto [object, area] = key;
+    consider_station(object, active_times[object], max_plant_time,
+                     report.plant);
+    consider_station(object, time, max_area_times.at(area), report.areas[area]);
   }
 }
 
@@ -171,13 +191,14 @@ void KpiTotals::add_share(AreaIndex area, const KpiShare& share) {
 
 [[gnu::flatten]] std::optional<ActiveTime> add_object_kpis(
     const PlantDefinition& definition, ObjectIndex index,
-    std::string_view state, Time time, KpiShareGetter get_share) {
+    std::string_view state, Time time, KpiShareGetter get_share,
+    FlowRules rules) {
   count_work_steps();
   const StateView view(state);
   const CurrentObject current(definition, index, view);
   const ObjectDefinition& object = current.get_definition();
   KpiShare& share = get_share(object.area);
-  add_flow(definition, object, read_counters(object, view, time), share);
+  add_flow(definition, object, read_counters(object, view, time), rules, share);
   if (is_equipment(object)) {
     KpiCounters own;
     add_activity(object, view, time, own);
@@ -195,11 +216,11 @@ void KpiTotals::add_share(AreaIndex area, const KpiShare& share) {
 }
 
 void add_event_kpis(const PlantDefinition& definition, const Event& event,
-                    Time time, KpiShareGetter get_share) {
+                    Time time, KpiShareGetter get_share, FlowRules rules) {
   if (const auto milliseconds = get_transit_milliseconds(event, time)) {
     const ObjectDefinition& object = definition.objects[event.receiver];
     add_flow(definition, object,
-             {.counters = {.part_milliseconds = milliseconds}},
+             {.counters = {.part_milliseconds = milliseconds}}, rules,
              get_share(object.area));
   }
 }
@@ -219,7 +240,7 @@ void prefetch_object_kpis(const PlantDefinition& definition, ObjectIndex index,
 }
 
 KpiTotals count_kpis(const PlantDefinition& definition,
-                     const Snapshot& snapshot) {
+                     const Snapshot& snapshot, FlowRules rules) {
   KpiTotals totals = {.time = snapshot.time};
   std::map<AreaIndex, KpiShare> shares;
   const auto get_share = [&](AreaIndex area) -> KpiShare& {
@@ -227,11 +248,11 @@ KpiTotals count_kpis(const PlantDefinition& definition,
   };
   for (const ObjectState& state : snapshot.objects) {
     const std::optional<ActiveTime> station = add_object_kpis(
-        definition, state.object, state.bytes, snapshot.time, get_share);
+        definition, state.object, state.bytes, snapshot.time, get_share, rules);
     if (station) totals.stations.push_back(*station);
   }
   for (const Event& event : snapshot.pending_events) {
-    add_event_kpis(definition, event, snapshot.time, get_share);
+    add_event_kpis(definition, event, snapshot.time, get_share, rules);
   }
   for (const auto& [area, share] : shares) totals.add_share(area, share);
   return totals;

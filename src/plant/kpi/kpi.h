@@ -72,21 +72,27 @@ struct KpiTotals {
   std::vector<ActiveTime> stations;
 };
 
+// Up to model version 3, a repair trip counted as a job of the area, and only
+// feeders held components.
+enum class FlowRules { kCurrent, kVersion3 };
+
 // These add the state of one object, or one pending event, at `time` to
 // get_share(area). An object returns its entry of KpiTotals::stations, if any.
 using KpiShareGetter = absl::FunctionRef<KpiShare&(AreaIndex)>;
-std::optional<ActiveTime> add_object_kpis(const PlantDefinition& definition,
-                                          ObjectIndex index,
-                                          std::string_view state, Time time,
-                                          KpiShareGetter get_share);
+std::optional<ActiveTime> add_object_kpis(
+    const PlantDefinition& definition, ObjectIndex index,
+    std::string_view state, Time time, KpiShareGetter get_share,
+    FlowRules rules = FlowRules::kCurrent);
 void add_event_kpis(const PlantDefinition& definition, const Event& event,
-                    Time time, KpiShareGetter get_share);
+                    Time time, KpiShareGetter get_share,
+                    FlowRules rules = FlowRules::kCurrent);
 // Loads into the cache what add_object_kpis reads.
 void prefetch_object_kpis(const PlantDefinition& definition, ObjectIndex index,
                           std::string_view state);
 
 KpiTotals count_kpis(const PlantDefinition& definition,
-                     const Snapshot& snapshot);
+                     const Snapshot& snapshot,
+                     FlowRules rules = FlowRules::kCurrent);
 
 // Requires: `snapshot` holds `object`.
 KpiCounters count_object_kpis(const PlantDefinition& definition,

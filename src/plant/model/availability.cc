@@ -131,16 +131,31 @@ void notify_devices(Step& step) {
   }
 }
 
+void report_device_alarms(Step& step, unsigned former_conditions) {
+  const unsigned alarms = step.get_core().conditions & kAlarmConditions;
+  if (step.get_object().is_device() &&
+      alarms != (former_conditions & kAlarmConditions)) {
+    step.send_message(step.get_object().station, 0,
+                      {.kind = MessageKind::kDeviceAlarm, .number = alarms});
+  }
+}
+
 void update_conditions(Step& step) {
   const StateView state = step.get_view();
   Core& core = step.get_core();
   const bool was_stopped = core.has_condition(kStopped);
+  const unsigned former_conditions = core.conditions;
   core.conditions &= ~(kStopped | kSlowed | kMarksRework | kHasActiveSensor);
   state.visit_records<ActiveSensorRecord>(
       [&](SensorIndex sensor, const ActiveSensorRecord&) {
         core.conditions |=
             kHasActiveSensor | get_sensor_condition(*step.find_sensor(sensor));
       });
+  state.visit_records<DeviceAlarmRecord>(
+      [&](ObjectIndex, const DeviceAlarmRecord& alarm) {
+        core.conditions |= alarm.conditions;
+      });
+  report_device_alarms(step, former_conditions);
   const auto stoppage = state.copy_record<StoppageRecord>();
   if (std::max(stoppage.stop_until, stoppage.repair_time) > step.get_time() ||
       (stoppage.stopped_device_count > 0 && !core.has_condition(kIsRemoved))) {

@@ -24,6 +24,12 @@ void update_activity_and_timer(AnyStep auto& step);
 // Tells the robots of this station its activity.
 void notify_devices(Step& step);
 
+// Besides a stop, these conditions of a device apply to its station.
+inline constexpr unsigned kAlarmConditions = kSlowed | kMarksRework;
+
+// Sends them to the station if they differ from `former_conditions`.
+void report_device_alarms(Step& step, unsigned former_conditions);
+
 // Derives Core::conditions from the records and the time.
 void update_conditions(Step& step);
 

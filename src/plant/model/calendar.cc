@@ -51,8 +51,14 @@ auto find_next_offset(const std::vector<UtcOffset>& offsets, Time time) {
 
 ShiftStatus Calendar::get_shift_status(Time time, Duration overtime) const {
   const auto next_offset = find_next_offset(utc_offsets, time);
-  const Duration offset = std::prev(next_offset)->offset;
-  const Time local_time = time + offset;
+  const auto current = std::prev(next_offset);
+  const Duration offset = current->offset;
+  Time local_time = time + offset;
+  // A boundary applies only at the first instant of a repeated local time.
+  if (current != utc_offsets.begin()) {
+    local_time =
+        std::max(local_time, current->begin - 1 + std::prev(current)->offset);
+  }
   Time next_boundary = local_time + kWeek;
   const bool is_in_shift = is_in_weekly_interval(shifts, overtime, holidays,
                                                  local_time, next_boundary);

@@ -154,6 +154,21 @@ std::string describe_parameters(const PlantDefinition& plant,
       fmt::join(names, ", "));
 }
 
+// Adds the devices that follow a change of `parameter` of one of `objects`.
+std::vector<ObjectIndex> add_following_devices(
+    const PlantDefinition& plant, const std::vector<ObjectIndex>& objects,
+    Parameter parameter) {
+  if (parameter != Parameter::kCalendar && parameter != Parameter::kOvertime)
+    return objects;
+  std::set<ObjectIndex> result(objects.begin(), objects.end());
+  for (const ObjectIndex index : objects) {
+    for (const ObjectIndex device : plant.objects[index].devices) {
+      if (plant.objects[device].has_station_calendar) result.insert(device);
+    }
+  }
+  return {result.begin(), result.end()};
+}
+
 // Sets the parameter `name` on those of `targets` that have it.
 absl::Status append_readings(const PlantDefinition& plant,
                              const Targets& targets, std::string_view name,
@@ -168,7 +183,8 @@ absl::Status append_readings(const PlantDefinition& plant,
   }
   const auto values = convert_values(plant, parameter, json);
   const std::size_t initial_size = readings.size();
-  for (const ObjectIndex index : objects) {
+  for (const ObjectIndex index :
+       add_following_devices(plant, objects, parameter)) {
     const ObjectDefinition& object = plant.objects[index];
     if (!is_settable(object, parameter) ||
         (selection && !selection->type && objects.size() > 1 &&

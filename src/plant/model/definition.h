@@ -285,7 +285,7 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   }
 
   Links outputs;
-  // In descending priority if `has_merge_priority`.
+  // The first `priority_input_count` are in descending priority.
   Links inputs;
   ObjectIndex station = kNoObject;
   // The fleet of an AGV route, or the pool whose carriers are loaded here.
@@ -325,6 +325,16 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   std::uint16_t initial_carrier_pool = kNoIndex;
   // Whether every part here ends as a component of an assembly.
   bool is_feeder = false;
+  // Whether it is a feeder, or would be one but for spare parts that ship.
+  bool holds_components = false;
+  // Of an inspection: whether its rework link leads back to it, or through
+  // another area to an inspection of its own area.
+  bool has_reinspection = false;
+  // Whether it is a device without a `calendar` in the plant file.
+  bool has_station_calendar = false;
+  std::uint16_t priority_input_count = 0;
+  // The outputs by which bodies leave the area for a repair and then return.
+  std::vector<std::uint16_t> repair_trip_outputs;
   // Whether the flow can do without this object: each predecessor has another
   // successor, or it is a source, a sink or a device.
   bool is_avoidable = false;
@@ -494,6 +504,8 @@ struct AreaProfile {
   bool has_station = false;
   // Whether an object that is not a feeder holds parts.
   bool has_main_flow = false;
+  // The same for ObjectDefinition::holds_components.
+  bool has_bodies = false;
   // False if only earlier revisions have the area.
   bool has_objects = false;
 };
@@ -542,6 +554,7 @@ struct PlantDefinition {
   std::vector<double> variant_weights;
   std::vector<double> color_weights;
   std::vector<Calendar> calendars;
+  std::uint16_t default_calendar = kNoIndex;
   std::vector<ObjectIndex> pools;
   // Every LP below lp_count has an object.
   std::uint32_t lp_count = 0;

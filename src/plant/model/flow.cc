@@ -8,6 +8,7 @@
 #include "plant/model/loans.h"
 #include "plant/model/routing.h"
 #include "plant/model/tracking_hooks.h"
+#include "plant/model/transfer_pauses.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -46,6 +47,11 @@ void receive_part(AnyStep auto& step, const Event& event,
     if (has_directory(step)) report_location(step, arrival.part.id);
   } else {
     admit_part(step, arrival);
+    if (event.depth == 0 && step.has_type(ObjectType::kTransfer)) {
+      step.modify_slot(step.get_core().part_count - 1).ready_clock +=
+          sum_transfer_pauses(step.get_view(), event.send_time,
+                              step.get_time());
+    }
   }
 }
 
@@ -59,6 +65,7 @@ void release_credits(AnyStep auto& step, std::size_t output, bool is_reply) {
 
 bool is_entry_suspended(AnyStep auto& step) {
   return (step.has_condition(kStopped) && !is_idle_gate(step)) ||
+         (step.has_condition(kOffShift) && !step.is_station()) ||
          (step.has_condition(kIsRemoved) && step.get_object().is_avoidable);
 }
 
@@ -85,6 +92,34 @@ bool is_admitting(AnyStep auto& step) {
                nullptr);
 }
 
+// Returns the variant and color of the part that a buffer without slots admits
+// next, if its request has told them.
+std::optional<Part> find_requested_part(Step& step) {
+  const std::optional<std::size_t> input = find_next_request(step);
+  const auto* const record =
+      input ? step.get_view().find_record<RequestedPartRecord>(*input)
+            : nullptr;
+  if (record == nullptr) return std::nullopt;
+  return Part{.variant = static_cast<std::uint8_t>(record->variant),
+              .color = static_cast<std::uint8_t>(record->color)};
+}
+
+// A reader grants no credit ahead of its sighting.
+bool has_reader_successor(const Step& step) {
+  return step.is_live() &&
+         std::ranges::any_of(step.get_object().outputs, [&](const Link& link) {
+           return step.get_plant().objects[link.peer].has_body_id_sensor;
+         });
+}
+
+// Returns the output that the requested part must take, if there is one.
+std::optional<std::size_t> find_requested_output(Step& step) {
+  if (step.get_core().granted_count > 0 || has_reader_successor(step))
+    return std::nullopt;
+  const std::optional<Part> part = find_requested_part(step);
+  return part ? find_required_output(step, *part) : std::nullopt;
+}
+
 // Returns how many parts may be here or have a credit to come here.
 std::uint32_t compute_slot_limit(AnyStep auto& step) {
   if (!is_admitting(step)) return 0;
@@ -94,12 +129,10 @@ std::uint32_t compute_slot_limit(AnyStep auto& step) {
     return capacity;
   }
 
-  // A reader grants no credit ahead of its sighting.
-  if (capacity != 0 && step.is_live() &&
-      step.get_plant()
-          .objects[step.get_output_links()[0].peer]
-          .has_body_id_sensor) {
-    return capacity;
+  if (capacity != 0) {
+    if (has_reader_successor(step)) return capacity;
+  } else if (const auto output = find_requested_output(step)) {
+    return step.get_output(*output).has_usable_credit() ? 1 : 0;
   }
   // The limit is the space beyond the exit.
   std::uint32_t credit_count = 0;
@@ -166,17 +199,30 @@ bool forward_requests(AnyStep auto& step) {
                   step.get_object().inputs.end(), [](const Link& link) {
                     return link.credit_mode != CreditMode::kOnRequest;
                   });
-  if (is_expecting_part && core.part_count == 0) select_free_output(step);
+  if (is_expecting_part && core.part_count == 0 &&
+      (core.granted_count == 0 ||
+       step.get_object().routing == Routing::kFirstFree)) {
+    const std::optional<Part> part = find_requested_part(step);
+    if (part && !has_reader_successor(step)) {
+      request_output(step, *part);
+    } else {
+      select_free_output(step, part.value_or(Part{}));
+    }
+  }
   return is_expecting_part && core.part_count == 0;
 }
 
 // A credit for a shared slot must not be kept, or other senders would starve.
 void release_shared_credits(AnyStep auto& step) {
-  if (forward_requests(step)) return;
+  std::optional<std::size_t> kept_output;
+  if (forward_requests(step)) {
+    kept_output = find_requested_output(step);
+    if (!kept_output) return;
+  }
   const std::span outputs = step.get_output_links();
   for (std::size_t output = 0; output < outputs.size(); ++output) {
     if (outputs[output].credit_mode == CreditMode::kOnRequest &&
-        step.get_output(output).credit_count > 0) {
+        step.get_output(output).credit_count > 0 && output != kept_output) {
       release_credits(step, output, false);
     }
   }
@@ -189,6 +235,10 @@ void queue_request(AnyStep auto& step, const Message& message) {
                                          step.get_input(input).request_order);
   }
   step.get_input(message.link).request_order = last_order + 1;
+  if (step.kHasSpecialRules && step.get_capacity() == 0) {
+    step.template upsert_record<RequestedPartRecord>(message.link) = {
+        message.part.variant, message.part.color};
+  }
   if (!message.flag) return;
   if (!step.get_core().has_tracking_flag(kIsLocked)) grant_credits(step);
   if (step.get_input(message.link).request_order != 0) {
@@ -251,8 +301,10 @@ std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
 
 void finish_event(AnyStep auto& step) {
   release_shared_credits(step);
-  if (step.kIsGeneral && step.has_type(ObjectType::kTransfer))
+  if (step.kIsGeneral && step.has_type(ObjectType::kTransfer)) {
     report_transfer_status(step);
+    record_transfer_pause(step);
+  }
   grant_credits(step);
   if (step.is_tracked()) [[unlikely]] {
     report_reader_vacancy(step);
@@ -279,7 +331,10 @@ std::optional<std::size_t> find_next_request(AnyStep auto& step) {
   for (std::size_t input = 0; input < step.get_input_count(); ++input) {
     const std::uint32_t order = step.get_input(input).request_order;
     if (order == 0) continue;
-    if (step.get_object().has_merge_priority) return input;
+    if (step.get_object().has_merge_priority &&
+        input < step.get_object().priority_input_count) {
+      return input;
+    }
     if (!next || order < step.get_input(*next).request_order) next = input;
   }
   return next;

@@ -15,6 +15,13 @@ Duration compute_ideal_time(const ObjectDefinition& object,
 // Must precede a change of the ideal cycle time.
 void checkpoint_ideal_time(Step& step);
 
+// Sets kIsRemoved. The ideal time is constant while a station is removed.
+void set_removed_condition(Step& step, bool is_removed);
+
+// Must follow an increment of UnaccountedRecord::count. The number of jobs
+// excludes that count, because model version 2 included it in the scrap.
+void offset_unaccounted_part(Step& step);
+
 // Called when the job at position 0 ends, if the station has_variant_times.
 void add_variant_ideal_time(Step& step);
 

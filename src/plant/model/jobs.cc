@@ -171,18 +171,20 @@ Verdict draw_verdict(Step& step) {
 void count_inspection(Step& step, Slot& slot) {
   Part& part = slot.part;
   const bool has_failed = slot.verdict != Verdict::kPass;
-  if (!part.is_reworked) {
+  const bool is_repetition = part.is_reworked && part.is_inspected;
+  if (!is_repetition) {
     auto& totals = step.upsert_record<TotalsRecord>();
     ++totals.inspected_count;
     if (!has_failed) ++totals.passed_count;
   }
   auto& yield = step.upsert_record<YieldRecord>();
-  if (!part.is_inspected) ++yield.plant_inspected_count;
+  if (!part.is_inspected && !part.has_failed_inspection)
+    ++yield.plant_inspected_count;
   if (has_failed && !part.has_failed_inspection) ++yield.plant_failed_count;
-  part.is_inspected = true;
+  part.is_inspected = !has_failed || step.get_object().has_reinspection;
   part.has_failed_inspection |= has_failed;
   // A part that returns from a repair in another area has been counted.
-  if (!part.is_reworked && !part.is_inspected_in_area) {
+  if (!is_repetition && !part.is_inspected_in_area) {
     ++yield.area_inspected_count;
     part.is_inspected_in_area = true;
   }
@@ -412,6 +414,7 @@ bool retire_first_part(AnyStep auto& step) {
 
 void remove_unaccounted_part(Step& step) {
   ++step.upsert_record<UnaccountedRecord>().count;
+  offset_unaccounted_part(step);
   record_discrepancy(step, Discrepancy::kUnaccounted, step.get_slot(0).part.id);
   withdraw_part(step, 0);
 }

@@ -90,6 +90,8 @@ enum class MessageKind : std::uint8_t {
   kTransferStatus = 56,
   // See plant/model/exit_reservation.h.
   kExitCapacity,
+  // From a device to its station. `number` is DeviceAlarmRecord::conditions.
+  kDeviceAlarm,
 
   // See plant/model/orders.cc.
   kOrder = 63,

@@ -210,6 +210,39 @@ struct IdealTimeRecord {
   std::uint64_t job_count = 0;
 };
 
+// The ideal cycle time of the job that follows those of the IdealTimeRecord, if
+// it began before a change.
+struct StartedJobRecord {
+  static constexpr std::uint16_t kKind = 170;
+
+  Duration cycle_time = 0;
+};
+
+// On a station: the kSlowed and kMarksRework bits of the device that is the
+// key.
+struct DeviceAlarmRecord {
+  static constexpr std::uint16_t kKind = 171;
+
+  std::uint64_t conditions = 0;
+};
+
+// See plant/model/transfer_pauses.h.
+struct TransferPauseRecord {
+  static constexpr std::uint16_t kKind = 172;
+
+  Time begin = 0;
+  Time end = kMaxTime;
+};
+
+// On a buffer without slots: the part of the last request. The key is the
+// input.
+struct RequestedPartRecord {
+  static constexpr std::uint16_t kKind = 173;
+
+  std::uint32_t variant = 0;
+  std::uint32_t color = 0;
+};
+
 // On an assembly: the components that its jobs have used, minus those that it
 // has joined. Evidence can put a job before its component, or after. The key is
 // the input.

@@ -75,8 +75,7 @@ void apply_change(Step& step, const RemovalChange& change) {
     return record_discrepancy(step, Discrepancy::kRejectedChange);
   }
   if (step.get_core().has_condition(kIsRemoved) == change.is_removed) return;
-  checkpoint_ideal_time(step);
-  step.set_condition(kIsRemoved, change.is_removed);
+  set_removed_condition(step, change.is_removed);
   discard_source_part(step);
   refresh_object(step);
   update_exit_reservation(step);

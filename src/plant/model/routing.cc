@@ -10,15 +10,19 @@ namespace {
 using Request = OutputState::Request;
 
 // Returns whether `output` has a credit; if not, makes sure that one will come.
-bool acquire_credit(AnyStep auto& step, std::size_t output, bool needs_reply) {
+bool acquire_credit(AnyStep auto& step, std::size_t output, const Part& part,
+                    bool needs_reply) {
   OutputState& state = step.get_output(output);
   if (state.credit_count > 0) return state.is_suspended == 0;
   const Link& link = step.get_output_links()[output];
   if (link.credit_mode == CreditMode::kOnRequest &&
       state.request == Request::kNone) {
     state.request = needs_reply ? Request::kSent : Request::kQueued;
-    step.send_over_link(link,
-                        {.kind = MessageKind::kRequest, .flag = needs_reply});
+    step.send_over_link(link, {.kind = MessageKind::kRequest,
+                               .flag = needs_reply,
+                               .part = {.carrier_pool = 0,
+                                        .variant = part.variant,
+                                        .color = part.color}});
   }
   return false;
 }
@@ -49,10 +53,11 @@ std::size_t select_fixed_output(AnyStep auto& step, const Part& part) {
   return sent_count % output_count;
 }
 
-std::optional<std::size_t> select_free_output(AnyStep auto& step) {
+std::optional<std::size_t> select_free_output(AnyStep auto& step, Part part) {
   const std::size_t output_count = step.get_object().count_regular_outputs();
   for (std::size_t output = 0; output < output_count; ++output) {
-    if (acquire_credit(step, output, output + 1 < output_count)) return output;
+    if (acquire_credit(step, output, part, output + 1 < output_count))
+      return output;
     // The reply arrives in this instant, and decides whether to look further.
     if (step.get_output(output).request == Request::kSent) break;
     if (step.is_tracked() && await_sighting(step, output)) break;
@@ -60,25 +65,37 @@ std::optional<std::size_t> select_free_output(AnyStep auto& step) {
   return std::nullopt;
 }
 
-std::optional<std::size_t> select_output(AnyStep auto& step, const Slot& slot) {
-  if (step.kIsLinear) {
-    if (!acquire_credit(step, 0, false)) return std::nullopt;
-    return 0;
-  }
-  const ObjectDefinition& object = step.get_object();
-  const bool is_rework = slot.verdict == Verdict::kRework;
-  if (!is_rework && object.routing == Routing::kFirstFree) {
-    return select_free_output(step);
-  }
-  const std::size_t output = is_rework ? object.outputs.size() - 1
-                                       : select_fixed_output(step, slot.part);
-  if (step.has_condition(kIsRevised) && !is_rework &&
+std::optional<std::size_t> find_required_output(AnyStep auto& step,
+                                                const Part& part) {
+  if (step.get_object().routing == Routing::kFirstFree) return std::nullopt;
+  const std::size_t output = select_fixed_output(step, part);
+  if (step.has_condition(kIsRevised) &&
       step.get_view().template find_record<ClosedOutputRecord>(output) !=
           nullptr) {
-    return select_free_output(step);
+    return std::nullopt;
   }
-  if (acquire_credit(step, output, false)) return output;
-  return step.is_tracked() ? divert_part(step, slot, output) : std::nullopt;
+  return output;
+}
+
+std::optional<std::size_t> select_output(AnyStep auto& step, const Slot& slot) {
+  if (step.kIsLinear) {
+    if (!acquire_credit(step, 0, slot.part, false)) return std::nullopt;
+    return 0;
+  }
+  const std::optional<std::size_t> output =
+      slot.verdict == Verdict::kRework ? step.get_object().outputs.size() - 1
+                                       : find_required_output(step, slot.part);
+  if (!output) return select_free_output(step, slot.part);
+  if (acquire_credit(step, *output, slot.part, false)) return output;
+  return step.is_tracked() ? divert_part(step, slot, *output) : std::nullopt;
+}
+
+void request_output(Step& step, const Part& part) {
+  if (const auto output = find_required_output(step, part)) {
+    acquire_credit(step, *output, part, false);
+  } else {
+    select_free_output(step, part);
+  }
 }
 
 std::uint32_t select_batch_part(const Step& step) {
@@ -103,6 +120,7 @@ void count_batch_part(Step& step, const Part& part) {
 
 template std::size_t select_fixed_output(Step&, const Part&);
 template std::optional<std::size_t> select_output(Step&, const Slot&);
-template std::optional<std::size_t> select_free_output(Step&);
+template std::optional<std::size_t> select_free_output(Step&, Part);
+template std::optional<std::size_t> find_required_output(Step&, const Part&);
 
 }  // namespace twinwarp::plant

@@ -18,7 +18,14 @@ std::optional<std::size_t> select_output(AnyStep auto& step, const Slot& slot);
 std::size_t select_fixed_output(AnyStep auto& step, const Part& part);
 
 // Like select_output, with Routing::kFirstFree.
-std::optional<std::size_t> select_free_output(AnyStep auto& step);
+std::optional<std::size_t> select_free_output(AnyStep auto& step, Part part);
+
+// Returns the only regular output that `part` may take, unless it may take any.
+std::optional<std::size_t> find_required_output(AnyStep auto& step,
+                                                const Part& part);
+
+// Requests a credit for `part`, which has not arrived yet.
+void request_output(Step& step, const Part& part);
 
 // Returns the position of the oldest part that continues the current color
 // batch, or 0 if the batch is complete or there is no such part.

@@ -74,6 +74,7 @@ struct Part {
   // 0 for the next part of a source, which has not entered the plant yet.
   std::uint32_t unit_count : 24 = 0;
   std::uint32_t needs_rework : 1 = 0;
+  // Cleared by a failure at an inspection without `has_reinspection`.
   std::uint32_t is_inspected : 1 = 0;
   std::uint32_t is_adopted : 1 = 0;
   std::uint32_t is_overdue : 1 = 0;
@@ -81,7 +82,8 @@ struct Part {
   // These two are cleared when the part leaves an area.
   std::uint32_t is_inspected_in_area : 1 = 0;
   std::uint32_t has_failed_in_area : 1 = 0;
-  // Whether it failed its last inspection, so that the next is a repetition.
+  // Whether it failed its last inspection. With `is_inspected`, the next is a
+  // repetition.
   std::uint32_t is_reworked : 1 = 0;
   // The index in PlantDefinition::pools of its carrier.
   std::uint16_t carrier_pool = kNoIndex;

@@ -49,6 +49,8 @@ void resume_tracking(Step& step, const ResumptionMessage& message) {
   if (step.has_condition(kIsRevised)) clear_removed_sensors(step);
   update_exit_reservation(step);
   notify_devices(step);
+  report_device_alarms(step, 0);
+  if (step.get_object().has_station_calendar) update_shift(step);
   register_orders(step);
   if (!step.is_live()) return;
   step.get_view().visit_records<InTransitRecord>(

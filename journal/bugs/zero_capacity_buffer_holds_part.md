@@ -1,0 +1,13 @@
+# A buffer of capacity 0 held a part
+
+- **Found by:** the model-run test of the plant model.
+- **How it showed:** With routing by variant it held a part for 43% of the time, and the output was 7% too
+  high.
+- **Cause:** It admitted a part for a credit from any successor.
+- **Fix:** A request carries the variant and color. The buffer grants it only for a credit of the output that
+  this part takes.
+- **Test:** `AdmissionTest.BufferWithoutSlotsHoldsNoPartWithAnyRouting`. It failed before the fix.
+- **Cost:** A new record kind in model version 4. Speed not measured.
+- **Rejected or left:** It can still hold one part after a live change of its capacity to 0, if the requested
+  part went elsewhere meanwhile, and in the live twin directly before a reader, which grants no credit ahead
+  of its sighting.

@@ -1,0 +1,137 @@
+// What the end of a shift, a stop or an alarm does to the objects around it.
+
+#include <gtest/gtest.h>
+
+#include "plant/model/test_plant.h"
+
+namespace twinwarp::plant {
+namespace {
+
+constexpr std::string_view kDayAndNightCalendars = R"(
+    "calendar":"day","calendars":[
+    {"name":"day","time_zone":"UTC","shifts":[{"start":"06:00","end":"14:00"}]},
+    {"name":"night","time_zone":"UTC",
+     "shifts":[{"start":"22:00","end":"06:00"}]}],)";
+
+TEST(InterruptionTest, DeadlockIsListedWhileDownOrOffShift) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":["queue"]},
+         {"name":"queue","type":"buffer","capacity":2,"next":["check"]},
+         {"name":"check","type":"inspection","cycle_time":"50s","next":["out"],
+          "rework":"repair","rework_rate":0.3},
+         {"name":"repair","type":"station","cycle_time":"5m","next":["queue"]},
+         {"name":"out","type":"sink"})",
+      "", kDayAndNightCalendars));
+  const auto cycles = plant.run_until(6 * kHour).list_deadlocks();
+  ASSERT_EQ(cycles.size(), 1);
+  plant.add_changes(R"({"object":"repair","stop_for":"90m"})");
+  EXPECT_EQ(plant.run_until(7 * kHour).list_deadlocks(), cycles);
+  EXPECT_EQ(plant.run_until(9 * kHour).list_deadlocks(), cycles);
+}
+
+TEST(InterruptionTest, OffShiftSinkOrOvenAdmitsNoPart) {
+  for (const char* object : {"oven", "out"}) {
+    TestPlant plant(format_plant_file(
+        R"({"name":"in","type":"source","interval":"61s","next":["oven"],
+            "calendar":"none"},
+           {"name":"oven","type":"oven","capacity":100,"dwell_time":"5m",
+            "next":["out"]},
+           {"name":"out","type":"sink"})",
+        "", kDayAndNightCalendars));
+    plant.add_changes(
+        fmt::format(R"({{"object":"{}","set":{{"calendar":"day"}}}})", object));
+    const int part_count = plant.run_until(8 * kHour).count_held(object);
+    EXPECT_EQ(plant.run_until(23 * kHour).count_held(object), part_count);
+    EXPECT_GT(plant.measure_until(25 * kHour).plant.job_count, 50);
+  }
+}
+
+TEST(InterruptionTest, CounterPushesPartsIntoAnOffShiftSink) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":["weld"]},
+         {"name":"weld","type":"station","cycle_time":"1m","next":["out"]},
+         {"name":"out","type":"sink","calendar":"night"})",
+      R"({"name":"count","object":"weld","kind":"counter"})",
+      kDayAndNightCalendars));
+  for (int count = 0; count <= 20; ++count)
+    plant.add_reading(kSecond + count * kMinute, "count", count);
+  EXPECT_GE(plant.run_until(21 * kMinute).count_departed("weld"), 19);
+  EXPECT_EQ(plant.get_state("weld")["unaccounted_count"], 0);
+}
+
+TEST(InterruptionTest, StopsPostponeThePartsInATransfer) {
+  TestPlant plant(format_plant_file(R"(
+      {"name":"in","type":"source","interval":"1m","next":["bridge"]},
+      {"name":"bridge","type":"transfer","capacity":100,"travel_time":"30m",
+       "next":["out"]},
+      {"name":"out","type":"sink"})"));
+  plant.add_changes(R"({"object":"bridge","after":"3630s","stop_for":"1h"},
+                       {"object":"bridge","after":"7530s","stop_for":"2m"})");
+  EXPECT_EQ(plant.run_until(7230 * kSecond).get_totals().shipped, 30);
+  EXPECT_EQ(plant.run_until(7530 * kSecond).get_totals().shipped, 35);
+  EXPECT_EQ(plant.run_until(8250 * kSecond).get_totals().shipped, 45);
+}
+
+std::string format_robot_cell(std::string_view calendar,
+                              std::string_view effect) {
+  return format_plant_file(
+      fmt::format(R"(
+      {{"name":"in","type":"source","next":["weld"],"calendar":"none"}},
+      {{"name":"arm","type":"robot","station":"weld"}},
+      {{"name":"weld","type":"station","cycle_time":"1m","next":["check"],
+        "calendar":"{}"}},
+      {{"name":"check","type":"inspection","cycle_time":"1s","next":["out"],
+        "calendar":"none"}},
+      {{"name":"out","type":"sink"}})",
+                  calendar),
+      fmt::format(R"({{"name":"current","object":"arm","kind":"analog",
+                      "max":12,"effect":"{}"}})",
+                  effect),
+      kDayAndNightCalendars);
+}
+
+TEST(InterruptionTest, RobotAlarmAppliesToItsStationUntilItEnds) {
+  for (const auto& [effect, job_count] :
+       {std::pair("slow", 30), std::pair("rework", 0)}) {
+    TestPlant plant(format_robot_cell("day", effect));
+    plant.add_reading(kSecond, "current", 14);
+    EXPECT_NEAR(plant.measure_until(kHour).plant.job_count, job_count, 1);
+    EXPECT_GT(TestPlant(plant, 1).measure_until(5 * kHour).plant.job_count,
+              200);
+    plant.add_reading(kHour + kSecond, "current", 10);
+    EXPECT_NEAR(plant.measure_until(2 * kHour).plant.job_count, 60, 2);
+  }
+}
+
+TEST(InterruptionTest, RobotFollowsTheCalendarOfItsStation) {
+  TestPlant plant(format_robot_cell("night", "stop"));
+  EXPECT_EQ(plant.run_until(kHour).get_status("arm"), "off_shift");
+  EXPECT_EQ(plant.run_until(17 * kHour).get_status("arm"), "working");
+  plant.add_changes(
+      R"({"object":"weld","set":{"calendar":"day","overtime":"2h"}})");
+  EXPECT_EQ(plant.run_until(33 * kHour).get_status("arm"), "working");
+}
+
+TEST(InterruptionTest, RepeatedHourRepeatsNoBoundary) {
+  // Local time returns from 03:00 to 02:00.
+  constexpr Time kTransitionTime = kTestStartTime + 19 * kHour;
+  Calendar calendar;
+  calendar.utc_offsets = {{0, 2 * kHour}, {kTransitionTime, kHour}};
+  const auto sum_working_time = [&] {
+    Duration total = 0;
+    for (Time time = kTestStartTime; time < kTestStartTime + kDay;) {
+      const ShiftStatus status = calendar.get_shift_status(time, 0);
+      if (status.is_on_shift) total += status.valid_until - time;
+      time = status.valid_until;
+    }
+    return total;
+  };
+  calendar.shifts = {{22 * kHour, 26 * kHour + 30 * kMinute}};
+  EXPECT_EQ(sum_working_time(), 270 * kMinute);
+  calendar.shifts = {{22 * kHour, 30 * kHour}};
+  calendar.breaks = {{26 * kHour, 26 * kHour + 30 * kMinute}};
+  EXPECT_EQ(sum_working_time(), 510 * kMinute);
+}
+
+}  // namespace
+}  // namespace twinwarp::plant
