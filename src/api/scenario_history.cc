@@ -6,6 +6,7 @@
 
 #include "api/order_list.h"
 #include "api/part_exit.h"
+#include "api/started_order.h"
 #include "base/record_codec.h"
 #include "cluster/version_history.h"
 #include "plant/model/clock_time.h"
@@ -18,6 +19,44 @@ namespace {
 // The argument is an array of PartId, and the result has one
 // pb::WatchedPart::Status byte for each.
 constexpr char kPartStatusFunction[] = "part_statuses";
+// From an array of PartId to one of StartedBody.
+constexpr char kStartedBodyFunction[] = "started_bodies";
+// From an array of StartedBody to one of PartId, with the candidates.
+constexpr char kProvisionalIdFunction[] = "provisional_ids";
+constexpr char kScheduleOverrideFunction[] = "schedule_overrides";
+
+struct StartedBody {
+  plant::PartId id;
+  ProvisionalIdRange range;
+};
+
+std::string collect_started_bodies(const PlantVersion& version,
+                                   const Snapshot& snapshot,
+                                   std::string_view argument) {
+  const auto ids = decode_array<plant::PartId>(argument);
+  const std::vector<SourceOrder> orders = list_body_orders(version, snapshot);
+  std::string bodies;
+  for (const SourceOrder& entry : orders) {
+    if (std::ranges::find(ids, entry.order.id) == ids.end()) continue;
+    if (const auto range = find_provisional_id_range(orders, entry))
+      append_record(bodies, StartedBody{entry.order.id, *range});
+  }
+  return bodies;
+}
+
+std::string collect_provisional_ids(const PlantVersion& version,
+                                    const Snapshot& snapshot,
+                                    std::string_view argument) {
+  std::vector<plant::PartId> ids;
+  for (const plant::PartLocation& part : version.list_parts(snapshot))
+    ids.push_back(plant::PartId::parse_text(part.id).value());
+  std::string candidates;
+  for (const StartedBody& body : decode_array<StartedBody>(argument)) {
+    if (const auto id = find_provisional_id(body.range, ids))
+      append_record(candidates, *id);
+  }
+  return candidates;
+}
 
 pb::WatchedPart::Status find_part_status(const PlantVersion& version,
                                          const Snapshot& snapshot,
@@ -132,7 +171,7 @@ struct ScenarioHistoryReader
   }
 
   void read_next_departure() {
-    if (ids.empty()) return on_success(std::move(request));
+    if (ids.empty()) return read_started_bodies();
     query_departure(context, responder.get_client(), *definition, ids.back(),
                     request.fork_time(),
                     std::bind_front(&ScenarioHistoryReader::handle_departure,
@@ -156,6 +195,39 @@ struct ScenarioHistoryReader
     read_next_departure();
   }
 
+  void read_started_bodies() {
+    for (const auto& [id, part] : request.watched_parts()) {
+      if (part.status() == pb::WatchedPart::STARTED)
+        ids.push_back(plant::PartId::parse_text(id).value());
+    }
+    if (ids.empty()) return on_success(std::move(request));
+    send_query(request.fork_time(),
+               {kStartedBodyFunction, std::string(get_array_bytes(ids))},
+               &ScenarioHistoryReader::handle_started_bodies);
+  }
+
+  void handle_started_bodies(const PlantAnswer& answer) {
+    started_bodies = decode_records<StartedBody>(answer.results);
+    send_query(
+        request.fork_time(),
+        {kProvisionalIdFunction, std::string(get_array_bytes(started_bodies))},
+        &ScenarioHistoryReader::handle_provisional_ids);
+  }
+
+  void handle_provisional_ids(const PlantAnswer& answer) {
+    const auto candidates = decode_records<plant::PartId>(answer.results);
+    for (const StartedBody& body : started_bodies) {
+      pb::WatchedPart& part =
+          request.mutable_watched_parts()->at(body.id.format_text());
+      if (const auto id = find_provisional_id(body.range, candidates)) {
+        part.set_provisional_id(id->format_text());
+      } else {
+        part.set_status(pb::WatchedPart::LEFT);
+      }
+    }
+    on_success(std::move(request));
+  }
+
   ApiContext& context;
   const Responder responder;
   pb::ScenarioRequest request;
@@ -163,6 +235,7 @@ struct ScenarioHistoryReader
   std::shared_ptr<const plant::PlantDefinition> definition;
   // The watched bodies whose status is not final.
   std::vector<plant::PartId> ids;
+  std::vector<StartedBody> started_bodies;
 };
 
 }  // namespace
@@ -178,6 +251,34 @@ void register_scenario_history_function(ApiContext& context) {
         return statuses;
       },
       {merge_part_statuses});
+  register_snapshot_function(context, kStartedBodyFunction,
+                             collect_started_bodies);
+  register_snapshot_function(context, kProvisionalIdFunction,
+                             collect_provisional_ids);
+  register_snapshot_function(context, kScheduleOverrideFunction,
+                             [](const PlantVersion& plant,
+                                const Snapshot& snapshot, std::string_view) {
+                               return std::string(get_array_bytes(
+                                   list_schedule_overrides(plant, snapshot)));
+                             });
+}
+
+void read_schedule_overrides(
+    ApiContext& context, const Responder& responder,
+    const plant::PlantDefinition& plant, Time time, bool has_window,
+    const std::function<void(std::vector<ScheduleOverride>)>& done) {
+  const bool has_one_time_zone = std::ranges::all_of(
+      plant.calendars, [&](const plant::Calendar& calendar) {
+        return calendar.utc_offsets == plant.calendars[0].utc_offsets;
+      });
+  if (plant.calendars.empty() || (!has_window && has_one_time_zone))
+    return done({});
+  query_plant(
+      context, responder.get_client(), {.time = time},
+      {.function = kScheduleOverrideFunction},
+      responder.on_result<PlantAnswer>([done](const PlantAnswer& answer) {
+        done(decode_records<ScheduleOverride>(answer.results));
+      }));
 }
 
 void read_scenario_history(

@@ -1,11 +1,19 @@
 #pragma once
 
 #include "api/api_context.h"
+#include "api/scenario_schedule.h"
 #include "scenario/scenario.pb.h"
 
 namespace twinwarp {
 
 void register_scenario_history_function(ApiContext& context);
+
+// Calls `done` with the overrides of `plant` at the committed `time`. Without a
+// window, only the time zone needs them, so that most requests need no query.
+void read_schedule_overrides(
+    ApiContext& context, const Responder& responder,
+    const plant::PlantDefinition& plant, Time time, bool has_window,
+    const std::function<void(std::vector<ScheduleOverride>)>& done);
 
 // Adds to a valid `request` what its result needs from committed history:
 // window_start_totals and watched_parts.

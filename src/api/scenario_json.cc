@@ -106,6 +106,8 @@ json describe_request(const pb::ScenarioRequest& request) {
     description["workers"] = request.worker_count();
   for (const std::string& difference : request.plant_differences())
     description["plant_differences"].push_back(difference);
+  if (!request.plant_differences().empty())
+    description["plant_scenario"] = request.id();
   if (!request.has_target()) return description;
   const pb::ScenarioTarget& target = request.target();
   json& bounds = description["target"] = {{"kpi", target.kpi()}};
@@ -159,7 +161,6 @@ absl::StatusOr<PlantEdit> parse_plant_file(const plant::PlantDefinition& plant,
   }
   request.set_plant_delta(edit.delta);
   request.set_edited_area_count(edit.definition->areas.size());
-  request.set_allows_earlier_fork(false);
   const std::size_t count = edit.difference.count;
   for (std::size_t index = 0; index < std::min(count, kMaxDifferenceCount);
        ++index)
@@ -186,26 +187,51 @@ absl::StatusOr<ScenarioBody> split_scenario_body(std::string body) {
       !at.is_null() && at != "now") {
     TWINWARP_ASSIGN_OR_RETURN(parts.fork_time, parse_json_time(at, "at"));
   }
+  if (const json id = object.value("plant_scenario", json());
+      id.is_string() && parts.plant_file.empty())
+    parts.plant_scenario = id;
+  parts.has_window = object.contains("window") || object.contains("shift");
   parts.request = std::move(body);
   return parts;
 }
 
 absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
     const plant::PlantDefinition& plant, const ModelSource& source,
-    Time fork_time, const ScenarioBody& body) {
+    Time fork_time, const std::vector<ScheduleOverride>& overrides,
+    const ScenarioBody& body) {
   TWINWARP_ASSIGN_OR_RETURN(const json object, parse_json_object(body.request));
-  FieldParser fields(object, "",
-                     {"horizon",      "at",      "seed",    "replications",
-                      "baseline",     "changes", "target",  "sample_interval",
-                      "name",         "planner", "engine",  "workers",
-                      "plant",        "window",  "shift",   "extension",
-                      "alternatives", "sweep",   "rank_by", "parameters"});
+  FieldParser fields(object, "", {"horizon",        "at",
+                                  "seed",           "replications",
+                                  "baseline",       "changes",
+                                  "target",         "sample_interval",
+                                  "name",           "planner",
+                                  "engine",         "workers",
+                                  "plant",          "window",
+                                  "shift",          "extension",
+                                  "alternatives",   "sweep",
+                                  "rank_by",        "parameters",
+                                  "plant_scenario", "plant_differences"});
   if (object.value("plant", json()) != nullptr)
     fields.refuse_field("plant", "the object of a plant file");
+  if (fields.parse_string("plant_scenario") == "")
+    fields.refuse_field("plant_scenario", "the ID of a scenario");
+  if (fields.find_field("plant_differences", &json::is_array, "an array") !=
+          nullptr &&
+      body.plant_file.empty())
+    fields.refuse_field("plant_differences",
+                        "absent without plant or plant_scenario");
+  TWINWARP_RETURN_IF_ERROR(fields.get_status());
   pb::ScenarioRequest request;
   request.set_fork_time(fork_time);
   request.set_revision(plant.revision);
-  TWINWARP_RETURN_IF_ERROR(parse_question(plant, fields, request));
+  TWINWARP_ASSIGN_OR_RETURN(
+      const PlantEdit edit,
+      parse_plant_file(plant, source, body.plant_file, request));
+  const plant::PlantDefinition& simulated =
+      edit.definition ? *edit.definition : plant;
+  const plant::Schedule schedule = resolve_main_schedule(
+      plant, overrides, simulated, object.value("changes", json()));
+  TWINWARP_RETURN_IF_ERROR(parse_question(schedule, fields, request));
   parse_experiment(fields, request);
   parse_execution(fields, request);
   const json* target =
@@ -215,15 +241,11 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
     TWINWARP_RETURN_IF_ERROR(parse_target(*target, *request.mutable_target()));
   }
   request.set_allows_earlier_fork(object.value("at", json()).is_null() &&
-                                  !request.has_window_start());
-  TWINWARP_ASSIGN_OR_RETURN(
-      const PlantEdit edit,
-      parse_plant_file(plant, source, body.plant_file, request));
-  const plant::PlantDefinition& simulated =
-      edit.definition ? *edit.definition : plant;
+                                  !request.has_window_start() &&
+                                  edit.delta.empty());
   TWINWARP_RETURN_IF_ERROR(validate_request(simulated, request));
   set_selected_objects(simulated, request);
-  extend_horizon(simulated, request);
+  extend_horizon(simulated, schedule, request);
   request.set_question(format_question(request));
   return request;
 }

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "api/scenario_schedule.h"
 #include "model/partitioned_model.h"
 #include "plant/model/definition.h"
 #include "scenario/scenario.pb.h"
@@ -18,6 +19,10 @@ struct ScenarioBody {
   std::string plant_file;
   // Absent for the commit point.
   std::optional<Time> fork_time;
+  // The ID of the scenario whose plant file is to be used, or empty.
+  std::string plant_scenario;
+  // Whether it has "window" or "shift".
+  bool has_window = false;
 };
 
 // Fails with kResourceExhausted if the request is too large.
@@ -27,7 +32,8 @@ absl::StatusOr<ScenarioBody> split_scenario_body(std::string body);
 // at `fork_time`, and `source` its stored form if `body` has a plant file.
 absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
     const plant::PlantDefinition& plant, const ModelSource& source,
-    Time fork_time, const ScenarioBody& body);
+    Time fork_time, const std::vector<ScheduleOverride>& overrides,
+    const ScenarioBody& body);
 
 // Returns everything but the result.
 nlohmann::json describe_scenario(const pb::ScenarioRecord& record);

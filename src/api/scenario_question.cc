@@ -14,9 +14,9 @@ using nlohmann::json;
 
 class QuestionParser {
  public:
-  QuestionParser(const plant::PlantDefinition& plant,
-                 pb::ScenarioRequest& request)
-      : calendar_(plant::get_main_calendar(plant)),
+  QuestionParser(const plant::Schedule& schedule, pb::ScenarioRequest& request)
+      : calendar_(schedule.calendar),
+        overtime_(schedule.overtime),
         fork_time_(request.fork_time()),
         request_(request) {}
 
@@ -40,7 +40,8 @@ class QuestionParser {
       request_.set_horizon(*horizon);
       return absl::OkStatus();
     }
-    const auto interval = plant::find_shift(calendar_, *shift, fork_time_);
+    const auto interval =
+        plant::find_shift(calendar_, *shift, fork_time_, overtime_);
     if (!interval.ok())
       return add_field_to_error("shift", *shift, interval.status());
     return set_window(*interval);
@@ -114,6 +115,13 @@ class QuestionParser {
     return time;
   }
 
+  // Returns the occurrence of a valid `value` after `time` if that is before
+  // `end`, or else `time`. A day has two if daylight saving skips the first.
+  Time advance_occurrence(const json& value, Time time, Time end) const {
+    const Time next = resolve_time("", value, time + 1).value();
+    return next < end ? next : time;
+  }
+
   Time subtract_day(Time time) const {
     return calendar_.convert_to_utc(calendar_.convert_to_local(time) -
                                     plant::kDay);
@@ -130,8 +138,9 @@ class QuestionParser {
         const Time end,
         resolve_time("window.to", window.value("to", json()),
                      std::max(earliest_begin, fork_time_) + kSecond));
-    return set_window(
-        {resolve_time("window.from", from, subtract_day(end)).value(), end});
+    const Time begin =
+        resolve_time("window.from", from, subtract_day(end)).value();
+    return set_window({advance_occurrence(from, begin, end), end});
   }
 
   absl::Status set_window(plant::Interval window) {
@@ -159,8 +168,10 @@ class QuestionParser {
       json& change = changes[index];
       if (!change.contains("at")) continue;
       const std::string field = fmt::format("{}[{}].at", path, index);
-      TWINWARP_ASSIGN_OR_RETURN(const Time time,
+      TWINWARP_ASSIGN_OR_RETURN(Time time,
                                 resolve_time(field, change["at"], min_time));
+      if (time < window.begin)
+        time = advance_occurrence(change["at"], time, window.end);
       if (change.contains("after"))
         return add_field_to_error(field, change["at"],
                                   absl::InvalidArgumentError("excludes after"));
@@ -229,15 +240,16 @@ class QuestionParser {
   }
 
   const plant::Calendar& calendar_;
+  const Duration overtime_;
   const Time fork_time_;
   pb::ScenarioRequest& request_;
 };
 
 }  // namespace
 
-absl::Status parse_question(const plant::PlantDefinition& plant,
+absl::Status parse_question(const plant::Schedule& schedule,
                             FieldParser& fields, pb::ScenarioRequest& request) {
-  QuestionParser parser(plant, request);
+  QuestionParser parser(schedule, request);
   TWINWARP_RETURN_IF_ERROR(parser.parse_period(fields));
   parser.set_utc_offset();
   TWINWARP_RETURN_IF_ERROR(parser.parse_changes(fields));

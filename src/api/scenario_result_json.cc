@@ -37,10 +37,23 @@ json describe_estimate(const Estimate& estimate, bool includes_percentiles) {
   return description;
 }
 
+// Returns the IDs that the "orders" changes of `request` plan.
+std::set<std::string> list_ordered_ids(const pb::ScenarioRequest& request) {
+  std::set<std::string> ids;
+  if (request.changes().empty()) return ids;
+  for (const json& change : json::parse(request.changes())) {
+    for (const json& order : change.value("orders", json::array())) {
+      if (order.value("cancel", json()) != json(true))
+        ids.insert(format_change_value(order.at("id")));
+    }
+  }
+  return ids;
+}
+
 // A body that only the what-if's own orders name is unknown at the fork time.
-json describe_watched_part(const pb::WatchedPart& part, bool has_departure) {
+json describe_watched_part(const pb::WatchedPart& part, bool is_ordered) {
   // In the order of pb::WatchedPart::Status.
-  const std::array names = {has_departure ? "not_started" : "unknown",
+  const std::array names = {is_ordered ? "not_started" : "unknown",
                             "not_started", "in_plant", "left", "in_plant"};
   json description = {{"status", names.at(part.status())}};
   if (part.has_departure_time())
@@ -90,10 +103,10 @@ class ResultDescriber {
                         {"replication_count", result_.scenario_runs_size()},
                         {"plant", describe_scope(0)},
                         {"series", describe_series(area)},
-                        {"departures", describe_departures(result_)},
+                        {"departures", describe_departures(result_, 0)},
                         {"runs", describe_runs()}};
     for (std::size_t index = 0; index < plant_.areas.size(); ++index) {
-      if (!plant_.area_profiles[index].has_objects) continue;
+      if (!plant_.area_profiles[index].has_objects && area != index) continue;
       description["areas"][plant_.areas[index]] = describe_scope(index + 1);
     }
     // The results of model versions 1 and 2 keep their members.
@@ -155,7 +168,8 @@ class ResultDescriber {
            {"name", format_alternative(request_.alternatives(entry.index))},
            {"difference_from_best",
             describe_estimate(entry.difference_from_best, false)},
-           {"departures", describe_departures(*entry.result)}});
+           {"departures", describe_departures(*entry.result, entry.index)}});
+      add_deadlocks(*entry.result, description);
       add_target_and_extension(*entry.result, area, description);
     }
     return descriptions;
@@ -226,17 +240,22 @@ class ResultDescriber {
     return series;
   }
 
-  json describe_departures(const pb::ScenarioResult& result) const {
+  json describe_departures(const pb::ScenarioResult& result,
+                           std::size_t alternative_index) const {
+    if (list_watched_parts(request_).empty()) return json::array();
+    const std::set<std::string> ordered_ids =
+        list_ordered_ids(list_alternatives(request_).at(alternative_index));
     json departures = json::array();
     for (const std::string& id : list_watched_parts(request_)) {
-      json& departure = departures.emplace_back(describe_with_baseline(
-          result,
-          [&](const Runs& runs) { return describe_departure(id, runs); }));
+      json& departure = departures.emplace_back(
+          describe_with_baseline(result, [&](const Runs& runs) {
+            return describe_departure(get_simulated_id(request_, id), runs);
+          }));
       departure["id"] = id;
       if (const auto part = request_.watched_parts().find(id);
           part != request_.watched_parts().end())
         departure.update(
-            describe_watched_part(part->second, departure["probability"] > 0));
+            describe_watched_part(part->second, ordered_ids.contains(id)));
     }
     return departures;
   }
@@ -292,15 +311,27 @@ class ResultDescriber {
       json& description = descriptions.emplace_back(describe_with_baseline(
           result_,
           [&](const Runs& runs) { return describe_run(runs[index]); }));
-      description["seed"] =
-          request_.seed() + (result_.replications().empty()
-                                 ? index
-                                 : result_.replications(index));
+      description["seed"] = get_seed(index);
     }
     return descriptions;
   }
 
-  json describe_run(const pb::RunOutcome& run) const {
+  std::uint64_t get_seed(int run_index) const {
+    return request_.seed() + (result_.replications().empty()
+                                  ? run_index
+                                  : result_.replications(run_index));
+  }
+
+  void add_deadlocks(const pb::ScenarioResult& result,
+                     json& description) const {
+    for (int index = 0; index < result.scenario_runs_size(); ++index) {
+      for (const json& cycle : describe_deadlocks(result.scenario_runs(index)))
+        description["deadlocks"].push_back(
+            {{"seed", get_seed(index)}, {"objects", cycle}});
+    }
+  }
+
+  json describe_deadlocks(const pb::RunOutcome& run) const {
     json deadlocks = json::array();
     for (const pb::RunOutcome::Cycle& cycle : run.deadlocks()) {
       json& names = deadlocks.emplace_back(json::array());
@@ -308,6 +339,10 @@ class ResultDescriber {
         names.push_back(plant_.objects[object].name);
       }
     }
+    return deadlocks;
+  }
+
+  json describe_run(const pb::RunOutcome& run) const {
     const plant::PartTotals parts = get_part_totals(run);
     json totals = plant::convert_to_json(parts);
     // A result that model version 1 or 2 computed keeps its members.
@@ -317,7 +352,7 @@ class ResultDescriber {
             {"event_count", run.event_count()},
             {"parts", std::move(totals)},
             {"failed_object_count", parts.failed_object_count},
-            {"deadlocks", std::move(deadlocks)}};
+            {"deadlocks", describe_deadlocks(run)}};
   }
 
   const plant::PlantDefinition& plant_;

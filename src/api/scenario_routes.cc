@@ -12,6 +12,7 @@
 #include "api/scenario_text.h"
 #include "flow/overload_error.h"
 #include "http/request_parsing.h"
+#include "model/revision/plant_source.h"
 #include "plant/kpi/state_json.h"
 #include "plant/model/names.h"
 #include "scenario/request.h"
@@ -130,7 +131,8 @@ void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
 void parse_scenario(const ScenarioApi& api, const Responder& responder,
                     const std::shared_ptr<const ScenarioBody>& body,
                     Time fork_time) {
-  const auto parse_body = [=](const SharedPlantVersion& version) {
+  const auto parse_body = [=](const SharedPlantVersion& version,
+                              const std::vector<ScheduleOverride>& overrides) {
     const auto submit = responder.on_result<pb::ScenarioRequest>(
         std::bind_front(submit_scenario_request, api, responder));
     const pb::Genesis& genesis = api.context.service.get_genesis();
@@ -142,20 +144,62 @@ void parse_scenario(const ScenarioApi& api, const Responder& responder,
     api.context.scenario_workers.run_task(
         [=, source = std::move(source)] {
           return parse_scenario_request(version->get_definition(), source,
-                                        fork_time, *body);
+                                        fork_time, overrides, *body);
         },
         submit);
   };
+  const auto read_overrides = [=](const SharedPlantVersion& version) {
+    read_schedule_overrides(api.context, responder, version->get_definition(),
+                            fork_time, body->has_window,
+                            std::bind_front(parse_body, version));
+  };
   load_plant_version(api.context, fork_time,
-                     responder.on_result<SharedPlantVersion>(parse_body));
+                     responder.on_result<SharedPlantVersion>(read_overrides));
+}
+
+// Calls `done` with the edited plant file of the scenario `id`.
+void read_scenario_plant_file(const ScenarioApi& api, const std::string& id,
+                              const Callback<std::string>& done) {
+  const absl::Status error = absl::InvalidArgumentError(
+      fmt::format("plant_scenario={} must be the ID of a stored scenario with "
+                  "an edited plant",
+                  quote_text(id)));
+  if (id.find_first_not_of(kScenarioIdCharacters) != std::string::npos)
+    return done(error);
+  api.scenarios.read_scenario(
+      id, pb::ScenarioRead::RESULT,
+      [=](const absl::StatusOr<pb::ScenarioRecord>& record) {
+        if (!record.ok())
+          return done(absl::IsNotFound(record.status()) ? error
+                                                        : record.status());
+        const pb::ScenarioRequest& request = record->request();
+        if (request.plant_delta().empty()) return done(error);
+        if (const absl::Status status = check_revision(api, request.revision());
+            !status.ok())
+          return done(status);
+        const pb::Genesis& genesis = api.context.service.get_genesis();
+        ModelSource source = create_model_source(
+            genesis, find_revision_id(genesis, request.fork_time()));
+        source.deltas.push_back(request.plant_delta());
+        api.context.scenario_workers.run_task(
+            [source = std::move(source)]() -> absl::StatusOr<std::string> {
+              TWINWARP_ASSIGN_OR_RETURN(const pb::RevisedPlant plant,
+                                        read_revised_plant(source));
+              return plant.file();
+            },
+            done);
+      });
+}
+
+absl::Status create_pending_bytes_error() {
+  return create_overload_error("this node is reading other plant files");
 }
 
 absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
                            const Responder& responder) {
   const Quota::Reservation reservation =
       api.pending_bytes->reserve_amount(request.body.size());
-  if (!reservation)
-    return create_overload_error("this node is reading other plant files");
+  if (!reservation) return create_pending_bytes_error();
   api.context.scenario_workers.run_task(
       [text = std::move(request.body)] { return split_scenario_body(text); },
       [=](absl::StatusOr<ScenarioBody> parts) {
@@ -169,9 +213,21 @@ absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
                 *std::move(parts), reservation);
         const std::shared_ptr<const ScenarioBody> body(pending,
                                                        &pending->first);
-        confirm_time(api.context, body->fork_time, "at",
-                     responder.on_result<Time>(std::bind_front(
-                         parse_scenario, api, responder, body)));
+        const auto confirm_fork_time = [=] {
+          confirm_time(api.context, body->fork_time, "at",
+                       responder.on_result<Time>(std::bind_front(
+                           parse_scenario, api, responder, body)));
+        };
+        if (body->plant_scenario.empty()) return confirm_fork_time();
+        read_scenario_plant_file(
+            api, body->plant_scenario,
+            responder.on_result<std::string>([=](std::string file) {
+              pending->second = api.pending_bytes->reserve_amount(file.size());
+              if (!pending->second)
+                return responder.send_error(create_pending_bytes_error());
+              pending->first.plant_file = std::move(file);
+              confirm_fork_time();
+            }));
       });
   return absl::OkStatus();
 }

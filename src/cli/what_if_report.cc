@@ -123,6 +123,10 @@ std::string format_watched_part(const json& departure) {
                      format_pair(departure, format_departure));
 }
 
+std::string format_deadlock(const json& seed, const json& cycle) {
+  return fmt::format("deadlock with seed {}: {}\n", seed.dump(), cycle.dump());
+}
+
 using TextTable = std::vector<std::vector<std::string>>;
 
 // Aligns the first column to the left, and the others to the right.
@@ -227,6 +231,9 @@ std::string format_comparison(const json& result, const json& area,
     for (const json& departure : alternative["departures"])
       text += format_text(alternative["name"]) + ": " +
               format_watched_part(departure);
+    for (const json& deadlock : alternative.value("deadlocks", json::array()))
+      text += format_text(alternative["name"]) + ": " +
+              format_deadlock(deadlock["seed"], deadlock["objects"]);
   }
   return text;
 }
@@ -250,8 +257,7 @@ std::string format_findings(const json& result) {
   }
   for (const json& run : result["runs"]) {
     for (const json& cycle : run["deadlocks"]) {
-      text += fmt::format("deadlock with seed {}: {}\n", run["seed"].dump(),
-                          cycle.dump());
+      text += format_deadlock(run["seed"], cycle);
     }
   }
   return text;

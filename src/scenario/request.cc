@@ -200,6 +200,7 @@ void set_selected_objects(const plant::PlantDefinition& definition,
 }
 
 void extend_horizon(const plant::PlantDefinition& definition,
+                    const plant::Schedule& schedule,
                     pb::ScenarioRequest& request) {
   const Duration horizon = request.horizon();
   request.set_horizon(horizon + request.extension());
@@ -209,7 +210,8 @@ void extend_horizon(const plant::PlantDefinition& definition,
   // Whole intervals let similar requests share the results of baselines.
   const Duration interval = request.sample_interval();
   const Duration extension = std::min(
-      {divide_rounding_up(estimate_extension(definition, request), interval) *
+      {divide_rounding_up(estimate_extension(definition, schedule, request),
+                          interval) *
            interval,
        horizon, kMaxHorizon - horizon,
        kMaxSimulatedDuration / count_runs(request) - horizon});
@@ -239,6 +241,8 @@ absl::StatusOr<std::vector<Reading>> convert_request_changes(
   if (request.changes().empty()) return std::vector<Reading>();
   auto changes = nlohmann::json::parse(request.changes(), nullptr, false);
   for (nlohmann::json& change : changes) {
+    if (change.contains("watch") && change["watch"].is_string())
+      change["watch"] = get_simulated_id(request, change["watch"]);
     if (!change.contains("at")) continue;
     change["after"] =
         format_duration(parse_time(change["at"].get<std::string>()).value() -
@@ -293,6 +297,15 @@ std::set<std::string> list_watched_parts(const pb::ScenarioRequest& request) {
     if (id.is_string()) ids.insert(id.get<std::string>());
   }
   return ids;
+}
+
+std::string get_simulated_id(const pb::ScenarioRequest& request,
+                             const std::string& id) {
+  const auto part = request.watched_parts().find(id);
+  return part == request.watched_parts().end() ||
+                 part->second.provisional_id().empty()
+             ? id
+             : part->second.provisional_id();
 }
 
 std::uint32_t count_runs_per_replication(const pb::ScenarioRequest& request) {

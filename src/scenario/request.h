@@ -46,6 +46,7 @@ void set_selected_objects(const plant::PlantDefinition& definition,
 // Adds the extension to the horizon of a valid request, after setting its
 // default. Takes as long as validate_request.
 void extend_horizon(const plant::PlantDefinition& definition,
+                    const plant::Schedule& schedule,
                     pb::ScenarioRequest& request);
 
 // Sets the optional fields that are absent, except the fork time.
@@ -82,6 +83,10 @@ bool is_recordable(const plant::PlantDefinition& definition, Duration horizon,
 
 // Returns the ids of the "watch" changes.
 std::set<std::string> list_watched_parts(const pb::ScenarioRequest& request);
+
+// Returns the ID that the watched body `id` has in the runs.
+std::string get_simulated_id(const pb::ScenarioRequest& request,
+                             const std::string& id);
 
 // A replication is one run, followed by its baseline if the request has one,
 // and by the later alternatives.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "plant/model/clock_time.h"
 #include "plant/model/lead_time.h"
 #include "plant/model/parameters.h"
 #include "scenario/request.h"
@@ -38,6 +37,7 @@ plant::Interval get_window(const pb::ScenarioRequest& request) {
 }
 
 Duration estimate_extension(const plant::PlantDefinition& definition,
+                            const plant::Schedule& schedule,
                             const pb::ScenarioRequest& request) {
   Time time = kMinTime;
   for (const pb::ScenarioRequest& alternative : list_alternatives(request)) {
@@ -47,16 +47,12 @@ Duration estimate_extension(const plant::PlantDefinition& definition,
   }
   if (time == kMinTime) return 0;
   const Time window_end = get_window(request).end;
-  const plant::Calendar& calendar = plant::get_main_calendar(definition);
-  const bool follows_calendar =
-      std::ranges::any_of(definition.objects, [](const auto& object) {
-        return object.parameters.calendar != plant::kNoIndex;
-      });
   for (Duration remaining = plant::estimate_lead_time(definition);
        remaining > 0 && time < window_end + kMaxHorizon;) {
-    const plant::ShiftStatus status = follows_calendar
-                                          ? calendar.get_shift_status(time, 0)
-                                          : plant::ShiftStatus();
+    const plant::ShiftStatus status =
+        schedule.is_followed
+            ? schedule.calendar.get_shift_status(time, schedule.overtime)
+            : plant::ShiftStatus();
     Duration step = status.valid_until - time;
     if (status.is_on_shift) {
       step = std::min(step, remaining);

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "plant/model/definition.h"
+#include "plant/model/clock_time.h"
 #include "scenario/scenario.pb.h"
 
 // The times of a request. Its KPIs cover a *window*, and its runs may continue
@@ -15,6 +15,7 @@ plant::Interval get_window(const pb::ScenarioRequest& request);
 // Returns the time from the window's end until one lead time after the last
 // temporary change of a valid `request`, or 0.
 Duration estimate_extension(const plant::PlantDefinition& definition,
+                            const plant::Schedule& schedule,
                             const pb::ScenarioRequest& request);
 
 // The functions below require the sample interval.

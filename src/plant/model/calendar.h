@@ -21,6 +21,8 @@ struct Interval {
 
 // Local time is UTC plus `offset` from `begin` until the next entry.
 struct UtcOffset {
+  bool operator==(const UtcOffset&) const = default;
+
   Time begin = 0;
   Duration offset = 0;
 };

@@ -3,24 +3,62 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "absl/strings/match.h"
 #include "absl/time/time.h"
 
 namespace twinwarp::plant {
+namespace {
+
+Time get_overtime_end(const Calendar& calendar, const Interval& shift,
+                      Duration overtime) {
+  if (overtime == 0) return shift.end;
+  Time end =
+      calendar.convert_to_utc(calendar.convert_to_local(shift.end) + overtime);
+  for (const Interval& later : calendar.list_shifts(shift.end, ""))
+    end = std::min(end, later.begin);
+  return std::max(end, shift.end);
+}
+
+}  // namespace
+
+std::vector<ObjectSchedule> list_object_schedules(
+    const PlantDefinition& plant) {
+  std::vector<ObjectSchedule> schedules;
+  schedules.reserve(plant.objects.size());
+  for (const ObjectDefinition& object : plant.objects)
+    schedules.push_back(
+        {object.parameters.calendar, object.parameters.overtime});
+  return schedules;
+}
+
+Schedule find_main_schedule(const PlantDefinition& plant,
+                            const std::vector<ObjectSchedule>& schedules) {
+  static const Calendar kUtcCalendar = {.name = "none"};
+  if (plant.calendars.empty()) return {kUtcCalendar};
+  std::vector<std::size_t> object_counts(plant.calendars.size());
+  std::vector<std::map<Duration, std::size_t>> overtime_counts(
+      plant.calendars.size());
+  for (std::size_t object = 0; object < schedules.size(); ++object) {
+    const auto [calendar, overtime] = schedules[object];
+    if (calendar == kNoIndex || !plant.objects[object].is_declared()) continue;
+    ++object_counts[calendar];
+    ++overtime_counts[calendar][overtime];
+  }
+  const auto index =
+      std::ranges::max_element(object_counts) - object_counts.begin();
+  if (object_counts[index] == 0) return {plant.calendars[index]};
+  const auto most_frequent =
+      std::ranges::max_element(overtime_counts[index], {},
+                               [](const auto& entry) { return entry.second; });
+  return {plant.calendars[index], most_frequent->first, /*is_followed=*/true};
+}
 
 const Calendar& get_main_calendar(const PlantDefinition& plant) {
-  static const Calendar kUtcCalendar = {.name = "none"};
-  if (plant.calendars.empty()) return kUtcCalendar;
   if (plant.calendars.size() == 1) return plant.calendars[0];
-  std::vector<std::size_t> object_counts(plant.calendars.size());
-  for (const ObjectDefinition& object : plant.objects) {
-    if (object.is_declared() && object.parameters.calendar != kNoIndex)
-      ++object_counts[object.parameters.calendar];
-  }
-  return plant.calendars[std::ranges::max_element(object_counts) -
-                         object_counts.begin()];
+  return find_main_schedule(plant, list_object_schedules(plant)).calendar;
 }
 
 absl::StatusOr<Time> parse_clock_time(const Calendar& calendar,
@@ -56,7 +94,8 @@ std::string format_clock_time(const Calendar& calendar, Time time) {
 }
 
 absl::StatusOr<Interval> find_shift(const Calendar& calendar,
-                                    std::string_view name, Time time) {
+                                    std::string_view name, Time time,
+                                    Duration overtime) {
   std::set<std::string_view> names = {"current", "next"};
   names.insert(calendar.shift_names.begin(), calendar.shift_names.end());
   names.erase("");
@@ -73,8 +112,17 @@ absl::StatusOr<Interval> find_shift(const Calendar& calendar,
     name = *match;
   }
   const bool is_relative = name == "current" || name == "next";
-  for (const Interval& shift :
-       calendar.list_shifts(time, is_relative ? "" : name)) {
+  const std::string_view shift_name = is_relative ? "" : name;
+  // A shift that has ended may be in its overtime, which is at most a day.
+  std::vector<Interval> shifts =
+      calendar.list_shifts(time - 2 * kDay, shift_name);
+  std::erase_if(shifts,
+                [&](const Interval& shift) { return shift.end > time; });
+  std::ranges::copy(calendar.list_shifts(time, shift_name),
+                    std::back_inserter(shifts));
+  for (Interval shift : shifts) {
+    shift.end = get_overtime_end(calendar, shift, overtime);
+    if (shift.end <= time) continue;
     if (!is_relative || (name == "next") == (shift.begin > time)) return shift;
   }
   return absl::InvalidArgumentError(

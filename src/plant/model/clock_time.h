@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "plant/model/definition.h"
@@ -10,8 +11,28 @@
 // the field and its value.
 namespace twinwarp::plant {
 
-// Returns the calendar of the most objects, which gives the plant's time zone.
-// A plant without calendars has UTC and no shifts.
+struct ObjectSchedule {
+  std::uint16_t calendar = kNoIndex;
+  Duration overtime = 0;
+};
+
+struct Schedule {
+  const Calendar& calendar;
+  Duration overtime = 0;
+  // Whether any object follows `calendar`.
+  bool is_followed = false;
+};
+
+// Returns those of the plant file, by object.
+std::vector<ObjectSchedule> list_object_schedules(const PlantDefinition& plant);
+
+// Returns the calendar of the most objects, which gives the plant's time zone,
+// and their most frequent overtime. A plant without calendars has UTC and no
+// shifts.
+Schedule find_main_schedule(const PlantDefinition& plant,
+                            const std::vector<ObjectSchedule>& schedules);
+
+// Returns that calendar for the plant file.
 const Calendar& get_main_calendar(const PlantDefinition& plant);
 
 // Parses "06:00" as its first occurrence at or after `min_time`,
@@ -23,8 +44,10 @@ absl::StatusOr<Time> parse_clock_time(const Calendar& calendar,
 std::string format_clock_time(const Calendar& calendar, Time time);
 
 // Returns the "current" or the "next" shift at `time`, or else the first one
-// with `name` that has not ended.
+// with `name` that has not ended. `overtime` extends a shift at most until the
+// next one begins.
 absl::StatusOr<Interval> find_shift(const Calendar& calendar,
-                                    std::string_view name, Time time);
+                                    std::string_view name, Time time,
+                                    Duration overtime = 0);
 
 }  // namespace twinwarp::plant

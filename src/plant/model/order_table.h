@@ -13,10 +13,13 @@ void visit_orders(const StateView& state, Visitor visit) {
   const auto visit_if_used = [&](const Order& order) {
     if (order.status != OrderStatus::kNone) visit(order);
   };
-  state.visit_records<OrderBlockRecord>(
-      [&](std::uint32_t, const OrderBlockRecord& block) {
-        std::ranges::for_each(block.orders, visit_if_used);
-      });
+  state.visit_records<OrderBlockRecord>([&](std::uint32_t,
+                                            const OrderBlockRecord& block) {
+    for (const OrderBlockRecord::Entry& entry : block.orders) {
+      visit_if_used({entry.id, entry.end_time, entry.sequence, entry.variant,
+                     entry.color, entry.status, entry.overtaken_count});
+    }
+  });
   state.visit_records<OrderEntry>(
       [&](std::uint32_t entry_count, const OrderEntry& first) {
         std::ranges::for_each(std::span(&first, entry_count), visit_if_used,

@@ -225,11 +225,16 @@ void register_orders(Step& step) {
 
 Part start_order(Step& step, Part part) {
   const OrderTable table(step);
-  const std::optional<Order> order = part.id.is_generated()
-                                         ? table.find_first_planned_order()
-                                         : table.find_order(part.id);
+  std::optional<Order> order = part.id.is_generated()
+                                   ? table.find_first_planned_order()
+                                   : table.find_order(part.id);
   if (!order) return part;
   copy_attributes(*order, part);
+  if (has_directory(step) && part.id.is_generated() &&
+      part.id.get_origin() == step.get_index()) {
+    order->serial_number = part.id.get_serial_number();
+    order->has_serial_number = true;
+  }
   mark_order_started(step, *order);
   return part;
 }
@@ -248,8 +253,12 @@ void handle_order_message(Step& step, ObjectIndex sender, Message message) {
   if (message.link == kOrderAttributes) {
     return correct_attributes(step, message.part);
   }
-  const auto order = OrderTable(step).find_order(message.part.id);
+  auto order = OrderTable(step).find_order(message.part.id);
   if (!order) return;
+  if (message.link == kOrderSighted && order->has_serial_number) {
+    order->is_sighted = true;
+    OrderTable(step).store_order(*order);
+  }
   if (message.link == kOrderMoved) {
     resolve_order_conflict(step, *order, message);
   } else if (message.link == kOrderRejected) {

@@ -305,13 +305,28 @@ struct Order {
   OrderStatus status = OrderStatus::kNone;
   // The number of later orders that have started.
   std::uint8_t overtaken_count = 0;
+  // Of the generated ID with which its body started in a plant with readers.
+  std::uint64_t serial_number : 62 = 0;
+  std::uint64_t has_serial_number : 1 = 0;
+  // Whether a reader has identified that body since.
+  std::uint64_t is_sighted : 1 = 0;
 };
 
 // The orders of a source before model version 4.
 struct OrderBlockRecord {
   static constexpr std::uint16_t kKind = 90;
 
-  std::array<Order, 128> orders{};
+  // The first fields of Order.
+  struct Entry {
+    PartId id;
+    Time end_time = 0;
+    std::uint32_t sequence = 0;
+    std::uint8_t variant = kNoAttribute;
+    std::uint8_t color = kNoAttribute;
+    OrderStatus status = OrderStatus::kNone;
+    std::uint8_t overtaken_count = 0;
+  };
+  std::array<Entry, 128> orders{};
 };
 
 // On a source; see plant/model/order_table.h. The array records with its
