@@ -193,7 +193,19 @@ void ScenarioService::register_forecast_function(std::string name,
 
 void ScenarioService::query_forecast(const pb::ForecastQuery& query,
                                      Callback<pb::ForecastAnswer> done) {
-  implementation_->call_scheduler(query, std::move(done),
+  pb::ForecastQuery request = query;
+  if (request.id() == 0) request.set_id(implementation_->context.generate_id());
+  Callback<pb::ForecastAnswer> on_answer =
+      [this, request, done = std::move(done)](
+          absl::StatusOr<pb::ForecastAnswer> answer) mutable {
+        if (absl::IsAborted(answer.status()))
+          return done(absl::UnavailableError(answer.status().message()));
+        if (!answer.ok() || !answer->is_pending())
+          return done(std::move(answer));
+        request.set_pending_count(request.pending_count() + 1);
+        query_forecast(request, done);
+      };
+  implementation_->call_scheduler(request, std::move(on_answer),
                                   kForecastQueryTimeout);
 }
 

@@ -93,7 +93,7 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
             .incarnation = id_,
             .memory_budget_bytes =
                 machine_.context_.parameters.scenario_memory_budget_bytes,
-            .forecast_horizon = 0},
+            .forecast_horizon = machine_.context_.parameters.forecast_horizon},
         service, *this, storage_, executor_);
   }
 

@@ -44,6 +44,7 @@ struct Parameters {
   // Requires uses_plant.
   bool runs_scenarios = false;
   std::size_t scenario_memory_budget_bytes = std::size_t{256} << 20;
+  Duration forecast_horizon = 0;
   // The writer without a hold asks for resends of its late readings.
   bool requests_resends = false;
   // While faults are injected.

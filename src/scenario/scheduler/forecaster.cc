@@ -20,14 +20,24 @@ constexpr std::size_t kObjectsPerWorker = 6000;
 constexpr std::size_t kCheckpointBytesPerObject = 100;
 constexpr std::size_t kMaxRunningForecastReadCount = 2;
 constexpr std::size_t kMaxQueryCount = 64;
+constexpr Duration kPendingAnswerInterval = kForecastQueryTimeout / 4;
+// The maximal time between two queries of one request.
+constexpr Duration kForecastLeaseDuration = 5 * kSecond;
+constexpr std::size_t kMaxRetainedForecastCount = 16;
+
+std::size_t estimate_checkpoint_bytes(const ScenarioContext& context,
+                                      std::size_t worker_count) {
+  return divide_rounding_up(
+      context.definition->objects.size() * kCheckpointBytesPerObject,
+      worker_count);
+}
 
 // Returns the least stride at which two forecasts fit the checkpoint budget.
 std::uint32_t choose_checkpoint_stride(const ScenarioContext& context,
                                        const pb::ScenarioRequest& request,
                                        std::size_t worker_count) {
-  const std::size_t checkpoint_bytes = divide_rounding_up(
-      context.definition->objects.size() * kCheckpointBytesPerObject,
-      worker_count);
+  const std::size_t checkpoint_bytes =
+      estimate_checkpoint_bytes(context, worker_count);
   const std::size_t checkpoint_count = std::max<std::size_t>(
       context.get_checkpoint_budget_bytes() / 2 / checkpoint_bytes, 1);
   return divide_rounding_up(list_sample_times(request).size() + 1,
@@ -84,7 +94,9 @@ std::vector<NodeIndex> Forecaster::tick() {
   }
   if (next_ != nullptr) suspected_nodes = next_->tick();
   std::ranges::copy(ensemble_.tick(), std::back_inserter(suspected_nodes));
+  expire_leases();
   refresh_forecast();
+  send_pending_answers();
   std::size_t running_count = 0;
   for (auto query = queries_.begin();
        query != queries_.end() &&
@@ -99,6 +111,45 @@ std::vector<NodeIndex> Forecaster::tick() {
   return suspected_nodes;
 }
 
+void Forecaster::renew_lease(const std::shared_ptr<ScenarioJob>& forecast) {
+  Lease& lease = leases_[forecast->get_request().fork_time()];
+  if (lease.forecast != forecast) lease = {.forecast = forecast};
+  lease.expiry_time = context_.get_monotonic_time() + kForecastLeaseDuration;
+}
+
+void Forecaster::expire_leases() {
+  const Time now = context_.get_monotonic_time();
+  for (const Query& query : queries_) {
+    if (query.forecast != nullptr) renew_lease(query.forecast);
+  }
+  for (auto& [fork_time, lease] : leases_) {
+    if (lease.forecast == current_) continue;
+    lease.forecast->tick();
+    lease.max_expiry_time =
+        std::min(lease.max_expiry_time, now + kRefreshPeriod);
+  }
+  std::erase_if(leases_, [&](const auto& entry) {
+    const Lease& lease = entry.second;
+    return lease.forecast->find_retained_run() == nullptr ||
+           (now >= std::min(lease.expiry_time, lease.max_expiry_time) &&
+            std::ranges::count(queries_, lease.forecast, &Query::forecast) ==
+                0);
+  });
+}
+
+void Forecaster::send_pending_answers() {
+  const Time now = context_.get_monotonic_time();
+  std::erase_if(queries_, [now](const Query& query) {
+    return !query.done && now - query.poll_time > 2 * kPendingAnswerInterval;
+  });
+  for (Query& query : queries_) {
+    if (!query.done || now - query.poll_time < kPendingAnswerInterval) continue;
+    pb::ForecastAnswer answer;
+    answer.set_is_pending(true);
+    std::exchange(query.done, nullptr)(std::move(answer));
+  }
+}
+
 void Forecaster::refresh_forecast() {
   const Time now = context_.get_monotonic_time();
   if (next_ != nullptr && next_->is_finished()) {
@@ -107,6 +158,7 @@ void Forecaster::refresh_forecast() {
     min_refresh_time_ = now + (now - next_start_time_);
     if (next_->get_state() == pb::ScenarioRecord::DONE) {
       current_ = next_;
+      run_duration_ = now - next_start_time_;
       ensemble_.set_forecast(*current_, live_changes_.get_last_change_time());
     } else {
       spdlog::warn("the forecast failed: {}",
@@ -132,6 +184,10 @@ void Forecaster::refresh_forecast() {
       commit_point < context_.twin.get_genesis().start_time()) {
     return;
   }
+  const std::size_t replaced_count = std::ranges::count_if(
+      leases_,
+      [this](const auto& entry) { return entry.second.forecast != current_; });
+  if (replaced_count + 2 > max_forecast_count_) return;
   pb::ScenarioRequest request;
   request.set_id("forecast");
   request.set_horizon(horizon_);
@@ -162,6 +218,11 @@ void Forecaster::start_run(NodePool& pool, Sharing sharing,
                 (pool.count_threads() + 1) / 2, max_worker_count}),
       sharing);
   if (nodes.empty()) return;
+  max_forecast_count_ = std::clamp<std::size_t>(
+      context_.get_checkpoint_budget_bytes() /
+          estimate_checkpoint_bytes(context_, nodes.size()) /
+          (list_sample_times(next_->get_request()).size() + 1),
+      2, kMaxRetainedForecastCount);
   next_->start_run(nodes, choose_checkpoint_stride(
                               context_, next_->get_request(), nodes.size()));
 }
@@ -187,17 +248,44 @@ void Forecaster::query_forecast(const pb::ForecastQuery& query,
   if (const absl::Status status = check_availability(); !status.ok()) {
     return done(status);
   }
+  const Time now = context_.get_monotonic_time();
+  for (Query& running : queries_) {
+    if (running.query.id() != query.id()) continue;
+    running.poll_time = now;
+    if (const auto previous = std::exchange(running.done, std::move(done)))
+      previous(absl::UnavailableError("the forecast read was repeated"));
+    return;
+  }
+  // The caller retries kUnavailable, and each pending answer renews its
+  // timeout.
+  if (query.pending_count() * kPendingAnswerInterval >
+      kForecastQueryTimeout / 2) {
+    return done(
+        absl::AbortedError("the forecast read timed out or was interrupted"));
+  }
   if (queries_.size() >= kMaxQueryCount) {
     return done(absl::ResourceExhaustedError(fmt::format(
         "the limit of {} waiting forecast reads is reached", kMaxQueryCount)));
   }
+  std::shared_ptr<ScenarioJob> forecast;
+  if (query.fork_time() == current_->get_request().fork_time()) {
+    forecast = current_;
+  } else if (leases_.contains(query.fork_time())) {
+    forecast = leases_.at(query.fork_time()).forecast;
+  }
   queries_.push_back(
       {.query = query,
        .done = std::move(done),
-       .deadline = context_.get_monotonic_time() + kForecastQueryTimeout});
+       .forecast = std::move(forecast),
+       .deadline = now + kForecastQueryTimeout + 2 * run_duration_,
+       .poll_time = now});
 }
 
 bool Forecaster::advance_query(Query& query) {
+  if (!query.done) {
+    if (query.run != nullptr) query.run->tick();
+    return false;
+  }
   const auto complete_query =
       [&query](absl::StatusOr<pb::ForecastAnswer> answer) {
         query.done(std::move(answer));
@@ -208,21 +296,22 @@ bool Forecaster::advance_query(Query& query) {
         absl::UnavailableError("the forecast read timed out"));
   }
   if (query.run == nullptr) {
+    if (query.forecast == nullptr) query.forecast = current_;
     const absl::StatusOr<pb::RunSpecification> specification =
-        specify_query_run(*current_, query.query,
+        specify_query_run(*query.forecast, query.query,
                           context_.twin.get_statistics().commit_point);
     if (!specification.ok()) return complete_query(specification.status());
     if (const std::uint32_t revision =
             context_.definition->find_revision(query.query.time());
-        revision != current_->get_request().revision()) {
+        revision != query.forecast->get_request().revision()) {
       return complete_query(absl::UnavailableError(
           fmt::format("at={} has revision={} of the plant, which the forecast "
                       "will have once that edit is committed",
                       format_time(query.query.time()), revision)));
     }
-    query.forecast = current_;
-    query.run = std::make_unique<RunMonitor>(context_, *specification,
-                                             kForecastQueryTimeout);
+    query.run = std::make_unique<RunMonitor>(
+        context_, *specification,
+        query.deadline - context_.get_monotonic_time());
   }
   const pb::RunStatus& status = query.run->get_status();
   if (status.has_failure()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -41,15 +42,30 @@ class Forecaster {
  private:
   struct Query {
     pb::ForecastQuery query;
+    // Null between a pending answer and the repetition of the query.
     Callback<pb::ForecastAnswer> done;
     // Keeps the checkpoints while a newer forecast replaces this one.
     std::shared_ptr<ScenarioJob> forecast;
     std::unique_ptr<RunMonitor> run;
     Time deadline = 0;
+    // When the query or its last repetition arrived.
+    Time poll_time = 0;
+  };
+
+  // Keeps a forecast for the further queries of the requests that have read it.
+  struct Lease {
+    std::shared_ptr<ScenarioJob> forecast;
+    Time expiry_time = 0;
+    // Bounds expiry_time once the forecast is replaced.
+    Time max_expiry_time = kMaxTime;
   };
 
   absl::Status check_availability() const;
   void refresh_forecast();
+  void renew_lease(const std::shared_ptr<ScenarioJob>& forecast);
+  void expire_leases();
+  // Also erases the queries that were not repeated after such an answer.
+  void send_pending_answers();
   // Returns whether the query has been answered.
   bool advance_query(Query& query);
 
@@ -60,6 +76,12 @@ class Forecaster {
   ForecastEnsemble ensemble_{context_, baselines_};
   std::shared_ptr<ScenarioJob> current_;
   std::shared_ptr<ScenarioJob> next_;
+  // By fork time.
+  std::map<Time, Lease> leases_;
+  // The number of forecasts that fit the checkpoint budget.
+  std::size_t max_forecast_count_ = 2;
+  // The time that the computation of current_ took.
+  Duration run_duration_ = 0;
   Time next_start_time_ = 0;
   Time refresh_time_ = 0;
   // The earliest refresh after a live change.
@@ -68,7 +90,9 @@ class Forecaster {
   std::list<Query> queries_;
 };
 
-// For the answer to a query, which may simulate an hour of the plant.
+// For each answer of the scheduler, which may be a pending one. A query
+// simulates a part of the forecast again, so it also gets twice the time that
+// the forecast took.
 inline constexpr Duration kForecastQueryTimeout = 10 * kSecond;
 
 }  // namespace twinwarp

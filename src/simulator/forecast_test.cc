@@ -1,0 +1,60 @@
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "cluster/settings.h"
+#include "scenario/scheduler/forecaster.h"
+#include "simulator/simulated_cluster.h"
+
+namespace twinwarp::simulator {
+namespace {
+
+TEST(ForecastTest, AnswersReadThatSimulatesLongerThanOneCall) {
+  Environment environment(0);
+  const Parameters parameters{.node_count = 1,
+                              .uses_plant = true,
+                              .runs_scenarios = true,
+                              .forecast_horizon = kHour,
+                              .settings = get_default_settings(),
+                              .memory_budget_bytes = std::size_t{512} << 20,
+                              .tick_interval = TwinNode::kTickInterval,
+                              .max_sync_duration = kMillisecond};
+  const TestModel model =
+      create_plant_model(parameters.lp_count, environment.get_random());
+  std::optional<absl::StatusOr<pb::ForecastAnswer>> answer;
+  SimulatedCluster cluster(environment, parameters, model);
+  cluster.create_cluster();
+  Machine& machine = cluster.get_machine(0);
+  machine.set_scenario_task_interval(2 * kSecond);
+  const auto forecast = cluster.wait_for_result<pb::ScenarioRecord>(
+      10 * kMinute, [&](TwinService&, Callback<pb::ScenarioRecord> done) {
+        machine.get_scenarios().read_forecast(pb::ScenarioRead::HEADER,
+                                              std::move(done));
+      });
+  ASSERT_TRUE(forecast.ok()) << forecast.status();
+
+  machine.get_scenarios().register_forecast_function(
+      "time", [](const PlantVersion&, const Snapshot& snapshot,
+                 std::string_view) { return format_time(snapshot.time); });
+  pb::ForecastQuery query;
+  query.set_function("time");
+  query.set_time(forecast->request().fork_time() + kHour - kSecond);
+  const Time start_time = environment.get_time();
+  machine.get_scenarios().query_forecast(
+      query, [&](const auto& result) { answer = result; });
+  environment.run_until(10 * kMinute, [&] { return answer.has_value(); });
+  ASSERT_TRUE(answer.value().ok()) << answer.value().status();
+  EXPECT_EQ(answer.value()->values(0), format_time(query.time()));
+  EXPECT_GT(environment.get_time() - start_time, kForecastQueryTimeout);
+
+  // A read that is much slower than the forecast still times out.
+  answer.reset();
+  machine.set_scenario_task_interval(kHour);
+  machine.get_scenarios().query_forecast(
+      query, [&](const auto& result) { answer = result; });
+  environment.run_until(10 * kMinute, [&] { return answer.has_value(); });
+  EXPECT_TRUE(absl::IsUnavailable(answer.value().status()));
+}
+
+}  // namespace
+}  // namespace twinwarp::simulator
