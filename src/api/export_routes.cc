@@ -112,9 +112,17 @@ Window merge_window(const HistoryResult& lps, Time end_time) {
   return window;
 }
 
-// Skips the readings of other names than `sensor_name`, unless that is empty.
+struct ExportSelection {
+  std::vector<LpIndex> lps;
+  ReadingFilter filter;
+  // Each is set if that name has belonged to several sensors or objects.
+  std::string sensor_name;
+  std::string object_name;
+};
+
+// Skips the readings that had other names than those in `selection`.
 std::string format_lines(const plant::PlantDefinition& plant,
-                         std::string_view sensor_name,
+                         const ExportSelection& selection,
                          std::span<const Reading> readings) {
   constexpr std::size_t kTypicalLineBytes = 128;
   std::string lines;
@@ -122,7 +130,14 @@ std::string format_lines(const plant::PlantDefinition& plant,
   for (const Reading& reading : readings) {
     const std::string name =
         plant::get_sensor_name(plant, reading.sensor, reading.time);
-    if (!sensor_name.empty() && name != sensor_name) continue;
+    if (!selection.sensor_name.empty() && name != selection.sensor_name)
+      continue;
+    if (!selection.object_name.empty() &&
+        plant.find_object(selection.object_name,
+                          plant.find_revision(reading.time)) !=
+            plant::get_sensor_object(plant, reading.sensor)) {
+      continue;
+    }
     lines += R"({"sensor":)";
     append_json_string(lines, name);
     lines += R"(,"time":")";
@@ -139,13 +154,6 @@ std::string format_lines(const plant::PlantDefinition& plant,
   }
   return lines;
 }
-
-struct ExportSelection {
-  std::vector<LpIndex> lps;
-  ReadingFilter filter;
-  // Set if that name has belonged to several sensors.
-  std::string sensor_name;
-};
 
 // Produces the chunks of GET /v1/readings, holding one window at a time.
 class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
@@ -173,7 +181,7 @@ class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
         std::ssize(chunk) * kLineTransferDuration);
     context_.query_worker.run_task(
         [plant = context_.get_plant(), self = shared_from_this(), chunk] {
-          return format_lines(*plant, self->selection_.sensor_name, chunk);
+          return format_lines(*plant, self->selection_, chunk);
         },
         [self = shared_from_this(), done](std::string lines) {
           lines.empty() ? self->read_chunk(done) : done(std::move(lines));
@@ -270,13 +278,22 @@ absl::StatusOr<ExportSelection> parse_export_selection(
   const PartitionedModel& model = context.service.get_model();
   ExportSelection selection;
   ReadingFilter& filter = selection.filter;
+  const auto plant = context.get_plant();
   if (const auto name = request.find_query("object")) {
     TWINWARP_ASSIGN_OR_RETURN(filter.object,
                               resolve_object(context, *name, interval));
-    selection.lps = {model.object_lps[filter.object]};
+    std::set<LpIndex> lps;
+    for (std::uint32_t revision = plant->find_revision(interval.from);
+         revision <= plant->find_revision(interval.to); ++revision) {
+      if (const auto object = plant->find_object(*name, revision)) {
+        lps.insert(model.object_lps[*object]);
+        if (*object != filter.object) filter.object = kAny;
+      }
+    }
+    if (filter.object == kAny) selection.object_name = *name;
+    selection.lps.assign(lps.begin(), lps.end());
   }
   if (const auto name = request.find_query("sensor")) {
-    const auto plant = context.get_plant();
     std::set<SensorIndex> sensors;
     std::set<LpIndex> lps;
     for (std::uint32_t revision = plant->find_revision(interval.from);

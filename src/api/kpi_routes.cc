@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "api/routes.h"
@@ -16,6 +17,9 @@ using nlohmann::json;
 constexpr Duration kDefaultKpiLength = 8 * kHour;
 // Each step restores the whole plant once.
 constexpr std::int64_t kMaxStepCount = 48;
+// Earlier model versions divide by the whole interval, even for an area or an
+// object that existed in only a part of it.
+constexpr ModelVersion kFirstCoverageModelVersion = 4;
 
 // Samples the cumulative counters at the boundaries of the steps. A KPI is a
 // function of two samples, so its cost does not depend on the interval's
@@ -42,12 +46,17 @@ class KpiReader : public std::enable_shared_from_this<KpiReader> {
   struct SampleSums {
     plant::KpiTotals from;
     plant::KpiTotals to;
+    // For how long each area, and the selected object, existed.
+    std::map<plant::AreaIndex, Duration> area_durations;
+    Duration object_duration = 0;
   };
 
   void read_sample(Time time, SampleKind kind) {
     PlantQuery query =
         object_ ? create_object_query(context_, "object_kpis", *object_)
                 : PlantQuery{.function = "kpis"};
+    const pb::Genesis& genesis = context_.service.get_genesis();
+    model_version_ = get_model_version(genesis, find_version(genesis, time));
     query.reads_migrated_state = kind == SampleKind::kAfterSwitch;
     query_plant(context_, responder_.get_client(), {.time = time}, query,
                 responder_.on_result<PlantAnswer>(
@@ -76,10 +85,29 @@ class KpiReader : public std::enable_shared_from_this<KpiReader> {
     return sample;
   }
 
+  // `definition` is the revision from the previous sample through `time`.
+  void add_durations(const plant::PlantDefinition& definition, Time time) {
+    const Duration duration = time - std::exchange(sample_time_, time);
+    if (duration == 0) return;
+    for (SampleSums* sums : {&interval_sums_, &step_sums_}) {
+      if (!object_) {
+        for (std::size_t area = 0; area < definition.areas.size(); ++area) {
+          if (definition.area_profiles[area].has_objects)
+            sums->area_durations[area] += duration;
+        }
+      } else if (*object_ < definition.objects.size() &&
+                 definition.objects[*object_].type !=
+                     plant::ObjectType::kRemoved) {
+        sums->object_duration += duration;
+      }
+    }
+  }
+
   // Returns the time of the sample.
   absl::StatusOr<Time> add_sample(const PlantAnswer& answer, SampleKind kind) {
     TWINWARP_ASSIGN_OR_RETURN(const plant::KpiTotals sample,
                               decode_sample(answer));
+    add_durations(answer.plant->get_definition(), answer.time);
     if (kind != SampleKind::kBoundary) {
       for (SampleSums* sums : {&interval_sums_, &step_sums_}) {
         (kind == SampleKind::kBeforeSwitch ? sums->to : sums->from)
@@ -118,6 +146,23 @@ class KpiReader : public std::enable_shared_from_this<KpiReader> {
     }
     report["from"] = format_time(interval.from);
     report["to"] = format_time(interval.to);
+    if (model_version_ < kFirstCoverageModelVersion) return report;
+    const auto restrict_kpis = [&](const plant::KpiCounters& from,
+                                   const plant::KpiCounters& to,
+                                   Duration duration, json& kpis) {
+      if (duration == interval.to - interval.from) return;
+      json restricted = plant.describe_object_kpis(from, to, duration);
+      if (!object_) restricted["bottleneck"] = kpis["bottleneck"];
+      restricted["covered_seconds"] = static_cast<double>(duration) / kSecond;
+      kpis = std::move(restricted);
+    };
+    if (object_)
+      restrict_kpis(sums.from.plant, sums.to.plant, sums.object_duration,
+                    report["object"]);
+    for (const auto& [area, duration] : sums.area_durations) {
+      restrict_kpis(sums.from.areas[area], sums.to.areas[area], duration,
+                    report["areas"][plant.get_definition().areas.at(area)]);
+    }
     return report;
   }
 
@@ -156,6 +201,9 @@ class KpiReader : public std::enable_shared_from_this<KpiReader> {
   SampleSums interval_sums_;
   SampleSums step_sums_;
   Time step_start_time_ = 0;
+  // Of the last sample.
+  Time sample_time_ = interval_.from;
+  ModelVersion model_version_ = 0;
   json body_;
   json steps_ = json::array();
 };

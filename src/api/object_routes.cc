@@ -269,6 +269,8 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
         if (lists_status_only) state = {{"status", state["status"]}};
         std::string text = serialize_json(state);
         if (text == last_state) continue;
+        // An edit may have added the object after the requested `from`.
+        if (state_count == 0) interval.from = header.time;
         if (state_count > limit ||
             (state_count > 1 && states.size() > kMaxHistoryBytes)) {
           read_through = header.time - 1;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "api/order_list.h"
 #include "base/record_codec.h"
 #include "http/request_parsing.h"
 #include "plant/tracking/directory.h"
@@ -44,7 +45,10 @@ class ExitSearch : public std::enable_shared_from_this<ExitSearch> {
 
   void probe_forecast(Time time) {
     context_.query_forecast(
-        time, {kExitPendingFunction, id_},
+        time,
+        {.function = kExitPendingFunction,
+         .argument = id_,
+         .fork_time = fork_time_},
         [self = shared_from_this()](const absl::StatusOr<PlantAnswer>& answer) {
           if (!answer.ok()) return self->done_(answer.status());
           self->handle_probe(*answer);
@@ -80,7 +84,38 @@ class ExitSearch : public std::enable_shared_from_this<ExitSearch> {
   const Callback<std::optional<Time>> done_;
 };
 
+bool has_planned_order(const PlantVersion& version, const Snapshot& snapshot,
+                       const plant::PartId& id) {
+  return std::ranges::any_of(
+      list_body_orders(version, snapshot), [&](const SourceOrder& entry) {
+        return entry.order.id == id &&
+               entry.order.status == plant::OrderStatus::kPlanned;
+      });
+}
+
 }  // namespace
+
+bool is_entry_pending(const PlantVersion& version, const ObjectState& state,
+                      const plant::PartId& id) {
+  const plant::ObjectDefinition& origin =
+      version.get_definition().objects[state.object];
+  if (origin.type == plant::ObjectType::kRemoved) return false;
+  const plant::StateView view(state.bytes);
+  const std::uint64_t serial_number = id.get_serial_number();
+  std::uint64_t next_serial_number = view.get_core().admitted_count;
+  if (origin.type != plant::ObjectType::kSource)
+    return serial_number >= next_serial_number;
+  if (!version.has_gates())
+    return serial_number >=
+           version.count_parts({.objects = {state}}).handoff_count;
+  if (origin.has_body_id_sensor)
+    next_serial_number += plant::kUnreadSerialOffset;
+  // The part in the source may have an order's ID until that is cancelled.
+  return serial_number >= next_serial_number - std::min<std::uint64_t>(
+                                                   view.get_core().part_count,
+                                                   next_serial_number) ||
+         plant::holds_part(view, id);
+}
 
 bool is_release_pending(const PlantVersion& version, const Snapshot& snapshot,
                         const plant::PartId& id) {
@@ -90,8 +125,7 @@ bool is_release_pending(const PlantVersion& version, const Snapshot& snapshot,
                                         &ObjectState::object);
   return origin != snapshot.objects.end() &&
          plant.objects[origin->object].type == plant::ObjectType::kSource &&
-         version.count_parts({.objects = {*origin}}).handoff_count <=
-             id.get_serial_number() % plant::kUnreadSerialOffset;
+         is_entry_pending(version, *origin, id);
 }
 
 void query_departure(ApiContext& context,
@@ -106,17 +140,17 @@ void query_departure(ApiContext& context,
 }
 
 void register_exit_function(ApiContext& context) {
-  register_snapshot_function(context, kExitPendingFunction,
-                             [](const PlantVersion& plant,
-                                const Snapshot& snapshot, std::string_view id) {
-                               const bool is_pending =
-                                   plant.find_part(snapshot, id) ||
-                                   is_release_pending(
-                                       plant, snapshot,
-                                       plant::PartId::parse_text(id).value());
-                               return std::string(is_pending ? "pending" : "");
-                             },
-                             {select_greatest_result});
+  register_snapshot_function(
+      context, kExitPendingFunction,
+      [](const PlantVersion& plant, const Snapshot& snapshot,
+         std::string_view id) {
+        const plant::PartId part_id = plant::PartId::parse_text(id).value();
+        const bool is_pending = plant.find_part(snapshot, id) ||
+                                is_release_pending(plant, snapshot, part_id) ||
+                                has_planned_order(plant, snapshot, part_id);
+        return std::string(is_pending ? "pending" : "");
+      },
+      {select_greatest_result});
 }
 
 bool is_exit_pending(const PlantAnswer& answer) {

@@ -8,6 +8,12 @@
 // When a part leaves the plant. The forecast records no departures.
 namespace twinwarp {
 
+// Whether the origin of the generated `id`, which has `state`, has yet to adopt
+// that part, or as a source to hand it off or skip it. Once false, it is false
+// at all later times, across edits.
+bool is_entry_pending(const PlantVersion& version, const ObjectState& state,
+                      const plant::PartId& id);
+
 // Whether a source in `snapshot` has yet to release the part `id`.
 bool is_release_pending(const PlantVersion& version, const Snapshot& snapshot,
                         const plant::PartId& id);
@@ -30,8 +36,8 @@ void register_exit_function(ApiContext& context);
 bool is_exit_pending(const PlantAnswer& answer);
 
 // Returns a time at most 100 ms before the part `id` leaves in `interval`, or
-// nothing if it does not. Fails with kUnavailable unless the current forecast
-// starts at interval.from and has the part.
+// nothing if it does not. Fails with kUnavailable unless the forecast that
+// starts at interval.from is retained and has the part.
 void predict_exit(ApiContext& context, std::string id, Interval interval,
                   Callback<std::optional<Time>> done);
 

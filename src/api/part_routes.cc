@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
@@ -56,15 +57,16 @@ std::string find_part_spelling(const PlantVersion& plant,
   return spelling;
 }
 
-// Returns the number of parts that have left the object in `argument`.
-std::string count_departures(const PlantVersion& plant,
+// `argument` is a generated PartId. Returns nothing while its entry is pending.
+std::string check_part_entry(const PlantVersion& plant,
                              const Snapshot& snapshot,
                              std::string_view argument) {
-  const auto state =
-      std::ranges::find(snapshot.objects, decode_record<ObjectIndex>(argument),
-                        &ObjectState::object);
-  if (state == snapshot.objects.end()) return encode_record(std::uint64_t{0});
-  return encode_record(plant.count_parts({.objects = {*state}}).handoff_count);
+  const auto id = decode_record<plant::PartId>(argument);
+  const auto state = std::ranges::find(snapshot.objects, id.get_origin(),
+                                       &ObjectState::object);
+  return state == snapshot.objects.end() || is_entry_pending(plant, *state, id)
+             ? ""
+             : "entered";
 }
 
 // `argument` is a PartId.
@@ -76,24 +78,46 @@ std::string look_up_departure(const PlantVersion& plant,
                             decode_record<plant::PartId>(argument)));
 }
 
-// `argument` is a PartId. Returns the start time of its order; else kMinTime if
-// a source may have evicted that order, or nothing.
+struct OrderStartLookup {
+  // kMinTime if no source has the started order.
+  Time start_time = kMinTime;
+  // A source may have evicted the orders that ended through this time.
+  Time eviction_time = kMinTime;
+};
+
+// `argument` is a PartId. Returns an OrderStartLookup.
 std::string find_order_start(const PlantVersion& plant,
                              const Snapshot& snapshot,
                              std::string_view argument) {
   const auto id = decode_record<plant::PartId>(argument);
-  std::size_t started_count = 0;
+  OrderStartLookup lookup;
+  std::map<std::uint64_t, std::vector<Time>> end_times;
   for (const auto& [source, order] : list_body_orders(plant, snapshot)) {
-    if (order.status != plant::OrderStatus::kStarted) continue;
-    if (order.id == id) return encode_record(order.end_time);
-    ++started_count;
+    if (order.status == plant::OrderStatus::kPlanned) continue;
+    end_times[source].push_back(order.end_time);
+    if (order.id == id && order.status == plant::OrderStatus::kStarted)
+      lookup.start_time = std::max(lookup.start_time, order.end_time);
   }
-  return started_count >= plant::kMaxEndedOrderCount ? encode_record(kMinTime)
-                                                     : "";
+  for (const auto& [source, times] : end_times) {
+    if (times.size() < plant::kMaxEndedOrderCount) continue;
+    lookup.eviction_time =
+        std::max(lookup.eviction_time, std::ranges::min(times));
+  }
+  return encode_record(lookup);
+}
+
+// Whether the directory records a departure of `id` during `version`.
+bool is_departure_recorded(const PlantVersion& version,
+                           const plant::PartId& id) {
+  return version.has_gates() && version.get_definition().has_body_id_sensors &&
+         plant::has_departure_record(version.get_definition(), id);
 }
 
 // Finds a part in the whole plant, then follows its previous locations, each of
-// which is on one known LP.
+// which is on one known LP. A part that has left either has a departure record,
+// or left during versions that record none for it. Then it was present at their
+// start, or entered with a serial number or an order, and a bisection from that
+// time finds its exit.
 class PartTracer : public std::enable_shared_from_this<PartTracer> {
  public:
   PartTracer(ApiContext& context, Responder responder, std::string id,
@@ -132,7 +156,7 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
       return responder_.send_error(error);
     }
     if (locations_.empty() && !body_.contains("departure"))
-      return send_not_found();
+      return departure_ ? trace_departure(*departure_) : send_not_found();
     send_locations(/*is_truncated=*/true);
   }
 
@@ -146,8 +170,7 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     const auto id = plant::PartId::parse_text(id_);
     if (!id) return send_not_found();
     part_id_ = *id;
-    plant_ = answer.plant->share_definition();
-    has_departures_ = answer.plant->has_gates();
+    plant_ = answer.plant;
     if (!answer.commit_point || *answer.commit_point >= time_) {
       return find_absent_part();
     }
@@ -173,43 +196,63 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   }
 
   void handle_predicted_exit(Time fork_time, std::optional<Time> time) {
-    if (!time) return send_not_found();
-    body_["last_seen"] = format_time(*time);
-    body_["exit_predicted"] = true;
+    if (!time) return find_absent_part();
     context_.query_forecast(
-        *time, {"part", id_},
+        *time, {.function = "part", .argument = id_, .fork_time = fork_time},
         responder_.on_result<PlantAnswer>(
             [self = shared_from_this(), fork_time](const PlantAnswer& answer) {
               if (answer.commit_point != fork_time) {
                 return self->handle_error(create_forecast_replaced_error());
               }
-              self->append_location(answer, std::ranges::max(answer.results));
+              std::string location = std::ranges::max(answer.results);
+              // The source has skipped the serial number.
+              if (location.empty()) return self->find_absent_part();
+              self->body_["last_seen"] = format_time(answer.time);
+              self->body_["exit_predicted"] = true;
+              self->append_location(answer, std::move(location));
             }));
   }
 
+  bool has_origin() const {
+    return part_id_.is_generated() &&
+           part_id_.get_origin() < plant_->get_definition().objects.size();
+  }
+
+  // Departure records outlast the edit that removes a reader or a source.
+  bool may_have_departure_record() const {
+    const plant::PlantDefinition& plant = plant_->get_definition();
+    if (!plant_->has_gates()) return false;
+    if (plant::has_departure_record(plant, part_id_)) return true;
+    const plant::ObjectDefinition& origin =
+        plant.objects[part_id_.get_origin()];
+    return plant.revision > 0 &&
+           (origin.type == plant::ObjectType::kSource ||
+            origin.former_type == plant::ObjectType::kSource);
+  }
+
   void find_absent_part() {
-    const plant::PartId& id = part_id_;
-    if (has_departures_ && plant::has_departure_record(*plant_, id)) {
-      return query_departure(
-          context_, responder_.get_client(), *plant_, id, time_,
-          std::bind_front(&PartTracer::handle_departure, shared_from_this()));
-    }
-    if (!id.is_generated() || id.get_origin() >= plant_->objects.size()) {
-      return continue_search();
-    }
-    const Time start_time = context_.service.get_genesis().start_time();
-    const bool is_initial_part =
-        plant_->objects[id.get_origin()].type != plant::ObjectType::kSource;
-    find_entry(id, start_time - 1, is_initial_part ? start_time : time_);
+    search_start_time_ = std::min(get_history_start(context_), time_);
+    if (!may_have_departure_record()) return search_entry();
+    query_departure(
+        context_, responder_.get_client(), plant_->get_definition(), part_id_,
+        time_,
+        std::bind_front(&PartTracer::handle_departure, shared_from_this()));
   }
 
   void handle_departure(const absl::StatusOr<plant::DepartureLookup>& lookup) {
-    if (!lookup.ok()) return handle_error(lookup.status());
-    const plant::DepartureLookup& departure = *lookup;
-    if (departure.time == kMinTime) {
-      return plant_->has_body_id_sensors ? search_first_version()
-                                         : search_orders();
+    if (!lookup.ok() && !absl::IsOutOfRange(lookup.status()))
+      return handle_error(lookup.status());
+    if (lookup.ok() && lookup->time != kMinTime) {
+      departure_ = *lookup;
+      if (is_departure_recorded(*plant_, part_id_))
+        return trace_departure(*lookup);
+      // An order may have used the ID again.
+      search_start_time_ = std::max(search_start_time_, lookup->time);
     }
+    search_entry();
+  }
+
+  void trace_departure(const plant::DepartureLookup& departure) {
     body_["departure"] = {
         {"time", format_time(departure.time)},
         {"object", context_.get_plant()->get_object_name(
@@ -222,64 +265,123 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
                    &PartTracer::append_location);
   }
 
-  // Without readers, orders give parts their IDs, and no directory exists.
-  void search_orders() {
-    query_plant(context_, responder_.get_client(), {.time = time_},
-                {"order_start", encode_record(part_id_)},
-                responder_.on_result<PlantAnswer>(
-                    [self = shared_from_this()](const PlantAnswer& answer) {
-                      const auto times = decode_records<Time>(answer.results);
-                      if (times.empty()) return self->search_first_version();
-                      const Time start_time = std::ranges::max(times);
-                      if (start_time == kMinTime)
-                        return self->continue_search();
-                      self->query_location({.time = start_time}, {},
-                                           &PartTracer::handle_entry);
-                    }));
-  }
-
-  void search_first_version() {
-    const pb::Genesis& genesis = context_.service.get_genesis();
-    const std::vector<Time> times = list_switch_times(genesis, kMinTime, time_);
-    if (genesis.model_version() > 1 || times.empty()) {
-      return handle_unknown_id(absl::NotFoundError(
-          fmt::format("part={} has not been in the plant through time={}",
-                      quote_text(id_), format_time(time_))));
-    }
-    time_ = absent_time_ = times.front() + 1;
-    continue_search();
-  }
-
-  // Bisects (`before`, `after`] for the time at which a source, which numbers
-  // its parts consecutively, released the part. Reads only that source's LP.
-  void find_entry(const plant::PartId& id, Time before, Time after) {
-    if (after - before == 1) {
-      return query_location({.time = after}, {}, &PartTracer::handle_entry);
-    }
-    const Time middle = std::midpoint(before, after);
-    query_plant(context_, responder_.get_client(), {.time = middle},
-                create_object_query(context_, "departures", id.get_origin()),
-                [=, self = shared_from_this()](
+  // Bisects for the exit if the part is present at `time`.
+  void probe_presence(Time time, std::function<void()> on_absence) {
+    query_plant(context_, responder_.get_client(), {.time = time},
+                {"part", id_},
+                [self = shared_from_this(), on_absence = std::move(on_absence)](
                     const absl::StatusOr<PlantAnswer>& answer) {
-                  if (!answer.ok() && !absl::IsOutOfRange(answer.status())) {
-                    return self->handle_error(answer.status());
-                  }
-                  const bool has_entered =
-                      answer.ok() &&
-                      decode_record<std::uint64_t>(answer->results.at(0)) >
-                          id.get_serial_number();
-                  self->find_entry(id, has_entered ? before : middle,
-                                   has_entered ? middle : after);
+                  if (!answer.ok()) return self->handle_error(answer.status());
+                  std::string location = std::ranges::max(answer->results);
+                  if (location.empty()) return on_absence();
+                  self->handle_probe(*answer, std::move(location));
                 });
   }
 
-  void handle_entry(const PlantAnswer& answer, std::string location) {
-    if (location.empty()) return continue_search();
-    handle_probe(answer, std::move(location));
+  void search_entry() {
+    if (!has_origin()) return search_version(time_);
+    find_entry(search_start_time_ - 1, time_);
+  }
+
+  // Bisects (`before`, `after`] for the time at which the entry of the part
+  // stopped being pending. Reads only the LP of its origin.
+  void find_entry(Time before, Time after) {
+    if (after - before == 1) {
+      return probe_presence(after, [this, before] {
+        if (before < search_start_time_) return search_version(time_);
+        // The part may have left the plant from its source.
+        probe_presence(before, [this] { search_version(time_); });
+      });
+    }
+    const Time middle = std::midpoint(before, after);
+    PlantQuery query =
+        create_object_query(context_, "part_entry", part_id_.get_origin());
+    query.argument = encode_record(part_id_);
+    query_plant(
+        context_, responder_.get_client(), {.time = middle}, std::move(query),
+        [=,
+         self = shared_from_this()](const absl::StatusOr<PlantAnswer>& answer) {
+          if (!answer.ok() && !absl::IsOutOfRange(answer.status())) {
+            return self->handle_error(answer.status());
+          }
+          const bool has_entered =
+              answer.ok() && !answer->results.at(0).empty();
+          self->find_entry(has_entered ? before : middle,
+                           has_entered ? middle : after);
+        });
+  }
+
+  // Searches the version of `time` through that time, and then the earlier
+  // ones.
+  void search_version(Time time) {
+    if (time < search_start_time_) {
+      if (has_later_records_) return finish_search();
+      return probe_presence(search_start_time_, [this] { finish_search(); });
+    }
+    load_plant_version(
+        context_, time,
+        responder_.on_result<SharedPlantVersion>(std::bind_front(
+            &PartTracer::handle_version, shared_from_this(), time)));
+  }
+
+  void handle_version(Time time, const SharedPlantVersion& version) {
+    if (!version->has_gates() &&
+        plant::has_departure_record(plant_->get_definition(), part_id_)) {
+      time_ = std::min(time_, time + 1);
+      return probe_presence(time_, [this] {
+        absent_time_ = time_;
+        continue_search();
+      });
+    }
+    const std::vector<Time> switch_times =
+        list_switch_times(context_.service.get_genesis(), kMinTime, time);
+    const Time previous_time =
+        switch_times.empty() ? kMinTime : switch_times.back();
+    const bool has_records = is_departure_recorded(*version, part_id_);
+    if (!std::exchange(has_later_records_, has_records) && has_records) {
+      return probe_presence(
+          time, [this, previous_time] { search_version(previous_time); });
+    }
+    if (has_records || has_origin()) return search_version(previous_time);
+    query_plant(context_, responder_.get_client(), {.time = time},
+                {"order_start", encode_record(part_id_)},
+                std::bind_front(&PartTracer::handle_orders, shared_from_this(),
+                                previous_time));
+  }
+
+  // `previous_time` is the end of the version before that of `answer`.
+  void handle_orders(Time previous_time,
+                     const absl::StatusOr<PlantAnswer>& answer) {
+    if (!answer.ok()) return handle_error(answer.status());
+    Time start_time = kMinTime;
+    Time next_time = previous_time;
+    for (const auto& lookup :
+         decode_records<OrderStartLookup>(answer->results)) {
+      start_time = std::max(start_time, lookup.start_time);
+      next_time = std::clamp(lookup.eviction_time, next_time, answer->time - 1);
+    }
+    if (start_time < search_start_time_) return search_version(next_time);
+    probe_presence(start_time,
+                   [this, next_time] { search_version(next_time); });
+  }
+
+  void finish_search() {
+    if (departure_) return trace_departure(*departure_);
+    // A reader may adopt a body some time after it has chosen the serial
+    // number.
+    if (!plant::has_departure_record(plant_->get_definition(), part_id_))
+      return continue_search();
+    const bool has_all_history =
+        search_start_time_ == context_.service.get_genesis().start_time();
+    handle_unknown_id(absl::NotFoundError(fmt::format(
+        "part={} has not been in the plant {}through time={}", quote_text(id_),
+        has_all_history ? ""
+                        : fmt::format("from history_start={} ",
+                                      format_time(search_start_time_)),
+        format_time(time_))));
   }
 
   void continue_search() {
-    const Time start_time = context_.service.get_genesis().start_time();
     Time time = 0;
     if (present_time_) {
       if (absent_time_ - *present_time_ <= kExitTimePrecision) {
@@ -290,10 +392,10 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     } else {
       const Duration lookback =
           std::max(kFirstLookback, 2 * (time_ - absent_time_));
-      if (absent_time_ == start_time || lookback > kMaxLookback) {
+      if (absent_time_ == search_start_time_ || lookback > kMaxLookback) {
         return send_not_found();
       }
-      time = std::max(start_time, time_ - lookback);
+      time = std::max(search_start_time_, time_ - lookback);
     }
     query_location({.time = time}, {}, &PartTracer::handle_probe);
   }
@@ -363,9 +465,13 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   const std::string id_;
   const TimeSelection selection_;
   const bool ignores_case_;
-  std::shared_ptr<const plant::PlantDefinition> plant_;
+  SharedPlantVersion plant_;
   plant::PartId part_id_;
-  bool has_departures_ = false;
+  std::optional<plant::DepartureLookup> departure_;
+  // No earlier time is searched.
+  Time search_start_time_ = 0;
+  // is_departure_recorded of the version that was searched last.
+  bool has_later_records_ = true;
   std::uint64_t limit_;
   json body_;
   // Newest first.
@@ -398,7 +504,7 @@ absl::Status get_part(ApiContext& context, HttpRequest& request,
 void add_part_routes(ApiContext& context) {
   register_snapshot_function(context, "part", locate_part,
                              {select_greatest_result});
-  register_snapshot_function(context, "departures", count_departures);
+  register_snapshot_function(context, "part_entry", check_part_entry);
   register_snapshot_function(context, "departure", look_up_departure);
   register_snapshot_function(context, "part_spelling", find_part_spelling,
                              {select_greatest_result});

@@ -61,6 +61,9 @@ struct PlantQuery {
   // Reads the state that the version switch at the query's time produced,
   // instead of the one that it migrated. Requires a later commit point.
   bool reads_migrated_state = false;
+  // The commit point of a recent answer, to read the same forecast. If that has
+  // been discarded, or for 0, the current forecast answers.
+  Time fork_time = 0;
 };
 
 // Returns a query of the LP of `object`, with `object` as the argument.

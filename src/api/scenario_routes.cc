@@ -331,6 +331,7 @@ void query_forecast(const ScenarioApi& api, Time time, const PlantQuery& query,
   message.set_function(query.function);
   message.set_argument(query.argument);
   message.set_time(time);
+  message.set_fork_time(query.fork_time);
   message.mutable_lps()->Add(query.lps.begin(), query.lps.end());
   api.scenarios.query_forecast(
       message, [api, time, query, done = std::move(done)](
