@@ -214,6 +214,21 @@ TEST(OrdersTest, BodyThatOnlyALaterReaderSeesGetsItsAttributes) {
   EXPECT_EQ(count_orders(live, OrderStatus::kPlanned), 1);
 }
 
+TEST(OrdersTest, OrderRecordsItsPartAndItsFirstSighting) {
+  TestPlant live(
+      format_order_line(R"({"name":"id","object":"store","kind":"body_id"})"));
+  live.run_until(kSecond).add_changes(format_orders(1, 2));
+  live.add_reading(30 * kSecond, "id", "V1");
+  live.run_until(kMinute);
+
+  std::map<std::uint64_t, bool> sightings;
+  visit_orders(StateView(live.get_bytes("in")), [&](const Order& order) {
+    EXPECT_TRUE(order.has_serial_number != 0);
+    sightings[order.serial_number] = order.is_sighted != 0;
+  });
+  EXPECT_THAT(sightings, ElementsAre(Pair(1, true), Pair(2, false)));
+}
+
 // The source "in" is blocked by its second part, and "other" never is.
 std::string format_two_source_plant() {
   return format_plant_file(
