@@ -216,18 +216,30 @@ void SourceTable::record_report(const std::string& source,
       (!report.watermark && !report.clock_time)) {
     return;
   }
-  const bool is_repeat =
+  const bool may_be_copy =
       report.watermark &&
-      !add_recent_watermark(*report.watermark, holder.recent_watermarks);
+      !add_recent_watermark(*report.watermark, holder.recent_watermarks) &&
+      *report.watermark <= holder.watermark &&
+      *report.watermark >= holder.watermark - kDelayedRequestLifetime;
   holder.clock_time = report.clock_time;
-  // A source that allows for more disorder lowers its watermarks, by up to
-  // kCurrentSourceLag.
+  // A source that allows for more disorder lowers its watermarks, but they stay
+  // current.
+  const Duration tolerance = report.is_unregistered ? 0 : kCurrentSourceLag;
   if (report.clock_time && holder.has_reported &&
-      *report.clock_time < holder.watermark - kCurrentSourceLag) {
-    if (is_repeat) return;
-    return detect_regression(holder, *report.clock_time, running_time);
+      *report.clock_time < holder.watermark - tolerance) {
+    return detect_regression(holder, *report.clock_time, may_be_copy,
+                             running_time);
   }
-  holder.regression.reset();
+  // A clock with aligned timestamps repeats its watermarks after a step back.
+  // Unlike a series of delayed copies, its series continues with new ones.
+  if (holder.regression && holder.regression->is_sustained &&
+      report.clock_time && report.is_unregistered) {
+    detect_regression(holder, *report.clock_time, may_be_copy, running_time);
+    if (holder.regression && !holder.regression->is_sustained)
+      holder.regression.reset();
+  } else {
+    holder.regression.reset();
+  }
   if (report.watermark && *report.watermark >= holder.watermark) {
     holder.has_advanced |= *report.watermark > holder.watermark;
     holder.has_reported = true;
@@ -359,7 +371,7 @@ void SourceTable::resume_hold(Holder& holder, Time running_time) {
 // timestamps in any order. A clock that stepped back produces a series that
 // advances in real time below the watermark.
 void SourceTable::detect_regression(Holder& holder, Time clock_time,
-                                    Time running_time) {
+                                    bool may_be_copy, Time running_time) {
   const Duration offset = clock_time - running_time;
   std::optional<Regression>& series = holder.regression;
   if (!series || clock_time <= series->last_clock_time ||
@@ -370,11 +382,14 @@ void SourceTable::detect_regression(Holder& holder, Time clock_time,
   if (series->count == 0 ||
       running_time - series->count_time >= kBurstDuration) {
     ++series->count;
+    series->original_count += may_be_copy ? 0 : 1;
     series->count_time = running_time;
   }
-  holder.has_clock_regressed =
+  series->is_sustained =
       series->count >= kRegressionCount &&
       running_time - series->start_time >= kRegressionDuration;
+  holder.has_clock_regressed =
+      series->is_sustained && series->original_count >= kRegressionCount;
 }
 
 Duration SourceTable::take_wait_duration(Holder& holder,

@@ -119,7 +119,8 @@ class SourceTable {
   std::vector<pb::SourceStatus> get_statuses(Time now) const;
 
  private:
-  // An unbroken, advancing series of timestamps below Holder::watermark.
+  // An unbroken, advancing series of timestamps that starts below
+  // Holder::watermark.
   struct Regression {
     Time start_time;
     // The first timestamp minus start_time.
@@ -128,6 +129,10 @@ class SourceTable {
     int count;
     // The running time of the last report that counted.
     Time count_time;
+    // The part of `count` that cannot be delayed copies of earlier requests.
+    int original_count;
+    // Whether the series is too long and regular to be a coincidence.
+    bool is_sustained;
   };
   // A holder that is too far behind must reduce `own_lag` before `deadline`,
   // which is a Holder::own_time.
@@ -195,7 +200,7 @@ class SourceTable {
   // Returns the part of the time since the last evaluation that is excused.
   Duration take_wait_duration(Holder& holder, Time running_time) const;
   static void detect_regression(Holder& holder, Time clock_time,
-                                Time running_time);
+                                bool may_be_copy, Time running_time);
   // Returns whether `holder` may go on holding.
   bool evaluate_hold(Holder& holder, Duration max_hold, Time now,
                      Time running_time) const;

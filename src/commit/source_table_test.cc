@@ -22,8 +22,13 @@ class SourceTableTest : public testing::Test {
                  const std::function<Time(Time)>& get_watermark = {}) {
     for (; now_ < end_time; now_ += kFlushInterval) {
       if (get_watermark) {
-        table_.record_report("gateway",
-                             {get_watermark(now_), get_watermark(now_)}, now_);
+        const Time time = get_watermark(now_);
+        table_.record_report(
+            "gateway",
+            {.watermark = time,
+             .clock_time = time,
+             .is_unregistered = time < now_ - kCurrentSourceLag},
+            now_);
       }
       table_.expire_holders(now_, now_);
     }
@@ -136,7 +141,7 @@ TEST_F(SourceTableTest, TwoBurstsOfDelayedRequestsAreNoClockStep) {
   run_until(100 * kSecond, [](Time now) { return now; });
   for (const Time arrival_time : {now_, now_ + 600 * kMillisecond}) {
     for (const Time time :
-         {arrival_time - kSecond, arrival_time - kSecond + 1}) {
+         {arrival_time - 4 * kSecond + 1, arrival_time - 4 * kSecond + 2}) {
       table_.record_report("gateway", {time, time}, arrival_time);
     }
   }
@@ -186,6 +191,31 @@ TEST_F(SourceTableTest, EvenlyDelayedDuplicatesAreNoClockStep) {
   run_until(10 * kSecond, [](Time now) { return now; });
   run_until(15 * kSecond, [](Time now) { return now - 8 * kSecond; });
   EXPECT_EQ(get_state(), "behind");
+}
+
+TEST_F(SourceTableTest, BacklogAfterDelayedDuplicatesIsNoClockStep) {
+  run_until(10 * kSecond, [](Time now) { return now; });
+  run_until(15 * kSecond, [](Time now) { return now - 5 * kSecond; });
+  run_until(20 * kSecond, [](Time now) { return 2 * now - 20 * kSecond; });
+  EXPECT_EQ(get_state(), "current");
+}
+
+TEST_F(SourceTableTest, SmallClockStepEndsAHoldThatIsNoLongerCurrent) {
+  run_until(10 * kSecond, [](Time now) { return now - kSecond; });
+  run_until(11 * kSecond, [](Time now) { return now - 2250 * kMillisecond; });
+  EXPECT_EQ(get_state(), "wrong_clock");
+}
+
+TEST_F(SourceTableTest, RepeatedWatermarksThatNewOnesContinueAreAClockStep) {
+  run_until(10 * kSecond, [](Time now) { return now; });
+  run_until(19 * kSecond, [](Time now) { return now - 8 * kSecond; });
+  EXPECT_EQ(get_state(), "wrong_clock");
+}
+
+TEST_F(SourceTableTest, RepeatedWatermarksBeyondAnyDelayAreAClockStep) {
+  run_until(20 * kSecond, [](Time now) { return now + 12 * kSecond; });
+  run_until(21 * kSecond, [](Time now) { return now; });
+  EXPECT_EQ(get_state(), "wrong_clock");
 }
 
 }  // namespace

@@ -265,6 +265,12 @@ void ReadingRouter::finish_submission(
         fmt::format("node {} cannot reach the cluster", context_.get_index()),
         [this, submission] { finish_submission(submission); });
   }
+  // The hold may have expired while the request waited for the cluster.
+  if (has_watermark(batch) && !view_.holders.contains(batch.source) &&
+      registrar_.is_current(submission->hold.watermark()) &&
+      !std::exchange(submission->is_registration_repeated, true)) {
+    return start_submission(submission);
+  }
   const SourceReport report{
       .watermark = batch.get_watermark(),
       .clock_time = batch.watermark ? batch.watermark

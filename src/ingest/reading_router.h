@@ -54,6 +54,7 @@ class ReadingRouter {
     std::vector<bool> is_decided;
     // Its only primary has the watermark.
     bool is_watermark_forwarded = false;
+    bool is_registration_repeated = false;
     // As in SourceReport.
     bool is_unregistered = true;
     // As in SourceReport. Empty while the source is being registered.

@@ -117,6 +117,25 @@ TEST_F(HoldFaultTest, ANodeThatMissedAnExpiryRegistersTheSourceAgain) {
   expect_hold(watermark);
 }
 
+TEST_F(HoldFaultTest, ARequestThatWaitedInACutOffNodeRegistersTheSourceAgain) {
+  for (const bool has_reading : {false, true}) {
+    ScriptedCluster& cluster = start_cluster();
+    ASSERT_TRUE(send_watermark(3, cluster.get_time()).ok());
+    cluster.get_network().cut_links(3, {0, 1, 2, 4});
+    cluster.run_for(3 * kSecond);
+    while (read_source_state() != "expired") {
+      ASSERT_FALSE(send_watermark(3, cluster.get_time()).ok());
+    }
+    const Time watermark = cluster.get_time() + kSecond;
+    IngestBatch batch{.source = "gateway", .watermark = watermark};
+    if (has_reading) batch.readings = {{watermark + kSecond, 1}};
+    const auto result = submit_batch(3, batch);
+    cluster.get_network().heal_links();
+    ASSERT_TRUE(cluster.wait_for_result(result).ok());
+    expect_hold(watermark);
+  }
+}
+
 TEST_F(HoldFaultTest, CommitContinuesWhileSourcesRegister) {
   ScriptedCluster& cluster = start_cluster();
   for (int index = 0; index < 1500; ++index) {
