@@ -192,7 +192,8 @@ void CommitDriver::control_flow(const pb::FlowReport& report) {
 void CommitDriver::handle_grants(const pb::GrantBatch& batch) {
   for (const pb::Grant& grant : batch.grants()) record_grant(grant);
   for (const pb::AdmittedWatermark& watermark : batch.watermarks()) {
-    sources_.record_admitted_watermark(watermark.source(), watermark.time());
+    sources_.record_admitted_watermark(watermark.source(), watermark.time(),
+                                       watermark.source_version());
   }
   advance_round();
 }

@@ -30,10 +30,12 @@ void GrantRelay::add_grant(const pb::Grant& grant) {
   *(older == grants.end() ? grants.Add() : &*older) = grant;
 }
 
-void GrantRelay::add_watermark(const std::string& source, Time time) {
+void GrantRelay::add_watermark(const std::string& source, Time time,
+                               std::uint64_t source_version) {
   pb::AdmittedWatermark& watermark = *get_unsent_batch().add_watermarks();
   watermark.set_source(source);
   watermark.set_time(time);
+  watermark.set_source_version(source_version);
 }
 
 void GrantRelay::flush_batch() {

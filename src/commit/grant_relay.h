@@ -16,7 +16,8 @@ class GrantRelay {
   void add_grant(const pb::Grant& grant);
   // Requires: the readings of `source` through `time` are durable, or were
   // decided by their primaries in the epoch of the view.
-  void add_watermark(const std::string& source, Time time);
+  void add_watermark(const std::string& source, Time time,
+                     std::uint64_t source_version = 0);
 
   // Call before each Messenger::flush_messages.
   void flush_batch();

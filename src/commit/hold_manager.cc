@@ -61,8 +61,9 @@ void HoldManager::start_epoch() {
       proposer_.get_commit_time(), context_.get_running_time());
   if (!proposer_.get_value().has_lowest_watermark()) return;
   for (const std::string& source : state.sources()) {
-    sources_.record_admitted_watermark(
-        source, proposer_.get_value().lowest_watermark());
+    sources_.record_admitted_watermark(source,
+                                       proposer_.get_value().lowest_watermark(),
+                                       state.source_version());
   }
 }
 
@@ -76,6 +77,11 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
   for (const pb::HoldRequest::Entry& entry : request.entries()) {
     const std::string& source = entry.source();
     if (std::binary_search(holders.begin(), holders.end(), source)) {
+      // The watermark may belong to an earlier hold.
+      if (may_precede_close(entry)) {
+        result.add_aborted_sources(source);
+        continue;
+      }
       // The hold must not expire before the request's report arrives.
       sources_.record_report(source, {.wait_duration = kUndecidedWaitDuration},
                              now);
@@ -109,20 +115,27 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
 bool HoldManager::refuse_closed_source(const pb::HoldRequest::Entry& entry,
                                        pb::HoldReply& reply) const {
   bool is_closed = sources_.precedes_close(entry, proposer_.get_ballot());
-  bool may_precede_close = false;
   for (const pb::SourceClose& close : proposer_.get_state().source_closes()) {
     if (close.source() != entry.source()) continue;
     is_closed |=
         close.time() >= clock_.get_bounded_time() - kDelayedRequestLifetime &&
         std::ranges::count(close.watermarks(), entry.watermark()) > 0;
-    may_precede_close |= entry.arrival_time() < close.time();
   }
+  const bool is_aborted = may_precede_close(entry);
   if (is_closed) {
     reply.add_closed_sources(entry.source());
-  } else if (may_precede_close) {
+  } else if (is_aborted) {
     reply.add_aborted_sources(entry.source());
   }
-  return is_closed || may_precede_close;
+  return is_closed || is_aborted;
+}
+
+bool HoldManager::may_precede_close(const pb::HoldRequest::Entry& entry) const {
+  return std::ranges::any_of(proposer_.get_state().source_closes(),
+                             [&entry](const pb::SourceClose& close) {
+                               return entry.arrival_time() < close.time() &&
+                                      close.source() == entry.source();
+                             });
 }
 
 void HoldManager::close_source(const std::string& source,

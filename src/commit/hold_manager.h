@@ -46,6 +46,7 @@ class HoldManager {
   // its source to `reply`.
   bool refuse_closed_source(const pb::HoldRequest::Entry& entry,
                             pb::HoldReply& reply) const;
+  bool may_precede_close(const pb::HoldRequest::Entry& entry) const;
   void apply_pending_closes();
   void store_future_watermarks();
   void write_sources(absl::FunctionRef<void(pb::ControlState&)> update_holders,

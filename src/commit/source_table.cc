@@ -178,9 +178,11 @@ bool SourceTable::precedes_close(const pb::HoldRequest::Entry& request,
 }
 
 void SourceTable::record_admitted_watermark(const std::string& source,
-                                            Time watermark) {
+                                            Time watermark,
+                                            std::uint64_t source_version) {
   if (const auto holder = holders_.find(source);
-      holder != holders_.end() && watermark > holder->second.limit) {
+      holder != holders_.end() && source_version >= holder->second.version &&
+      watermark > holder->second.limit) {
     add_recent_watermark(watermark, holder->second.recent_watermarks);
     set_limit(*holder, watermark);
   }

@@ -89,7 +89,8 @@ class SourceTable {
   }
 
   // Raises the limit of a holder until the next reset_sources.
-  void record_admitted_watermark(const std::string& source, Time watermark);
+  void record_admitted_watermark(const std::string& source, Time watermark,
+                                 std::uint64_t source_version);
   void record_report(const std::string& source, const SourceReport& report,
                      Time running_time);
 

@@ -54,7 +54,8 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                                      message.resends_quality_changes(),
                                      message.is_ordered_by_arrival()},
                   .source = message.source(),
-                  .is_whole_batch = message.is_whole_batch()};
+                  .is_whole_batch = message.is_whole_batch(),
+                  .source_version = message.source_version()};
   if (message.has_watermark()) request.watermark = message.watermark();
   request.revision = message.revision();
   AdmissionQueue::Request queued{
@@ -183,7 +184,8 @@ void PrimaryAdmission::decide_readings(
   // not be durable.
   if (request.watermark && request.is_whole_batch &&
       request.deferred_positions.empty()) {
-    grant_relay_.add_watermark(request.source, *request.watermark);
+    grant_relay_.add_watermark(request.source, *request.watermark,
+                               request.source_version);
   }
 
   request.awaited_count += lookups.size();

@@ -80,6 +80,7 @@ class PrimaryAdmission {
     std::string source;
     std::optional<Time> watermark;
     bool is_whole_batch = false;
+    std::uint64_t source_version = 0;
     // The new readings that wait for the revocation of a grant.
     std::vector<std::size_t> deferred_positions;
     std::vector<Resend> resends;

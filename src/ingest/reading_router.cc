@@ -184,6 +184,7 @@ void ReadingRouter::send_part(Part part) {
   const IngestBatch& batch = part.submission->batch;
   if (has_watermark(batch)) {
     request.set_watermark(batch.get_watermark().value_or(kMinTime));
+    request.set_source_version(part.submission->source_version.value_or(0));
     request.set_is_whole_batch(part.positions.size() == batch.readings.size());
     part.submission->is_watermark_forwarded |= request.is_whole_batch();
   }
@@ -282,7 +283,8 @@ void ReadingRouter::finish_submission(
   }
   if (has_watermark(batch) && !submission->is_watermark_forwarded) {
     grant_relay_.add_watermark(batch.source,
-                               report.watermark.value_or(kMinTime));
+                               report.watermark.value_or(kMinTime),
+                               report.source_version);
   }
   submission->result.commit_point = view_.commit_point.time();
   call_once(submission->done, std::move(submission->result));

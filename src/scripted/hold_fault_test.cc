@@ -90,6 +90,24 @@ TEST_F(HoldFaultTest, ARequestInAPausedNodeDoesNotUndoAClose) {
   EXPECT_EQ(read_source_state(), "");
 }
 
+TEST_F(HoldFaultTest, ARequestFromBeforeACloseDoesNotAdvanceTheNextHold) {
+  // Node 3 needs no registration if it got the first watermark.
+  for (const NodeIndex first_node : {2, 3}) {
+    ScriptedCluster& cluster = start_cluster();
+    const Time future_time = cluster.get_time() + 30 * kSecond;
+    ASSERT_TRUE(send_watermark(first_node, future_time - 1).ok());
+    cluster.get_network().cut_links(3, {0, 1, 2, 4});
+    submit_batch(3, {.source = "gateway",
+                     .watermark = future_time,
+                     .readings = {{future_time, 1}}});
+    cluster.run_for(kSecond);
+    ASSERT_TRUE(close_source().ok());
+    const Time watermark = send_heartbeat();
+    cluster.get_network().heal_links();
+    expect_hold(watermark);
+  }
+}
+
 TEST_F(HoldFaultTest, ARepeatedRequestDoesNotUndoACloseAfterAFailover) {
   ScriptedCluster& cluster = start_cluster();
   const Time watermark = cluster.get_time() + 2 * kSecond;
