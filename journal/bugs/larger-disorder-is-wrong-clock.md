@@ -5,5 +5,5 @@
 - **Cause.** Any series of timestamps that advanced in real time below the watermark counted as a clock step.
 - **Fix.** It must be over 2 s below, and repeats of the source's last 128 watermarks do not count.
 - **Test.** `SourceTableTest.LargerDisorderIsNoClockStep` and `EvenlyDelayedDuplicatesAreNoClockStep`.
-- **Cost.** Up to 1 KiB for each holder on the coordinator. A clock that steps back by under 2 s keeps its hold.
+- **Cost.** Up to 1 KiB for each holder on the coordinator. The rule hid real steps; see [aligned_clock_step_keeps_hold](aligned_clock_step_keeps_hold.md).
 - **Limit.** Copies that are evenly delayed by over 2 s and over 128 requests still end the hold.
