@@ -233,7 +233,13 @@ bool HoldManager::add_status(pb::ClusterStatus& status) const {
         format_time(*stepped)));
   }
   bool is_current = !stepped;
+  const auto& holders = proposer_.get_state().sources();
   for (pb::SourceStatus& source : sources_.get_statuses(status.now())) {
+    // Until start_epoch, sources_ is that of this node's last tenure.
+    if (source.holding() &&
+        !std::binary_search(holders.begin(), holders.end(), source.name())) {
+      continue;
+    }
     is_current &= !source.holding() || source.state() == "current";
     if (source.state() == "wrong_clock") {
       status.add_warnings(fmt::format(

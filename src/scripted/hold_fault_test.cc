@@ -119,6 +119,25 @@ TEST_F(HoldFaultTest, ARepeatedRequestDoesNotUndoACloseAfterAFailover) {
   EXPECT_EQ(read_source_state(), "");
 }
 
+TEST_F(HoldFaultTest, AReturningCoordinatorListsNoClosedSource) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat();
+  for (const NodeIndex coordinator : {0, 1, 2}) {
+    cluster.get_machine(coordinator).is_paused = true;
+    cluster.run_for(2 * kSecond);
+    cluster.get_machine(coordinator).is_paused = false;
+    cluster.run_for(3 * kSecond);
+    ASSERT_TRUE(close_source().ok());
+  }
+  // Node 0 is elected again, and its recovery waits for node 4.
+  cluster.stop_nodes({3});
+  cluster.get_machine(4).is_paused = true;
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(read_source_state(), "");
+    cluster.run_for(10 * kMillisecond);
+  }
+}
+
 TEST_F(HoldFaultTest, ANodeThatMissedAnExpiryRegistersTheSourceAgain) {
   ScriptedCluster& cluster = start_cluster();
   ASSERT_TRUE(send_watermark(3, cluster.get_time()).ok());
