@@ -19,6 +19,8 @@ struct QualityColumn {
       codes.convention == QualityCodes::Convention::kUnknown;
   // Whether a cell is 192, the good quality of OPC DA.
   bool has_opc_da_code = false;
+  // Whether it is one of several, and the header does not show its tag.
+  bool has_ambiguous_tag = false;
 };
 
 // The roles of the columns of a historian's export.

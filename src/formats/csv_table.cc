@@ -33,6 +33,7 @@ struct RowParser {
         cells.empty() && terminator == '\n' && self.last_terminator == '\r';
     self.last_terminator = terminator;
     if (is_second_half_of_crlf) return;
+    self.row.column_count = cells.size();
     while (!cells.empty() && cells.back().empty()) cells.pop_back();
     if (!cells.empty()) self.handle_row(self.row);
     cells.clear();

@@ -24,6 +24,8 @@ struct CsvRow {
   std::size_t number = 0;
   // Without surrounding spaces. The last cell is not empty.
   std::vector<std::string> cells;
+  // Includes the empty cells at the end of the row.
+  std::size_t column_count = 0;
 };
 
 struct CsvHeader {

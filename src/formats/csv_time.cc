@@ -129,7 +129,7 @@ absl::StatusOr<absl::CivilSecond> convert_to_civil(const TimeFields& fields,
   const bool is_month_first =
       absl::ascii_isalpha(fields.first[0]) ||
       (starts_with_day_and_month(fields) && format.date_order == "mdy" &&
-       (needs_date_order(fields) || !format.is_date_order_inferred));
+       (needs_date_order(fields) || !format.has_dmy_dotted_dates));
   const std::string& year_text = is_year_first ? fields.first : fields.third;
   const int year = parse_digits(year_text) + (year_text.size() == 2 ? 2000 : 0);
   const int month = parse_month(is_month_first ? fields.first : fields.second);
@@ -229,6 +229,12 @@ bool is_calendar_time(std::string_view cell) {
 }
 
 void infer_date_order(std::string_view cell, TimeFormat& format) {
+  if (format.date_order == "mdy" && cell.find('.') == 2) {
+    const std::optional<TimeFields> fields = split_time(cell);
+    format.has_dmy_dotted_dates |=
+        fields && starts_with_day_and_month(*fields) &&
+        parse_digits(fields->first) > 12 && parse_digits(fields->second) <= 12;
+  }
   if (!format.date_order.empty() || cell.find_first_of("/- ") > 2) return;
   const std::optional<TimeFields> fields = split_time(cell);
   if (!fields || !needs_date_order(*fields)) return;
@@ -236,7 +242,7 @@ void infer_date_order(std::string_view cell, TimeFormat& format) {
   const bool is_second_day = parse_digits(fields->second) > 12;
   if (is_first_day != is_second_day) {
     format.date_order = is_first_day ? "dmy" : "mdy";
-    format.is_date_order_inferred = true;
+    format.has_dmy_dotted_dates = true;
   }
 }
 

@@ -19,14 +19,15 @@ struct TimeFormat {
   std::string unit;
   // "dmy" or "mdy", for numeric dates that end with the year.
   std::string date_order;
-  // An inferred order does not apply to dates with points, which are "dmy".
-  bool is_date_order_inferred = false;
+  // Whether dates with points are "dmy", regardless of `date_order`.
+  bool has_dmy_dotted_dates = false;
 };
 
 // Whether `cell` has the syntax of a date with a time of day.
 bool is_calendar_time(std::string_view cell);
 
 // Sets format.date_order, if it is empty and `cell` allows only one.
+// That, or a date such as 24.12.2027, also sets format.has_dmy_dotted_dates.
 void infer_date_order(std::string_view cell, TimeFormat& format);
 
 // Parses a timestamp without rounding; only Excel serials are rounded, to their

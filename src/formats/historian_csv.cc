@@ -1,7 +1,9 @@
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <map>
+#include <span>
 
 #include "absl/container/flat_hash_set.h"
 #include "base/status.h"
@@ -33,6 +35,27 @@ bool is_numeric_cell(std::string_view cell) {
   return cell.find_first_of("0123456789") != std::string_view::npos &&
          cell.find_first_not_of("0123456789-:.,/+ TZ") ==
              std::string_view::npos;
+}
+
+// Returns nothing unless `cell` is a decimal number, with an optional unit.
+std::optional<std::size_t> count_integer_digits(std::string_view cell) {
+  static const RE2 kNumber(R"([-+]?(\d+)(?:[.,]\d+)?\D*)");
+  std::string digits;
+  if (!RE2::FullMatch(std::string(cell), kNumber, &digits)) return std::nullopt;
+  return digits.size();
+}
+
+// A cycle time such as "55" is no timestamp in the notation of `time_cell`.
+bool is_possible_timestamp(std::string_view cell, std::string_view time_cell) {
+  const std::optional<std::size_t> digit_count = count_integer_digits(cell);
+  if (digit_count) return digit_count == count_integer_digits(time_cell);
+  return cell.find_first_of("0123456789") != std::string_view::npos;
+}
+
+absl::Status create_repeated_quality_error() {
+  return absl::InvalidArgumentError(
+      "a repeated quality column must follow exactly one tag; name it \"TAG "
+      "Quality\"");
 }
 
 class HistorianReader {
@@ -152,6 +175,7 @@ class HistorianReader {
 
   // Finds "time", "time.1" and "TAG time" beside the column "time".
   void find_repeated_time_columns() {
+    if (layout_.value && !fields_.time.empty()) return;
     const absl::flat_hash_set<std::string> names(header_.names.begin(),
                                                  header_.names.end());
     for (const auto used : {layout_.time, layout_.date, layout_.milliseconds}) {
@@ -163,7 +187,7 @@ class HistorianReader {
         const bool has_same_name =
             name.substr(0, name.find_last_not_of("0123456789_.") + 1) ==
                 used_name ||
-            (name.substr(separator + 1) == used_name &&
+            (!layout_.value && name.substr(separator + 1) == used_name &&
              names.contains(name.substr(0, separator)));
         if (has_same_name && column != used &&
             header_.units[column] == header_.units[*used] &&
@@ -180,6 +204,10 @@ class HistorianReader {
     for (const auto& [column, used] : repeated_times_) {
       const std::string_view cell = row.get_cell(column);
       if (cell.empty() || cell == row.get_cell(used)) continue;
+      if (used != layout_.milliseconds &&
+          !is_possible_timestamp(cell, row.get_cell(used))) {
+        continue;
+      }
       collector_.add_fatal_error(
           column, absl::InvalidArgumentError(
                       fmt::format("\"{:.60}\" differs from the time in column "
@@ -246,14 +274,26 @@ class HistorianReader {
     auto tag = tag_columns.begin();
     for (const QualityColumn& quality : qualities) {
       if (std::ranges::lower_bound(tag_columns, quality.column) - tag != 1) {
-        return collector_.add_fatal_error(
-            quality.column, absl::InvalidArgumentError(
-                                "a repeated quality column must follow exactly "
-                                "one tag; name it \"TAG Quality\""));
+        return add_ambiguous_qualities(
+            std::span(qualities).subspan(tag - tag_columns.begin()));
       }
       const auto value =
           std::ranges::find(value_columns_, *tag++, &ValueColumn::column);
       if (value != value_columns_.end()) value->qualities.push_back(quality);
+    }
+  }
+
+  // A column "Status" may hold machine states, so only a bad quality in it is
+  // an error.
+  void add_ambiguous_qualities(std::span<const QualityColumn> qualities) {
+    using Convention = QualityCodes::Convention;
+    for (const QualityColumn& quality : qualities) {
+      if (quality.codes.convention != Convention::kNames &&
+          quality.codes.convention != Convention::kNamesOrOpcUa) {
+        return collector_.add_fatal_error(quality.column,
+                                          create_repeated_quality_error());
+      }
+      layout_.qualities.emplace_back(quality).has_ambiguous_tag = true;
     }
   }
 
@@ -491,6 +531,12 @@ class HistorianReader {
   bool apply_quality(const CsvRow& row, const QualityColumn& quality,
                      Sample& sample) {
     const std::string_view cell = row.get_cell(quality.column);
+    if (quality.has_ambiguous_tag &&
+        !parse_is_good_quality(cell, quality.codes).value_or(false)) {
+      collector_.add_fatal_error(quality.column,
+                                 create_repeated_quality_error());
+      return false;
+    }
     if (!cell.empty() && !quality.codes.is_quality(cell)) {
       if (quality.has_opc_da_code && is_numeric_cell(cell) &&
           !parse_is_good_quality(cell, {QualityCodes::Convention::kOpcDa})
@@ -526,9 +572,9 @@ class HistorianReader {
       has_quality |= !text.empty() && quality.codes.is_quality(text);
     }
     // With a good quality, an empty ID and the alarm text "None" are values.
-    if (cell.empty()) {
-      sample.is_good &= has_quality &&
-                        collector_.has_sensor_kind(sensor, SensorKind::kBodyId);
+    const bool is_id = collector_.has_sensor_kind(sensor, SensorKind::kBodyId);
+    if (cell.empty() || (is_id && canonicalize_name(cell) == "null")) {
+      sample.is_good &= has_quality && is_id;
     } else if (has_quality &&
                collector_.has_sensor_kind(sensor, SensorKind::kFault) &&
                canonicalize_name(cell) == "none") {

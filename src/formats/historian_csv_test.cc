@@ -447,5 +447,42 @@ TEST_F(HistorianCsvTest, MtconnectTextMayContainQuotationMarks) {
   }
 }
 
+TEST_F(HistorianCsvTest, SqlNullWithoutAQualityIsABadIdReading) {
+  EXPECT_THAT(parse_text("time,tag,value\n$0,seal.body,NULL"),
+              ElementsAre("seal.body@0=null"));
+}
+
+TEST_F(HistorianCsvTest, OtherColumnsMayEndWithTime) {
+  options.tag_map = create_tag_map("a,a\nCycle,a\n*,");
+
+  for (const std::string text :
+       {"time,Cycle,Cycle Time\n$0,1,55.5\n$1,,NULL",
+        "time,tag,value,order,order_time\n$0,a,1,A,$1"}) {
+    EXPECT_THAT(parse_text(text), ElementsAre("a@0=1")) << text;
+  }
+  EXPECT_THAT(parse_text("time (s),a,a time (s)\n1799301600,1,1799301601"),
+              ElementsAre(HasSubstr("row 2, column C")));
+  options.fields = {.time = "time"};
+  EXPECT_THAT(parse_text("time,time2,tag,value\n$0,$1,a,1"),
+              ElementsAre("a@0=1"));
+}
+
+TEST_F(HistorianCsvTest, RepeatedStatusIsAmbiguousOnlyWithABadQuality) {
+  const std::string text =
+      "time,a,weld.b,Status,weld.current,Status\n$0,1,,RUN,3,";
+
+  EXPECT_THAT(parse_text(text + "RUN"),
+              ElementsAre("a@0=1", "weld.current@0=3"));
+  EXPECT_THAT(parse_text(text + "BadTimeout"),
+              ElementsAre(HasSubstr("row 2, column F")));
+}
+
+TEST_F(HistorianCsvTest, DottedDatesMayShowAnotherOrderThanTheDeclaredOne) {
+  options.time_format.date_order = "mdy";
+
+  EXPECT_THAT(parse_text("time,a\n07.01.2027 07:00,1\n13.01.2027 07:00,2"),
+              ElementsAre("a@0=1", "a@518400000=2"));
+}
+
 }  // namespace
 }  // namespace twinwarp

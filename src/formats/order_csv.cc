@@ -77,11 +77,14 @@ absl::StatusOr<nlohmann::json> convert_order_cell(const std::string& field,
   return absl::InvalidArgumentError("yes, no, true, false, 1 or 0");
 }
 
-// A column "ID" beside "VIN" may be a row number.
-absl::Status check_id_columns(const CsvHeader& header) {
+// An integer in a column "ID" beside "VIN" may be a row number.
+absl::Status check_id_columns(const CsvRow& row, const CsvHeader& header) {
   const auto id = header.find_column({"id"});
   const auto body_id = header.find_column({"body_id", "vin"});
-  if (!id || !body_id) return absl::OkStatus();
+  if (!id || !body_id || row.get_cell(*id) == row.get_cell(*body_id) ||
+      !parse_sequence_cell(std::string(row.get_cell(*id)))) {
+    return absl::OkStatus();
+  }
   return absl::InvalidArgumentError(fmt::format(
       "{}: may be the body's ID, and so may column {}; start the name of one "
       "with # to ignore it",
@@ -98,16 +101,18 @@ absl::StatusOr<bool> is_total_row(
   if (first == row.cells.end() || !is_total_label(*first)) return false;
   const std::size_t label_column = first - row.cells.begin();
   if (row.get_cell(columns.at("id")).empty()) return true;
-  std::size_t cell_count = 0;
+  static const RE2 kLetter(R"(\pL)");
+  bool is_complete = false;
   bool has_text = false;
   for (const auto& [field, column] : columns) {
     if (column == label_column) return true;
-    if (row.get_cell(column).empty()) continue;
-    ++cell_count;
-    has_text |= !parse_sequence_cell(row.cells[column]);
+    if (row.get_cell(column).empty() || field == "id") continue;
+    const bool is_valid = convert_order_cell(field, row.cells[column]).ok();
+    is_complete |= is_valid && (field == "sequence" || field == "cancel");
+    has_text |= is_valid && RE2::PartialMatch(row.cells[column], kLetter);
   }
-  if (cell_count == 1) return true;
   if (has_text) return false;
+  if (!is_complete) return true;
   return absl::InvalidArgumentError(
       fmt::format("{}: the row \"{}\" may be a sum or an order; remove the row "
                   "or that cell",
@@ -129,14 +134,14 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
   const CsvHeader& header = *found;
   const auto columns = find_order_columns(header);
   TWINWARP_RETURN_IF_ERROR(check_other_columns(header, columns));
-  TWINWARP_RETURN_IF_ERROR(check_id_columns(header));
   nlohmann::json orders = nlohmann::json::array();
   absl::Status status;
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(text, header, [&](const CsvRow& row) {
     const absl::StatusOr<bool> is_total = is_total_row(row, header, columns);
     status.Update(is_total.status());
     if (!status.ok() || *is_total) return;
-    if (row.cells.size() > header.names.size()) {
+    status.Update(check_id_columns(row, header));
+    if (row.cells.size() > header.row.column_count) {
       return status.Update(absl::InvalidArgumentError(
           header.describe_cell(row.number, row.cells.size() - 1) +
           ": the row has more cells than the header; name the column, or quote "

@@ -55,5 +55,23 @@ TEST(OrderCsvTest, AmbiguousTablesAreErrors) {
   }
 }
 
+TEST(OrderCsvTest, IgnoresTotalRowsAndOtherColumns) {
+  for (const char* text :
+       {"No,id,seq,model,color\n1,V1,1,suv,red\nTotal,1,-,-,-\nTotal,1,,1,1",
+        "id,seq,model,color,\nV1,1,suv,red,rush",
+        "id,vin,seq,model,color\nV1,WVW1,1,suv,red"}) {
+    const auto orders = parse_order_csv(text);
+    ASSERT_TRUE(orders.ok()) << orders.status();
+    EXPECT_EQ(*orders, *parse_order_csv("id,seq,model,color\nV1,1,suv,red"));
+  }
+}
+
+TEST(OrderCsvTest, TotalRowWithTextInTheIdColumnIsNoOrder) {
+  EXPECT_THAT(parse_order_csv("Notes,id,seq\n,V1,1\nTotal,orders,1")
+                  .status()
+                  .ToString(),
+              testing::HasSubstr("row 3, column A"));
+}
+
 }  // namespace
 }  // namespace twinwarp
