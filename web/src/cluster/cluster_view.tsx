@@ -25,6 +25,7 @@ interface StatusProps {
 
 function ClusterSummary({ status, isStale }: StatusProps): VNode {
   const { nodes } = status;
+  const hasPlacement = nodes.length > 0;
   const activeCount = nodes.filter(({ state }) => state === "active").length;
   const formatConfirmed = (count: number): string =>
     status.confirmed ? formatNumber(count) : UNKNOWN;
@@ -38,10 +39,12 @@ function ClusterSummary({ status, isStale }: StatusProps): VNode {
           ],
           [
             "Active nodes",
-            isStale ? UNKNOWN : `${activeCount} of ${nodes.length}`,
+            isStale || !hasPlacement
+              ? UNKNOWN
+              : `${activeCount} of ${nodes.length}`,
           ],
           ["Sources", formatConfirmed(status.sources.length)],
-          ["Epoch", formatNumber(status.epoch)],
+          ["Epoch", hasPlacement ? formatNumber(status.epoch) : UNKNOWN],
           ["Segments to copy", formatConfirmed(status.missing_segment_count)],
         ]}
       />
@@ -94,7 +97,7 @@ function SourceTable({ status }: { status: ClusterStatus }): VNode {
       rows={[...status.sources]
         .sort((left, right) => right.lag_seconds - left.lag_seconds)
         .map((source) => [
-          source.name,
+          <div class="source-name">{source.name}</div>,
           <span class={source.state === "current" ? "" : "error"}>
             {formatIdentifier(source.state)}
           </span>,

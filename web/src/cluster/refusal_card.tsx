@@ -10,6 +10,7 @@ import { type Resource, useResource } from "../data/use_resource";
 
 // The request involves every node.
 const POLL_INTERVAL_MS = 5000;
+const OTHER_SOURCES = "(other)";
 
 function useRefusals(limit: number, source?: string): Resource<Refusals> {
   return useResource<Refusals>(
@@ -38,7 +39,9 @@ function CountTable({ refusals }: { refusals: Refusals }): VNode {
       rows={sources
         .sort((left, right) => right.total - left.total)
         .map(({ source, counts, total }) => [
-          <PageLink to={{ kind: "source", name: source }}>{source}</PageLink>,
+          <div class="source-name">
+            <PageLink to={{ kind: "source", name: source }}>{source}</PageLink>
+          </div>,
           prefix + formatNumber(total),
           counts
             .map(([code, count]) => `${code} ${formatNumber(count)}`)
@@ -85,10 +88,19 @@ export function RefusalCard(): VNode {
               {formatDateTime(data.complete_since)} may be missing.
             </p>
           )}
-          {source && (
+          {source === OTHER_SOURCES && (
+            <p class="note">
+              {OTHER_SOURCES} counts the sources beyond a node's first 1,000.
+              GET /v1/refusals lists their refusals under their own names.
+            </p>
+          )}
+          {source && source !== OTHER_SOURCES && (
             <>
               <h3>Newest of {source}</h3>
               <NewestRefusals source={source} />
+              <p class="note">
+                Only the first 100 refusals of each request are kept.
+              </p>
             </>
           )}
         </>

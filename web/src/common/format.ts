@@ -10,6 +10,7 @@ const DATE_TIME_FORMAT = new Intl.DateTimeFormat("en-GB", {
   dateStyle: "medium",
   timeStyle: "long",
 });
+export const ROUNDING_ERROR = 1e-9;
 const MAX_LISTED_NODE_COUNT = 20;
 
 export function formatNumber(value: number): string {
@@ -94,5 +95,7 @@ export const KPIS: Record<string, KpiDescription> = {
 
 export function formatKpi(name: string, value?: number | null): string {
   if (value == null) return MISSING_VALUE;
-  return (KPIS[name]?.formatValue ?? formatNumber)(value);
+  return (KPIS[name]?.formatValue ?? formatNumber)(
+    Math.abs(value) < ROUNDING_ERROR ? 0 : value,
+  );
 }

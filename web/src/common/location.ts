@@ -40,7 +40,10 @@ function parseLocation(): PageLocation {
   return {
     view: Object.hasOwn(VIEW_LABELS, view) ? (view as View) : "plant",
     ...(name && { kind, name: decodeName(name) }),
-    parameters: Object.fromEntries(new URLSearchParams(query)),
+    // A plus sign is literal, as in the UTC offset +01:00.
+    parameters: Object.fromEntries(
+      new URLSearchParams(query?.replaceAll("+", "%2B")),
+    ),
   };
 }
 

@@ -67,6 +67,10 @@ export interface Layout {
   objects: LayoutObject[];
 }
 
+export interface PlantFile {
+  objects: { name: string; renamed_from?: string }[];
+}
+
 export interface Answer {
   consistency: "committed" | "speculative";
   time: string;
@@ -133,7 +137,7 @@ export interface ObjectState {
   stopped_until?: string;
   discrepancy_count?: number;
   last_discrepancy?: { kind: string; time: string };
-  structure?: { sensors: Sensor[] };
+  structure?: { removed: boolean; sensors: Sensor[] };
 }
 
 export interface ObjectAnswer extends Answer {
@@ -313,6 +317,9 @@ export interface Scenario {
   error?: { message: string };
   text: { title: string; changes: string[] };
   request: {
+    at: string;
+    changes?: Change[];
+    alternatives?: { name: string; changes?: Change[] }[];
     replications: number;
     target?: Target;
     rank_by?: string;

@@ -54,7 +54,8 @@ function BodyPosition({ body }: { body: PartAnswer }): VNode {
     return (
       <p class="position">
         Left the plant from {link}
-        {body.last_seen && ` after ${formatDateTime(body.last_seen)}`}
+        {body.last_seen && ` after ${formatDateTime(body.last_seen)}`}. Its fate
+        is unknown: it may have been shipped, scrapped, assembled or withdrawn.
       </p>
     );
   }

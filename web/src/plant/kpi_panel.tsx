@@ -1,6 +1,7 @@
 import type { VNode } from "preact";
 import { StatusLabel, Table, Tiles } from "../common/components";
 import {
+  formatDuration,
   formatKpi,
   formatTimeRange,
   KPIS,
@@ -17,6 +18,13 @@ const POLL_INTERVAL_MS = 10_000;
 function KpiDetails({ kpis }: { kpis: Kpis }): VNode {
   return (
     <>
+      {kpis.covered_seconds != null && (
+        <p>
+          <b class="badge warning">partial</b> The figures cover the{" "}
+          {formatDuration(kpis.covered_seconds)} of this interval in which the
+          area existed under this name.
+        </p>
+      )}
       <Tiles
         values={Object.keys(KPIS)
           .filter((name) => !name.endsWith("_share"))

@@ -77,6 +77,9 @@ export function ObjectPanel(props: {
           <ConsistencyLabel answer={answer} />
           <p class="row object-status">
             <StatusLabel name={state.status} />
+            {state.structure?.removed && (
+              <b class="badge warning">out of service</b>
+            )}
             {state.slowed && <b class="badge warning">slowed</b>}
           </p>
           <h3>Sensors</h3>

@@ -1,6 +1,11 @@
 import type { VNode } from "preact";
 import { useMemo } from "preact/hooks";
-import { ConsistencyLabel, StatusLabel, Table } from "../common/components";
+import {
+  ConsistencyLabel,
+  ErrorMessage,
+  StatusLabel,
+  Table,
+} from "../common/components";
 import { formatNumber } from "../common/format";
 import { PlantLink } from "../common/links";
 import {
@@ -20,6 +25,7 @@ import { createMapState, type MapState } from "./map_state";
 import { ObjectPanel } from "./object_panel";
 import type { Area, PlantGeometry } from "./plant_geometry";
 import { PlantMap } from "./plant_map";
+import { RenameNotice } from "./rename_notice";
 import { StatusHistory } from "./status_history";
 import type { TimeSelection } from "./time_selection";
 import { TimeSlider } from "./time_slider";
@@ -116,7 +122,7 @@ export function PlantView(props: {
 }): VNode {
   const { geometry, status, selection, map, body } = props;
   const { forecast } = selection;
-  const { kind, name = "" } = useLocation();
+  const { kind, name = "", parameters } = useLocation();
   const state = useMemo(
     () => map.data && createMapState(geometry, map.data),
     [geometry, map.data],
@@ -154,8 +160,18 @@ export function PlantView(props: {
         />
       </section>
       <aside class="column">
+        {parameters.at && !selection.time && (
+          <ErrorMessage
+            message={`at="${parameters.at}" is not an RFC 3339 time. The page shows the live plant.`}
+          />
+        )}
         {kind === "object" ? (
           <>
+            <RenameNotice
+              key={name}
+              name={name}
+              revision={map.data && geometry.revision}
+            />
             <ObjectPanel
               name={name}
               revision={geometry.revision}
@@ -165,6 +181,10 @@ export function PlantView(props: {
           </>
         ) : kind === "body" ? (
           <BodyPanel id={name} body={body} />
+        ) : areaName && !area ? (
+          <ErrorMessage
+            message={`The plant has no area named "${areaName}" at this time.`}
+          />
         ) : (
           <>
             <ResourceCard title="Down" resource={{ ...map, data: state }}>

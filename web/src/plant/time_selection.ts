@@ -19,6 +19,13 @@ export const LIVE_SELECTION: TimeSelection = {
   forecast: {},
 };
 
+/** Converts RFC 3339 or Unix nanoseconds to milliseconds, and other text to NaN. */
+function parseTime(text: string): number {
+  if (/^\d{19}$/.test(text)) return Number(text.slice(0, -6));
+  // Date.parse would read a truncated time in the browser's time zone.
+  return /:.*(Z|[+-]\d\d:\d\d)$/i.test(text) ? Date.parse(text) : Number.NaN;
+}
+
 /** Reads the URL's parameter `at`. */
 export function useTimeSelection(status?: ClusterStatus): TimeSelection {
   const { view, parameters } = useLocation();
@@ -29,7 +36,7 @@ export function useTimeSelection(status?: ClusterStatus): TimeSelection {
       followsCommit: true,
     },
   );
-  const time = Date.parse(parameters.at ?? "");
+  const time = parseTime(parameters.at ?? "");
   if (Number.isNaN(time)) return { isForecast: false, forecast };
   return {
     time: new Date(time).toISOString(),

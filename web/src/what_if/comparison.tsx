@@ -1,8 +1,18 @@
 import type { ComponentChildren, VNode } from "preact";
 import { Table } from "../common/components";
 import { KPIS } from "../common/format";
-import type { Alternative, ScenarioResult, Totals } from "../data/types";
-import { describeDeparture, formatRunCount } from "./result_answers";
+import type {
+  Alternative,
+  ScenarioResult,
+  Target,
+  Totals,
+} from "../data/types";
+import {
+  describeDeparture,
+  describeTarget,
+  formatProbabilityInterval,
+  formatRunCount,
+} from "./result_answers";
 import {
   BottleneckCell,
   formatPercentiles,
@@ -19,6 +29,7 @@ export function ComparisonTable(props: {
   result: ScenarioResult;
   area: string;
   rankKpi?: string;
+  target?: Target;
 }): VNode {
   const { result, area, rankKpi = "job_count" } = props;
   const { alternatives = [], replication_count: runCount } = result;
@@ -31,13 +42,14 @@ export function ComparisonTable(props: {
       isDifference
     />
   );
+  const plantSuffix = area ? ", whole plant" : "";
   const rows: Row[] = [
     [
-      `Rank: ${KPIS[rankKpi].label}${result.extension ? ", overall" : ""}`,
+      `Rank: ${KPIS[rankKpi].label}${result.extension ? ", overall" : ""}${plantSuffix}`,
       ({ rank }) => rank,
     ],
     [
-      "Against the best",
+      `Against the best${plantSuffix}`,
       (entry) => (
         <IntervalCell
           kpi={rankKpi}
@@ -58,17 +70,19 @@ export function ComparisonTable(props: {
       ["Overall", ({ extension }) => renderCost(extension?.overall)],
     );
   }
-  if (result.target) {
+  if (props.target) {
     rows.push([
-      "Target met",
-      ({ target }) => target && formatRunCount(target.probability, runCount),
+      `Target met: ${describeTarget(props.target)}${props.target.area ? "" : plantSuffix}`,
+      ({ target }) =>
+        target &&
+        `${formatRunCount(target.probability, runCount)}; ${formatProbabilityInterval(target)}`,
     ]);
   }
   for (const [index, departure] of result.departures.entries()) {
     rows.push([
-      describeDeparture(departure, runCount)[0],
+      describeDeparture(departure, result)[0],
       ({ departures }) =>
-        describeDeparture(departures[index], runCount).slice(1).join("; "),
+        describeDeparture(departures[index], result).slice(1).join("; "),
     ]);
   }
   for (const [kpi, { label }] of Object.entries(KPIS)) {

@@ -1,6 +1,7 @@
 import type { Tile } from "../common/components";
 import {
   formatDateTime,
+  formatDuration,
   formatKpi,
   formatPercent,
   formatTimeRange,
@@ -14,7 +15,12 @@ import type {
   Target,
 } from "../data/types";
 
-function describeTarget({ kpi, area, at_least, at_most }: Target): string {
+export function describeTarget({
+  kpi,
+  area,
+  at_least,
+  at_most,
+}: Target): string {
   const bounds = [
     at_least !== undefined && `≥ ${formatKpi(kpi, at_least)}`,
     at_most !== undefined && `≤ ${formatKpi(kpi, at_most)}`,
@@ -28,7 +34,7 @@ export function formatRunCount(probability: number, runCount: number): string {
   return `${Math.round(probability * runCount)} of ${runCount} runs`;
 }
 
-function formatProbabilityInterval({ low, high }: Probability): string {
+export function formatProbabilityInterval({ low, high }: Probability): string {
   return `chance ${formatPercent(low)} to ${formatPercent(high)}`;
 }
 
@@ -51,9 +57,10 @@ function describeJobRange(label: string, jobs: Interval): Tile {
   return [label, `${p10} to ${p90}`, `P10 to P90; P50 ${p50}`];
 }
 
+/** The probability of `departure` covers the horizon and the extension. */
 export function describeDeparture(
   departure: Departure,
-  runCount: number,
+  { replication_count: runCount, to, extension }: ScenarioResult,
 ): Tile {
   const { id, time, probability, status, left_at, fate } = departure;
   if (status === "left") {
@@ -73,8 +80,11 @@ export function describeDeparture(
         : "";
     notes.push(`in those runs at about ${formatDateTime(time.mean)}${range}`);
   }
+  const period = extension
+    ? `by ${formatDateTime(extension.to)}, ${formatDuration((Date.parse(extension.to) - Date.parse(to)) / 1000)} after the horizon`
+    : "within the horizon";
   return [
-    `${id} ${status === "not_started" ? "has not started yet, and " : ""}leaves within the horizon`,
+    `${id} ${status === "not_started" ? "has not started yet, and " : ""}leaves ${period}`,
     formatRunCount(probability, runCount),
     notes.join("; "),
   ];

@@ -5,6 +5,7 @@ import {
   formatKpi,
   KPIS,
   MISSING_VALUE,
+  ROUNDING_ERROR,
 } from "../common/format";
 import { PlantLink } from "../common/links";
 import type {
@@ -14,8 +15,6 @@ import type {
   Scope,
 } from "../data/types";
 import { formatRunCount } from "./result_answers";
-
-const ROUNDING_ERROR = 1e-9;
 
 function formatTime(time?: string | null): string {
   return time ? formatDateTime(time) : MISSING_VALUE;

@@ -29,6 +29,7 @@ export function ScenarioDetails({ id }: { id: string }): VNode {
   const path = encodePath`v1/scenarios/${id}`;
   const scenario = useResource<Scenario>(`${path}?detail=full`, POLL_OPTIONS);
   const { runTask, error } = useAction();
+  const download = useAction();
   const title = scenario.data?.text.title ?? id;
   return (
     <>
@@ -52,7 +53,9 @@ export function ScenarioDetails({ id }: { id: string }): VNode {
               )}
               {data.result && (
                 <Button
-                  onClick={() => runTask(() => downloadFile(`${path}/csv`))}
+                  onClick={() =>
+                    download.runTask(() => downloadFile(`${path}/csv`))
+                  }
                 >
                   {data.status === "done" ? "Export CSV" : "Export partial CSV"}
                 </Button>
@@ -60,6 +63,7 @@ export function ScenarioDetails({ id }: { id: string }): VNode {
             </p>
             <ErrorMessage message={data.error?.message} />
             <ActionError error={error} />
+            <ActionError error={download.error} />
           </>
         )}
       </ResourceCard>

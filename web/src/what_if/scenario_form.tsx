@@ -27,6 +27,7 @@ import {
   type Settings,
   serializeFormFields,
 } from "./form_fields";
+import { validateDecreases } from "./relative_values";
 import { type FieldErrors, RequestBuilder } from "./scenario_request";
 import { resolveWatchedBodies } from "./watched_bodies";
 
@@ -65,6 +66,12 @@ export function ScenarioForm(props: {
     field?.focus();
     field?.parentElement?.scrollIntoView({ block: "nearest" });
   }, [rejectionCount]);
+  // Back and Forward replace the fields that the errors refer to.
+  useLayoutEffect(() => {
+    const resetErrors = (): void => setErrors({});
+    addEventListener("popstate", resetErrors);
+    return () => removeEventListener("popstate", resetErrors);
+  }, []);
 
   const rejectForm = (fieldErrors: FieldErrors): void => {
     setErrors(fieldErrors);
@@ -102,8 +109,9 @@ export function ScenarioForm(props: {
     const builder = new RequestBuilder(props.names);
     const request = builder.buildRequest(readFields());
     const fieldErrors = {
+      ...(await resolveWatchedBodies(builder.formIndexes)),
+      ...(await validateDecreases(builder.formIndexes)),
       ...builder.errors,
-      ...(await resolveWatchedBodies(builder.changes)),
     };
     if (Object.keys(fieldErrors).length > 0) return rejectForm(fieldErrors);
     setErrors({});

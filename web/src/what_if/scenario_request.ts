@@ -15,6 +15,9 @@ const DURATION_UNITS: [RegExp, string][] = [
 const DURATION_ADVICE = "a duration such as 45s, 30m or 1h30m";
 const NUMBER = /^\d+(\.\d+)?$/;
 const WINDOW = /^(.*?\d:\d\d)\s*(?:[-–/]|to)\s*(.+)$/;
+// A start in RFC 3339, whose UTC offset WINDOW would take for the end.
+const OFFSET_WINDOW =
+  /^(.*?T[\d:.]+(?:Z|[+-]\d\d:\d\d))\s*(?:[-–/]|to)\s*(.+)$/;
 const CHANGE_ERROR =
   /^(?:alternatives\[(\d+)\]\.)?changes\[(\d+)\]\.(\w+)(?:[^=:]*=.*?["\d}])?: (.*)/s;
 const SETTING_ERROR = /^(name|horizon|window|shift|replications|target)\b/;
@@ -28,8 +31,17 @@ const FORM_FIELD_NAMES: Record<string, string> = {
   shift: "horizon",
 };
 
-function isCompared({ value, after, alternative }: ChangeFields): boolean {
-  return (value + after).includes(";") || alternative.trim() !== "";
+/** Returns "" for a change of all alternatives; "all" is the field's placeholder. */
+function getAlternativeName({ alternative }: ChangeFields): string {
+  return alternative.trim().replace(/^all$/i, "");
+}
+
+function isCompared(fields: ChangeFields): boolean {
+  const { kind, value, after } = fields;
+  return (
+    kind !== "watch" &&
+    ((value + after).includes(";") || getAlternativeName(fields) !== "")
+  );
 }
 
 /** Converts spellings such as "30 min". Returns undefined for other text. */
@@ -43,12 +55,6 @@ function parseDuration(text: string): string | undefined {
 
 /** Text that cannot be converted is sent as it is, for the server to refuse. */
 function convertValue(kind: string, text: string): unknown {
-  if (kind.endsWith("_mix")) {
-    const entries = text.split(",").map((entry) => entry.split("="));
-    return Object.fromEntries(
-      entries.map(([name, weight]) => [name.trim(), Number(weight)]),
-    );
-  }
   if (DURATION_KINDS.test(kind)) return parseDuration(text) ?? text;
   return kind !== "calendar" && NUMBER.test(text) ? Number(text) : text;
 }
@@ -57,11 +63,10 @@ function convertValue(kind: string, text: string): unknown {
 export class RequestBuilder {
   readonly errors: FieldErrors = {};
 
-  /** One for each change of the form. The request refers to these objects. */
-  readonly changes: Change[] = [];
+  /** Each change object of the request, with its index in the form. */
+  readonly formIndexes = new Map<Change, number>();
   private readonly commonChanges: Change[] = [];
   private readonly alternatives = new Map<string, Change[]>();
-  private readonly formIndexes = new Map<Change | undefined, number>();
 
   constructor(private readonly names: NameIndex) {}
 
@@ -113,7 +118,7 @@ export class RequestBuilder {
   }
 
   private readPeriod(text: string): object {
-    const window = WINDOW.exec(text);
+    const window = OFFSET_WINDOW.exec(text) ?? WINDOW.exec(text);
     if (window) return { window: { from: window[1], to: window[2] } };
     if (/^[\d+-]|^$/.test(text))
       return { horizon: this.readDuration("horizon", text) };
@@ -123,15 +128,24 @@ export class RequestBuilder {
   /** A list of values or of starts becomes one alternative for each. */
   private addChange(allFields: ChangeFields[], index: number): void {
     const fields = allFields[index];
-    const key = fields.value.includes(";") ? "value" : "after";
+    const isWatch = fields.kind === "watch";
+    const key = isWatch || fields.value.includes(";") ? "value" : "after";
     const texts = fields[key].split(";").map((text) => text.trim());
-    if (texts.length > 1 && allFields.filter(isCompared).length > 1) {
+    if (texts.length > 1 && texts.includes("")) {
+      this.errors[`${index}.${key}`] = "The list has an empty entry.";
+      return;
+    }
+    if (
+      !isWatch &&
+      texts.length > 1 &&
+      allFields.filter(isCompared).length > 1
+    ) {
       this.errors[`${index}.${key}`] =
         "A list excludes other lists and alternatives.";
     }
     for (const text of new Set(texts)) {
       const change = this.buildChange({ ...fields, [key]: text }, index);
-      const name = texts.length > 1 ? text : fields.alternative.trim();
+      const name = texts.length > 1 ? text : getAlternativeName(fields);
       if (name && !change.watch) {
         this.alternatives.set(name, [
           ...(this.alternatives.get(name) ?? []),
@@ -140,7 +154,6 @@ export class RequestBuilder {
       } else {
         this.commonChanges.push(change);
       }
-      this.changes[index] = change;
       this.formIndexes.set(change, index);
     }
   }
@@ -161,8 +174,35 @@ export class RequestBuilder {
       ...this.readStart(`${index}.after`, after.trim()),
       ...(kind === "stop_for"
         ? { stop_for: this.readDuration(`${index}.value`, value) }
-        : { set: { [kind]: convertValue(kind, value) } }),
+        : {
+            set: {
+              [kind]: kind.endsWith("_mix")
+                ? this.readMix(`${index}.value`, value)
+                : convertValue(kind, value),
+            },
+          }),
     };
+  }
+
+  private readMix(field: string, text: string): Record<string, number> {
+    const weights = new Map<string, number>();
+    for (const entry of text.split(",")) {
+      const [name, weight, ...rest] = entry
+        .split("=")
+        .map((token) => token.trim());
+      if (
+        !name ||
+        !weight ||
+        rest.length > 0 ||
+        !Number.isFinite(Number(weight))
+      ) {
+        this.errors[field] ??= `"${entry.trim()}" is not NAME=WEIGHT.`;
+      } else if (weights.has(name)) {
+        this.errors[field] ??= `"${name}" has more than one weight.`;
+      }
+      weights.set(name, Number(weight));
+    }
+    return Object.fromEntries(weights);
   }
 
   private readTarget(field: string, { target, type }: ChangeFields): Change {

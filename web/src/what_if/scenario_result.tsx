@@ -1,17 +1,18 @@
 import type { VNode } from "preact";
-import { Tiles } from "../common/components";
+import { ErrorMessage, Tiles } from "../common/components";
 import { SelectField } from "../common/controls";
 import { formatTimeRange } from "../common/format";
 import { replaceParameters, useLocation } from "../common/location";
 import { ResourceCard, ResourceView } from "../common/resource_card";
 import { formatQuery } from "../data/api";
-import type { Scenario, ScenarioResult } from "../data/types";
+import type { Scenario, ScenarioResult, Target } from "../data/types";
 import {
   type Resource,
   type ResourceOptions,
   useResource,
 } from "../data/use_resource";
 import { ComparisonTable } from "./comparison";
+import { EarlyChangeNotice } from "./early_changes";
 import { KpiChart } from "./kpi_chart";
 import { listAnswers } from "./result_answers";
 import { AreaTable, KpiTable } from "./result_tables";
@@ -20,12 +21,20 @@ import { DepartureAnswer } from "./watched_bodies";
 /** A scenario, or the rolling forecast, which has no request. */
 type ResultSource = Pick<Scenario, "result"> & Partial<Scenario>;
 
+function MissingAreaMessage({ area }: { area: string }): VNode {
+  return <ErrorMessage message={`This result has no area named "${area}".`} />;
+}
+
 function ScopeDetails(props: {
   result: ScenarioResult;
   area: string;
   rankKpi?: string;
+  target?: Target;
 }): VNode {
   const { result, area } = props;
+  // The forecast for `area` can be newer than the one that lists the areas.
+  if (area && !Object.hasOwn(result.areas, area))
+    return <MissingAreaMessage area={area} />;
   if (result.alternatives) return <ComparisonTable {...props} />;
   return (
     <>
@@ -69,13 +78,16 @@ export function ResultCards<T extends ResultSource>(props: {
   options: ResourceOptions<T>;
   resource: Resource<T>;
 }): VNode | null {
-  const { area = "" } = useLocation().parameters;
+  const { result, request } = props.resource.data ?? {};
+  const { area: requestedArea = "" } = useLocation().parameters;
+  const area = Object.hasOwn(result?.areas ?? {}, requestedArea)
+    ? requestedArea
+    : "";
   // A response has the time series of only one area.
   const areaResource = useResource<T>(
     area ? props.path + formatQuery({ area }) : undefined,
     props.options,
   );
-  const { result, request } = props.resource.data ?? {};
   if (!result) return null;
   const resource = { ...props.resource, data: result };
   return (
@@ -87,6 +99,7 @@ export function ResultCards<T extends ResultSource>(props: {
               result={result}
               requestedCount={request?.replications}
             />
+            {request && <EarlyChangeNotice request={request} result={result} />}
             {!result.alternatives && (
               <>
                 <Tiles values={listAnswers(result, request?.target)} />
@@ -100,6 +113,9 @@ export function ResultCards<T extends ResultSource>(props: {
               brackets are 95% confidence intervals of a mean. A bold difference
               excludes 0.
             </p>
+            {area !== requestedArea && (
+              <MissingAreaMessage area={requestedArea} />
+            )}
             <SelectField
               name="area"
               label="Area"
@@ -119,6 +135,7 @@ export function ResultCards<T extends ResultSource>(props: {
                     result={data.result}
                     area={area}
                     rankKpi={request?.rank_by}
+                    target={request?.target}
                   />
                 )
               }

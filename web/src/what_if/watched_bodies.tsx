@@ -35,12 +35,12 @@ async function hasOrders(): Promise<boolean> {
   return orders.length > 0;
 }
 
-/** Corrects the case of the IDs in `changes`, and returns those that cannot leave. */
+/** Corrects the case of the watched IDs, and returns those that cannot leave. */
 export async function resolveWatchedBodies(
-  changes: Change[],
+  formIndexes: Map<Change, number>,
 ): Promise<FieldErrors> {
   const errors: FieldErrors = {};
-  for (const [index, change] of changes.entries()) {
+  for (const [change, index] of formIndexes) {
     if (!change.watch) continue;
     const body = await findBody(change.watch);
     if (body?.present) {
@@ -67,9 +67,7 @@ export function DepartureAnswer(props: {
   ).data;
   return (
     <>
-      <Tiles
-        values={[describeDeparture(departure, result.replication_count)]}
-      />
+      <Tiles values={[describeDeparture(departure, result)]} />
       {body && body.id !== departure.id && (
         <ErrorMessage message={`Did you mean "${body.id}"?`} />
       )}

@@ -1,0 +1,18 @@
+# The plant view misled after an edit
+
+**Found by** the browser test of the dashboard. **Tests:** tests/test_dashboard_edits.py.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a rename or a swap of names, the selected station was absent or another one | The selection is a name | `RenameNotice` follows `renamed_from` through the revisions, in both directions, and links to the name |
+| A renamed area had 1.6 instead of 62 jobs/h | The API divided by the whole interval | The API's own fix; the panel shows its `covered_seconds` |
+| A scrapped body had "Left the plant", like a shipped one | No departure record | The panel says that the fate is unknown |
+| An absent area showed the plant's down objects and alarms | No area meant no filter | A message |
+| A station out of service was only "starved" | `structure.removed` was not read | A badge |
+| A link with `+01:00`, nanoseconds or a truncated time opened Live | `+` was decoded as a space; NaN meant Live | The first two are parsed, and the last gets a message |
+
+**Cost:** when the revision changes under a selected object, the page fetches the plant file of each revision
+since the selection; not measured. The layout has no stable index that could replace this.
+
+**Open:** an earlier reading gets an edited unit (expected-failure test). The map and the stalled areas count a station out of
+service as starved, and a sensor out of service has no label.

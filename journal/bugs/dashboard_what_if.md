@@ -1,0 +1,19 @@
+# The what-if view asked or answered another question
+
+**Found by** the browser test of the dashboard. **Tests:** tests/test_dashboard_what_if_questions.py.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| "Leaves within the horizon" for a later departure | The probability covers the extension | The label names the extension's end; the API has no count for the horizon alone |
+| `1h; 4h;` doubled the cost | The empty entry became a common change | A message |
+| A stop before the window ranked best | Its start was not shown | `EarlyChangeNotice` |
+| Rank and target seemed to be an area's | No label | "whole plant", the target and its interval |
+| An exception for a result without the URL's area | An unchecked lookup | A message, and the plant |
+| `all` became an alternative; a weight was dropped or 0; `-2m` gave 1 ms; only the last ID was checked | No validation | `all` means each alternative; messages for the rest |
+| Run did nothing; a window with `Z` was refused; errors stayed after Back | A watch read its hidden start; the window was split at the offset; no reset | One rule for each |
+| Cancel was dropped during an export; 4e-17 was printed in full (no tests) | One shared action; no threshold | Two actions; KPIs below 1e-9 are 0 |
+
+**Cost:** one more read for each decrease of a duration; not measured.
+
+**Open:** an excessive decrease for an area or a type is still clamped (expected-failure test), which only the server can
+check for all objects. A second Enter after the first response submits again.
