@@ -6,6 +6,7 @@
 #include <random>
 
 #include "model/revision/edited_plant.h"
+#include "plant/kpi/deadlock.h"
 #include "plant/model/invariants.h"
 
 namespace twinwarp::plant {
@@ -186,6 +187,107 @@ TEST(EquivalenceTest, ATransferStopsAndResumesAdmittingAtOnce) {
     EXPECT_GE(line.get_state("belt")["departed_count"], 59) << stop;
     line.run_for(kHour);
     EXPECT_EQ(line.get_state("belt")["departed_count"], 60) << stop;
+  }
+}
+
+TEST(EquivalenceTest, AStoppedTransferCausesNoDeadlock) {
+  EditedPlant line(format_plant_file(
+      R"({"name":"in","type":"source","interval":"3s","next":["weld"]},
+         {"name":"weld","type":"station","cycle_time":"1s","next":["bridge","loop"]},
+         {"name":"loop","type":"conveyor","capacity":1,"travel_time":"10s","next":["weld"]},
+         {"name":"bridge","type":"transfer","capacity":20,"travel_time":"2s","next":["out"]},
+         {"name":"out","type":"sink"})"));
+  line.apply_changes(R"([{"object":"bridge","stop_for":"1h"}])");
+  line.run_for(kMinute);
+  ASSERT_EQ(line.get_state("weld")["status"], "blocked");
+  EXPECT_TRUE(
+      find_deadlocks(*line.plant, list_waits(*line.plant, line.snapshot))
+          .empty());
+}
+
+EditedPlant start_transfer_line() {
+  return EditedPlant(format_plant_file(
+      R"({"name":"in","type":"source","next":["weld"]},
+         {"name":"weld","type":"station","cycle_time":"10s","next":["bridge"]},
+         {"name":"bridge","type":"transfer","capacity":200,"travel_time":"2m","next":["out"]},
+         {"name":"out","type":"sink"})",
+      R"({"name":"weld.count","object":"weld","kind":"counter"},
+         {"name":"bridge.fault","object":"bridge","kind":"fault"})"));
+}
+
+int count_departures(const EditedPlant& line) {
+  return line.get_state("weld")["departed_count"];
+}
+
+TEST(EquivalenceTest, CountedJobsEnterAStoppedTransfer) {
+  for (const bool has_buffer : {false, true}) {
+    SCOPED_TRACE(fmt::format("has_buffer={}", has_buffer));
+    EditedPlant line = start_transfer_line();
+    if (has_buffer) {
+      line.get_entry("weld")["next"] = {"store"};
+      line.file["objects"].push_back(
+          R"({"name":"store","type":"buffer","capacity":0,"next":["bridge"]})"_json);
+      line = EditedPlant(line.file.dump());
+    }
+    line.apply_reading("bridge.fault", Value::from_number(1));
+    for (int count = 0; count <= 20; ++count) {
+      line.apply_reading("weld.count", Value::from_number(count));
+      line.run_for(9 * kSecond);
+      // As before a stopped conveyor, the last job waits in its station.
+      ASSERT_EQ(count_departures(line), std::max(count - 1, 0));
+      ASSERT_TRUE(!has_buffer || line.get_state("store")["part_count"] == 0);
+    }
+  }
+}
+
+TEST(EquivalenceTest, AnEditEndsALiveMixWithARemovedName) {
+  for (const int weight : {0, 1}) {
+    EditedPlant line = start_oven_line();
+    line.file["variants"] = {{"sedan", 1}, {"suv", weight}, {"van", 1}};
+    line.get_entry("in")["variant_mix"] = {{"sedan", 1}};
+    line.apply_file();
+    line.apply_changes(R"([{"object":"in","set":{"variant_mix":{"suv":1}}}])");
+    for (const auto& [removed, expected] :
+         {std::pair("van", "suv"), std::pair("suv", "sedan")}) {
+      line.file["variants"].erase(removed);
+      line.apply_file();
+      line.run_for(kHour);
+      EXPECT_EQ(line.get_state("weld")["parts"][0]["variant"], expected)
+          << "weight=" << weight;
+    }
+  }
+}
+
+TEST(EquivalenceTest, ASmallerTransferAdmitsExactlyWhatFits) {
+  // After 1 min, 6 parts are in transit, of which 4 leave within 100 s. After
+  // 1 h, 12 parts and 12 credits are.
+  for (const auto& [start, capacity, expected] :
+       {std::tuple(kMinute, 199, 10), std::tuple(kMinute, 9, 7),
+        std::tuple(kMinute, 2, 0), std::tuple(kHour, 199, 10),
+        std::tuple(kHour, 2, 0)}) {
+    for (const bool is_edit : {false, true}) {
+      SCOPED_TRACE(fmt::format("start={} capacity={} is_edit={}", start,
+                               capacity, is_edit));
+      EditedPlant line = start_transfer_line();
+      line.run_for(start + 5 * kSecond);
+      line.get_entry("bridge")["capacity"] = capacity;
+      if (is_edit) {
+        line.apply_file();
+      } else {
+        const json change = create_change({"bridge", "capacity", {}}, capacity);
+        line.apply_changes(json::array({change}).dump().c_str());
+      }
+      const int former_count = count_departures(line);
+      line.run_for(100 * kSecond);
+      // That edit withdraws 4 of the 6 parts, so both slots become free.
+      const bool is_emptied = is_edit && start == kMinute && capacity == 2;
+      EXPECT_EQ(count_departures(line) - former_count,
+                is_emptied ? 2 : expected);
+      line.run_for(kHour - 100 * kSecond);
+      // A slot carries one part in 4 min.
+      EXPECT_NEAR(count_departures(line) - former_count,
+                  std::min(15 * capacity, 360), 3);
+    }
   }
 }
 

@@ -70,11 +70,20 @@ class LinkMigration {
         link->credit_mode == former.credit_mode &&
             (link->delay > 0) == (former.delay > 0) &&
             former_receiver.type == step_.get_plant().objects[receiver].type &&
-            get_capacity(receiver) >= former_receiver.parameters.capacity};
+            (link->delay > 0 ||
+             get_capacity(receiver) >= former_receiver.parameters.capacity)};
   }
 
   std::uint32_t get_capacity(ObjectIndex object) const {
     return step_.get_plant().objects[object].parameters.capacity;
+  }
+
+  // The sender withholds all credits until such a transfer has reported how
+  // many fit.
+  bool is_resized_transfer(const Link& link, ObjectIndex receiver) const {
+    return link.delay > 0 &&
+           get_capacity(receiver) !=
+               former_plant_.objects[receiver].parameters.capacity;
   }
 
   // The first credits of a new transfer would take its travel time.
@@ -98,6 +107,9 @@ class LinkMigration {
       const auto [index, keeps_credits] = outputs_[output];
       if (index != kNoIndex) {
         states[index] = keeps_credits ? state : OutputState{state.sent_count};
+        const Link& link = object_.outputs[index];
+        if (keeps_credits && is_resized_transfer(link, link.peer))
+          states[index].withheld_count = kMaxGrantSize;
       } else {
         step_.upsert_record<FormerOutputsRecord>().sent_count +=
             state.sent_count;
@@ -114,6 +126,11 @@ class LinkMigration {
     for (std::size_t input = 0; input < inputs_.size(); ++input) {
       if (!inputs_[input].keeps_credits) continue;
       states[inputs_[input].index] = step_.get_input(input);
+    }
+    if (inputs_.empty() || !inputs_[0].keeps_credits) {
+      step_.erase_all_records<WithheldCreditsRecord>();
+    } else if (is_resized_transfer(former_.inputs[0], step_.get_index())) {
+      step_.upsert_record<WithheldCreditsRecord>().count = kMaxGrantSize;
     }
     step_.get_core().granted_count = 0;
     for (std::size_t input = 0; input < states.size(); ++input) {

@@ -135,14 +135,29 @@ class ObjectRevision {
                 .failure_count = stoppage.failure_count};
   }
 
+  void revise_mix(bool is_color) {
+    const StateView state = step_.get_view();
+    if (state.count_records<WeightRecord>() == 0) return;
+    const auto has_weight = [&](std::uint32_t index) {
+      if (is_color) index += WeightRecord::kColorKeyBase;
+      return state.copy_record<WeightRecord>(index).weight > 0;
+    };
+    if (entry_.is_declared() &&
+        get_declared_mix(plant_, entry_, is_color) ==
+            get_declared_mix(former_plant_, former_entry_, is_color) &&
+        std::ranges::none_of(
+            is_color ? plant_.removed_colors : plant_.removed_variants,
+            has_weight)) {
+      return;
+    }
+    step_.erase_records<WeightRecord>([&](std::uint32_t key, const auto&) {
+      return (key >= WeightRecord::kColorKeyBase) == is_color;
+    });
+  }
+
   // A value that a change has set stays, unless the file changes it too.
   void revise_overrides() {
-    step_.erase_records<WeightRecord>([&](std::uint32_t key, const auto&) {
-      const bool is_color = key >= WeightRecord::kColorKeyBase;
-      return !entry_.is_declared() ||
-             get_declared_mix(plant_, entry_, is_color) !=
-                 get_declared_mix(former_plant_, former_entry_, is_color);
-    });
+    for (const bool is_color : {false, true}) revise_mix(is_color);
     if (entry_.changeover.is_by_color != former_.changeover.is_by_color) {
       step_.erase_all_records<SetupRecord>();
     }

@@ -39,7 +39,8 @@ std::vector<double> read_weights(FieldReader& parent, std::string_view field,
 // `names` of earlier revisions stay, with weight 0 if the file lacks them.
 void read_attribute(FieldReader& file, std::string_view field,
                     std::vector<std::string>& names,
-                    std::vector<double>& weights) {
+                    std::vector<double>& weights,
+                    std::vector<std::uint32_t>& removed_indexes) {
   const std::optional<JsonElement> element = file.read_element(field);
   std::vector<std::string_view> keys;
   if (element) keys = file.read_nested(field, *element).list_fields();
@@ -57,6 +58,10 @@ void read_attribute(FieldReader& file, std::string_view field,
   const std::vector<std::string> former_names = names;
   for (const std::string_view key : keys) {
     if (!find_name<std::size_t>(former_names, key)) names.emplace_back(key);
+  }
+  for (std::uint32_t index = 0; index < former_names.size(); ++index) {
+    if (std::ranges::count(keys, names[index]) == 0)
+      removed_indexes.push_back(index);
   }
   if (names.size() > kMaxAttributeCount) {
     file.add_error(field, "exceeds 255 names, with those of earlier revisions");
@@ -413,8 +418,10 @@ std::optional<ObjectIndex> read_object_name(FieldReader& reader,
 
 void read_objects(FieldReader& file, PlantDraft& draft) {
   PlantDefinition& plant = draft.plant;
-  read_attribute(file, "variants", plant.variants, plant.variant_weights);
-  read_attribute(file, "colors", plant.colors, plant.color_weights);
+  read_attribute(file, "variants", plant.variants, plant.variant_weights,
+                 plant.removed_variants);
+  read_attribute(file, "colors", plant.colors, plant.color_weights,
+                 plant.removed_colors);
   // Checks the type of the field.
   file.read_array("objects");
   const std::size_t object_count = draft.object_section.entries.size();

@@ -111,6 +111,7 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       return update_output_status(step, message);
     case MessageKind::kTransferStatus:
       step.get_output(message.link).is_suspended = message.flag;
+      step.get_output(message.link).withheld_count = message.number;
       return;
     case MessageKind::kExitCapacity:
       return set_exit_capacity(step, message.number);

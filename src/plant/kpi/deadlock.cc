@@ -52,7 +52,7 @@ void add_blocked_waits(ObjectIndex index, const ObjectDefinition& object,
     const bool is_unrequested =
         object.outputs[output].credit_mode == CreditMode::kOnRequest &&
         link.request == OutputState::Request::kNone;
-    if (link.credit_count == 0 && !is_unrequested) continue;
+    if (!link.has_usable_credit() && !is_unrequested) continue;
     const std::size_t erased_count =
         std::erase_if(candidates, [&](const Wait& wait) {
           return wait.target == object.outputs[output].peer;
@@ -68,7 +68,7 @@ void add_blocked_waits(ObjectIndex index, const ObjectDefinition& object,
 // exit.
 bool awaits_exit_slot(const ObjectDefinition& object, const StateView& state) {
   if (state.get_core().granted_count > 0) return false;
-  if (object.reserves_exit) return state.get_outputs()[0].credit_count == 0;
+  if (object.reserves_exit) return !state.get_outputs()[0].has_usable_credit();
   if (get_current_parameters(object, state).capacity > 0) return false;
   for (std::size_t input = 0; input < object.inputs.size(); ++input) {
     if (state.get_inputs()[input].request_order != 0 ||

@@ -550,6 +550,9 @@ struct PlantDefinition {
   // Not empty.
   std::vector<std::string> variants;
   std::vector<std::string> colors;
+  // The indexes of the names that only earlier revisions list.
+  std::vector<std::uint32_t> removed_variants;
+  std::vector<std::uint32_t> removed_colors;
   // The default mix.
   std::vector<double> variant_weights;
   std::vector<double> color_weights;

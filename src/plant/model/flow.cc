@@ -55,12 +55,18 @@ void receive_part(AnyStep auto& step, const Event& event,
   }
 }
 
-void release_credits(AnyStep auto& step, std::size_t output, bool is_reply) {
-  const std::uint32_t count =
-      std::exchange(step.get_output(output).credit_count, 0);
-  step.send_over_link(
-      step.get_output_links()[output],
-      {.kind = MessageKind::kRelease, .flag = is_reply, .number = count});
+// With max_count=0, releases all credits.
+void release_credits(AnyStep auto& step, std::size_t output, bool is_reply,
+                     std::uint32_t max_count = 0) {
+  std::uint32_t count = step.get_output(output).credit_count;
+  if (max_count > 0) count = std::min(count, max_count);
+  step.get_output(output).credit_count -= count;
+  const Link& link = step.get_output_links()[output];
+  step.send_message(link.peer, 0,
+                    {.kind = MessageKind::kRelease,
+                     .flag = is_reply,
+                     .link = link.peer_link,
+                     .number = count});
 }
 
 bool is_entry_suspended(AnyStep auto& step) {
@@ -73,13 +79,27 @@ bool is_entry_suspended(AnyStep auto& step) {
 // its sender keeps them.
 void report_transfer_status(AnyStep auto& step) {
   const bool is_suspended = is_entry_suspended(step);
-  if (step.get_input(0).is_suspended == is_suspended) return;
+  const Core& core = step.get_core();
+  const auto withheld_count = static_cast<std::uint32_t>(
+      std::clamp<std::int64_t>(std::int64_t{core.part_count} +
+                                   core.granted_count - step.get_capacity(),
+                               0, std::min(core.granted_count, kMaxGrantSize)));
+  // The linear profiles would not report the next count.
+  if (withheld_count > 0 && !step.has_condition(kHasOverrides | kIsRevised))
+    static_cast<Step&>(step).reload_object();
+  if (withheld_count !=
+      step.get_view().template copy_record<WithheldCreditsRecord>().count) {
+    step.template upsert_record<WithheldCreditsRecord>().count = withheld_count;
+  } else if (step.get_input(0).is_suspended == is_suspended) {
+    return;
+  }
   step.get_input(0).is_suspended = is_suspended;
   const Link& link = step.get_input_links()[0];
   step.send_message(link.peer, 0,
                     {.kind = MessageKind::kTransferStatus,
                      .flag = is_suspended,
-                     .link = link.peer_link});
+                     .link = link.peer_link,
+                     .number = withheld_count});
 }
 
 bool is_admitting(AnyStep auto& step) {
@@ -137,7 +157,8 @@ std::uint32_t compute_slot_limit(AnyStep auto& step) {
   // The limit is the space beyond the exit.
   std::uint32_t credit_count = 0;
   for (const OutputState& output : step.get_view().get_outputs()) {
-    if (output.has_usable_credit()) credit_count += output.credit_count;
+    if (output.has_usable_credit())
+      credit_count += output.credit_count - output.withheld_count;
   }
   return std::min(credit_count, std::max(capacity, 1U));
 }
@@ -173,7 +194,11 @@ void grant_credits(AnyStep auto& step) {
                !state.is_revoking &&
                !(step.is_tracked() && has_served_push(step))) {
       state.is_revoking = true;
-      step.send_over_link(inputs[input], {.kind = MessageKind::kRevoke});
+      // Granting the other credits again would take the link's delay.
+      const auto count =
+          static_cast<std::uint32_t>(inputs[input].delay > 0 ? -free_count : 0);
+      step.send_over_link(inputs[input],
+                          {.kind = MessageKind::kRevoke, .number = count});
     }
   }
   while (has_requests && count_free_slots() > 0) {
@@ -301,7 +326,7 @@ std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
 
 void finish_event(AnyStep auto& step) {
   release_shared_credits(step);
-  if (step.kIsGeneral && step.has_type(ObjectType::kTransfer)) {
+  if (step.kHasSpecialRules && step.has_type(ObjectType::kTransfer)) {
     report_transfer_status(step);
     record_transfer_pause(step);
   }
@@ -386,7 +411,7 @@ void handle_link_message(AnyStep auto& step, const Event& event,
       }
       return;
     case MessageKind::kRevoke:
-      return release_credits(step, message.link, true);
+      return release_credits(step, message.link, true, message.number);
     default:
       return expedite_job(step);
   }

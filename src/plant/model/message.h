@@ -86,7 +86,8 @@ enum class MessageKind : std::uint8_t {
   kRecall,
 
   // From a transfer, without delay: `flag` is whether it is stopped or out of
-  // service. `link` is the receiver's output.
+  // service, and `number` is WithheldCreditsRecord::count. `link` is the
+  // receiver's output.
   kTransferStatus = 56,
   // See plant/model/exit_reservation.h.
   kExitCapacity,

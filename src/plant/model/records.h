@@ -172,6 +172,14 @@ struct ExitCapacityRecord {
   std::uint32_t reserved = 0;
 };
 
+// How many of a transfer's credits exceed its capacity, as its sender knows.
+struct WithheldCreditsRecord {
+  static constexpr std::uint16_t kKind = 141;
+
+  std::uint32_t count = 0;
+  std::uint32_t reserved = 0;
+};
+
 // Defines a sensor slot. The key is the sensor.
 struct AddedSensorRecord {
   static constexpr std::uint16_t kKind = 25;

@@ -13,7 +13,14 @@ using Request = OutputState::Request;
 bool acquire_credit(AnyStep auto& step, std::size_t output, const Part& part,
                     bool needs_reply) {
   OutputState& state = step.get_output(output);
-  if (state.credit_count > 0) return state.is_suspended == 0;
+  if (state.credit_count > state.withheld_count) {
+    // A buffer without slots cannot keep a pushed part.
+    return state.is_suspended == 0 ||
+           (step.is_tracked() && step.get_capacity() == 0 &&
+            has_served_push(step) &&
+            step.get_view().template find_record<ClosedOutputRecord>(output) ==
+                nullptr);
+  }
   const Link& link = step.get_output_links()[output];
   if (link.credit_mode == CreditMode::kOnRequest &&
       state.request == Request::kNone) {

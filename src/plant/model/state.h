@@ -134,14 +134,16 @@ struct OutputState {
   };
 
   bool has_usable_credit() const {
-    return credit_count > 0 && is_suspended == 0;
+    return credit_count > withheld_count && is_suspended == 0;
   }
 
   std::uint64_t sent_count = 0;
   std::uint32_t credit_count = 0;
   Request request = Request::kNone;
-  // The last kTransferStatus. While it is set, the credits must not be used.
-  std::uint16_t is_suspended = 0;
+  // The last kTransferStatus. Only a push may use a suspended credit, and
+  // nothing may use a withheld one.
+  std::uint16_t is_suspended : 1 = 0;
+  std::uint16_t withheld_count : 15 = 0;
 };
 
 struct InputState {

@@ -197,6 +197,25 @@ std::optional<Outcome> serve_pull(Step& step, SearchRecord& search) {
   return Outcome::kFound;
 }
 
+// A push may enter a stopped transfer, as it may any stopped object.
+bool has_push_credit(Step& step, SearchRecord& search, std::size_t output) {
+  const OutputState& state = step.get_output(output);
+  return state.credit_count > state.withheld_count &&
+         (state.is_suspended == 0 ||
+          (step.get_view().find_record<ClosedOutputRecord>(output) == nullptr &&
+           check_level(search, Level::kStoppage)));
+}
+
+bool has_push_slot(Step& step, SearchRecord& search) {
+  if (has_free_slot(step)) return true;
+  const Core& core = step.get_core();
+  if (core.part_count + core.granted_count > 0) return false;
+  for (std::size_t output = 0; output < core.output_count; ++output) {
+    if (has_push_credit(step, search, output)) return true;
+  }
+  return false;
+}
+
 // Returns the output just tried or the next one, if it has a credit.
 std::optional<std::size_t> find_open_output(Step& step, SearchRecord& search) {
   const std::size_t end =
@@ -204,7 +223,7 @@ std::optional<std::size_t> find_open_output(Step& step, SearchRecord& search) {
   for (std::size_t index = std::max<int>(search.tried_count - 1, 0);
        index < end; ++index) {
     const std::size_t output = get_link(step, search, index);
-    if (step.get_output(output).has_usable_credit() &&
+    if (has_push_credit(step, search, output) &&
         check_level(search, get_output_level(step, output))) {
       return output;
     }
@@ -283,11 +302,11 @@ std::optional<Outcome> serve_push(Step& step, SearchRecord& search) {
     return Outcome::kFound;
   }
   if (!check_level(search, get_entry_level(step))) return Outcome::kNotFound;
-  if (!has_free_slot(step)) {
+  if (!has_push_slot(step, search)) {
     const std::optional<Outcome> outcome = free_slot(step, search);
     if (outcome != Outcome::kFound) return outcome;
     // The object holds more than a capacity that has been reduced.
-    if (!has_free_slot(step)) return Outcome::kInconclusive;
+    if (!has_push_slot(step, search)) return Outcome::kInconclusive;
   }
   reserve_slot(step, input);
   step.send_message(
