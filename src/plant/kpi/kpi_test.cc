@@ -36,6 +36,20 @@ TEST(OeeTest, RemovalAndRestorationDuringAJobAddNoIdealTime) {
     ASSERT_NEAR(*plant.measure_until(minute * kMinute).plant.oee, 1, 0.001);
 }
 
+TEST(OeeTest, RestorationOfABypassedStationAddsNoIdealTime) {
+  TestPlant plant(format_plant_file(R"(
+      {"name":"in","type":"source","interval":"1m","next":["a"]},
+      {"name":"a","type":"station","cycle_time":"1m","next":["out"]},
+      {"name":"out","type":"sink"})"));
+  plant.add_changes(R"({"object":"a","after":"330s","remove":true},
+                       {"object":"a","after":"630s","remove":false})");
+  const Kpis kpis = plant.measure_until(20 * kMinute).plant;
+  EXPECT_NEAR(
+      *kpis.oee,
+      kpis.activity_shares[static_cast<std::size_t>(Activity::kWorking)],
+      0.001);
+}
+
 TEST(OeeTest, UnaccountedPartsSubtractNoJobs) {
   TestPlant plant(format_plant_file(
       R"({"name":"in","type":"source","next":["weld"]},

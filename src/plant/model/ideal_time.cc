@@ -90,8 +90,11 @@ void set_removed_condition(Step& step, bool is_removed) {
       compute_ideal_time(step.get_object(), step.get_view(), step.get_time());
   step.erase_all_records<StartedJobRecord>();
   step.set_condition(kIsRemoved, is_removed);
-  const Duration after =
-      compute_ideal_time(step.get_object(), step.get_view(), step.get_time());
+  // step.get_object() still has the bypass parameters of a restored station.
+  const CurrentObject current(step.get_plant(), step.get_index(),
+                              step.get_view());
+  const Duration after = compute_ideal_time(current.get_definition(),
+                                            step.get_view(), step.get_time());
   step.upsert_record<IdealTimeRecord>().ideal_time += before - after;
 }
 
