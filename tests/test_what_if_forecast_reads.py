@@ -61,3 +61,36 @@ def test_predicted_exit_outlasts_forecast_renewal(start_cluster):
         changes = executor.submit(send_changes)
         wait_until(read_exit)
         changes.result()
+
+
+def test_present_body_that_the_forecast_lacks_has_not_left(start_cluster):
+    plant = {
+        "format": 1,
+        "objects": [
+            {"name": "in", "type": "source", "interval": "400ms", "next": ["belt"]},
+            {
+                "name": "belt",
+                "type": "conveyor",
+                "capacity": 2000,
+                "travel_time": "10m",
+                "next": ["out"],
+            },
+            {"name": "out", "type": "sink"},
+        ],
+        "sensors": [{"name": "reader", "object": "out", "kind": "body_id"}],
+    }
+    node = start_cluster(plant=plant, node_count=1)
+    orders = [{"id": f"VIN{index}", "sequence": index} for index in range(500)]
+    response = node.send_until_decided("POST", "/v1/orders", {"orders": orders})
+    order_time = parse_time(response.json["time"])
+    wait_until(
+        lambda: parse_time(node.get_json("/v1/forecast")["commit_point"]) >= order_time
+    )
+    start_time = node.get_commit_point()
+    node.wait_for_commit(start_time + 2 * SECOND)
+    parts = node.get_json("/v1/objects/belt")["state"]["parts"]
+    serial_number = max(int(part["id"].removeprefix("P0-")) for part in parts)
+    response = node.send_request("GET", create_part_path(f"P0-{serial_number}"))
+    # A renewed forecast has the body.
+    if response.status != 503:
+        assert parse_time(response.json["last_seen"]) > start_time + 600 * SECOND

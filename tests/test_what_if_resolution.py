@@ -72,6 +72,12 @@ def test_shift_follows_edits_live_changes_and_own_changes(start_cluster):
     assert get_window_hours(api, shift="next") == 8
     assert get_window_hours(api, shift="h12", plant=edited_plant) == 12
     assert get_window_hours(api, shift="next", changes=changes) == 11
+    for parameter, values in (
+        ("overtime", ["0s", "2h", "1h"]),
+        ("calendar", ["h8", "h10"]),
+    ):
+        sweep = {"area": "plant", "parameter": parameter, "values": values}
+        assert get_window_hours(api, shift="next", sweep=sweep) == 10
     post_and_commit(api, "/v1/changes", {"changes": changes})
     assert get_window_hours(api, shift="h10") == 11
     # The edit replaces the live calendar, and keeps the live overtime.

@@ -159,9 +159,18 @@ class KpiReader : public std::enable_shared_from_this<KpiReader> {
     if (object_)
       restrict_kpis(sums.from.plant, sums.to.plant, sums.object_duration,
                     report["object"]);
+    const plant::PlantDefinition& definition = plant.get_definition();
+    // Includes the areas that have no objects at the end of `interval`.
+    std::optional<plant::KpiReport> full_report;
     for (const auto& [area, duration] : sums.area_durations) {
-      restrict_kpis(sums.from.areas[area], sums.to.areas[area], duration,
-                    report["areas"][plant.get_definition().areas.at(area)]);
+      json& kpis = report["areas"][definition.areas.at(area)];
+      if (kpis.is_null()) {
+        if (!full_report)
+          full_report =
+              plant::derive_kpi_report(definition, sums.from, sums.to);
+        kpis = plant::convert_to_json(definition, full_report->areas[area]);
+      }
+      restrict_kpis(sums.from.areas[area], sums.to.areas[area], duration, kpis);
     }
     return report;
   }

@@ -196,7 +196,7 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   }
 
   void handle_predicted_exit(Time fork_time, std::optional<Time> time) {
-    if (!time) return find_absent_part();
+    if (!time) return handle_unreleased_part(fork_time);
     context_.query_forecast(
         *time, {.function = "part", .argument = id_, .fork_time = fork_time},
         responder_.on_result<PlantAnswer>(
@@ -206,10 +206,26 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
               }
               std::string location = std::ranges::max(answer.results);
               // The source has skipped the serial number.
-              if (location.empty()) return self->find_absent_part();
+              if (location.empty())
+                return self->handle_unreleased_part(fork_time);
               self->body_["last_seen"] = format_time(answer.time);
               self->body_["exit_predicted"] = true;
               self->append_location(answer, std::move(location));
+            }));
+  }
+
+  // The forecast has not released the part, but the live twin may have.
+  void handle_unreleased_part(Time fork_time) {
+    query_plant(
+        context_, responder_.get_client(), {.time = time_}, {"part", id_},
+        responder_.on_result<PlantAnswer>(
+            [self = shared_from_this(), fork_time](const PlantAnswer& answer) {
+              if (std::ranges::max(answer.results).empty())
+                return self->find_absent_part();
+              self->handle_error(absl::UnavailableError(
+                  fmt::format("part={} entered after the forecast's "
+                              "commit_point={}; the next forecast will have it",
+                              quote_text(self->id_), format_time(fork_time))));
             }));
   }
 

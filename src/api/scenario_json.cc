@@ -232,6 +232,8 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
   const plant::Schedule schedule = resolve_main_schedule(
       plant, overrides, simulated, object.value("changes", json()));
   TWINWARP_RETURN_IF_ERROR(parse_question(schedule, fields, request));
+  if (const auto shift = fields.parse_string("shift"))
+    extend_shift_window(plant, overrides, simulated, *shift, request);
   parse_experiment(fields, request);
   parse_execution(fields, request);
   const json* target =

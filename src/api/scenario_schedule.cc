@@ -6,6 +6,8 @@
 #include "plant/model/parameters.h"
 #include "plant/model/records.h"
 #include "plant/model/sensors.h"
+#include "scenario/request.h"
+#include "scenario/window.h"
 
 namespace twinwarp {
 namespace {
@@ -88,6 +90,33 @@ plant::Schedule resolve_main_schedule(
     merge_schedule_override(plant, simulated, entry, schedules[entry.object]);
   apply_schedule_changes(simulated, changes, schedules);
   return plant::find_main_schedule(simulated, schedules);
+}
+
+void extend_shift_window(const plant::PlantDefinition& plant,
+                         const std::vector<ScheduleOverride>& overrides,
+                         const plant::PlantDefinition& simulated,
+                         std::string_view shift_name,
+                         pb::ScenarioRequest& request) {
+  if (request.alternatives().empty()) return;
+  const Time fork_time = request.fork_time();
+  const plant::Interval original = get_window(request);
+  plant::Interval window = original;
+  for (const pb::ScenarioRequest& alternative : list_alternatives(request)) {
+    const plant::Schedule schedule = resolve_main_schedule(
+        plant, overrides, simulated,
+        nlohmann::json::parse(alternative.changes(), nullptr,
+                              /*allow_exceptions=*/false));
+    const auto shift = plant::find_shift(schedule.calendar, shift_name,
+                                         fork_time, schedule.overtime);
+    if (!shift.ok() || shift->end <= original.begin ||
+        shift->begin >= original.end)
+      continue;
+    // An alternative has no effect before fork_time.
+    window.begin = std::min(window.begin, std::max(shift->begin, fork_time));
+    window.end = std::max(window.end, shift->end);
+  }
+  request.set_window_start(window.begin);
+  request.set_horizon(window.end - fork_time);
 }
 
 }  // namespace twinwarp

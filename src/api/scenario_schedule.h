@@ -5,6 +5,7 @@
 
 #include "model/plant_version.h"
 #include "plant/model/clock_time.h"
+#include "scenario/scenario.pb.h"
 
 // The calendar and overtime in effect at the start of a what-if. Thread-safe.
 namespace twinwarp {
@@ -27,5 +28,13 @@ plant::Schedule resolve_main_schedule(
     const plant::PlantDefinition& plant,
     const std::vector<ScheduleOverride>& overrides,
     const plant::PlantDefinition& simulated, const nlohmann::json& changes);
+
+// Extends the window of `request`, which is the shift `shift_name`, to include
+// that shift under the schedule of each alternative, if the two overlap.
+void extend_shift_window(const plant::PlantDefinition& plant,
+                         const std::vector<ScheduleOverride>& overrides,
+                         const plant::PlantDefinition& simulated,
+                         std::string_view shift_name,
+                         pb::ScenarioRequest& request);
 
 }  // namespace twinwarp
