@@ -15,7 +15,9 @@ TOLERANCE = 9
 # Each has a layout that needs a rule of its own.
 REGRESSION_SEEDS = [214, 247, 280, 410, 454, 529, 556, 771, 783, 907, 933]
 # An inspection's counter pushes bodies past the next reader, which counts them again.
-OPEN_BUG_SEED = pytest.param(1099, marks=pytest.mark.xfail(strict=True))
+OPEN_BUG_SEED = pytest.param(
+    1099, marks=pytest.mark.xfail(raises=AssertionError, strict=True)
+)
 
 
 def has_counter_in_loop(truth, sensors):
@@ -44,7 +46,11 @@ def test_twin_ships_the_true_output_and_invents_no_body(seed, tmp_path):
     assert -TOLERANCE - late_count <= output_error <= TOLERANCE
 
 
-@pytest.mark.xfail(strict=True, reason="levels leave a deficit below one part each")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="levels leave a deficit below one part each",
+)
 def test_levels_give_the_work_in_progress_after_a_start_without_initial_parts():
     case = convergence.Case("line-counters+levels", situation="empty_start")
     plant = accuracy.load_plant("counted-line")
