@@ -19,6 +19,8 @@ struct QualityColumn {
       codes.convention == QualityCodes::Convention::kUnknown;
   // Whether a cell is 192, the good quality of OPC DA.
   bool has_opc_da_code = false;
+  // Whether a cell is 1, 2 or 3, as in an enumeration of machine states.
+  bool has_state_code = false;
   // Whether it is one of several, and the header does not show its tag.
   bool has_ambiguous_tag = false;
 };

@@ -260,10 +260,16 @@ void NumberFormat::add_sample(std::string_view cell) {
 }
 
 void NumberFormat::add_unused_sample(std::string_view cell) {
-  if (has_unused_decimal_comma_ || cell.find(',') == cell.npos) return;
+  if ((has_unused_decimal_comma_ || cell.find(',') == cell.npos) &&
+      (has_unused_decimal_point_ || cell.find('.') == cell.npos)) {
+    return;
+  }
   NumberFormat format;
   format.add_sample(cell);
-  has_unused_decimal_comma_ = format.has_decimal_comma_;
+  has_unused_decimal_comma_ |= format.has_decimal_comma_;
+  if (!format.has_decimal_point_) return;
+  if (first_unused_point_sample_.empty()) first_unused_point_sample_ = cell;
+  has_unused_decimal_point_ |= cell != first_unused_point_sample_;
 }
 
 absl::StatusOr<std::optional<std::string>> NumberFormat::normalize_number(
@@ -276,6 +282,11 @@ absl::StatusOr<std::optional<std::string>> NumberFormat::normalize_number(
   if (!with_point) return with_comma;
   if (has_decimal_point_ != has_decimal_comma_) {
     return has_decimal_point_ ? with_point : with_comma;
+  }
+  if (!has_decimal_point_ &&
+      has_unused_decimal_point_ != has_unused_decimal_comma_ &&
+      text.find(has_unused_decimal_point_ ? '.' : ',') != std::string::npos) {
+    return has_unused_decimal_point_ ? with_point : with_comma;
   }
   // Locales that group digits with points separate cells with semicolons.
   if (!has_decimal_comma_ && !is_semicolon_file_ &&

@@ -86,8 +86,8 @@ class NumberFormat {
   explicit NumberFormat(std::string_view decimal_separator = {});
 
   void add_sample(std::string_view cell);
-  // For a cell that may be text. It can make "1.234" ambiguous, but decides
-  // nothing.
+  // For a cell that may be text. If no other sample decides, it can show that
+  // the separator of "1,234" is decimal, but never that it groups digits.
   void add_unused_sample(std::string_view cell);
 
   // Returns `cell` in the syntax of std::from_chars, or nothing if it is not a
@@ -104,6 +104,9 @@ class NumberFormat {
   bool has_decimal_comma_;
   bool is_semicolon_file_ = false;
   bool has_unused_decimal_comma_ = false;
+  // Needs two different values, since a constant "2.1" may be a version.
+  bool has_unused_decimal_point_ = false;
+  std::string first_unused_point_sample_;
 };
 
 }  // namespace twinwarp

@@ -109,7 +109,8 @@ QualityCodes FieldOptions::get_quality_codes(
       name == "isgood") {
     return {Convention::kList, {"1", "true", "yes", "valid"}};
   }
-  return {};
+  return {.may_be_percentage = !is_declared && !name.ends_with("dataquality") &&
+                               !name.ends_with("code")};
 }
 
 std::string canonicalize_name(std::string_view text) {

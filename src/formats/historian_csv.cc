@@ -387,11 +387,12 @@ class HistorianReader {
 
   static void infer_convention(const CsvRow& row, QualityColumn& quality) {
     using Convention = QualityCodes::Convention;
-    quality.has_opc_da_code |= row.get_cell(quality.column) == "192";
+    const std::string_view cell = row.get_cell(quality.column);
+    quality.has_opc_da_code |= cell == "192";
+    quality.has_state_code |= cell == "1" || cell == "2" || cell == "3";
     if (!quality.infers_convention) return;
     Convention& convention = quality.codes.convention;
-    const Convention shown =
-        infer_quality_convention(row.get_cell(quality.column));
+    const Convention shown = infer_quality_convention(cell);
     if (shown == Convention::kUnknown || shown == convention) return;
     // A file that shows two conventions has none.
     quality.infers_convention = convention == Convention::kUnknown;
@@ -538,7 +539,8 @@ class HistorianReader {
       return false;
     }
     if (!cell.empty() && !quality.codes.is_quality(cell)) {
-      if (quality.has_opc_da_code && is_numeric_cell(cell) &&
+      if (quality.has_opc_da_code && !quality.has_state_code &&
+          is_numeric_cell(cell) &&
           !parse_is_good_quality(cell, {QualityCodes::Convention::kOpcDa})
                .value_or(true)) {
         collector_.add_error(

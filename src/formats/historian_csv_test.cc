@@ -484,5 +484,54 @@ TEST_F(HistorianCsvTest, DottedDatesMayShowAnotherOrderThanTheDeclaredOne) {
               ElementsAre("a@0=1", "a@518400000=2"));
 }
 
+TEST_F(HistorianCsvTest, UnavailableReaderHasBadQuality) {
+  EXPECT_THAT(parse_text("time,seal.body\n$0,unavailable"),
+              ElementsAre("seal.body@0=null"));
+}
+
+TEST_F(HistorianCsvTest, EmptyInfluxIdNeedsAGoodQualityField) {
+  const std::string header = "_time,_value,_field,_measurement";
+
+  for (const char* rows : {"\n$0,,body,seal", ",Quality\n$0,,body,seal,Good",
+                           "\n$0,,body,seal\n$0,,Quality,seal"}) {
+    EXPECT_THAT(parse_text(header + rows), ElementsAre("seal.body@0=null"));
+  }
+  EXPECT_THAT(parse_text(header + "\n$0,,body,seal\n$0,Good,Quality,seal"),
+              ElementsAre("seal.body@0=\"\""));
+}
+
+TEST_F(HistorianCsvTest, IgnoredTagsMayConfirmADecimalSeparator) {
+  options.tag_map = create_tag_map("x,");
+
+  for (const char* rows :
+       {"$0;x;2,5\n$0;a;7,125", "$0;x;2.5\n$0;a;7.125\n$1;x;2.6"}) {
+    EXPECT_THAT(parse_text(std::string("time;tag;value\n") + rows),
+                ElementsAre("a@0=7.125"));
+  }
+}
+
+TEST_F(HistorianCsvTest, OtherFaultValuesShowTheMeaningOfNone) {
+  const std::string text = "time,weld.fault\n$0,None\n$1,";
+
+  EXPECT_THAT(parse_text(text + "0"),
+              ElementsAre("weld.fault@0=null", "weld.fault@1000=0"));
+  EXPECT_THAT(parse_text(text + "Alarm"),
+              ElementsAre("weld.fault@0=false", "weld.fault@1000=true"));
+  EXPECT_THAT(parse_text(text + "17"), ElementsAre(HasSubstr("row 2")));
+}
+
+TEST_F(HistorianCsvTest, UncertainCodeInADataQualityColumnIsNoPercentage) {
+  EXPECT_THAT(parse_text("time,tag,value,DataQuality\n$0,a,1,68"),
+              ElementsAre("a@0=null"));
+  options.fields = {.quality = "quality"};
+  EXPECT_THAT(parse_text("time,tag,value,quality\n$0,a,1,88"),
+              ElementsAre("a@0=null"));
+}
+
+TEST_F(HistorianCsvTest, StatusWithMachineStatesIsIgnoredDespite192) {
+  EXPECT_THAT(parse_text("time,tag,value,status\n$0,a,1,192\n$1,a,2,1"),
+              ElementsAre("a@0=1", "a@1000=2"));
+}
+
 }  // namespace
 }  // namespace twinwarp

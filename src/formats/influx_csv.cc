@@ -31,7 +31,10 @@ class InfluxCsvReader {
     if (!start_row(row)) return;
     const std::string_view cell = row.get_cell(value_column_);
     if (is_quality_row()) {
-      apply_quality(field_, cell, points_[get_point_key(row)].is_good);
+      Point& point = points_[get_point_key(row)];
+      apply_quality(field_, cell, point.is_good);
+      point.has_quality_field |=
+          !cell.empty() && fields_.get_quality_codes(field_).is_quality(cell);
     } else if (fields_.find_declared_role(field_) != FieldRole::kIgnored) {
       collector_.add_number_sample(get_name(), cell);
       if (!apply_quality_tags(row, true).value_or(true))
@@ -78,6 +81,7 @@ class InfluxCsvReader {
     absl::StatusOr<bool> is_good = true;
     bool has_value = false;
     bool has_good_tag = false;
+    bool has_quality_field = false;
   };
 
   void apply_quality(std::string_view name, std::string_view text,
@@ -103,9 +107,13 @@ class InfluxCsvReader {
       return collector_.add_error(value_column_, is_good.status());
     // As in line protocol, it follows the good point with the same timestamp.
     if (!*is_good && point.has_good_tag) sample.sequence = 1;
-    sample.is_good = *is_good && (!row.get_cell(value_column_).empty() ||
-                                  collector_.has_sensor_kind(
-                                      sensor, plant::SensorKind::kBodyId));
+    // The nulls of aggregateWindow keep the tags of their series, so only a
+    // quality field shows that an empty value is an empty ID register.
+    const bool allows_empty_value =
+        point.has_quality_field &&
+        collector_.has_sensor_kind(sensor, plant::SensorKind::kBodyId);
+    sample.is_good = *is_good && (allows_empty_value ||
+                                  !row.get_cell(value_column_).empty());
     collector_.add_sample(value_column_, sensor, sample);
   }
 

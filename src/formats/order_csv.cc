@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "absl/strings/numbers.h"
 #include "base/status.h"
 #include "formats/csv_table.h"
+#include "formats/parse_number.h"
 
 namespace twinwarp {
 namespace {
@@ -92,10 +94,11 @@ absl::Status check_id_columns(const CsvRow& row, const CsvHeader& header) {
 }
 
 // Spreadsheets put a label and a sum below a table. A customer may have the
-// same name as the label.
+// same name as the label, except in `integer_columns`, such as a row number.
 absl::StatusOr<bool> is_total_row(
     const CsvRow& row, const CsvHeader& header,
-    const std::map<std::string, std::size_t>& columns) {
+    const std::map<std::string, std::size_t>& columns,
+    const std::set<std::size_t>& integer_columns) {
   const auto first = std::ranges::find_if_not(
       row.cells, [](const std::string& cell) { return cell.empty(); });
   if (first == row.cells.end() || !is_total_label(*first)) return false;
@@ -112,7 +115,12 @@ absl::StatusOr<bool> is_total_row(
     has_text |= is_valid && RE2::PartialMatch(row.cells[column], kLetter);
   }
   if (has_text) return false;
-  if (!is_complete) return true;
+  static const RE2 kCountLabel(
+      "(?i)(orders?|bodies|vehicles|cars|units|rows|count):?");
+  if (!is_complete || integer_columns.contains(label_column) ||
+      RE2::FullMatch(row.cells[columns.at("id")], kCountLabel)) {
+    return true;
+  }
   return absl::InvalidArgumentError(
       fmt::format("{}: the row \"{}\" may be a sum or an order; remove the row "
                   "or that cell",
@@ -136,8 +144,11 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
   TWINWARP_RETURN_IF_ERROR(check_other_columns(header, columns));
   nlohmann::json orders = nlohmann::json::array();
   absl::Status status;
+  // The columns that have an integer in each order so far.
+  std::set<std::size_t> integer_columns;
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(text, header, [&](const CsvRow& row) {
-    const absl::StatusOr<bool> is_total = is_total_row(row, header, columns);
+    const absl::StatusOr<bool> is_total =
+        is_total_row(row, header, columns, integer_columns);
     status.Update(is_total.status());
     if (!status.ok() || *is_total) return;
     status.Update(check_id_columns(row, header));
@@ -146,6 +157,13 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
           header.describe_cell(row.number, row.cells.size() - 1) +
           ": the row has more cells than the header; name the column, or quote "
           "cells that contain the separator"));
+    }
+    for (std::size_t column = 0; column < header.names.size(); ++column) {
+      if (!parse_exact_number<std::uint64_t>(row.get_cell(column))) {
+        integer_columns.erase(column);
+      } else if (orders.empty()) {
+        integer_columns.insert(column);
+      }
     }
     nlohmann::json order;
     for (const auto& [field, column] : columns) {

@@ -67,10 +67,12 @@ TEST(OrderCsvTest, IgnoresTotalRowsAndOtherColumns) {
 }
 
 TEST(OrderCsvTest, TotalRowWithTextInTheIdColumnIsNoOrder) {
-  EXPECT_THAT(parse_order_csv("Notes,id,seq\n,V1,1\nTotal,orders,1")
-                  .status()
-                  .ToString(),
-              testing::HasSubstr("row 3, column A"));
+  for (const char* text : {"Notes,id,seq\n,V1,1\nTotal,orders,1",
+                           "#No,id,seq\n1,V1,1\nTotal,1,1"}) {
+    EXPECT_EQ(parse_order_csv(text).value_or(nullptr),
+              *parse_order_csv("id,seq\nV1,1"))
+        << text;
+  }
 }
 
 }  // namespace

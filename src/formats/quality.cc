@@ -167,6 +167,10 @@ absl::StatusOr<bool> parse_is_good_quality(std::string_view text,
   const std::optional<bool> is_good =
       code ? interpret_code(*code, codes.convention) : parse_quality_text(text);
   if (is_good) return *is_good;
+  // The uncertain codes of OPC DA.
+  if (!codes.may_be_percentage && code && *code > 0x40 && *code <= 0x5B) {
+    return false;
+  }
   return absl::InvalidArgumentError(fmt::format(
       "quality=\"{:.60}\" has no certain meaning; set the quality codes to "
       "opc-da, opc-ua or the good values (--quality-codes), or ignore the "

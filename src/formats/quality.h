@@ -35,6 +35,8 @@ struct QualityCodes {
   Convention convention = Convention::kUnknown;
   // Results of canonicalize_name.
   std::vector<std::string> good_values;
+  // Whether the field may be the quality rate of OEE.
+  bool may_be_percentage = true;
 };
 
 // Returns whether a name such as "Good" or "Bad_Timeout" is a good quality, or

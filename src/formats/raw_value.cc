@@ -107,8 +107,9 @@ absl::StatusOr<Value> convert_text(std::string_view text,
   // "none" is a value of the parameter "calendar".
   if (!kind) return convert_string_to_value(text);
   const std::string name = canonicalize_name(text);
-  if (is_id && contains_name(kMissingValueNames, name)) {
-    // An empty register is a good reading.
+  if (is_id && contains_name(kMissingValueNames, name) &&
+      name != "unavailable") {
+    // An empty register is a good reading, unlike an offline device.
     absl::StatusOr<Value> value = convert_string_to_value(text);
     if (value.ok() && !plant::parse_body_id(*value)) return value;
   }
@@ -208,6 +209,10 @@ std::optional<TextWithUnit> split_unit(const plant::PlantDefinition& plant,
                             {unit.data(), unit.size()}};
   if (parse_quality_name(result.unit)) return std::nullopt;
   return result;
+}
+
+bool is_fault_name(std::string_view text) {
+  return contains_name(kFaultNames, canonicalize_name(text));
 }
 
 bool is_event_sensor(const plant::PlantDefinition& plant, SensorIndex sensor) {

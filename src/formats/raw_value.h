@@ -36,4 +36,7 @@ std::optional<TextWithUnit> split_unit(const plant::PlantDefinition& plant,
 // repeated.
 bool is_event_sensor(const plant::PlantDefinition& plant, SensorIndex sensor);
 
+// Whether `text` is a name for an active fault, such as "Alarm".
+bool is_fault_name(std::string_view text);
+
 }  // namespace twinwarp

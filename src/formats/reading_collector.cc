@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "formats/field_names.h"
+#include "formats/raw_value.h"
 
 namespace twinwarp {
 
@@ -36,8 +38,24 @@ void ReadingCollector::add_number_sample(const SeriesName& name,
   if (resolution.outcome == SeriesResolution::Outcome::kSensor &&
       !has_sensor_kind(resolution.sensor, plant::SensorKind::kBodyId)) {
     get_number_format().add_sample(cell);
+    infer_none_value(resolution.sensor, cell);
   } else {
     get_number_format().add_unused_sample(cell);
+  }
+}
+
+// "None" is a missing value if the sensor has another spelling for no fault.
+// Otherwise it is the opposite of a name such as "Alarm".
+void ReadingCollector::infer_none_value(SensorIndex sensor,
+                                        std::string_view cell) {
+  if (!has_sensor_kind(sensor, plant::SensorKind::kFault)) return;
+  const absl::StatusOr<Value> value = convert_raw_value(
+      resolver_.get_plant(), sensor, cell, get_number_format());
+  if (!value.ok()) return;
+  if (*value == Value::from_boolean(false) || *value == Value::from_number(0)) {
+    none_values_.insert_or_assign(sensor, Value::from_bad_quality());
+  } else if (is_fault_name(cell)) {
+    none_values_.try_emplace(sensor, Value::from_boolean(false));
   }
 }
 
@@ -75,7 +93,14 @@ std::optional<Time> ReadingCollector::accept_time(std::size_t column,
 void ReadingCollector::add_sample(std::size_t column, SensorIndex sensor,
                                   const Sample& sample) {
   has_explicit_sequences_ |= sample.sequence.has_value();
-  builder_.add_sample(sensor, sample);
+  Sample resolved = sample;
+  const auto* const text = std::get_if<std::string_view>(&sample.value);
+  if (const auto entry = none_values_.find(sensor);
+      entry != none_values_.end() && text != nullptr &&
+      canonicalize_name(*text) == "none") {
+    resolved.value = entry->second;
+  }
+  builder_.add_sample(sensor, resolved);
   report_refusals(column);
 }
 

@@ -28,7 +28,8 @@ class ReadingCollector {
   std::optional<SensorIndex> accept_series(std::size_t column,
                                            const SeriesName& name);
 
-  // Lets `cell` decide the decimal separator if `name` is a numeric sensor.
+  // Lets `cell` decide the decimal separator if `name` is a numeric sensor,
+  // and the meaning of "None" if it is a fault sensor.
   void add_number_sample(const SeriesName& name, std::string_view cell);
 
   bool has_sensor_kind(SensorIndex sensor, plant::SensorKind kind) const;
@@ -57,6 +58,7 @@ class ReadingCollector {
 
  private:
   const SeriesResolution& resolve_series(const SeriesName& name);
+  void infer_none_value(SensorIndex sensor, std::string_view cell);
   std::string describe_position(std::size_t column) const;
   void report_error(std::string message);
   void report_refusals(std::size_t column);
@@ -77,6 +79,8 @@ class ReadingCollector {
   std::size_t error_count_ = 0;
   std::size_t invalid_count_ = 0;
   absl::Status fatal_error_;
+  // What "None" means for each fault sensor whose other values show it.
+  absl::flat_hash_map<SensorIndex, Value> none_values_;
 };
 
 }  // namespace twinwarp

@@ -39,7 +39,39 @@ struct DailyBreak {
   std::string calendar_name;
   Json days_above;
   Origin origin;
+  Json period;
 };
+
+// A row without a kind, below a break.
+struct ImplicitShift {
+  std::string calendar_name;
+  Origin origin;
+  Json period;
+};
+
+// Whether two shifts or breaks share a time of day, on days that may coincide.
+bool may_periods_overlap(const Json& first, const Json& second) {
+  const auto get_field = [](const Json& period, const char* field) {
+    return period.value(field, Json());
+  };
+  const auto is_overnight = [&](const Json& period) {
+    return get_field(period, "end") <= get_field(period, "start");
+  };
+  if (is_overnight(first) && is_overnight(second)) return true;
+  const bool starts_before_end =
+      get_field(first, "start") < get_field(second, "end");
+  const bool ends_after_start =
+      get_field(second, "start") < get_field(first, "end");
+  if (is_overnight(first) || is_overnight(second)) {
+    return starts_before_end || ends_after_start;
+  }
+  const Json days = get_field(first, "days");
+  const Json other_days = get_field(second, "days");
+  return starts_before_end && ends_after_start &&
+         (!days.is_array() || !other_days.is_array() ||
+          std::find_first_of(days.begin(), days.end(), other_days.begin(),
+                             other_days.end()) != days.end());
+}
 
 constexpr std::string_view kBlankDaysReason =
     "is empty, which may mean every day or the days above; write the days, "
@@ -72,11 +104,31 @@ class PlantBuilder {
     for (const auto& [name, index] : object_indexes_) check_shares(index);
     for (const DailyBreak& entry : daily_breaks_) {
       const Json& shifts = find_calendar(entry.calendar_name)->fields["shifts"];
-      if (std::any_of(shifts.begin(), shifts.end(), [&](const Json& shift) {
-            return shift.value("days", Json()) != entry.days_above;
-          })) {
+      // The days above are a second meaning only if they put the break in some
+      // of its shifts, but not in all.
+      Json merged = entry.period;
+      merged["days"] = entry.days_above;
+      bool fits_days_above = false;
+      bool fits_other_days = false;
+      for (const Json& shift : shifts) {
+        fits_days_above |= may_periods_overlap(shift, merged);
+        fits_other_days |= may_periods_overlap(shift, entry.period) &&
+                           shift.value("days", Json()) != entry.days_above;
+      }
+      if (fits_days_above && fits_other_days) {
         entry.origin.table->add_error(entry.origin.row_number, "days",
                                       kBlankDaysReason);
+      }
+    }
+    for (const ImplicitShift& entry : implicit_shifts_) {
+      // `shifts` includes the row itself. A break would be in another shift.
+      const Json& shifts = find_calendar(entry.calendar_name)->fields["shifts"];
+      if (std::count_if(shifts.begin(), shifts.end(), [&](const Json& shift) {
+            return may_periods_overlap(shift, entry.period);
+          }) > 1) {
+        entry.origin.table->add_error(
+            entry.origin.row_number, "kind",
+            "is empty below a break; write shift or break");
       }
     }
   }
@@ -193,17 +245,24 @@ class PlantBuilder {
 
   // A spreadsheet saves a merged cell only in its first row.
   void check_merged_shift_cells(const Row& row) {
-    if (row.values.contains("kind")) {
+    const auto has_text = [&](const char* field) {
+      return row.values.contains(field) ||
+             std::ranges::count(row.placeholder_fields,
+                                std::string_view(field)) > 0;
+    };
+    if (has_text("kind")) {
       is_below_break_ = get_text(row, "kind") == "break";
     } else if (is_below_break_) {
-      table_->add_error(row.number, "kind",
-                        "is empty below a break; write shift or break");
+      implicit_shifts_.push_back(
+          {calendar_name_, {table_, row.number}, row.values});
     }
     if (row.values.contains("days")) {
       days_above_.emplace(row.values["days"]);
-    } else if (days_above_ && is_below_break_) {
+    } else if (has_text("days")) {
+      days_above_.reset();
+    } else if (days_above_ && get_text(row, "kind") == "break") {
       daily_breaks_.push_back(
-          {calendar_name_, *days_above_, {table_, row.number}});
+          {calendar_name_, *days_above_, {table_, row.number}, row.values});
     } else if (days_above_) {
       table_->add_error(row.number, "days", kBlankDaysReason);
     }
@@ -423,6 +482,7 @@ class PlantBuilder {
   std::optional<Json> days_above_;
   bool is_below_break_ = false;
   std::vector<DailyBreak> daily_breaks_;
+  std::vector<ImplicitShift> implicit_shifts_;
 };
 
 }  // namespace

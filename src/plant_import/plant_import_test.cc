@@ -198,6 +198,14 @@ TEST(PlantImportTest, ShiftCellsThatMayBeMergedAreErrors) {
               ElementsAre(StartsWith("s: row 3, column B")));
   EXPECT_THAT(list_shift_errors(",Mon-Fri,14:00,22:00\nbreak,,9:00,9:15"),
               IsEmpty());
+  for (const char* rows :
+       {"shift,-,14:00,22:00", "break,,9:00,9:15\n-,Mon-Fri,14:00,22:00",
+        "break,,9:00,9:15\n,Mon-Fri,22:00,6:00",
+        "break,Mon-Fri,9:00,9:15\n,Sat,6:00,12:00",
+        "shift,Sat,6:00,12:00\nbreak,-,9:00,9:15",
+        "shift,Sat,6:00,12:00\nbreak,,13:00,13:15"}) {
+    EXPECT_THAT(list_shift_errors(rows), IsEmpty()) << rows;
+  }
 }
 
 TEST(PlantImportTest, ReadsTheModeOfASensor) {
@@ -206,6 +214,17 @@ TEST(PlantImportTest, ReadsTheModeOfASensor) {
        {"s", "name,object,kind,mode\ndone,weld,cycle_complete,Level"}});
 
   EXPECT_EQ(plant["sensors"][0].value("mode", ""), "level");
+}
+
+TEST(PlantImportTest, DurationsMayHaveAThousandsSeparator) {
+  for (const auto& [cell, expected] : {std::pair("28 800 s", "8h"),
+                                       {"86 400 s", "24h"},
+                                       {"10 000 s", "10000s"},
+                                       {"12 500 ms", "12.5s"},
+                                       {"1 200 300 ms", "1200.3s"}}) {
+    EXPECT_EQ(convert_to_text(cell, CellType::kDuration),
+              convert_to_text(expected, CellType::kDuration));
+  }
 }
 
 }  // namespace

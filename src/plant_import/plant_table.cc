@@ -174,7 +174,13 @@ PlantTable::Row PlantTable::convert_row(const CsvRow& row) const {
       row.cells.size());
   for (std::size_t index = 0; index < row.cells.size(); ++index) {
     const std::string& cell = row.cells[index];
-    if (is_blank_cell(cell)) continue;
+    if (is_blank_cell(cell)) {
+      if (!cell.empty() && index < columns_.size() &&
+          columns_[index] != nullptr) {
+        result.placeholder_fields.emplace_back(columns_[index]->field);
+      }
+      continue;
+    }
     if (header_.row.get_cell(index).empty()) {
       add_cell_error(
           row.number, index,

@@ -44,6 +44,8 @@ class PlantTable {
     nlohmann::ordered_json values;
     // Whether a fraction is in percent, by its cell or its header.
     bool has_percentage = false;
+    // The fields whose blank cell has text, such as "-".
+    std::vector<std::string_view> placeholder_fields;
   };
 
   // Recognizes the table by its header. The arguments must outlive the result,

@@ -110,6 +110,19 @@ absl::StatusOr<double> parse_speed(std::string_view cell, std::string_view unit,
                         format);
 }
 
+// "5 400" and "86 400" have a thousands separator, but "90 120" may be a range.
+bool has_several_numbers(const std::string& cell) {
+  static const RE2 kInvalidGroup(R"(\d{4} +\d|\d +(\d\d?(\D|$)|\d{4}))");
+  static const RE2 kTwoGroups(R"((?:^|[^\d ]) *(\d{2,3}) +([1-9]\d\d))");
+  constexpr int kMaxRangeRatio = 20;
+  if (RE2::PartialMatch(cell, kInvalidGroup)) return true;
+  int first = 0;
+  int second = 0;
+  if (!RE2::PartialMatch(cell, kTwoGroups, &first, &second)) return false;
+  const bool is_whole_hours = (first * 1000 + second) % (kHour / kSecond) == 0;
+  return first < second && second <= kMaxRangeRatio * first && !is_whole_hours;
+}
+
 absl::StatusOr<double> parse_seconds(std::string_view cell,
                                      std::string_view unit,
                                      const CellFormat& format) {
@@ -140,9 +153,7 @@ absl::StatusOr<double> parse_seconds(std::string_view cell,
   static const RE2 kDescendingUnits(
       R"(0|(\d+ *d *)?(\d+ *h *)?(\d+ *m *)?(\d+ *s *)?)"
       R"((\d+ *ms *)?(\d+ *us *)?(\d+ *ns)?)");
-  // "5 400" has a thousands separator, but "90 120" may be a range.
-  static const RE2 kTwoNumbers(R"(\d\d +\d|\d +\d\d?(\D|$))");
-  if (RE2::PartialMatch(std::string(cell), kTwoNumbers)) {
+  if (has_several_numbers(std::string(cell))) {
     return create_error(cell,
                         "one duration; remove the space, or name a "
                         "distribution such as uniform");
