@@ -13,7 +13,9 @@
   after the first successful step.
 - **Test:** `SettingsTest.DowntimeDoesNotCountTowardRetention`, and `tests/test_backup_integrity.py`,
   `test_backup_and_verify_continue_after_expired_history`.
-- **Cost:** Disks also hold the simulated history of a downtime, for one retention period (not measured). Two
+- **Cost:** Disks also hold the simulated history of a downtime, for one retention period. In
+  `catch-up-never-truncates-log` (3,000 objects, `retention` 1h, 100 h of downtime), a node's segments reach
+  308 MiB instead of 4 MiB. That script fails with its disks of 128 MiB, and passes with 512 MiB. Two
   new fields in `Settings`. A run that finds a gap exits with 0 and a warning, and a restore has one interval.
 - **Not chosen:** Freezing the floor for one period after each outage: a plant that stops every night would
   never delete anything.
