@@ -106,12 +106,18 @@ void mark_component_holders(PlantDefinition& plant) {
   }
 }
 
-// Returns the number of each object's strongly connected component.
-std::vector<ObjectIndex> number_loops(const ObjectDefinitions& objects) {
+// Returns the number of each object's strongly connected component. No
+// included link leads to a higher number.
+std::vector<ObjectIndex> number_loops(const ObjectDefinitions& objects,
+                                      bool includes_rework) {
   std::vector<std::pair<std::size_t, std::size_t>> edges;
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
-    for (const Link& link : objects[index].outputs)
-      edges.emplace_back(index, link.peer);
+    const ObjectDefinition& object = objects[index];
+    const std::size_t output_count = includes_rework
+                                         ? object.outputs.size()
+                                         : object.count_regular_outputs();
+    for (std::size_t output = 0; output < output_count; ++output)
+      edges.emplace_back(index, object.outputs[output].peer);
   }
   const boost::adjacency_list<> graph(edges.begin(), edges.end(),
                                       objects.size());
@@ -120,10 +126,38 @@ std::vector<ObjectIndex> number_loops(const ObjectDefinitions& objects) {
   return loop_numbers;
 }
 
+// Whether most bodies that enter `repair` return to the area of `inspection`
+// without failing another inspection. `flow_numbers` are those of number_loops
+// with includes_rework=false.
+bool returns_to_area(const ObjectDefinitions& objects, ObjectIndex inspection,
+                     ObjectIndex repair, const ObjectIndexSet& main_flow,
+                     const std::vector<ObjectIndex>& flow_numbers) {
+  bool has_returned = false;
+  collect_reachable_objects(
+      objects, {repair}, &ObjectDefinition::outputs,
+      [&](const ObjectDefinition& object, const Link& link) {
+        const Link& input = objects[link.peer].inputs[link.peer_link];
+        const bool is_in_branch = !main_flow.contains(input.peer);
+        if (input.peer_link >= object.count_regular_outputs() ||
+            (is_in_branch && !is_main_input(objects, input))) {
+          return false;
+        }
+        has_returned |= link.peer == inspection ||
+                        (is_in_branch &&
+                         objects[link.peer].area == objects[inspection].area);
+        return !has_returned &&
+               (!main_flow.contains(link.peer) ||
+                flow_numbers[link.peer] >= flow_numbers[inspection]);
+      });
+  return has_returned;
+}
+
 // `main_flow` has the objects that bodies reach without rework. `is_loop` is
 // whether the rework link of `inspection` leads back to it.
 void mark_repair_branch(ObjectDefinitions& objects, ObjectIndex inspection,
-                        const ObjectIndexSet& main_flow, bool is_loop) {
+                        const ObjectIndexSet& main_flow,
+                        const std::vector<ObjectIndex>& flow_numbers,
+                        bool is_loop) {
   const AreaIndex area = objects[inspection].area;
   const auto is_in_branch = [&](const ObjectDefinition& object,
                                 const Link& link) {
@@ -155,8 +189,11 @@ void mark_repair_branch(ObjectDefinitions& objects, ObjectIndex inspection,
     if (object.area != area) continue;
     for (std::size_t output = 0; output < object.outputs.size(); ++output) {
       const Link& link = object.outputs[output];
-      if (link.crosses_areas && is_in_branch(object, link))
+      if (link.crosses_areas && is_in_branch(object, link) &&
+          returns_to_area(objects, inspection, link.peer, main_flow,
+                          flow_numbers)) {
         object.repair_trip_outputs.push_back(output);
+      }
     }
   }
 }
@@ -176,10 +213,11 @@ void mark_repair_branches(ObjectDefinitions& objects) {
         return is_body_link(object, link) &&
                !(object.has_rework_output && &link == &object.outputs.back());
       });
-  const std::vector<ObjectIndex> loop_numbers = number_loops(objects);
+  const std::vector<ObjectIndex> loop_numbers = number_loops(objects, true);
+  const std::vector<ObjectIndex> flow_numbers = number_loops(objects, false);
   for (const ObjectIndex index : inspections) {
     const ObjectIndex repair = objects[index].outputs.back().peer;
-    mark_repair_branch(objects, index, main_flow,
+    mark_repair_branch(objects, index, main_flow, flow_numbers,
                        loop_numbers[index] == loop_numbers[repair]);
   }
 }

@@ -6,6 +6,7 @@
 #include "plant/estimation/observations.h"
 #include "plant/kpi/disagreement.h"
 #include "plant/model/availability.h"
+#include "plant/model/credit_mode.h"
 #include "plant/model/exit_reservation.h"
 #include "plant/model/flow.h"
 #include "plant/model/jobs.h"
@@ -115,6 +116,8 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       return;
     case MessageKind::kExitCapacity:
       return set_exit_capacity(step, message.number);
+    case MessageKind::kRequestMode:
+      return switch_output_to_requests(step, message.link);
     case MessageKind::kDivert:
     case MessageKind::kAttach:
     case MessageKind::kRelink:

@@ -46,5 +46,23 @@ TEST(AdmissionTest, BufferWithoutSlotsHoldsNoPartWithAnyRouting) {
   }
 }
 
+TEST(AdmissionTest, BufferChangedToCapacityZeroReservesNoSharedSlot) {
+  TestPlant plant(format_plant_file(R"(
+      {"name":"in","type":"source","interval":"1m","next":["a","b"],
+       "routing":"round_robin"},
+      {"name":"a","type":"buffer","capacity":3,"next":["merge"]},
+      {"name":"b","type":"buffer","capacity":0,"next":["out","merge"],
+       "routing":"round_robin"},
+      {"name":"merge","type":"station","cycle_time":"10s","next":["out"]},
+      {"name":"out","type":"sink"})"));
+  int hour_count = 0;
+  for (const int capacity : {0, 3, 0}) {
+    plant.add_changes(
+        fmt::format(R"({{"object":"a","set":{{"capacity":{}}}}})", capacity));
+    plant.run_until(++hour_count * kHour + 30 * kSecond);
+    EXPECT_EQ(plant.get_totals().shipped, 60 * hour_count);
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

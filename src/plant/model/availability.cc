@@ -153,7 +153,8 @@ void update_conditions(Step& step) {
       });
   state.visit_records<DeviceAlarmRecord>(
       [&](ObjectIndex, const DeviceAlarmRecord& alarm) {
-        core.conditions |= alarm.conditions;
+        if (!core.has_condition(kIsRemoved))
+          core.conditions |= alarm.conditions;
       });
   report_device_alarms(step, former_conditions);
   const auto stoppage = state.copy_record<StoppageRecord>();

@@ -103,6 +103,17 @@ TEST(InterruptionTest, RobotAlarmAppliesToItsStationUntilItEnds) {
   }
 }
 
+TEST(InterruptionTest, RobotAlarmHasNoEffectWhileItsStationIsRemoved) {
+  TestPlant plant(format_robot_cell("day", "rework"));
+  plant.add_reading(kSecond, "current", 14);
+  plant.run_until(kMinute).add_changes(R"({"object":"weld","remove":true})");
+  plant.measure_until(5 * kMinute);
+  EXPECT_NEAR(plant.measure_until(6 * kMinute).plant.job_count, 60, 1);
+  plant.add_changes(R"({"object":"weld","remove":false})");
+  plant.measure_until(10 * kMinute);
+  EXPECT_EQ(plant.measure_until(kHour).plant.job_count, 0);
+}
+
 TEST(InterruptionTest, RobotFollowsTheCalendarOfItsStation) {
   TestPlant plant(format_robot_cell("night", "stop"));
   EXPECT_EQ(plant.run_until(kHour).get_status("arm"), "off_shift");

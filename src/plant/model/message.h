@@ -93,6 +93,8 @@ enum class MessageKind : std::uint8_t {
   kExitCapacity,
   // From a device to its station. `number` is DeviceAlarmRecord::conditions.
   kDeviceAlarm,
+  // See plant/model/credit_mode.h. `link` is the receiver's output.
+  kRequestMode,
 
   // See plant/model/orders.cc.
   kOrder = 63,

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "plant/model/availability.h"
+#include "plant/model/credit_mode.h"
 #include "plant/model/exit_reservation.h"
 #include "plant/model/failure_times.h"
 #include "plant/model/ideal_time.h"
@@ -36,6 +37,7 @@ void apply_change(Step& step, const Parameters& parameters) {
   step.set_condition(kHasOverrides, true);
   if (step.get_core().has_condition(kIsRevised)) step.reload_object();
   update_exit_reservation(step);
+  update_input_credit_mode(step);
   revise_failure_time(step, former.mtbf);
   revise_observations(step, step.get_object(), former);
   update_shift(step);

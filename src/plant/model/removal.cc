@@ -1,6 +1,7 @@
 #include "plant/model/removal.h"
 
 #include "plant/model/availability.h"
+#include "plant/model/credit_mode.h"
 #include "plant/model/exit_reservation.h"
 #include "plant/model/ideal_time.h"
 #include "plant/model/jobs.h"
@@ -79,6 +80,7 @@ void apply_change(Step& step, const RemovalChange& change) {
   discard_source_part(step);
   refresh_object(step);
   update_exit_reservation(step);
+  update_input_credit_mode(step);
   schedule_failure(step);
   update_shift(step);
   if (step.get_object().is_avoidable)

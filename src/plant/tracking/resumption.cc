@@ -1,6 +1,7 @@
 #include "plant/tracking/resumption.h"
 
 #include "plant/model/availability.h"
+#include "plant/model/credit_mode.h"
 #include "plant/model/exit_reservation.h"
 #include "plant/model/ideal_time.h"
 #include "plant/model/jobs.h"
@@ -48,6 +49,7 @@ void resume_tracking(Step& step, const ResumptionMessage& message) {
   remove_surplus_parts(step, message.slot_count);
   if (step.has_condition(kIsRevised)) clear_removed_sensors(step);
   update_exit_reservation(step);
+  update_input_credit_mode(step);
   notify_devices(step);
   report_device_alarms(step, 0);
   if (step.get_object().has_station_calendar) update_shift(step);
