@@ -163,6 +163,8 @@ void SyntheticSensors::run_scan(Scan& scan, Time end_time,
     const Time time = time_ + 1 +
                       static_cast<Duration>(scan.next_slot_offset +
                                             max_jitter * draw_unit(random_));
+    // The jitter may cross a switch, after which the sensor may not exist.
+    if (!switches_.empty() && time > switches_.front().first) continue;
     const bool is_out_of_range = excursions_->is_out_of_range(index, time);
     // An excursion that begins after the stop would never end.
     if (is_out_of_range && time > stop_time_) continue;
