@@ -135,6 +135,53 @@ TEST_F(GrantTest, RefusesATimeWhoseCommitIsStillBeingWritten) {
   EXPECT_EQ(wait_for_admission(result), Admission::kTooLate);
 }
 
+// kSender sends kLeaf an event at a time that kLeaf has granted. Their LPs have
+// no replica in common.
+class GrantedEventTest : public GrantTest {
+ protected:
+  static constexpr NodeIndex kSender = 6;
+  static_assert(kForwardingReceiver == kLeaf);
+
+  // Returns the time of the event. No source holds the commit point before
+  // granted_time_ afterwards.
+  Time send_event_and_advance_source() {
+    const Reading reading{.time = held_time_ + 2,
+                          .sensor = kSender,
+                          .sequence = kForwardedSequence};
+    EXPECT_EQ(
+        wait_for_admission(submit_batch(kSender, {.readings = {reading}})),
+        Admission::kAccepted);
+    get_cluster().run_for(kStep);
+    advance_slow_source(granted_time_);
+    get_cluster().run_for(kStep);
+    return reading.time;
+  }
+};
+
+TEST_F(GrantedEventTest, CommitWaitsForTheRevocationOfTheReceiversGrant) {
+  // kLeaf can neither revoke its grant nor make its new history durable.
+  ScriptedDisk& replica_disk = get_cluster().get_disk(kLeaf + 2);
+  replica_disk.is_stalled = true;
+  get_cluster().get_network().cut_links(kLeaf, {0});
+  const Time event_time = send_event_and_advance_source();
+  ASSERT_EQ(read_commit_point(0).value(), event_time - 1);
+
+  replica_disk.is_stalled = false;
+  get_cluster().get_network().heal_links();
+  get_cluster().run_for(2 * kStep);
+  EXPECT_EQ(read_commit_point(0).value(), granted_time_);
+}
+
+TEST_F(GrantedEventTest, CommitWaitsForAnEventBatchInFlight) {
+  get_cluster().get_network().cut_links(kSender, {kLeaf});
+  const Time event_time = send_event_and_advance_source();
+  ASSERT_EQ(read_commit_point(0).value(), event_time - 1);
+
+  get_cluster().get_network().heal_links();
+  get_cluster().run_for(2 * kStep);
+  EXPECT_EQ(read_commit_point(0).value(), granted_time_);
+}
+
 // The parameter is the time in ms from a lost revocation to the grant's use.
 class VoidedGrantTest : public GrantTest,
                         public ::testing::WithParamInterface<int> {};

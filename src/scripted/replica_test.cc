@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/control.pb.h"
+#include "cluster/genesis_store.h"
 #include "history/codec.h"
 #include "replication/replication.pb.h"
 #include "scripted/scripted_cluster.h"
@@ -106,6 +107,28 @@ TEST_F(ReplicaTest, ARestartThatLosesTheFenceDoesNotReopenTheEpoch) {
   EXPECT_TRUE(fence_replica(6, 5).ok());
   restart_replica();
   EXPECT_TRUE(absl::IsFailedPrecondition(append_batch(5, kStartTime + 1)));
+}
+
+// The replica receives no Recover directive, which also has the switches.
+TEST_F(ReplicaTest, StoresTheSwitchesOfAFenceRequest) {
+  ScriptedDisk& disk = cluster_.get_disk(kReplica);
+  const auto read_stored_genesis = [&] {
+    return read_genesis(disk, kReplica).value().value_or(pb::Genesis());
+  };
+  pb::FenceRequest request;
+  *request.mutable_target() = create_target(6, 5);
+  pb::VersionSwitch& added = *request.mutable_target()->add_switches();
+  added.set_time(commit_time_);
+  added.set_model_version(read_stored_genesis().model_version());
+  added.set_has_spread_segments(true);
+
+  ASSERT_TRUE(call_replica<pb::FenceReply>(request).ok());
+  disk.sync_writes();
+
+  const pb::Genesis stored = read_stored_genesis();
+  ASSERT_EQ(stored.switches_size(), 1);
+  EXPECT_EQ(stored.switches(0).time(), added.time());
+  EXPECT_TRUE(stored.switches(0).has_spread_segments());
 }
 
 TEST_F(ReplicaTest, AcknowledgesOnlyAfterItsSync) {

@@ -12,7 +12,7 @@
 namespace twinwarp::scripted {
 namespace {
 
-// Each object counts its readings.
+// Each object counts its readings and the events that it receives.
 class CountingModel : public Model {
  public:
   CountingModel(ObjectIndex object_count, std::size_t revision)
@@ -29,7 +29,13 @@ class CountingModel : public Model {
     context.resize_state(sizeof(std::uint64_t));
   }
   void handle_event(const Event& event, EventContext& context) const override {
-    if (convert_to_reading(event).sequence == kIgnoredSequence) return;
+    if (event.is_reading()) {
+      const std::uint32_t sequence = convert_to_reading(event).sequence;
+      if (sequence == kIgnoredSequence) return;
+      if (sequence == kForwardedSequence) {
+        context.send_event(kForwardingReceiver, /*delay=*/0, {});
+      }
+    }
     ++context.modify_state<std::uint64_t>();
   }
   bool is_silence_significant(SensorIndex sensor) const override {

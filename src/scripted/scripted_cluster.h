@@ -22,6 +22,10 @@ namespace twinwarp::scripted {
 inline constexpr Time kStartTime = 1000 * kHour;
 // A reading with this sequence number changes no state.
 inline constexpr std::uint32_t kIgnoredSequence = 777;
+// A reading with this sequence number sends an event with delay 0 to the object
+// kForwardingReceiver. No other event crosses LPs.
+inline constexpr std::uint32_t kForwardedSequence = 777'777'777;
+inline constexpr ObjectIndex kForwardingReceiver = 2;
 // The other sensors report states.
 inline constexpr SensorIndex kGateSensor = 3;
 
