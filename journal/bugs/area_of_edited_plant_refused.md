@@ -1,7 +1,7 @@
 # An area of a what-if's edited plant could not be selected
 
 **Found by.** The model-run test of the fixes for what-ifs and requests. `?area=` got 400 for an area that the result
-listed.
+listed. The model-run test of what-ifs had shown the same as `edited_plant_area_series`.
 
 **Cause.** The name was resolved in the live plant.
 

@@ -1,4 +1,4 @@
-# mqtt-restart-resets-sequence, mqtt-arrival-time-broker-crash, mqtt-copy-after-restart, mqtt-upgrade-takes-event-for-copy
+# mqtt-restart-resets-sequence, mqtt-arrival-time-broker-crash, mqtt-copy-after-restart, mqtt-upgrade-takes-event-for-copy, mqtt_restart_changes_series_owner
 
 - **Found by** the model-run test of the connectors.
 - **Symptom:** after a restart, the values 0, 1, 0 of one timestamp were stored as 0, 1. Messages without a time were stored twice.
