@@ -14,14 +14,13 @@
 namespace twinwarp {
 namespace {
 
-// The queues grow beyond this capacity on demand.
-constexpr std::size_t kInitialQueueCapacity = 256;
+constexpr std::size_t kTaskQueueCapacity = 1024;
 
 }  // namespace
 
 ThreadExecutor::ThreadExecutor(std::size_t thread_count)
-    : submitted_tasks_(kInitialQueueCapacity),
-      completed_tasks_(kInitialQueueCapacity),
+    : submitted_tasks_(kTaskQueueCapacity),
+      completed_tasks_(kTaskQueueCapacity),
       submission_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_SEMAPHORE)),
       completion_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   TWINWARP_CHECK(thread_count > 0);
@@ -42,19 +41,45 @@ ThreadExecutor::~ThreadExecutor() {
 }
 
 void ThreadExecutor::submit_task(Task task) {
-  ++pending_count_;
-  submitted_tasks_.push(std::make_unique<Task>(std::move(task)).release());
-  eventfd_write(submission_descriptor_, 1);
+  waiting_tasks_.push_back(std::make_unique<Task>(std::move(task)));
+  submit_waiting_tasks();
+}
+
+void ThreadExecutor::submit_waiting_tasks() {
+  // This bound leaves room in both queues, so no push fails.
+  while (!waiting_tasks_.empty() && pending_count_ < kTaskQueueCapacity) {
+    ++pending_count_;
+    submitted_tasks_.push(waiting_tasks_.front().release());
+    waiting_tasks_.pop_front();
+    eventfd_write(submission_descriptor_, 1);
+  }
+}
+
+Executor::Task* ThreadExecutor::pop_submitted_task() {
+  const std::lock_guard lock(worker_mutex_);
+  Task* task = nullptr;
+  submitted_tasks_.pop(task);
+  return task;
+}
+
+void ThreadExecutor::push_completed_task(Task* task) {
+  {
+    const std::lock_guard lock(worker_mutex_);
+    completed_tasks_.push(task);
+  }
+  eventfd_write(completion_descriptor_, 1);
 }
 
 void ThreadExecutor::run_completions() {
   eventfd_t completed_count = 0;
   if (eventfd_read(completion_descriptor_, &completed_count) != 0) return;
-  pending_count_ -= completed_count;
   // The count bounds the loop although completions submit further tasks.
   for (; completed_count > 0; --completed_count) {
-    completed_tasks_.consume_one(
-        [](Task* task) { std::unique_ptr<Task>(task)->on_completed(); });
+    Task* task = completed_tasks_.front();
+    completed_tasks_.pop();
+    --pending_count_;
+    submit_waiting_tasks();
+    std::unique_ptr<Task>(task)->on_completed();
   }
 }
 
@@ -82,23 +107,21 @@ void ThreadExecutor::run_thread() {
   while (!is_stopping_) {
     eventfd_t unit = 0;
     if (eventfd_read(submission_descriptor_, &unit) != 0) continue;
-    submitted_tasks_.consume_one([&](Task* task) {
-      const Time ready_time = clock_.get_monotonic_time();
-      std::this_thread::sleep_for(
-          std::chrono::nanoseconds(pauses.get_resume_time() - ready_time));
-      const Time start_time = clock_.get_monotonic_time();
-      const Duration start_cpu_time = get_thread_cpu_time();
-      task->work();
-      const Duration cpu_time = get_thread_cpu_time() - start_cpu_time;
-      const Time end_time = clock_.get_monotonic_time();
-      pauses.record_task(start_time, end_time, duty_);
-      times_.paused += start_time - ready_time;
-      times_.running += cpu_time;
-      times_.preempted +=
-          std::max<Duration>(end_time - start_time - cpu_time, 0);
-      completed_tasks_.push(task);
-      eventfd_write(completion_descriptor_, 1);
-    });
+    Task* const task = pop_submitted_task();
+    if (task == nullptr) continue;
+    const Time ready_time = clock_.get_monotonic_time();
+    std::this_thread::sleep_for(
+        std::chrono::nanoseconds(pauses.get_resume_time() - ready_time));
+    const Time start_time = clock_.get_monotonic_time();
+    const Duration start_cpu_time = get_thread_cpu_time();
+    task->work();
+    const Duration cpu_time = get_thread_cpu_time() - start_cpu_time;
+    const Time end_time = clock_.get_monotonic_time();
+    pauses.record_task(start_time, end_time, duty_);
+    times_.paused += start_time - ready_time;
+    times_.running += cpu_time;
+    times_.preempted += std::max<Duration>(end_time - start_time - cpu_time, 0);
+    push_completed_task(task);
   }
 }
 

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <atomic>
-#include <boost/lockfree/queue.hpp>
+#include <boost/lockfree/spsc_queue.hpp>
 #include <cstddef>
+#include <deque>
+#include <memory>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -50,11 +53,20 @@ class ThreadExecutor : public Executor {
   const Times& get_times() const { return times_; }
 
  private:
+  void submit_waiting_tasks();
+  // Returns null if there is none.
+  Task* pop_submitted_task();
+  void push_completed_task(Task* task);
   void run_thread();
 
   // The queues own their tasks.
-  boost::lockfree::queue<Task*> submitted_tasks_;
-  boost::lockfree::queue<Task*> completed_tasks_;
+  boost::lockfree::spsc_queue<Task*> submitted_tasks_;
+  boost::lockfree::spsc_queue<Task*> completed_tasks_;
+  // Makes the threads one consumer and one producer of those queues. The
+  // protocol thread never locks it.
+  std::mutex worker_mutex_;
+  // The tasks beyond the capacity of the queues; only on the protocol thread.
+  std::deque<std::unique_ptr<Task>> waiting_tasks_;
   // A semaphore that counts submitted_tasks_.
   int submission_descriptor_;
   int completion_descriptor_;
@@ -64,7 +76,7 @@ class ThreadExecutor : public Executor {
   double max_duty_ = 1;
   std::atomic<double> duty_ = duty_controller_.get_duty();
   Times times_;
-  // Submitted, and not passed to run_completions yet.
+  // In either queue, or executing.
   std::size_t pending_count_ = 0;
   Time last_tick_time_ = clock_.get_monotonic_time();
   Duration last_tick_cpu_time_ = 0;
