@@ -24,6 +24,14 @@ CRASH_PATTERN = re.compile(
 Result = TypeVar("Result")
 
 
+def check_logs_for_crashes(log_directory: Path) -> None:
+    """Raises the first abort or sanitizer report in the logs of nodes."""
+    for path in log_directory.glob("*.log"):
+        text = path.read_text(errors="replace")
+        if match := CRASH_PATTERN.search(text):
+            raise RuntimeError(f"{path}: {text[match.start():][:4000]}")
+
+
 def run_twinwarp(
     *arguments: object, check: bool = True, timeout: float = 300, binary: Path = BINARY
 ) -> "subprocess.CompletedProcess[str]":
@@ -167,10 +175,7 @@ class LocalCluster:
 
     def check_for_crashes(self) -> None:
         """Fails if a node aborted, which the other nodes would mask."""
-        for path in self.directory.glob("logs/*.log"):
-            text = path.read_text(errors="replace")
-            if match := CRASH_PATTERN.search(text):
-                raise RuntimeError(f"{path}: {text[match.start():][:4000]}")
+        check_logs_for_crashes(self.directory / "logs")
 
     def send_request(
         self, method: str, path: str, body: Any = None, node: int = 0, **options: Any

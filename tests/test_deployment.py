@@ -19,6 +19,7 @@ import twinwarp
 from local_cluster import (
     BINARY,
     REPOSITORY,
+    check_logs_for_crashes,
     parse_time,
     run_twinwarp,
     run_twinwarp_json,
@@ -47,6 +48,7 @@ class Deployment:
     ):
         hosts = hosts or ["127.0.0.1"] * node_count
         self.cleanup = cleanup
+        cleanup.callback(check_logs_for_crashes, directory)
         self.config_file = directory / "cluster.json"
         self.credentials = directory / "credentials"
         self.config = {
