@@ -118,6 +118,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [One path for all formats](connector-formats.md)
 - [InfluxDB line protocol](line-protocol.md)
 - [Which series of line protocol a sensor belongs to](series-claims.md)
+- [The identity of a reading of line protocol](line-protocol-identity.md)
 - [The MQTT bridge](mqtt-bridge.md)
 - [Reading spreadsheets and historian files](table-import.md)
 - [The dashboard](dashboard.md)

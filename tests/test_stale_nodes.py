@@ -101,6 +101,7 @@ def list_requests(plant, at):
         ("POST", "/v1/plant", "", "dry_run=true", plant),
         ("POST", "/v1/scenarios", "", "", stop | {"horizon": "1m", "at": at}),
         ("POST", "/v1/cluster", "", "", b""),
+        ("POST", "/v1/series-claims", "", "", b""),
         ("PATCH", "/v1/settings", "", "", {"max_hold": "10m"}),
         ("PUT", "/v1/nodes/{index}/drain", "9", "", None),
         ("PUT", "/v1/nodes/{index}/lost", "9", "", None),

@@ -9,5 +9,5 @@
 - **Tests.** `test_last_value_of_a_timestamp_counts` and `test_conflict_before_a_duplicate_is_not_resent` in `tests/test_influx_series.py`.
 - **Cost.** An abandoned request that reaches the primary after a later one with another value of the same timestamp now wins,
   until its times are closed; see line_protocol_delayed_retry_restores_value.md.
-- **Not fixed.** Without `max_disorder`, requests may be repeated in any order, so the bytes of `0`, `1`, `0` are also those of a retry.
+- **Left for [a later fix](line_protocol_drops_returning_state.md).** Without `max_disorder`, requests may be repeated in any order, so the bytes of `0`, `1`, `0` are also those of a retry.
   An event or a counter is never resent.

@@ -7,4 +7,4 @@
   a holding source's watermark only after a later request.
 - **Test.** `test_delayed_request_restores_no_value` in `tests/test_influx_series.py`.
 - **Cost.** In the backlog of a source that has lost its hold, a value that returns within one timestamp across requests is a duplicate.
-- **Not fixed.** A copy that arrives after its retry but before its times are closed, about 1 s, still wins. So does a delayed change of quality.
+- **Left for [a later fix](line_protocol_drops_returning_state.md).** A copy that arrives after its retry but before its times are closed, about 1 s, still wins. So does a delayed change of quality.

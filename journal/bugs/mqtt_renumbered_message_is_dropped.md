@@ -7,4 +7,4 @@
 - **Fix.** If a connection's first packet ID is 1, only a message with DUP can be a redelivery. If that first message is none, the arrival log is cleared.
 - **Test.** `MessageReaderTest.RenumberedMessagesAreNew`.
 - **Cost.** If a crashed Mosquitto's saved queue begins at exactly ID 1 of 65,535, its messages without a time are stored again.
-- **Not fixed.** A renumbered redelivery of a message without a time has no identity. It may be stored twice, or match an equal message with its new ID.
+- **Left for [a later fix](mqtt_renumbered_redelivery.md).** A renumbered redelivery of a message without a time has no identity. It may be stored twice, or match an equal message with its new ID.

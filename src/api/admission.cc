@@ -118,7 +118,8 @@ struct ReadingAdmission::Submission {
                       .revision = request.plant->revision,
                       .has_refusals = !std::exchange(has_started, true) &&
                                       (!request.refusals.empty() ||
-                                       request.has_ignored_values)};
+                                       request.has_ignored_values),
+                      .identity = request.identity};
     batch.readings.reserve(slice.size());
     for (const std::uint32_t position : slice)
       batch.readings.push_back(request.readings[position]);
@@ -246,7 +247,7 @@ void ReadingAdmission::submit_request(IngestRequest request,
   submission->sealed_readings = std::move(sealed);
   submission->request = std::move(request);
   submission->done = std::move(done);
-  start_phase(submission, slice_positions(recent),
+  start_phase(submission, slice_positions(recent, submission->request.readings),
               submission->is_single_batch
                   ? &ReadingAdmission::finish_submission
                   : &ReadingAdmission::submit_watermark);
@@ -341,6 +342,8 @@ void ReadingAdmission::submit_resends(
   if (!options.resends_late_states && !options.resends_quality_changes)
     return finish_submission(submission);
   submission->resend_options = options;
+  if (auto& identity = submission->request.identity)
+    identity->set_is_resubmitted(true);
   workers_.run_task(
       [submission, options] {
         return select_newest_readings(submission->request.readings,
@@ -348,7 +351,8 @@ void ReadingAdmission::submit_resends(
       },
       [this, submission](const ReadingSlice& positions) {
         if (positions.empty()) return finish_submission(submission);
-        start_phase(submission, slice_positions(positions),
+        start_phase(submission,
+                    slice_positions(positions, submission->request.readings),
                     &ReadingAdmission::finish_submission);
       });
 }

@@ -37,6 +37,8 @@ struct IngestRequest {
   // The timestamp of a heartbeat, which then replaces the newest reading's.
   std::optional<Time> heartbeat_time;
   ResendOptions resend_options;
+  // As in IngestBatch.
+  std::optional<pb::RequestIdentity> identity;
   // The source sends watermarks in other requests.
   bool is_holding = false;
   // A later revision may have a sensor for a value that was ignored.

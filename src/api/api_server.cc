@@ -40,6 +40,7 @@ struct Attachment {
     add_order_routes(context);
     add_revision_routes(context);
     add_influx_routes(context, tag_map);
+    add_series_claim_routes(context);
     add_status_routes(context);
     add_object_routes(context);
     add_summary_routes(context);

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "absl/strings/str_split.h"
+#include "api/reading_slices.h"
 #include "api/request_guard.h"
 #include "api/routes.h"
 #include "api/series_claims.h"
@@ -89,6 +90,29 @@ absl::StatusOr<WriteOptions> parse_options(const HttpRequest& request) {
                  .max_item_count = kMaxReadingsPerRequest}};
 }
 
+pb::RequestIdentity identify_request(std::string_view body,
+                                     const DecodedLines& lines,
+                                     const WriteOptions& options) {
+  const std::hash<std::string_view> hash_text;
+  pb::RequestIdentity identity;
+  identity.set_first_line_hash(
+      hash_text(body.substr(0, body.find_first_of("\r\n"))));
+  // A value that returns within one timestamp may give an equal body. A source
+  // with max_disorder repeats only its last request.
+  const auto& entries = lines.batch.entries;
+  if (!options.max_disorder &&
+      std::ranges::any_of(entries, [&](const ReadingBatch::Entry& entry) {
+        return entry.reading.time != entries[0].reading.time;
+      })) {
+    identity.set_body_hash(hash_text(body));
+  }
+  if (lines.first_heartbeat_time && lines.heartbeat_time) {
+    identity.mutable_heartbeats()->set_first_time(*lines.first_heartbeat_time);
+    identity.mutable_heartbeats()->set_last_time(*lines.heartbeat_time);
+  }
+  return identity;
+}
+
 IngestRequest create_ingest_request(DecodedLines lines,
                                     const WriteOptions& options) {
   IngestRequest request{
@@ -99,6 +123,13 @@ IngestRequest create_ingest_request(DecodedLines lines,
           .resends_quality_changes = true,
           .is_ordered_by_arrival =
               options.resends_late_states && options.max_disorder.has_value()}};
+  // The values of one sensor and time must be in one slice.
+  if (lines.batch.entries.size() > kSliceReadingCount) {
+    std::ranges::stable_sort(
+        lines.batch.entries, {}, [](const ReadingBatch::Entry& entry) {
+          return std::pair(entry.reading.time, entry.reading.sensor);
+        });
+  }
   for (const ReadingBatch::Entry& entry : lines.batch.entries) {
     request.readings.push_back(entry.reading);
     request.indexes.push_back(entry.index);
@@ -143,7 +174,9 @@ absl::StatusOr<ParsedWrite> parse_write_request(
   std::erase_if(parsed.unconfirmed_bindings, [](const SeriesBinding& binding) {
     return binding.tag == kContestedTag;
   });
+  pb::RequestIdentity identity = identify_request(body, lines, options);
   parsed.request = create_ingest_request(std::move(lines), options);
+  parsed.request.identity = std::move(identity);
   parsed.request.plant = plant;
   parsed.request.has_ignored_values = parsed.ignored.get_total_count() > 0;
   return parsed;

@@ -37,12 +37,18 @@ PartitionedReadings partition_readings(const TwinService& service,
   return result;
 }
 
-std::vector<SliceSequence> slice_positions(const ReadingSlice& positions) {
+std::vector<SliceSequence> slice_positions(const ReadingSlice& positions,
+                                           std::span<const Reading> readings) {
+  const auto get_run_key = [&](std::uint32_t position) {
+    return std::pair(readings[position].time, readings[position].sensor);
+  };
   std::vector<SliceSequence> sequences;
   auto begin = positions.begin();
   do {
-    const auto end =
-        std::ranges::next(begin, kSliceReadingCount, positions.end());
+    auto end = std::ranges::next(begin, kSliceReadingCount, positions.end());
+    const auto limit =
+        std::ranges::next(end, kSliceReadingCount, positions.end());
+    while (end != limit && get_run_key(*end) == get_run_key(*(end - 1))) ++end;
     sequences.emplace_back().emplace_back(begin, end);
     begin = end;
   } while (begin != positions.end());

@@ -39,8 +39,11 @@ struct PartitionedReadings {
 PartitionedReadings partition_readings(const TwinService& service,
                                        std::span<const Reading> readings);
 
-// Returns at least one sequence. Each has one slice.
-std::vector<SliceSequence> slice_positions(const ReadingSlice& positions);
+// Returns at least one sequence. Each has one slice. A slice grows to at most
+// twice its size to keep consecutive `readings` of one sensor and time
+// together.
+std::vector<SliceSequence> slice_positions(const ReadingSlice& positions,
+                                           std::span<const Reading> readings);
 
 // Returns one sequence for each primary.
 std::vector<SliceSequence> slice_sealed_readings(

@@ -22,6 +22,7 @@ void add_order_routes(ApiContext& context);
 void add_part_routes(ApiContext& context);
 void add_refusal_routes(ApiContext& context);
 void add_revision_routes(ApiContext& context);
+void add_series_claim_routes(ApiContext& context);
 void add_snapshot_routes(ApiContext& context);
 void add_static_routes(Router& router);
 void add_status_routes(ApiContext& context);

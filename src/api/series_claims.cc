@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "ingest/series.pb.h"
+#include "ingest/series_claim_store.h"
 
 namespace twinwarp {
 
@@ -10,8 +10,6 @@ void confirm_bindings(TwinService& service, std::vector<SeriesBinding> bindings,
                       std::vector<SeriesBinding> contested,
                       SeriesBindings& confirmed,
                       Callback<std::vector<SeriesBinding>> done) {
-  // Bounds a task on a control node's protocol thread.
-  constexpr int kMaxClaimsPerCall = 500;
   if (bindings.empty()) return done(std::move(contested));
   pb::SeriesClaims claims;
   for (; !bindings.empty() && claims.claims_size() < kMaxClaimsPerCall;
@@ -22,15 +20,18 @@ void confirm_bindings(TwinService& service, std::vector<SeriesBinding> bindings,
     claim.set_tag(bindings.back().tag);
   }
   service.claim_series(
-      claims, [&service, &confirmed, bindings = std::move(bindings),
+      claims, [&service, &confirmed, claims, bindings = std::move(bindings),
                contested = std::move(contested), done = std::move(done)](
                   const absl::StatusOr<pb::SeriesClaims>& owners) mutable {
         if (!owners.ok()) return done(owners.status());
-        for (const pb::SeriesClaim& owner : owners->claims()) {
+        for (int index = 0; index < claims.claims_size(); ++index) {
+          const pb::SeriesClaim& owner = owners->claims(index);
+          // The scope of a bridge's claim differs.
+          const std::uint64_t scope = claims.claims(index).scope();
           if (owner.is_confirmed()) {
-            confirmed.bind_series({owner.sensor(), owner.scope(), owner.tag()});
+            confirmed.bind_series({owner.sensor(), scope, owner.tag()});
           } else {
-            contested.push_back({owner.sensor(), owner.scope(), kContestedTag});
+            contested.push_back({owner.sensor(), scope, kContestedTag});
           }
         }
         confirm_bindings(service, std::move(bindings), std::move(contested),

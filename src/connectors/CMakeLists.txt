@@ -6,4 +6,5 @@ twinwarp_add_layer(connectors DEPENDS
   ZLIB::ZLIB
   twinwarp_cluster
   twinwarp_formats
+  twinwarp_ingest
 )

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 namespace twinwarp {
 
 void ArrivalLog::start_connection(bool is_session_resumed) {
   has_new_message_ = false;
   is_first_message_ = true;
+  keeps_packet_ids_ &= is_session_resumed;
   // The next use of an ID may first arrive as a redelivery. IDs are cyclic, and
   // the broker's window is smaller than this range.
   constexpr int kReusableIdCount = 1 << 14;
@@ -18,12 +20,38 @@ void ArrivalLog::start_connection(bool is_session_resumed) {
   }
 }
 
+void ArrivalLog::renumber_entries(std::span<const std::size_t> content_hashes) {
+  if (keeps_packet_ids_) return;
+  std::vector<pb::MqttArrival> last_entries;
+  for (std::uint16_t id = last_packet_id_;
+       last_entries.size() < content_hashes.size() &&
+       entries_by_packet_id_.contains(id);
+       id = id == 1 ? UINT16_MAX : id - 1) {
+    last_entries.push_back(entries_by_packet_id_[id]);
+  }
+  std::ranges::reverse(last_entries);
+  std::span repeated(last_entries);
+  while (!std::ranges::equal(repeated, content_hashes.first(repeated.size()),
+                             {}, &pb::MqttArrival::content_hash)) {
+    repeated = repeated.subspan(1);
+  }
+  if (repeated.empty()) return;
+  erase_all_entries();
+  last_packet_id_ = 0;
+  for (pb::MqttArrival& entry : repeated) {
+    entry.set_packet_id(++last_packet_id_);
+    changed_packet_ids_.insert(last_packet_id_);
+    entries_by_packet_id_[last_packet_id_] = std::move(entry);
+  }
+}
+
 const pb::MqttArrival* ArrivalLog::match_message(
     const ReceivedMessage& message) {
   if (message.packet_id == 0) return nullptr;
   // RabbitMQ, for example, numbers the packets of each connection from 1.
-  const bool restarts_ids =
-      std::exchange(is_first_message_, false) && message.packet_id == 1;
+  const bool is_first = std::exchange(is_first_message_, false);
+  keeps_packet_ids_ |= is_first && message.packet_id != 1;
+  const bool restarts_ids = is_first && !keeps_packet_ids_;
   has_new_message_ |= restarts_ids;
   if (const auto entry = entries_by_packet_id_.find(message.packet_id);
       entry != entries_by_packet_id_.end()) {
@@ -36,9 +64,7 @@ const pb::MqttArrival* ArrivalLog::match_message(
     }
   }
   has_new_message_ |= !message.is_redelivery;
-  while (restarts_ids && !entries_by_packet_id_.empty()) {
-    erase_entry(entries_by_packet_id_.begin()->first);
-  }
+  if (restarts_ids) erase_all_entries();
   erase_entry(message.packet_id);
   last_packet_id_ = message.packet_id;
   return nullptr;
@@ -80,6 +106,7 @@ void ArrivalLog::export_state(bool exports_all, pb::MqttState& state) {
               return left->arrival_time() < right->arrival_time();
             });
   state.set_last_packet_id(last_packet_id_);
+  state.set_keeps_packet_ids(keeps_packet_ids_);
 }
 
 void ArrivalLog::import_state(const pb::MqttState& state) {
@@ -91,6 +118,12 @@ void ArrivalLog::import_state(const pb::MqttState& state) {
     }
   }
   last_packet_id_ = state.last_packet_id();
+  keeps_packet_ids_ = state.keeps_packet_ids();
+}
+
+void ArrivalLog::erase_all_entries() {
+  while (!entries_by_packet_id_.empty())
+    erase_entry(entries_by_packet_id_.begin()->first);
 }
 
 void ArrivalLog::erase_entry(std::uint16_t packet_id) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <set>
+#include <span>
 
 #include "connectors/mqtt_session.h"
 #include "formats/mqtt_state.pb.h"
@@ -16,6 +17,11 @@ class ArrivalLog {
  public:
   // Call this before the first message of each connection.
   void start_connection(bool is_session_resumed);
+
+  // Call this next, with the content hashes of the redeliveries with which the
+  // connection starts if their packet IDs count from 1. The longest end of the
+  // log that they repeat gets those IDs.
+  void renumber_entries(std::span<const std::size_t> content_hashes);
 
   // Call this for each message. Returns null unless it is a redelivery; a new
   // message ends the earlier use of its packet ID.
@@ -33,6 +39,7 @@ class ArrivalLog {
   void import_state(const pb::MqttState& state);
 
  private:
+  void erase_all_entries();
   void erase_entry(std::uint16_t packet_id);
 
   std::map<std::uint16_t, pb::MqttArrival> entries_by_packet_id_;
@@ -41,6 +48,8 @@ class ArrivalLog {
   std::uint16_t last_packet_id_ = 0;
   bool has_new_message_ = false;
   bool is_first_message_ = true;
+  // As in pb::MqttState.
+  bool keeps_packet_ids_ = false;
 };
 
 }  // namespace twinwarp

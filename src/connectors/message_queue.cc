@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMaxQueuedBytes = 64 << 20;
 // Arrival times follow a clock that steps back by more than this.
 constexpr Duration kMaxArrivalLead = kSecond;
+// Redeliveries have ended if none arrives for this long.
+constexpr Duration kRedeliveryTimeout = 200 * kMillisecond;
 constexpr Duration kMinSpreadDuration = kSecond;
 
 std::size_t count_entry_bytes(const MessageQueue::Entry& entry) {
@@ -33,7 +35,8 @@ void MessageQueue::push_entry(Entry entry) {
 
 std::optional<MessageQueue::Entry> MessageQueue::pop_entry(
     Time monotonic_time) {
-  if (entries_.empty() || (entries_.front().monotonic_time > monotonic_time &&
+  if (entries_.empty() || ((entries_.front().monotonic_time > monotonic_time ||
+                            awaits_redeliveries()) &&
                            byte_count_ <= kMaxQueuedBytes)) {
     return std::nullopt;
   }
@@ -46,9 +49,10 @@ std::optional<MessageQueue::Entry> MessageQueue::pop_entry(
 }
 
 void MessageQueue::spread_backlog(Time commit_point) {
-  const auto start = std::find_if(
-      entries_.rbegin(), entries_.rend(),
-      [](const Entry& entry) { return entry.is_session_resumed.has_value(); });
+  const auto start =
+      std::find_if(entries_.rbegin(), entries_.rend(), [](const Entry& entry) {
+        return entry.is_session_resumed.has_value() || entry.is_pause_end;
+      });
   if (start == entries_.rend()) return;
   const auto first = start.base() - 1;
   const Time end_time = first->arrival_time;
@@ -60,7 +64,8 @@ void MessageQueue::spread_backlog(Time commit_point) {
   std::set<std::pair<std::size_t, std::uint32_t>> contents;
   auto last = first;
   bool has_equal_messages = false;
-  while (last + 1 != entries_.end() && (last + 1)->message.was_queued) {
+  while (last + 1 != entries_.end() &&
+         ((last + 1)->message.was_queued || (last + 1)->follows_pause)) {
     const ReceivedMessage& message = (++last)->message;
     if (last->is_marker) continue;
     has_equal_messages |=
@@ -70,10 +75,40 @@ void MessageQueue::spread_backlog(Time commit_point) {
   }
   const std::ptrdiff_t count = last - first;
   if (!has_equal_messages) return;
-  for (std::ptrdiff_t index = 0; index <= count; ++index) {
+  first->arrival_time = begin_time + 1;
+  // Half an interval separates them from the messages around the wait.
+  const Duration interval = (end_time - first->arrival_time) / count;
+  for (std::ptrdiff_t index = 1; index <= count; ++index) {
     first[index].arrival_time =
-        begin_time + 1 + (end_time - begin_time - 1) / count * index;
+        first->arrival_time + interval * index - interval / 2;
   }
+}
+
+std::vector<std::size_t> MessageQueue::list_renumbered_hashes() const {
+  std::vector<std::size_t> hashes;
+  for (const Entry& entry : entries_) {
+    if (entry.is_session_resumed) break;
+    if (entry.message.packet_id == 0) continue;
+    if (!entry.message.is_redelivery ||
+        entry.message.packet_id != hashes.size() + 1)
+      break;
+    hashes.push_back(compute_content_hash(entry.message));
+  }
+  return hashes;
+}
+
+bool MessageQueue::awaits_redeliveries() const {
+  if (!entries_.front().is_session_resumed.value_or(false)) return false;
+  Time last_time = entries_.front().monotonic_time;
+  std::size_t count = 0;
+  for (auto entry = entries_.begin() + 1; entry != entries_.end(); ++entry) {
+    if (entry->is_session_resumed) return false;
+    if (entry->message.packet_id == 0) continue;
+    if (!entry->message.is_redelivery || entry->message.packet_id != ++count)
+      return false;
+    last_time = entry->monotonic_time;
+  }
+  return clock_.get_monotonic_time() - last_time < kRedeliveryTimeout;
 }
 
 Time MessageQueue::take_front_time() {

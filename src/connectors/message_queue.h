@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/clock.h"
 #include "connectors/mqtt_session.h"
@@ -18,6 +19,11 @@ class MessageQueue {
     bool is_marker = false;
     // Set for a marker that the watermark may follow.
     std::optional<Time> marker_time;
+    // Whether the entry is the end of a pause of the bridge instead of a
+    // message.
+    bool is_pause_end = false;
+    // Whether the message arrived during that pause.
+    bool follows_pause = false;
     Time arrival_time = 0;
     Time monotonic_time = 0;
   };
@@ -30,13 +36,17 @@ class MessageQueue {
   void push_entry(Entry entry);
 
   // Returns the first entry if it arrived by `monotonic_time`, or if the queue
-  // is full.
+  // is full. The start of a connection waits for its renumbered redeliveries.
   std::optional<Entry> pop_entry(Time monotonic_time);
 
-  // Spreads the messages that waited in the broker for the last connection
+  // Spreads the messages that waited for the last connection or pause
   // evenly over that wait, if two of them are equal: at nearly one time, those
   // would count as one event. Does nothing if the wait began by `commit_point`.
   void spread_backlog(Time commit_point);
+
+  // Returns the content hashes of the redeliveries at the front whose packet
+  // IDs count from 1.
+  std::vector<std::size_t> list_renumbered_hashes() const;
 
   // Returns a time after that of each popped entry, and not after any other's.
   Time take_front_time();
@@ -46,6 +56,7 @@ class MessageQueue {
 
  private:
   Time take_arrival_time();
+  bool awaits_redeliveries() const;
 
   const Clock& clock_;
   std::optional<Time> popped_time_;

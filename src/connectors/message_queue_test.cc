@@ -32,7 +32,7 @@ TEST(MessageQueueTest, SpreadsOnlyAnUncommittedBacklogWithEqualMessages) {
   using testing::ElementsAre;
 
   EXPECT_THAT(compute_backlog_ages({"1", "1", "1"}, kMinute),
-              ElementsAre(4, 2, 0));
+              ElementsAre(5, 3, 1));
   EXPECT_THAT(compute_backlog_ages({"1", "2", "3"}, kMinute),
               ElementsAre(0, 0, 0));
   EXPECT_THAT(compute_backlog_ages({"1", "1", "1"}, kSecond),
@@ -49,6 +49,22 @@ TEST(MessageQueueTest, ArrivalTimesFollowOnlyALargeStepBack) {
   EXPECT_EQ(queue.take_front_time(), first_time + 1);
   clock.wall_offset = 0;
   EXPECT_EQ(queue.take_front_time(), clock.now);
+}
+
+TEST(MessageQueueTest, ConnectionStartWaitsForRenumberedRedeliveries) {
+  ManualClock clock;
+  MessageQueue queue(clock, std::nullopt);
+  queue.push_entry({.is_session_resumed = true});
+  for (const std::uint16_t packet_id : {1, 2}) {
+    ReceivedMessage message{{"p/done", "1", packet_id}};
+    message.is_redelivery = true;
+    queue.push_entry({message});
+    EXPECT_FALSE(queue.pop_entry(kMaxTime));
+  }
+  clock.now += kSecond;
+
+  EXPECT_TRUE(queue.pop_entry(kMaxTime));
+  EXPECT_EQ(queue.list_renumbered_hashes().size(), 2);
 }
 
 }  // namespace

@@ -59,9 +59,15 @@ MessageReader::MessageReader(const BridgeOptions& options,
   if (state.watermark() != 0) saved_watermark_ = state.watermark();
 }
 
-MqttDecoder::Result MessageReader::start_connection(bool is_session_resumed,
-                                                    MqttDecoder::Times times) {
+std::uint64_t MessageReader::get_options_hash() const {
+  return compute_options_hash(options_);
+}
+
+MqttDecoder::Result MessageReader::start_connection(
+    bool is_session_resumed, MqttDecoder::Times times,
+    std::span<const std::size_t> redelivered_hashes) {
   arrivals_.start_connection(is_session_resumed);
+  arrivals_.renumber_entries(redelivered_hashes);
   if (!is_session_resumed) copies_ = {};
   return decoder_.handle_reconnect(times);
 }

@@ -17,9 +17,11 @@ class MessageReader {
   MessageReader(const BridgeOptions& options,
                 const plant::PlantDefinition& plant);
 
-  // Call this before the first message of each connection.
-  MqttDecoder::Result start_connection(bool is_session_resumed,
-                                       MqttDecoder::Times times);
+  // Call this before the first message of each connection. The last argument is
+  // as for ArrivalLog::renumber_entries.
+  MqttDecoder::Result start_connection(
+      bool is_session_resumed, MqttDecoder::Times times,
+      std::span<const std::size_t> redelivered_hashes = {});
 
   // Call this for each message, including markers, in order of arrival.
   MqttDecoder::Result read_message(const ReceivedMessage& message,
@@ -39,6 +41,9 @@ class MessageReader {
   std::optional<Time> get_saved_arrival_time() const {
     return saved_arrival_time_;
   }
+
+  // Differs after a change of the options that select or name series.
+  std::uint64_t get_options_hash() const;
 
   MqttDecoder& get_decoder() { return decoder_; }
 

@@ -216,5 +216,36 @@ TEST_F(MessageReaderTest, ReadsAStateFileOfFormat1) {
   EXPECT_THAT(redeliver_message(message), ElementsAre("done@7000=1"));
 }
 
+TEST_F(MessageReaderTest, RenumberedRedeliveriesKeepTheirTimes) {
+  std::vector<ReceivedMessage> messages;
+  std::vector<std::size_t> hashes;
+  publish_message("p/done", "1");
+  for (const char* const topic : {"p/done", "twinwarp/mqtt/marker", "p/done"}) {
+    now += kSecond;
+    messages.push_back(create_message(topic, "1"));
+    hashes.push_back(compute_content_hash(messages.back()));
+    // The last is lost with the connection.
+    if (messages.size() < 3) deliver_message(messages.back());
+  }
+  reader.emplace(options, get_test_plant());
+  finish_batch(reader->start_connection(true, take_times(), hashes));
+  for (ReceivedMessage& message : messages) --message.packet_id;
+
+  EXPECT_THAT(redeliver_message(messages[0]), ElementsAre("done@11000=1"));
+  redeliver_message(messages[1]);
+  EXPECT_THAT(redeliver_message(messages[2]), ElementsAre("done@13000=1"));
+}
+
+TEST_F(MessageReaderTest, CrashedBrokersQueueMayStartAtPacketId1) {
+  deliver_message({{"twinwarp/mqtt/marker", "1", 65535}});
+  ReceivedMessage queued = create_message("p/done", "1");
+  queued.was_queued = true;
+  deliver_message(queued);
+  now += kSecond;
+  restart_bridge();
+
+  EXPECT_THAT(deliver_message(queued), ElementsAre("done@10000=1"));
+}
+
 }  // namespace
 }  // namespace twinwarp

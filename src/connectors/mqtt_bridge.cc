@@ -15,6 +15,7 @@
 #include "connectors/message_reader.h"
 #include "connectors/pending_readings.h"
 #include "connectors/refusal_publisher.h"
+#include "connectors/series_claimer.h"
 #include "plant/model/sensors.h"
 
 namespace twinwarp {
@@ -29,6 +30,8 @@ constexpr Duration kReadAheadDelay = 100 * kMillisecond;
 constexpr Duration kAcknowledgementTimeout = 5 * kSecond;
 // How long the bridge waits for the cluster after a signal.
 constexpr Duration kBridgeStopTimeout = 3 * kSecond;
+// A longer time between two reads from the broker is a pause of the bridge.
+constexpr Duration kMaxReadInterval = kSecond;
 constexpr std::size_t kMaxDecodeBatchSize = 20000;
 constexpr std::size_t kMaxBufferedReadingCount = 5'000'000;
 constexpr RetryPolicy kReconnectPolicy{.initial_delay = 50 * kMillisecond,
@@ -143,6 +146,7 @@ class MqttBridge {
     const MqttOptions broker = create_session_options();
     TWINWARP_ASSIGN_OR_RETURN(session_, MqttSession::connect_to_broker(broker));
     is_new_session_ = true;
+    last_read_time_.reset();
     for (bool was_subscribed = false; is_running();) {
       TWINWARP_RETURN_IF_ERROR(serve_broker());
       forward_messages();
@@ -202,8 +206,27 @@ class MqttBridge {
       start_connection();
     }
     if (!messages.empty()) watermark_.record_reception();
-    for (ReceivedMessage& message : messages) queue_message(std::move(message));
+    const bool follows_pause = detect_pause();
+    if (follows_pause) {
+      queue_.push_entry({.is_pause_end = true});
+      fetch_commit_point();
+      // The pause may have begun after the read. The next one repeats an error.
+      std::ranges::move(session_->receive_messages(0).value_or(
+                            std::vector<ReceivedMessage>()),
+                        std::back_inserter(messages));
+    }
+    for (ReceivedMessage& message : messages)
+      queue_message(std::move(message), follows_pause);
     return absl::OkStatus();
+  }
+
+  // Call this after each read. Returns whether its messages need spreading.
+  bool detect_pause() {
+    const Time now = clock_.get_monotonic_time();
+    const Time last_time = last_read_time_.value_or(now);
+    if (session_->is_subscribed()) last_read_time_ = now;
+    return now - last_time > kMaxReadInterval && options_.is_holding &&
+           options_.format.uses_arrival_time && !awaits_backlog_;
   }
 
   void start_connection() {
@@ -238,11 +261,15 @@ class MqttBridge {
     // The report then counts their readings, even if the cluster is away.
     if (clock_.get_monotonic_time() > stop_deadline_ - kBridgeStopTimeout / 2)
       return kMaxTime;
-    return awaits_backlog_ ? kMinTime : revisions_.get_covered_time();
+    // Further claims would keep the watermark waiting.
+    return awaits_backlog_ || claimer_.has_deferred_readings()
+               ? kMinTime
+               : revisions_.get_covered_time();
   }
 
-  void queue_message(ReceivedMessage message) {
-    MessageQueue::Entry entry{std::move(message)};
+  void queue_message(ReceivedMessage message, bool follows_pause) {
+    MessageQueue::Entry entry{.message = std::move(message),
+                              .follows_pause = follows_pause};
     entry.is_marker = entry.message.topic == get_marker_topic();
     if (Time time = 0; entry.is_marker &&
                        absl::SimpleAtoi(entry.message.payload, &time) &&
@@ -281,9 +308,14 @@ class MqttBridge {
                                     get_decoder_times(time)),
                "", has_qos_1);
     save_state();
+    claimer_.send_claims();
+    flush_readings();
+  }
+
+  void flush_readings() {
     std::optional<Time> watermark;
-    if (pending_.send_kept_readings() && !is_stopping_ && session_ &&
-        session_->is_delivering()) {
+    if (pending_.send_kept_readings() && !claimer_.has_deferred_readings() &&
+        !is_stopping_ && session_ && session_->is_delivering()) {
       watermark = watermark_.take_watermark(
           reader_.get_decoder().get_earliest_waiting_time());
     }
@@ -291,6 +323,7 @@ class MqttBridge {
   }
 
   void decode_entry(const MessageQueue::Entry& entry) {
+    if (entry.is_pause_end) return;
     MqttDecoder::Times times = get_decoder_times(entry.arrival_time);
     if (entry.is_session_resumed) {
       // After a crash the cluster may have a newer watermark than the state
@@ -301,8 +334,9 @@ class MqttBridge {
             std::max(times.earliest_time, *saved - options_.max_disorder);
       }
       return add_result(
-          reader_.start_connection(*entry.is_session_resumed, times), "",
-          false);
+          reader_.start_connection(*entry.is_session_resumed, times,
+                                   queue_.list_renumbered_hashes()),
+          "", false);
     }
     const MqttDecoder::Result result =
         reader_.read_message(entry.message, times);
@@ -335,6 +369,8 @@ class MqttBridge {
 
   void add_result(const MqttDecoder::Result& result, const std::string& topic,
                   bool blocks_acknowledgement) {
+    for (const SeriesBinding& binding : result.bindings)
+      claimer_.add_binding(binding);
     const ReadingBatch& batch = result.batch;
     statistics_.sent_count += batch.refusals.size();
     statistics_.ignored.add_counts(batch.ignored);
@@ -359,7 +395,22 @@ class MqttBridge {
 
   void send_reading(OutgoingReading reading) {
     ++statistics_.sent_count;
-    writer_.add_reading(std::move(reading));
+    claimer_.add_reading(std::move(reading));
+  }
+
+  void refuse_series(const SeriesBinding& binding, const std::string& owner,
+                     const std::vector<OutgoingReading>& readings) {
+    reader_.get_decoder().replace_binding(
+        {binding.sensor, binding.scope, owner});
+    const std::string message =
+        create_conflict_resolution({.tag = binding.tag}, binding.sensor,
+                                   owner.empty() ? "(undecided)" : owner)
+            .reason;
+    for (const OutgoingReading& reading : readings) {
+      statistics_.add_refusal("unknown_sensor", message);
+      add_refusal(pending_.get_topic(reading), "unknown_sensor", message);
+    }
+    pending_.remove_readings(readings);
   }
 
   void report_drop(const std::string& topic, const NamedReading& reading,
@@ -434,13 +485,23 @@ class MqttBridge {
   ClusterClient client_;
   RevisionWatcher revisions_;
   ReadingWriter writer_;
+  SeriesClaimer claimer_{
+      client_,
+      plant_,
+      {options_.source, reader_.get_options_hash(),
+       std::bind_front(&ReadingWriter::add_reading, &writer_),
+       std::bind_front(&MqttBridge::refuse_series, this),
+       std::bind_front(&MqttBridge::flush_readings, this)}};
   std::unique_ptr<MqttSession> session_;
   std::unique_ptr<PendingRequest> commit_request_;
   // The payloads that are to be published, by topic.
   std::map<std::string, std::string> commands_;
   // Set while a received message may not be acknowledged.
   std::optional<Time> read_ahead_time_;
-  // At the start of the connection; kMaxTime after an error.
+  // Absent until the session is subscribed.
+  std::optional<Time> last_read_time_;
+  // At the start of the connection or the end of a pause; kMaxTime after an
+  // error.
   std::optional<Time> commit_point_;
   bool awaits_backlog_ = false;
   Time next_save_time_ = kMinTime;

@@ -142,11 +142,13 @@ class LayoutFinder {
   }
 
   void find_quality_columns() {
+    const bool is_beside_oee = has_oee_figures(names_);
     for (const std::size_t column : list_columns(FieldRole::kQuality)) {
       const std::string& name = header_.row.cells[column];
       QualityCodes codes = fields_.get_quality_codes(
           name == fields_.quality ? name
                                   : get_name_without_unit(header_, column));
+      codes.is_beside_oee = is_beside_oee;
       // The AVEVA (Wonderware) Historian derives Quality from OPCQuality.
       if (names_[column] == "quality" && find_column({"qualitydetail"})) {
         if (fields_.quality.empty() && find_column({"opcquality"})) continue;

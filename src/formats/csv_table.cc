@@ -32,6 +32,7 @@ struct RowParser {
     const bool is_second_half_of_crlf =
         cells.empty() && terminator == '\n' && self.last_terminator == '\r';
     self.last_terminator = terminator;
+    self.remaining_text = self.unparsed_text;
     if (is_second_half_of_crlf) return;
     self.row.column_count = cells.size();
     while (!cells.empty() && cells.back().empty()) cells.pop_back();
@@ -41,34 +42,60 @@ struct RowParser {
   }
 
   const std::function<void(CsvRow&)>& handle_row;
-  CsvRow row{.number = 1};
+  CsvRow row;
+  // From the start of `row`.
+  std::string_view remaining_text;
+  // After the line that libcsv is parsing.
+  std::string_view unparsed_text = remaining_text;
   int last_terminator = 0;
 };
 
-// Stops soon after the row `last_number`. Returns the number of the row with
-// invalid quoting, if there is one.
-std::optional<std::size_t> parse_rows(
+struct InvalidRow {
+  std::size_t number = 0;
+  // What follows the first line of the row.
+  std::string_view next_text;
+};
+
+// Removes the first line from `text`, and returns it with its terminator.
+std::string_view consume_csv_line(std::string_view& text) {
+  const std::size_t size =
+      std::ranges::find_if(text,
+                           [](char character) {
+                             return character == '\r' || character == '\n';
+                           }) -
+      text.begin();
+  const std::string_view line =
+      text.substr(0, size + (text.substr(size).starts_with("\r\n") ? 2 : 1));
+  text.remove_prefix(line.size());
+  return line;
+}
+
+// Stops after the row `last_number`, or at a row with invalid quoting.
+std::optional<InvalidRow> parse_rows(
     std::string_view text, char separator, std::size_t last_number,
-    const std::function<void(CsvRow&)>& handle_row) {
+    const std::function<void(CsvRow&)>& handle_row,
+    std::size_t first_number = 1) {
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(3);
   csv_parser parser{};
   csv_init(&parser, CSV_REPALL_NL | CSV_STRICT | CSV_STRICT_FINI);
   csv_set_delim(&parser, separator);
   csv_set_blk_size(&parser, std::max(kChunkSize, text.size() / 16));
-  RowParser rows{handle_row};
+  RowParser rows{handle_row, {.number = first_number}, text};
   bool is_valid = true;
   while (is_valid && !text.empty() && rows.row.number <= last_number) {
-    const std::size_t size = std::min(text.size(), kChunkSize);
-    is_valid = csv_parse(&parser, text.data(), size, RowParser::add_cell,
-                         RowParser::end_row, &rows) == size;
-    text.remove_prefix(size);
+    const std::string_view line = consume_csv_line(text);
+    rows.unparsed_text = text;
+    is_valid = csv_parse(&parser, line.data(), line.size(), RowParser::add_cell,
+                         RowParser::end_row, &rows) == line.size();
   }
   if (is_valid && text.empty()) {
     is_valid =
         csv_fini(&parser, RowParser::add_cell, RowParser::end_row, &rows) == 0;
   }
   csv_free(&parser);
-  return is_valid ? std::nullopt : std::optional(rows.row.number);
+  if (is_valid) return std::nullopt;
+  consume_csv_line(rows.remaining_text);
+  return InvalidRow{rows.row.number, rows.remaining_text};
 }
 
 // Returns `text` without separators between groups of three digits and with a
@@ -224,23 +251,30 @@ absl::StatusOr<CsvHeader> find_csv_header(
                   kMaxHeaderRowNumber, expectation));
 }
 
-absl::Status read_csv_rows(std::string_view text, const CsvHeader& header,
-                           const std::function<void(CsvRow&)>& handle_row,
-                           std::size_t* skipped_count) {
-  const std::optional<std::size_t> invalid_row =
-      parse_rows(text, header.separator, SIZE_MAX, [&](CsvRow& row) {
-        if (row.number > header.row.number && row.cells != header.row.cells) {
-          handle_row(row);
-        } else if (skipped_count != nullptr &&
-                   (row.number != header.row.number ||
-                    row.cells != header.row.cells)) {
-          ++*skipped_count;
-        }
-      });
-  if (!invalid_row) return absl::OkStatus();
-  return absl::InvalidArgumentError(fmt::format(
-      "row {}: a quotation mark is not closed, or is inside an unquoted cell",
-      *invalid_row));
+absl::Status read_csv_rows(
+    std::string_view text, const CsvHeader& header,
+    const std::function<void(CsvRow&)>& handle_row, std::size_t* skipped_count,
+    const std::function<void(std::string)>& handle_invalid_row) {
+  const auto select_row = [&](CsvRow& row) {
+    if (row.number > header.row.number && row.cells != header.row.cells) {
+      handle_row(row);
+    } else if (skipped_count != nullptr && (row.number != header.row.number ||
+                                            row.cells != header.row.cells)) {
+      ++*skipped_count;
+    }
+  };
+  std::size_t first_number = 1;
+  while (const auto invalid_row = parse_rows(text, header.separator, SIZE_MAX,
+                                             select_row, first_number)) {
+    std::string message = fmt::format(
+        "row {}: a quotation mark is not closed, or is inside an unquoted cell",
+        invalid_row->number);
+    if (!handle_invalid_row) return absl::InvalidArgumentError(message);
+    handle_invalid_row(std::move(message));
+    text = invalid_row->next_text;
+    first_number = invalid_row->number + 1;
+  }
+  return absl::OkStatus();
 }
 
 NumberFormat::NumberFormat(std::string_view decimal_separator)

@@ -71,11 +71,15 @@ absl::StatusOr<CsvHeader> find_csv_header(
     std::string_view expectation);
 
 // Passes each row below `header` to `handle_row`, except for empty rows and
-// repeats of the header. Fails for invalid quoting. Adds the number of title
-// rows and repeated headers to `skipped_count`, unless that is null.
-absl::Status read_csv_rows(std::string_view text, const CsvHeader& header,
-                           const std::function<void(CsvRow&)>& handle_row,
-                           std::size_t* skipped_count = nullptr);
+// repeats of the header. Adds the number of title
+// rows and repeated headers to `skipped_count`, unless that is null. Invalid
+// quoting fails the call, or else goes to `handle_invalid_row`, and the next
+// line starts a row.
+absl::Status read_csv_rows(
+    std::string_view text, const CsvHeader& header,
+    const std::function<void(CsvRow&)>& handle_row,
+    std::size_t* skipped_count = nullptr,
+    const std::function<void(std::string message)>& handle_invalid_row = {});
 
 // Converts numbers with a decimal point or comma, thousands separators, or a
 // minus sign as spreadsheets print it.

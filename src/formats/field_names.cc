@@ -39,6 +39,8 @@ ConventionalNames create_conventional_names() {
        "stationname", "asset",       "assetid",         "equipment",
        "equipmentid", "node",        "nodename",        "plc",
        "slaveid",     "publisherid", "datasetwriterid", "datasetwritername"});
+  for (const std::string_view name : kRobotFieldNames)
+    add_names(FieldRole::kDevice, {name.data()});
   add_names(FieldRole::kLocation, {"location", "site", "area", "line", "cell",
                                    "zone", "room", "channel"});
   add_names(FieldRole::kValue, {"value", "val", "reading", "varvalue",
@@ -126,6 +128,12 @@ std::string canonicalize_name(std::string_view text) {
     }
   }
   return name;
+}
+
+bool is_oee_figure(std::string_view name) {
+  const std::string text = canonicalize_name(name);
+  return text.starts_with("availability") || text.starts_with("performance") ||
+         text.starts_with("oee");
 }
 
 bool contains_name(std::span<const std::string_view> names,

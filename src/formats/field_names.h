@@ -1,7 +1,10 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -29,6 +32,10 @@ enum class FieldRole : std::uint8_t {
   kIgnored,
 };
 
+// Results of canonicalize_name that have the role kDevice.
+inline constexpr auto kRobotFieldNames =
+    std::to_array<std::string_view>({"robot", "robotid", "robotname"});
+
 // The user's names for fields. A name replaces the conventional names of its
 // role.
 struct FieldOptions {
@@ -54,8 +61,18 @@ struct FieldOptions {
 // Returns `text` in lower case and without spaces, hyphens and underscores.
 std::string canonicalize_name(std::string_view text);
 
+// Whether `name` is like "availability", "performance" or "OEE".
+bool is_oee_figure(std::string_view name);
+
 bool contains_name(std::span<const std::string_view> names,
                    std::string_view name);
+
+// Whether `fields` has two of the other figures of OEE, beside which a
+// "quality" may be the rate of good parts.
+template <typename Fields, typename Projection = std::identity>
+bool has_oee_figures(const Fields& fields, Projection get_name = {}) {
+  return std::ranges::count_if(fields, is_oee_figure, get_name) >= 2;
+}
 
 // Of several fields with one role, that with the lowest rank is preferred.
 std::size_t get_role_rank(std::string_view name);

@@ -603,11 +603,13 @@ absl::Status read_historian_csv(std::string_view text, const CsvHeader& header,
   HistorianReader reader(header, collector);
   TWINWARP_RETURN_IF_ERROR(reader.check_declared_columns());
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
-      text, header, [&](const CsvRow& row) { reader.inspect_row(row); }));
+      text, header, [&](const CsvRow& row) { reader.inspect_row(row); },
+      /*skipped_count=*/nullptr, [](const std::string& /*message*/) {}));
   std::size_t skipped_count = 0;
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
       text, header, [&](const CsvRow& row) { reader.read_row(row); },
-      &skipped_count));
+      &skipped_count,
+      std::bind_front(&ReadingCollector::add_invalid_row, &collector)));
   collector.add_ignored("title or repeated header", skipped_count);
   return absl::OkStatus();
 }

@@ -533,5 +533,33 @@ TEST_F(HistorianCsvTest, StatusWithMachineStatesIsIgnoredDespite192) {
               ElementsAre("a@0=1", "a@1000=2"));
 }
 
+TEST_F(HistorianCsvTest, StrayQuotationMarkInvalidatesOnlyItsRow) {
+  std::vector<std::string> errors;
+  options.handle_invalid_row = [&](const std::string& message) {
+    errors.push_back(message);
+  };
+  for (const char* const terminator : {"\n", "\r\n", "\r"}) {
+    std::string text =
+        "time,tag,value,note\n$1,a,1,\"two\nlines\"\n$2,a,\"2\n$3,a,3\n"
+        "$4,a,4,5\" pipe\n$5,\"a\",5\n$6,a,\"6";
+    RE2::GlobalReplace(&text, "\n", terminator);
+    errors.clear();
+
+    EXPECT_THAT(parse_text(text),
+                ElementsAre("a@1000=1", "a@3000=3", "a@5000=5"));
+    EXPECT_THAT(errors, ElementsAre(HasSubstr("row 3: a quotation mark"),
+                                    HasSubstr("row 5"), HasSubstr("row 7")));
+  }
+}
+
+TEST_F(HistorianCsvTest, QualityBesideOeeFiguresNeedsAConvention) {
+  options.fields.ignored = {"availability", "performance"};
+  const std::string text =
+      "time,a,availability,performance,quality\n$1,1,91,95,64";
+  EXPECT_THAT(parse_text(text), ElementsAre(HasSubstr("no certain meaning")));
+  EXPECT_THAT(parse_text(text + "\n$2,2,91,95,192"),
+              ElementsAre("a@1000=null", "a@2000=2"));
+}
+
 }  // namespace
 }  // namespace twinwarp

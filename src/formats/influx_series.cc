@@ -33,6 +33,16 @@ bool has_sensor_and_node_id(std::string_view tag) {
          (contains_text(",id=ns=") || contains_text(",id=nsu="));
 }
 
+std::optional<std::string> find_robot_key(std::string_view tag) {
+  for (const absl::string_view part : absl::StrSplit(std::string(tag), ',')) {
+    const std::string key(part.substr(0, part.find('=')));
+    if (key.size() < part.size() &&
+        contains_name(kRobotFieldNames, canonicalize_name(key)))
+      return key;
+  }
+  return std::nullopt;
+}
+
 // `tag` has no escapes. So a value extends to the next ",KEY=", and the last
 // one to the next space if `field_has_spaces`, or else to the last space.
 std::string remove_tag_keys(std::string tag,
@@ -66,6 +76,9 @@ bool is_same_influx_series(std::string_view first, std::string_view second) {
   consume_ignored_keys(second, keys);
   if (has_sensor_and_node_id(first) && has_sensor_and_node_id(second))
     keys.emplace_back("id");
+  // Earlier releases have stored claims without the robot.
+  if (const auto key = find_robot_key(second); key && !find_robot_key(first))
+    keys.push_back(*key);
   const auto compare_tags = [&](bool field_has_spaces) {
     return remove_tag_keys(std::string(first), keys, field_has_spaces) ==
            remove_tag_keys(std::string(second), keys, field_has_spaces);

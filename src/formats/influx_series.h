@@ -17,7 +17,8 @@ bool is_context_tag(std::string_view key);
 std::string format_ignored_keys(std::vector<std::string> keys);
 
 // Whether the tags of two bindings differ only in keys that one of their
-// senders ignores, or in the OPC UA node ID beside a tag "sensor".
+// senders ignores, or in the OPC UA node ID beside a tag "sensor", or in a
+// robot that `first`, the owner, lacks.
 bool is_same_influx_series(std::string_view first, std::string_view second);
 
 // The measurement and tags of an InfluxDB point.

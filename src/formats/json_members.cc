@@ -121,7 +121,11 @@ class MemberLister {
         (role == FieldRole::kValue || role == FieldRole::kTag);
     const bool is_group =
         role != FieldRole::kNone && !has_value_ && has_known_child(member);
-    return is_of_metadata || is_group ? FieldRole::kNone : role;
+    const bool holds_robot_series =
+        (member.value.is_object() || member.value.is_array()) &&
+        contains_name(kRobotFieldNames, canonicalize_name(member.key));
+    return is_of_metadata || is_group || holds_robot_series ? FieldRole::kNone
+                                                            : role;
   }
 
   // An object such as "status" or "machine" may hold series.

@@ -152,7 +152,10 @@ class PointDecoder {
   // Returns false, and counts the field as ignored, if it holds no quality.
   bool apply_quality(const std::string& key, std::string_view text,
                      absl::StatusOr<bool>& is_good) {
-    const QualityCodes codes = options_.get_quality_codes(key);
+    QualityCodes codes = options_.get_quality_codes(key);
+    if (!has_oee_figures_)
+      has_oee_figures_ = has_oee_figures(point_.fields, &Field::key);
+    codes.is_beside_oee = *has_oee_figures_;
     if (!codes.is_quality(text)) {
       builder_.add_ignored("unused field " + key);
       return false;
@@ -226,6 +229,7 @@ class PointDecoder {
   std::vector<SeriesName> names_;
   // Filled on demand.
   absl::flat_hash_set<std::string_view> keys_;
+  std::optional<bool> has_oee_figures_;
   absl::StatusOr<bool> is_good_ = true;
   absl::flat_hash_map<std::string, absl::StatusOr<bool>> field_qualities_;
   bool has_quality_ = false;
@@ -273,6 +277,7 @@ absl::StatusOr<DecodedLines> decode_line_protocol(
       resolver, {.numbers = NumberFormat("."), .min_bad_quality_sequence = 1});
   ReadingBatch& batch = builder.get_batch();
   std::optional<Time> heartbeat_time;
+  std::optional<Time> first_heartbeat_time;
   LastPoints last_points;
   for (std::uint32_t index = 0; !text.empty(); ++index) {
     builder.set_index(index);
@@ -286,6 +291,7 @@ absl::StatusOr<DecodedLines> decode_line_protocol(
                sample.ok() &&
                (*line)->series.measurement == kHeartbeatMeasurement) {
       heartbeat_time = std::max(heartbeat_time, std::optional(sample->time));
+      if (!first_heartbeat_time) first_heartbeat_time = sample->time;
     } else {
       if (sample.ok()) resolver.select_time(sample->time);
       PointDecoder(**line, options.fields, builder, last_points)
@@ -296,7 +302,7 @@ absl::StatusOr<DecodedLines> decode_line_protocol(
           "body exceeds the limit of {} readings", options.max_item_count));
     }
   }
-  return DecodedLines{std::move(batch), heartbeat_time};
+  return DecodedLines{std::move(batch), heartbeat_time, first_heartbeat_time};
 }
 
 }  // namespace twinwarp

@@ -26,6 +26,8 @@ struct DecodedLines {
   ReadingBatch batch;
   // The newest timestamp of a line of the measurement "twinwarp_heartbeat".
   std::optional<Time> heartbeat_time;
+  // That of the first such line.
+  std::optional<Time> first_heartbeat_time;
 };
 
 // Converts each field of `text` to a reading. Fails with kResourceExhausted

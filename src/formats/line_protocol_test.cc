@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "formats/influx_series.h"
 #include "formats/line_protocol_decoder.h"
 #include "formats/test_plant.h"
 
@@ -150,6 +151,27 @@ TEST_F(LineProtocolTest, InvalidValueDoesNotAffectOtherFields) {
                 ElementsAre("done@1=1", HasSubstr("sensor=\"a\": value=")))
         << value;
   }
+}
+
+TEST_F(LineProtocolTest, QualityBesideOeeFiguresIsNoCertainCode) {
+  EXPECT_THAT(format_lines("m a=1,quality=64i 1"), ElementsAre("a@1#1=null"));
+  options.fields.ignored = {"availability", "performance"};
+  const std::string line =
+      "m a=1,availability=91i,performance=95i,quality=64i 1";
+  EXPECT_THAT(format_lines(line), ElementsAre(HasSubstr("no certain meaning")));
+  options.fields.quality = "quality";
+  EXPECT_THAT(format_lines(line), ElementsAre("a@1#1=null"));
+}
+
+TEST_F(LineProtocolTest, RobotIsADevice) {
+  EXPECT_THAT(
+      format_lines("weld,robot=R1 current=1 1\nweld,robot=R2 current=2 2"),
+      ElementsAre("weld.current@1=1", HasSubstr("would merge")));
+  EXPECT_FALSE(
+      is_same_influx_series("weld,robot=R1 current", "weld,robot=R2 current"));
+  // The claim of an earlier release.
+  EXPECT_TRUE(
+      is_same_influx_series("weld current", "weld,Robot_ID=R1 current"));
 }
 
 }  // namespace

@@ -116,6 +116,14 @@ MqttDecoder::Result MqttDecoder::handle_reconnect(Times times) {
   return take_result();
 }
 
+void MqttDecoder::replace_binding(const SeriesBinding& binding) {
+  bindings_.replace_binding(binding);
+  const auto sensor = plant::find_sensor(builder_.get_plant(), binding.sensor);
+  if (!sensor) return;
+  tracker_.release_sensor(*sensor);
+  sparkplug_.release_sensor(*sensor);
+}
+
 void MqttDecoder::export_state(bool exports_all, pb::MqttState& state) {
   tracker_.export_sensors(exports_all, state);
   if (exports_all) new_bindings_ = bindings_.list_own_bindings();
@@ -160,7 +168,9 @@ MqttDecoder::Result MqttDecoder::expire_messages(Time deadline, Times times) {
 }
 
 MqttDecoder::Result MqttDecoder::take_result() {
-  return {std::exchange(builder_.get_batch(), {}), sparkplug_.take_commands()};
+  std::ranges::copy(unreported_bindings_, std::back_inserter(new_bindings_));
+  return {std::exchange(builder_.get_batch(), {}), sparkplug_.take_commands(),
+          std::exchange(unreported_bindings_, {})};
 }
 
 }  // namespace twinwarp

@@ -29,6 +29,8 @@ class MqttDecoder {
     ReadingBatch batch;
     // To be published.
     std::vector<MqttMessage> commands;
+    // New since the last result. The first has those of import_state.
+    std::vector<SeriesBinding> bindings;
   };
 
   // Both arguments must outlive this object.
@@ -66,6 +68,10 @@ class MqttDecoder {
     tracker_.discard_future_time(sensor, time);
   }
 
+  // Call this if the cluster has not granted a binding. See
+  // SeriesBindings::replace_binding.
+  void replace_binding(const SeriesBinding& binding);
+
   // Appends the sensors and bindings that have changed since the last call, or
   // all of them.
   void export_state(bool exports_all, pb::MqttState& state);
@@ -78,7 +84,9 @@ class MqttDecoder {
 
   const MqttFormatOptions& options_;
   std::vector<SeriesBinding> new_bindings_;
-  SeriesBindings bindings_{new_bindings_};
+  // Since the last result, which moves them to new_bindings_.
+  std::vector<SeriesBinding> unreported_bindings_;
+  SeriesBindings bindings_{unreported_bindings_};
   SeriesResolver resolver_;
   BatchBuilder builder_;
   SensorTracker tracker_{builder_};

@@ -12,6 +12,7 @@
 #include "client/reading_json.h"
 #include "formats/json_members.h"
 #include "formats/opc_ua_json.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {
@@ -161,6 +162,8 @@ struct Scope {
   // Whether it is part of an OPC UA message, in which "Status" is a quality.
   bool is_opc_ua = false;
   std::size_t depth = 0;
+  // The "id" beside the value, unless it is part of `path`.
+  std::string unused_id;
 };
 
 // The members of an object that yield readings.
@@ -207,7 +210,7 @@ class JsonDecoder {
     select_time(scope);
     const std::optional<SensorIndex> sensor =
         builder_.accept_series(scope.get_name());
-    if (!sensor) return;
+    if (!sensor || !accept_unused_id(*sensor, scope)) return;
     absl::StatusOr<Sample> sample = scope.sample;
     if (sample.ok() && sample->is_good && !value.ok()) {
       sample = value.status();
@@ -222,6 +225,20 @@ class JsonDecoder {
   }
 
  private:
+  // Two IDs for one sensor and time are series, not IDs of the message. Refuses
+  // the value of the second.
+  bool accept_unused_id(SensorIndex sensor, const Scope& scope) {
+    if (scope.unused_id.empty() || !scope.sample.ok()) return true;
+    const std::string& first_id =
+        first_ids_.try_emplace({sensor, scope.sample->time}, scope.unused_id)
+            .first->second;
+    return first_id == scope.unused_id ||
+           builder_.accept_resolution(create_conflict_resolution(
+               {.tag = "id=" + scope.unused_id},
+               plant::get_sensor_name(builder_.get_plant(), sensor),
+               "id=" + first_id));
+  }
+
   void select_time(const Scope& scope) const {
     builder_.select_time(
         scope.has_time && scope.sample.ok() ? scope.sample->time : kMaxTime);
@@ -414,6 +431,9 @@ class JsonDecoder {
   }
 
   void apply_qualities(Members& members, Scope& scope) {
+    const bool is_beside_oee =
+        find_member(members, FieldRole::kQuality) != nullptr &&
+        has_oee_figures(members, &JsonMember::key);
     for (JsonMember& member : members) {
       if (is_industrial_edge_quality(member, members)) {
         static const QualityCodes kCodes = *QualityCodes::parse_text("2,3");
@@ -426,11 +446,10 @@ class JsonDecoder {
       const bool is_opc_ua =
           member.key == "Status" && scope.is_opc_ua &&
           std::ranges::none_of(members, &JsonMember::is_known);
-      apply_quality(
-          member,
-          fields_.get_quality_codes(
-              is_opc_ua && fields_.quality.empty() ? "StatusCode" : member.key),
-          scope);
+      QualityCodes codes = fields_.get_quality_codes(
+          is_opc_ua && fields_.quality.empty() ? "StatusCode" : member.key);
+      codes.is_beside_oee = is_beside_oee;
+      apply_quality(member, codes, scope);
     }
   }
 
@@ -516,7 +535,10 @@ class JsonDecoder {
                         Scope& scope) {
     const bool is_id = canonicalize_name(tag.key) == "id";
     if (is_one_value) builder_.add_ignored("unused field " + tag.key);
-    if (is_one_value && is_id) return;
+    if (is_one_value && is_id) {
+      scope.unused_id = convert_to_text(tag.value);
+      return;
+    }
     scope.insert_segment(tag,
                          is_id ? SegmentKind::kContext : SegmentKind::kDevice,
                          is_one_value);
@@ -525,6 +547,7 @@ class JsonDecoder {
   const FormatOptions& options_;
   const FieldOptions& fields_;
   BatchBuilder& builder_;
+  absl::flat_hash_map<std::pair<SensorIndex, Time>, std::string> first_ids_;
 };
 
 }  // namespace

@@ -412,5 +412,27 @@ TEST_F(MqttJsonTest, WillReportsTheSensorsOfItsDevice) {
   EXPECT_THAT(decode_will(R"({"online": false})"), ElementsAre("a@50000=null"));
 }
 
+TEST_F(MqttJsonTest, IdsWithOneTimeInAMessageAreSeries) {
+  EXPECT_THAT(decode_payload("p/a", R"([{"id": "x", "t": 1, "v": 1},
+      {"id": "y", "t": 1, "v": 2}, {"id": "z", "t": 2, "v": 3}])"),
+              ElementsAre("a@1000=1", "a@2000=3", HasSubstr("would merge")));
+}
+
+TEST_F(MqttJsonTest, RobotIsADeviceUnlessItHoldsSeries) {
+  decode_payload("p/weld.b", R"({"t": 1, "robot": "R1", "value": 1})");
+  EXPECT_THAT(
+      decode_payload("p/weld.b", R"({"t": 2, "robot": "R2", "value": 2})"),
+      ElementsAre(HasSubstr("would merge")));
+  options.tag_map = create_tag_map("robot.speed,a");
+  EXPECT_THAT(decode_payload("p", R"({"t": 1, "robot": {"speed": 3}})"),
+              ElementsAre("a@1000=3"));
+}
+
+TEST_F(MqttJsonTest, QualityBesideOeeFiguresIsNoCertainCode) {
+  EXPECT_THAT(decode_payload("p/a", R"({"t": 1, "value": 1, "OEE": 55,
+      "availability": 91, "quality": 64})"),
+              ElementsAre(HasSubstr("no certain meaning")));
+}
+
 }  // namespace
 }  // namespace twinwarp

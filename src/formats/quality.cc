@@ -166,7 +166,10 @@ absl::StatusOr<bool> parse_is_good_quality(std::string_view text,
   }
   const std::optional<bool> is_good =
       code ? interpret_code(*code, codes.convention) : parse_quality_text(text);
-  if (is_good) return *is_good;
+  const bool is_likely_percentage = codes.convention == Convention::kUnknown &&
+                                    codes.may_be_percentage &&
+                                    codes.is_beside_oee && code && *code <= 100;
+  if (is_good && !is_likely_percentage) return *is_good;
   // The uncertain codes of OPC DA.
   if (!codes.may_be_percentage && code && *code > 0x40 && *code <= 0x5B) {
     return false;

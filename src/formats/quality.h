@@ -37,6 +37,8 @@ struct QualityCodes {
   std::vector<std::string> good_values;
   // Whether the field may be the quality rate of OEE.
   bool may_be_percentage = true;
+  // The result of has_oee_figures. No percentage is then a certain code.
+  bool is_beside_oee = false;
 };
 
 // Returns whether a name such as "Good" or "Bad_Timeout" is a good quality, or

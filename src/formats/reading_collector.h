@@ -41,6 +41,11 @@ class ReadingCollector {
   void add_sample(std::size_t column, SensorIndex sensor, const Sample& sample);
   void add_error(std::size_t column, const absl::Status& error,
                  std::size_t value_count = 1);
+  // `message` names the row, which counts as one value.
+  void add_invalid_row(std::string message) {
+    ++invalid_count_;
+    report_error(std::move(message));
+  }
   // Accounts for values whose error has been reported.
   void add_invalid_count(std::size_t count) { invalid_count_ += count; }
   void add_ignored(std::string_view rule, std::size_t count = 1) {

@@ -144,6 +144,11 @@ void SensorTracker::discard_future_time(SensorIndex sensor, Time time) {
   }
 }
 
+void SensorTracker::release_sensor(SensorIndex sensor) {
+  modify_state(sensor).is_dead = true;
+  corrections_.erase(sensor);
+}
+
 void SensorTracker::export_sensors(bool exports_all, pb::MqttState& state) {
   if (exports_all) {
     for (const auto& entry : states_) changed_sensors_.insert(entry.first);

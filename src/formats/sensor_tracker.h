@@ -57,6 +57,9 @@ class SensorTracker {
   // Call this if the cluster has refused `time` as too far ahead.
   void discard_future_time(SensorIndex sensor, Time time);
 
+  // Adds no death or correction for `sensor` until its next value.
+  void release_sensor(SensorIndex sensor);
+
   // Appends the sensors that have changed since the last call, or all.
   void export_sensors(bool exports_all, pb::MqttState& state);
   void import_sensor(SensorIndex sensor, const pb::MqttSensorState& stored);

@@ -95,6 +95,13 @@ std::string SeriesBindings::bind_series(const SeriesBinding& binding) {
   return entry->second;
 }
 
+void SeriesBindings::replace_binding(const SeriesBinding& binding) {
+  const std::pair key(binding.sensor, binding.scope);
+  const std::scoped_lock lock(mutex_);
+  tags_.erase(key);
+  if (!binding.tag.empty()) tags_[key] = binding.tag;
+}
+
 std::vector<SeriesBinding> SeriesBindings::list_own_bindings() const {
   const std::scoped_lock lock(mutex_);
   std::vector<SeriesBinding> bindings;
@@ -102,6 +109,14 @@ std::vector<SeriesBinding> SeriesBindings::list_own_bindings() const {
   for (const auto& [key, tag] : tags_)
     bindings.push_back({key.first, key.second, tag});
   return bindings;
+}
+
+bool has_qualified_name(const plant::PlantDefinition& plant,
+                        SensorIndex sensor) {
+  const std::string name = plant::get_sensor_name(plant, sensor);
+  const std::string_view object =
+      plant.objects[plant::get_sensor_object(plant, sensor)].name;
+  return name.starts_with(object) && name[object.size()] == '.';
 }
 
 SeriesResolver::SeriesResolver(const plant::PlantDefinition& plant,
@@ -184,10 +199,7 @@ SeriesResolution SeriesResolver::bind_series(const SeriesName& name,
   const std::string sensor_name = plant::get_sensor_name(plant_, sensor);
   // A name such as "weld.current" was chosen for this plant, unlike one such as
   // "Temperature". So each form may carry it, once.
-  const std::string_view object =
-      plant_.objects[plant::get_sensor_object(plant_, sensor)].name;
-  const bool is_qualified =
-      sensor_name.starts_with(object) && sensor_name[object.size()] == '.';
+  const bool is_qualified = has_qualified_name(plant_, sensor);
   const std::uint64_t scope =
       options_.binding_scope +
       (is_qualified ? static_cast<std::uint64_t>(name.form) : 0);

@@ -73,6 +73,9 @@ class SeriesBindings {
   // Adds `binding` unless its sensor has one, and returns the sensor's tag.
   std::string bind_series(const SeriesBinding& binding);
 
+  // Sets the tag of a binding, or erases the binding if that is empty.
+  void replace_binding(const SeriesBinding& binding);
+
   // Returns those that are not the parent's.
   std::vector<SeriesBinding> list_own_bindings() const;
 
@@ -103,6 +106,10 @@ struct SeriesResolution {
 SeriesResolution create_conflict_resolution(const SeriesName& name,
                                             std::string_view sensor,
                                             std::string_view other_tag);
+
+// Whether the name of `sensor` has the form OBJECT.NAME.
+bool has_qualified_name(const plant::PlantDefinition& plant,
+                        SensorIndex sensor);
 
 class SeriesResolver {
  public:

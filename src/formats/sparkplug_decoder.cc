@@ -182,6 +182,15 @@ std::uint64_t SparkplugDecoder::EdgeNode::count_missing_messages(
   return (message.payload.seq() - *last_sequence - 1) % kSequenceModulus;
 }
 
+void SparkplugDecoder::release_sensor(SensorIndex sensor) {
+  for (auto& [node_id, node] : edge_nodes_) {
+    for (auto& [device_id, device] : node.devices) {
+      device.sensors.erase(sensor);
+      device.missing_sensors.erase(sensor);
+    }
+  }
+}
+
 void SparkplugDecoder::restore_sensor(const std::string& topic,
                                       SensorIndex sensor, bool is_dead) {
   std::vector<std::string> levels = absl::StrSplit(topic, '/');

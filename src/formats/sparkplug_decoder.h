@@ -50,6 +50,9 @@ class SparkplugDecoder {
   void restore_sensor(const std::string& topic, SensorIndex sensor,
                       bool is_dead);
 
+  // No death affects `sensor` until its next value.
+  void release_sensor(SensorIndex sensor);
+
   // Unless `reads_metrics`, the message only advances its edge node's session.
   void decode_message(const MqttMessage& message, bool reads_metrics,
                       Time earliest_time, Time now);

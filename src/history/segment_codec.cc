@@ -351,7 +351,11 @@ absl::StatusOr<ReadingSet> find_encoded_readings(std::string_view encoded,
     }
     TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
     for (const Reading& reading : unpack_readings(part->readings())) {
-      if (keys.contains(reading)) found.insert(reading);
+      const auto match = keys.lower_bound({reading.time, reading.sensor});
+      if (match != keys.end() && match->time == reading.time &&
+          match->sensor == reading.sensor) {
+        found.insert(reading);
+      }
     }
   }
   return found;

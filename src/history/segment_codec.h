@@ -89,8 +89,8 @@ class EncodedSegmentScan {
   const std::unique_ptr<State> state_;
 };
 
-// Returns the stored readings with the identities of `keys`. Decodes only the
-// parts that could have them.
+// Returns the stored readings with the time and sensor of one of `keys`.
+// Decodes only the parts that could have them.
 absl::StatusOr<ReadingSet> find_encoded_readings(std::string_view encoded,
                                                  const ReadingSet& keys);
 

@@ -58,7 +58,7 @@ class SegmentStore {
   std::optional<std::string> read_link_target(SegmentId& id);
   std::shared_ptr<const Segment> read_segment(SegmentId id);
   // Like read_segment, but the result may have nothing except the readings with
-  // the identities of `keys`.
+  // the time and sensor of one of `keys`.
   std::shared_ptr<const Segment> search_segment(SegmentId id,
                                                 const ReadingSet& keys);
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "ingest/series.pb.h"
 #include "kernel/reading.h"
 
 namespace twinwarp {
@@ -50,6 +51,9 @@ struct IngestBatch {
   // later one may accept. The batch then fails with kUnavailable unless it is
   // the newest.
   bool has_refusals = false;
+  // If set, the sequences count from 0 in each request, and the primary assigns
+  // the stored ones.
+  std::optional<pb::RequestIdentity> identity;
 };
 
 enum class Admission : std::uint8_t {

@@ -58,6 +58,10 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                   .source_version = message.source_version()};
   if (message.has_watermark()) request.watermark = message.watermark();
   request.revision = message.revision();
+  if (message.has_identity()) {
+    request.origin = SequenceAssigner::Origin::from_request(message.source(),
+                                                            message.identity());
+  }
   AdmissionQueue::Request queued{
       .reading_count = request.readings.size(),
       .holder = message.is_holding() ? message.source() : ""};
@@ -133,7 +137,17 @@ void PrimaryAdmission::decide_request(Request pending) {
 void PrimaryAdmission::decide_readings(
     RequestId id, const std::vector<std::size_t>& positions) {
   Request& request = requests_.at(id);
-  const std::vector<Reading>& readings = request.readings;
+  std::vector<Reading> numbered_readings;
+  if (request.origin) {
+    numbered_readings = sequence_assigner_.assign_sequences(
+        request.readings, *request.origin,
+        [this](SensorIndex sensor) -> const ReadingSet& {
+          return get_tail(sensor).readings;
+        },
+        closed_time_);
+  }
+  const std::vector<Reading>& readings =
+      request.origin ? numbered_readings : request.readings;
   Time deferred_time = kMaxTime;
   const Time floor = view_.get_retention_floor(context_.get_settings());
   ReadingSet admitted;
@@ -153,13 +167,20 @@ void PrimaryAdmission::decide_readings(
       request.admissions[position] =
           decide_reading(reading, tail.readings, admitted, request);
     }
-    if (request.admissions[position] != Admission::kAccepted) continue;
-    if (reading.time <= grants_.get_granted_time()) {
+    const Admission admission = request.admissions[position];
+    if (admission == Admission::kAccepted &&
+        reading.time <= grants_.get_granted_time()) {
       request.admissions[position] = Admission::kExpired;
       request.deferred_positions.push_back(position);
       deferred_time = std::min(deferred_time, reading.time);
       continue;
     }
+    // Other values of a granted time may be deferred, and numbered again.
+    if (request.origin && admission != Admission::kTooFarAhead &&
+        (reading.time <= closed_time_ || reading.time > get_frozen_time())) {
+      sequence_assigner_.record_reading(reading, *request.origin);
+    }
+    if (admission != Admission::kAccepted) continue;
     admitted.insert(reading);
     if (resend_planner_.has_open_resends()) {
       for (const Reading& resend : resend_planner_.plan_corrections(reading)) {
@@ -248,13 +269,20 @@ void PrimaryAdmission::store_readings(const ReadingSet& readings) {
 }
 
 bool PrimaryAdmission::store_resends(Request& request) {
-  const std::vector<Reading> readings = std::exchange(request.readings, {});
-  const std::vector<std::uint32_t> candidates =
-      resend_planner_.select_candidates(readings, request.admissions,
-                                        request.resend_options);
+  std::vector<Reading> readings = std::exchange(request.readings, {});
+  std::vector<std::uint32_t> candidates = resend_planner_.select_candidates(
+      readings, request.admissions, request.resend_options,
+      /*includes_gate_events=*/request.origin.has_value());
+  std::erase_if(candidates, [&](std::uint32_t index) {
+    return request.origin &&
+           sequence_assigner_.is_superseded(readings[index], *request.origin);
+  });
   if (candidates.empty()) return false;
   std::map<LpIndex, std::vector<Reading>> lp_candidates;
   for (const std::uint32_t index : candidates) {
+    // A string has no room for an original time, and 0 is no event.
+    if (readings[index].value.get_type() == Value::Type::kString)
+      readings[index].value = Value::from_number(0);
     lp_candidates[context_.model.get_sensor_lp(readings[index].sensor)]
         .push_back(readings[index]);
   }
@@ -445,11 +473,7 @@ void PrimaryAdmission::search_segment(RequestId id, SegmentId segment,
           const absl::StatusOr<std::shared_ptr<const Segment>>& loaded) {
         const auto found = requests_.find(id);
         if (loaded.ok() && found != requests_.end()) {
-          for (const auto& [position, reading] : lookups) {
-            TWINWARP_CHECK(reading.time <= closed_time_);
-            found->second.admissions[position] =
-                decide_reading(reading, (*loaded)->readings, {}, found->second);
-          }
+          decide_lookups(found->second, lookups, (*loaded)->readings);
         }
         finish_step(id, loaded.status());
       });
@@ -460,6 +484,23 @@ void PrimaryAdmission::search_segment(RequestId id, SegmentId segment,
         if (requests_.contains(id))
           loader_.search_segment(segment, keys, on_loaded);
       }));
+}
+
+void PrimaryAdmission::decide_lookups(Request& request,
+                                      const std::vector<Lookup>& lookups,
+                                      const ReadingSet& stored) {
+  std::vector<Reading> readings(lookups.size());
+  std::ranges::transform(lookups, readings.begin(), &Lookup::reading);
+  if (request.origin) {
+    readings = sequence_assigner_.assign_sequences(
+        std::move(readings), *request.origin,
+        [&](SensorIndex) -> const ReadingSet& { return stored; }, closed_time_);
+  }
+  for (std::size_t index = 0; index < lookups.size(); ++index) {
+    TWINWARP_CHECK(readings[index].time <= closed_time_);
+    request.admissions[lookups[index].position] =
+        decide_reading(readings[index], stored, {}, request);
+  }
 }
 
 void PrimaryAdmission::finish_step(RequestId id, const absl::Status& status) {

@@ -19,6 +19,7 @@
 #include "ingest/gate_sources.h"
 #include "ingest/ingest.pb.h"
 #include "ingest/resend_planner.h"
+#include "ingest/sequence_assigner.h"
 #include "replication/log_writer.h"
 #include "replication/segment_loader.h"
 
@@ -85,6 +86,8 @@ class PrimaryAdmission {
     std::vector<std::size_t> deferred_positions;
     std::vector<Resend> resends;
     std::uint32_t revision = 0;
+    // Set if `readings` do not have the sequences under which they are stored.
+    std::optional<SequenceAssigner::Origin> origin;
   };
   struct Lookup {
     std::size_t position = 0;
@@ -119,6 +122,8 @@ class PrimaryAdmission {
                            const ReadingSet& admitted, Request& request) const;
   void search_segment(RequestId id, SegmentId segment,
                       std::vector<Lookup> lookups);
+  void decide_lookups(Request& request, const std::vector<Lookup>& lookups,
+                      const ReadingSet& stored);
   void finish_step(RequestId id, const absl::Status& status);
   bool is_decided(const Request& request) const;
   void send_reply(const Request& request) const;
@@ -134,6 +139,7 @@ class PrimaryAdmission {
   GrantIssuer& grants_;
   const std::function<void(const Reading&)> on_admitted_;
   ResendPlanner resend_planner_;
+  SequenceAssigner sequence_assigner_{context_.model};
   AdmissionQueue queue_;
   AdmissionPacer pacer_;
   bool is_admission_scheduled_ = false;

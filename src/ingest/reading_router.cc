@@ -192,6 +192,7 @@ void ReadingRouter::send_part(Part part) {
   request.set_resends_late_states(options.resends_late_states);
   request.set_resends_quality_changes(options.resends_quality_changes);
   request.set_is_ordered_by_arrival(options.is_ordered_by_arrival);
+  if (batch.identity) *request.mutable_identity() = *batch.identity;
   for (const std::uint32_t position : part.positions) {
     append_reading(part.submission->batch.readings[position],
                    *request.mutable_readings());

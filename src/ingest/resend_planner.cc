@@ -99,10 +99,14 @@ std::vector<std::uint32_t> select_newest_readings(
 
 std::vector<std::uint32_t> ResendPlanner::select_candidates(
     std::span<const Reading> readings, std::span<const Admission> admissions,
-    ResendOptions options) const {
+    ResendOptions options, bool includes_gate_events) const {
   auto indexes = select_newest_readings(readings, admissions, options);
   std::erase_if(indexes, [&](std::uint32_t index) {
-    return !is_repeatable(readings[index]) && !is_count(readings[index]);
+    const bool is_gate_event =
+        includes_gate_events && admissions[index] == Admission::kDuplicate &&
+        model_.model->is_silence_significant(readings[index].sensor);
+    return !is_repeatable(readings[index]) && !is_count(readings[index]) &&
+           !is_gate_event;
   });
   return indexes;
 }

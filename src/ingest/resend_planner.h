@@ -43,12 +43,14 @@ class ResendPlanner {
  public:
   explicit ResendPlanner(const PartitionedModel& model) : model_(model) {}
 
-  // As select_newest_readings, without events.
+  // As select_newest_readings, without events. `includes_gate_events` keeps the
+  // duplicate events of gates.
   std::vector<std::uint32_t> select_candidates(
       std::span<const Reading> readings, std::span<const Admission> admissions,
-      ResendOptions options) const;
+      ResendOptions options, bool includes_gate_events) const;
 
-  // A count is resent only to end bad quality with its own timestamp.
+  // A count or an event is resent only to end bad quality with its own
+  // timestamp.
   bool is_resendable(const Reading& candidate,
                      const SensorHistory& history) const;
 

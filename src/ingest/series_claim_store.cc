@@ -33,7 +33,7 @@ void SeriesClaimStore::store_claims(pb::SeriesClaims claims,
         pending != pending_values_.end() ? pending->second
                                          : storage_.read(key).value_or(""));
     const bool is_replacement =
-        stored.scope() == claim.scope()
+        stored.scope() == claim.scope() || stored.source() != claim.source()
             ? claim.is_confirmed() && !stored.is_confirmed()
             : replaces_scope;
     if (!stored.tag().empty() && !is_replacement) {

@@ -9,6 +9,11 @@
 
 namespace twinwarp {
 
+// Bounds a task on a control node's protocol thread.
+inline constexpr int kMaxClaimsPerCall = 500;
+// A bridge truncates a longer tag.
+inline constexpr std::size_t kMaxClaimTagBytes = 1024;
+
 std::string get_claim_key(const std::string& sensor);
 
 // One control node's claims.
@@ -18,7 +23,7 @@ class SeriesClaimStore {
 
   // Keeps the first claim of each sensor, or else the first confirmed one, and
   // replies with those once they are durable. With `replaces_scope`, a claim
-  // replaces one of another scope.
+  // replaces one of the same source and another scope.
   void store_claims(pb::SeriesClaims claims, bool replaces_scope,
                     Callback<pb::SeriesClaims> reply);
 

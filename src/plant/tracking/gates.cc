@@ -122,6 +122,19 @@ bool is_resent_count(const SensorDefinition& sensor, const Reading& reading) {
          reading.sequence >= kFirstResendSequence;
 }
 
+// Whether `reading` only ends the bad quality of a reader or a completion bit.
+bool is_resent_event(const SensorDefinition& sensor, const GateRecord& gate,
+                     const Reading& reading) {
+  if (sensor.kind == SensorKind::kCounter ||
+      reading.sequence < kFirstResendSequence ||
+      gate.status != GateStatus::kBadQuality) {
+    return false;
+  }
+  if (sensor.kind == SensorKind::kBodyId)
+    return parse_body_id(reading.value).value_or(gate.last_id) == gate.last_id;
+  return gate.has_value && reading.value.get_number() == gate.value;
+}
+
 bool has_ended_first_job(Step& step) {
   const Core& core = step.get_core();
   return core.admitted_count > 1 || core.part_count == 0 ||
@@ -367,6 +380,13 @@ bool changes_gate(const StateView& state, const SensorDefinition& sensor,
       reading.value.get_number() < gate->value) {
     return false;
   }
+  // After a newer value at its time, a resent bit would be another job.
+  if (sensor.kind == SensorKind::kCycleComplete &&
+      reading.sequence == kFirstResendSequence &&
+      reading.time == gate->reading_time &&
+      gate->status != GateStatus::kBadQuality) {
+    return false;
+  }
   if (sensor.timeout || gate->status == GateStatus::kBadQuality) return true;
   if (sensor.kind == SensorKind::kBodyId) {
     return is_new_sighting(sensor, *gate, parse_body_id(reading.value));
@@ -401,15 +421,20 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
     return set_gate_status(step, kind, GateStatus::kBadQuality);
   }
   const PartId last_id = modify_gate(step, kind).last_id;
-  // Bad quality with the count's original time may follow again.
+  const bool is_restated =
+      is_resent_event(sensor, modify_gate(step, kind), reading);
+  // Bad quality with the resend's original time may follow again.
   const bool keeps_reading_time =
-      is_resent_count(sensor, reading) &&
-      modify_gate(step, kind).status == GateStatus::kBadQuality;
+      is_restated ||
+      (is_resent_count(sensor, reading) &&
+       modify_gate(step, kind).status == GateStatus::kBadQuality);
   const bool reports_part =
-      kind == kReaderGate
-          ? apply_sighting(step, sensor, reading.value)
-          : apply_completions(step, sensor, reading.value.get_number());
+      !is_restated &&
+      (kind == kReaderGate
+           ? apply_sighting(step, sensor, reading.value)
+           : apply_completions(step, sensor, reading.value.get_number()));
   GateRecord& gate = modify_gate(step, kind);
+  if (is_restated && kind == kCompletionGate) write_off_debt(gate);
   if (!keeps_reading_time) gate.reading_time = step.get_time();
   if (reports_part) {
     if (gate.sampling_interval == 0 &&
@@ -423,8 +448,9 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
     set_gate_status(step, kind, GateStatus::kClosed);
   }
   if (kind == kReaderGate) {
-    end_reader_outage(step, last_id != kFailedReadId &&
-                                parse_body_id(reading.value) == last_id);
+    end_reader_outage(step,
+                      is_restated || (last_id != kFailedReadId &&
+                                      parse_body_id(reading.value) == last_id));
   }
   schedule_timeout(step, kind);
 }

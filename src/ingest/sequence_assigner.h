@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
+#include "history/reading_set.h"
+#include "ingest/series.pb.h"
+#include "model/partitioned_model.h"
+
+namespace twinwarp {
+
+// Continues the sequences of one sensor and time across requests that each
+// number their values from 0. Values that repeat the end of what is stored are
+// duplicates, and the others follow it, unless the request's identity shows
+// otherwise. Performs no I/O. See journal/line-protocol-identity.md.
+class SequenceAssigner {
+ public:
+  // Of one request.
+  struct Origin {
+    static Origin from_request(const std::string& source,
+                               const pb::RequestIdentity& identity);
+    bool operator==(const Origin&) const = default;
+
+    std::size_t source_hash = 0;
+    // The others are as in pb::RequestIdentity.
+    std::uint64_t first_line_hash = 0;
+    std::uint64_t body_hash = 0;
+    // Both are kMinTime without a heartbeat.
+    Time first_heartbeat_time = kMinTime;
+    Time last_heartbeat_time = kMinTime;
+    bool is_resubmitted = false;
+  };
+
+  explicit SequenceAssigner(const PartitionedModel& model) : model_(model) {}
+
+  // Returns `readings` with the sequences under which each is, or is to be,
+  // stored. Nothing can be added at or before `closed_time`.
+  std::vector<Reading> assign_sequences(
+      std::vector<Reading> readings, const Origin& origin,
+      absl::FunctionRef<const ReadingSet&(SensorIndex)> get_stored_readings,
+      Time closed_time) const;
+
+  // Call this for each reading whose admission is decided.
+  void record_reading(const Reading& reading, const Origin& origin);
+
+  // Whether a request of the same source with a later heartbeat has had a
+  // reading of this sensor, at this time or later.
+  bool is_superseded(const Reading& reading, const Origin& origin) const;
+
+ private:
+  struct Record {
+    Time time = 0;
+    Origin origin;
+  };
+  // Of a request to the earlier ones with the same sensor and time.
+  enum class Relation : std::uint8_t { kUnknown, kCopy, kDistinct };
+
+  std::span<const Record> get_records(SensorIndex sensor) const;
+  Relation find_relation(const Reading& reading, const Origin& origin) const;
+  // Whether `reading` plausibly returns to an earlier value of its time.
+  bool may_return(const Reading& reading) const;
+  // Sets the sequences of `run`, the values of one sensor and time, for which
+  // the non-empty `stored_run` is stored.
+  void merge_run(std::vector<Reading>& run, std::vector<Reading> stored_run,
+                 Relation relation) const;
+
+  const PartitionedModel& model_;
+  // The last few of each sensor, oldest first.
+  absl::flat_hash_map<SensorIndex, std::vector<Record>> records_;
+};
+
+}  // namespace twinwarp
