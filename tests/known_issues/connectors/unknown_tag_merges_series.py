@@ -1,6 +1,6 @@
 """Series that differ only in a tag or column without a role share one sensor.
 
-Robot R1 has a fault from 06:10, and R2 reports none at 06:11. The fault of R1 is
+Gun G1 has a fault from 06:10, and G2 reports none at 06:11. The fault of G1 is
 cleared, in a file, in line protocol and in MQTT JSON. --control names the column
 "device".
 """
@@ -9,10 +9,10 @@ import time
 
 from connector_support import IS_CONTROL, run_check
 
-KEY = "device" if IS_CONTROL else "robot"
+KEY = "device" if IS_CONTROL else "gun"
 TABLE = f"""time,{KEY},tag,value
-2027-01-07T06:10:00Z,R1,weld.fault,1
-2027-01-07T06:11:00Z,R2,weld.fault,0
+2027-01-07T06:10:00Z,G1,weld.fault,1
+2027-01-07T06:11:00Z,G2,weld.fault,0
 """
 
 
@@ -21,12 +21,12 @@ def check_series(environment):
     cluster = environment.start_cluster()
     environment.start_broker()
     environment.start_bridge()
-    device = environment.connect_device("robots")
+    device = environment.connect_device("guns")
     start_time = time.time_ns()
-    for robot in (1, 2):
-        line = f"weld,{KEY}=R{robot} current={robot} {time.time_ns()}"
+    for gun in (1, 2):
+        line = f"weld,{KEY}=G{gun} current={gun} {time.time_ns()}"
         cluster.send_until_decided("POST", "/api/v2/write", line.encode())
-        payload = {"time": time.time_ns(), KEY: f"R{robot}", "value": robot}
+        payload = {"time": time.time_ns(), KEY: f"G{gun}", "value": gun}
         device.publish("plant/seal/flow", payload)
     sensors = [reading["sensor"] for reading in environment.export_readings(start_time)]
     for name, sensor in (("line protocol", "weld.current"), ("mqtt", "seal.flow")):
