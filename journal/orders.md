@@ -32,8 +32,8 @@ orders at once, and 0.27 s for the limit of 10,000.
 
 Tracking assumes that only a reading gives a part a real ID. A source that named its parts after orders could
 create an ID in the instant in which a reader adopts it, and one body would exist twice. So in a live plant with
-readers, a source passes on only the attributes. Forecasts and plants without readers have no directory, and use
-the IDs.
+readers, a source passes on only the attributes. Forecasts and plants without readers use the IDs. There, the live directory records only
+the entry and the departure of such a body.
 
 An order may arrive after its body, or the body may first be read far from the source. The source therefore asks the
 ID's home object, which forwards the attributes to the holder. The home remembers which sources have asked, and tells

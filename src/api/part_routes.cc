@@ -1,3 +1,5 @@
+#include "api/part_routes.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,6 +12,7 @@
 #include "api/order_list.h"
 #include "api/part_exit.h"
 #include "api/routes.h"
+#include "api/started_body_query.h"
 #include "base/record_codec.h"
 #include "cluster/version_history.h"
 #include "http/request_parsing.h"
@@ -133,6 +136,12 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     query_location(selection_, {}, &PartTracer::handle_first_location);
   }
 
+  // Ends with `on_result` instead of a response, unless it fails.
+  void start_search(PartSearchHandler on_result) {
+    on_result_ = std::move(on_result);
+    start_trace();
+  }
+
  private:
   // `location` is the result of locate_part.
   using Step = void (PartTracer::*)(const PlantAnswer& answer,
@@ -162,10 +171,11 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
 
   void handle_first_location(const PlantAnswer& answer, std::string location) {
     body_ = describe_consistency(answer);
-    body_["id"] = id_;
+    body_["id"] = order_id_.value_or(id_);
     body_["present"] = !location.empty();
     time_ = absent_time_ = answer.time;
     if (answer.commit_point) limit_ = 1;
+    if (!location.empty() && on_result_) return on_result_(std::nullopt);
     if (!location.empty()) return append_location(answer, std::move(location));
     const auto id = plant::PartId::parse_text(id_);
     if (!id) return send_not_found();
@@ -265,10 +275,23 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
       // An order may have used the ID again.
       search_start_time_ = std::max(search_start_time_, lookup->time);
     }
-    search_entry();
+    if (part_id_.is_generated() || departure_) return search_entry();
+    query_started_bodies(
+        context_, responder_, {part_id_}, time_,
+        std::bind_front(&PartTracer::trace_started_body, shared_from_this()));
+  }
+
+  void trace_started_body(const std::vector<StartedBody>& bodies) {
+    if (bodies.empty()) return search_entry();
+    const auto tracer = std::make_shared<PartTracer>(
+        context_, responder_, bodies[0].provisional_id.format_text(),
+        selection_, limit_, /*ignores_case=*/false);
+    tracer->order_id_ = id_;
+    tracer->start_search(on_result_);
   }
 
   void trace_departure(const plant::DepartureLookup& departure) {
+    if (on_result_) return on_result_(departure);
     body_["departure"] = {
         {"time", format_time(departure.time)},
         {"object", context_.get_plant()->get_object_name(
@@ -398,6 +421,8 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   }
 
   void continue_search() {
+    if (present_time_ && on_result_)
+      return on_result_(plant::DepartureLookup{});
     Time time = 0;
     if (present_time_) {
       if (absent_time_ - *present_time_ <= kExitTimePrecision) {
@@ -458,6 +483,7 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   // found only by the exact ID, so upper case is tried for a part that has
   // left.
   void handle_unknown_id(const absl::Status& error) {
+    if (on_result_) return on_result_(std::nullopt);
     if (!ignores_case_) return responder_.send_error(error);
     const Time commit_point = context_.service.get_statistics().commit_point;
     query_plant(
@@ -481,6 +507,9 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   const std::string id_;
   const TimeSelection selection_;
   const bool ignores_case_;
+  // The requested ID, if `id_` is the provisional one of that order's body.
+  std::optional<std::string> order_id_;
+  PartSearchHandler on_result_;
   SharedPlantVersion plant_;
   plant::PartId part_id_;
   std::optional<plant::DepartureLookup> departure_;
@@ -517,6 +546,15 @@ absl::Status get_part(ApiContext& context, HttpRequest& request,
 
 }  // namespace
 
+void search_departed_part(ApiContext& context, const Responder& responder,
+                          const plant::PartId& id, Time time,
+                          PartSearchHandler on_result) {
+  std::make_shared<PartTracer>(context, responder, id.format_text(),
+                               TimeSelection{.time = time}, /*limit=*/1,
+                               /*ignores_case=*/false)
+      ->start_search(std::move(on_result));
+}
+
 void add_part_routes(ApiContext& context) {
   register_snapshot_function(context, "part", locate_part,
                              {select_greatest_result});
@@ -526,6 +564,7 @@ void add_part_routes(ApiContext& context) {
                              {select_greatest_result});
   register_snapshot_function(context, "order_start", find_order_start);
   register_exit_function(context);
+  register_started_body_functions(context);
   context.router.add_route(
       {.method = "GET",
        .pattern = "/v1/parts/{id}",

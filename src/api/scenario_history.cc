@@ -6,7 +6,8 @@
 
 #include "api/order_list.h"
 #include "api/part_exit.h"
-#include "api/started_order.h"
+#include "api/part_routes.h"
+#include "api/started_body_query.h"
 #include "base/record_codec.h"
 #include "cluster/version_history.h"
 #include "plant/model/clock_time.h"
@@ -19,44 +20,7 @@ namespace {
 // The argument is an array of PartId, and the result has one
 // pb::WatchedPart::Status byte for each.
 constexpr char kPartStatusFunction[] = "part_statuses";
-// From an array of PartId to one of StartedBody.
-constexpr char kStartedBodyFunction[] = "started_bodies";
-// From an array of StartedBody to one of PartId, with the candidates.
-constexpr char kProvisionalIdFunction[] = "provisional_ids";
 constexpr char kScheduleOverrideFunction[] = "schedule_overrides";
-
-struct StartedBody {
-  plant::PartId id;
-  ProvisionalIdRange range;
-};
-
-std::string collect_started_bodies(const PlantVersion& version,
-                                   const Snapshot& snapshot,
-                                   std::string_view argument) {
-  const auto ids = decode_array<plant::PartId>(argument);
-  const std::vector<SourceOrder> orders = list_body_orders(version, snapshot);
-  std::string bodies;
-  for (const SourceOrder& entry : orders) {
-    if (std::ranges::find(ids, entry.order.id) == ids.end()) continue;
-    if (const auto range = find_provisional_id_range(orders, entry))
-      append_record(bodies, StartedBody{entry.order.id, *range});
-  }
-  return bodies;
-}
-
-std::string collect_provisional_ids(const PlantVersion& version,
-                                    const Snapshot& snapshot,
-                                    std::string_view argument) {
-  std::vector<plant::PartId> ids;
-  for (const plant::PartLocation& part : version.list_parts(snapshot))
-    ids.push_back(plant::PartId::parse_text(part.id).value());
-  std::string candidates;
-  for (const StartedBody& body : decode_array<StartedBody>(argument)) {
-    if (const auto id = find_provisional_id(body.range, ids))
-      append_record(candidates, *id);
-  }
-  return candidates;
-}
 
 pb::WatchedPart::Status find_part_status(const PlantVersion& version,
                                          const Snapshot& snapshot,
@@ -69,8 +33,10 @@ pb::WatchedPart::Status find_part_status(const PlantVersion& version,
   auto status = pb::WatchedPart::UNKNOWN;
   for (const auto& [source, order] : list_body_orders(version, snapshot)) {
     if (order.id != id) continue;
-    status = plant.has_body_id_sensors ? pb::WatchedPart::STARTED
-                                       : pb::WatchedPart::LEFT;
+    status = plant.has_body_id_sensors ||
+                     (order.has_serial_number && !order.is_sighted)
+                 ? pb::WatchedPart::STARTED
+                 : pb::WatchedPart::LEFT;
     if (order.status != plant::OrderStatus::kStarted)
       status = pb::WatchedPart::NOT_STARTED;
   }
@@ -163,15 +129,19 @@ struct ScenarioHistoryReader
     for (const plant::PartId& id : std::exchange(ids, {})) {
       const auto status = static_cast<pb::WatchedPart::Status>(*next_status++);
       (*request.mutable_watched_parts())[id.format_text()].set_status(status);
-      if (status < pb::WatchedPart::LEFT && answer.plant->has_gates() &&
-          plant::has_departure_record(*definition, id))
+      // Only an adopted body, or one from before an edit, can lack a record.
+      if (status == pb::WatchedPart::UNKNOWN &&
+          (id.is_generated() || definition->revision > 0))
+        unknown_ids.push_back(id);
+      else if (status < pb::WatchedPart::LEFT && answer.plant->has_gates() &&
+               plant::has_departure_record(*definition, id))
         ids.push_back(id);
     }
     read_next_departure();
   }
 
   void read_next_departure() {
-    if (ids.empty()) return read_started_bodies();
+    if (ids.empty()) return search_next_part();
     query_departure(context, responder.get_client(), *definition, ids.back(),
                     request.fork_time(),
                     std::bind_front(&ScenarioHistoryReader::handle_departure,
@@ -183,16 +153,35 @@ struct ScenarioHistoryReader
     // A body that left before the retained history is unknown.
     if (!departure.ok() && !absl::IsOutOfRange(departure.status()))
       return responder.send_error(departure.status());
-    if (departure.ok() && departure->time != kMinTime) {
-      pb::WatchedPart& part =
-          request.mutable_watched_parts()->at(ids.back().format_text());
-      part.set_status(pb::WatchedPart::LEFT);
-      part.set_departure_time(departure->time);
-      part.set_fate(std::string(plant::kDepartureReasonNames.at(
-          static_cast<std::size_t>(departure->reason))));
-    }
+    if (departure.ok() && departure->time != kMinTime)
+      set_departure(ids.back(), *departure);
     ids.pop_back();
     read_next_departure();
+  }
+
+  void set_departure(const plant::PartId& id,
+                     const plant::DepartureLookup& departure) {
+    pb::WatchedPart& part =
+        request.mutable_watched_parts()->at(id.format_text());
+    part.set_status(pb::WatchedPart::LEFT);
+    if (departure.time == kMinTime) return;
+    part.set_departure_time(departure.time);
+    part.set_fate(std::string(plant::kDepartureReasonNames.at(
+        static_cast<std::size_t>(departure.reason))));
+  }
+
+  void search_next_part() {
+    if (unknown_ids.empty()) return read_started_bodies();
+    search_departed_part(
+        context, responder, unknown_ids.back(), request.fork_time(),
+        std::bind_front(&ScenarioHistoryReader::handle_search_result,
+                        shared_from_this()));
+  }
+
+  void handle_search_result(std::optional<plant::DepartureLookup> departure) {
+    if (departure) set_departure(unknown_ids.back(), *departure);
+    unknown_ids.pop_back();
+    search_next_part();
   }
 
   void read_started_bodies() {
@@ -201,26 +190,18 @@ struct ScenarioHistoryReader
         ids.push_back(plant::PartId::parse_text(id).value());
     }
     if (ids.empty()) return on_success(std::move(request));
-    send_query(request.fork_time(),
-               {kStartedBodyFunction, std::string(get_array_bytes(ids))},
-               &ScenarioHistoryReader::handle_started_bodies);
+    query_started_bodies(
+        context, responder, ids, request.fork_time(),
+        std::bind_front(&ScenarioHistoryReader::handle_started_bodies,
+                        shared_from_this()));
   }
 
-  void handle_started_bodies(const PlantAnswer& answer) {
-    started_bodies = decode_records<StartedBody>(answer.results);
-    send_query(
-        request.fork_time(),
-        {kProvisionalIdFunction, std::string(get_array_bytes(started_bodies))},
-        &ScenarioHistoryReader::handle_provisional_ids);
-  }
-
-  void handle_provisional_ids(const PlantAnswer& answer) {
-    const auto candidates = decode_records<plant::PartId>(answer.results);
-    for (const StartedBody& body : started_bodies) {
+  void handle_started_bodies(const std::vector<StartedBody>& bodies) {
+    for (const StartedBody& body : bodies) {
       pb::WatchedPart& part =
           request.mutable_watched_parts()->at(body.id.format_text());
-      if (const auto id = find_provisional_id(body.range, candidates)) {
-        part.set_provisional_id(id->format_text());
+      if (body.is_present != 0) {
+        part.set_provisional_id(body.provisional_id.format_text());
       } else {
         part.set_status(pb::WatchedPart::LEFT);
       }
@@ -235,7 +216,7 @@ struct ScenarioHistoryReader
   std::shared_ptr<const plant::PlantDefinition> definition;
   // The watched bodies whose status is not final.
   std::vector<plant::PartId> ids;
-  std::vector<StartedBody> started_bodies;
+  std::vector<plant::PartId> unknown_ids;
 };
 
 }  // namespace
@@ -251,10 +232,6 @@ void register_scenario_history_function(ApiContext& context) {
         return statuses;
       },
       {merge_part_statuses});
-  register_snapshot_function(context, kStartedBodyFunction,
-                             collect_started_bodies);
-  register_snapshot_function(context, kProvisionalIdFunction,
-                             collect_provisional_ids);
   register_snapshot_function(context, kScheduleOverrideFunction,
                              [](const PlantVersion& plant,
                                 const Snapshot& snapshot, std::string_view) {

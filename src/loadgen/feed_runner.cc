@@ -62,7 +62,7 @@ absl::StatusOr<Definition> load_definition(const FeedOptions& options) {
         std::string(text.status().message())));
   }
   TWINWARP_RETURN_IF_ERROR(text.status());
-  return plant::parse_plant(*text);
+  return plant::parse_revision(*text, nullptr);
 }
 
 // The synthetic plant, which is rebuilt with each revision of the cluster's.

@@ -333,7 +333,12 @@ class ObjectRevision {
         former_entry_.has_body_id_sensor && !entry_.has_body_id_sensor) {
       step_.get_core().admitted_count += kUnreadSerialOffset;
     }
-    if (!plant_.has_body_id_sensors) step_.erase_all_records<DirectoryRecord>();
+    if (!plant_.has_body_id_sensors) {
+      step_.erase_records<DirectoryRecord>(
+          [](auto, const DirectoryRecord& entry) {
+            return entry.id.is_generated() || entry.location == kNoObject;
+          });
+    }
     if (former_plant_.has_body_id_sensors || !has_directory(step_)) return;
     visit_held_parts(step_.get_view(), [&](const Slot& slot, Holding) {
       report_location(step_, slot.part.id);

@@ -315,6 +315,64 @@ TEST(RevisionTest, RandomEditsConservePartsLoansAndCredits) {
   EXPECT_GT(sum.withdrawn, 500);
 }
 
+// The IDs are among those that RandomPlant::draw_readings reports.
+json draw_order_change(RandomPlant& random, const json& file) {
+  const json& source = file["objects"][random.draw_index(2)]["name"];
+  json changes;
+  for (int count = 0, number = random.draw_index(12); count < 3;
+       ++count, ++number) {
+    changes[0]["orders"].push_back({{"id", fmt::format("VIN{}", number)},
+                                    {"sequence", number},
+                                    {"source", source}});
+  }
+  return changes;
+}
+
+void check_forecast_ids(const EditedPlant& live, const json& changes) {
+  std::vector<Reading> readings =
+      unwrap_result(convert_changes(*live.plant, changes, live.snapshot.time));
+  std::ranges::copy(create_fork_readings(*live.plant, live.snapshot, false),
+                    std::back_inserter(readings));
+  std::ranges::sort(readings, ReadingOrder());
+  check_parts(*live.plant,
+              simulate_plant({live.plant, 2, Mode::kForecast}, live.snapshot,
+                             readings, live.snapshot.time + 10 * kSecond)
+                  .snapshot);
+}
+
+TEST(RevisionTest, OneIdIsOneBodyAcrossRandomOrdersAndEdits) {
+  int body_count = 0;
+  for (std::uint64_t seed = 0; seed < 150; ++seed) {
+    RandomPlant random(seed);
+    json file = json::parse(random.draw_valid_file());
+    EditedPlant live(file.dump());
+    for (int round = 0; round < 24 && !HasFailure(); ++round) {
+      SCOPED_TRACE(fmt::format("seed={} round={}", seed, round));
+      if (round % 4 == 0) {
+        if (random.draw_index(2) == 0) edit_randomly(random, file);
+        live.file = file;
+        if (random.draw_index(2) == 0) {
+          std::erase_if(
+              live.file["sensors"].get_ref<json::array_t&>(),
+              [](const json& sensor) { return sensor["kind"] == "body_id"; });
+        }
+        live.apply_file();
+      }
+      check_forecast_ids(live, draw_order_change(random, file));
+      std::vector<Reading> readings =
+          random.draw_readings(*live.plant, 6, 3 * kSecond);
+      for (Reading& reading : readings)
+        reading.time += live.snapshot.time - kTestStartTime;
+      live.run_for(3 * kSecond, readings);
+      live.apply_changes(draw_order_change(random, file).dump().c_str());
+      check_parts(*live.plant, live.snapshot);
+      for (const PartLocation& part : list_parts(*live.plant, live.snapshot))
+        body_count += part.id.starts_with("VIN");
+    }
+  }
+  EXPECT_GT(body_count, 3000);
+}
+
 TEST(RevisionTest, ARevisedPlantStandsStillOnlyInAReportedDeadlock) {
   int running_count = 0;
   for (std::uint64_t seed = 0; seed < 150; ++seed) {

@@ -44,6 +44,11 @@ bool is_body_link(const ObjectDefinition&, const Link& link) {
   return link.credit_mode != CreditMode::kComponent;
 }
 
+bool is_regular_body_link(const ObjectDefinition& object, const Link& output) {
+  return is_body_link(object, output) &&
+         !(object.has_rework_output && &output == &object.outputs.back());
+}
+
 // Whether `input` is neither the rework link nor a minor share of its sender.
 bool is_main_input(const ObjectDefinitions& objects, const Link& input) {
   const ObjectDefinition& sender = objects[input.peer];
@@ -198,7 +203,45 @@ void mark_repair_branch(ObjectDefinitions& objects, ObjectIndex inspection,
   }
 }
 
-void mark_repair_branches(ObjectDefinitions& objects) {
+// Marks the area borders between the end of the repair branch of `inspection`
+// and that inspection. An area without `has_main_flow` counts each repair.
+void mark_repeated_exits(ObjectDefinitions& objects, ObjectIndex inspection,
+                         const ObjectIndexSet& main_flow,
+                         const std::vector<ObjectIndex>& flow_numbers,
+                         const std::vector<bool>& has_main_flow) {
+  const ObjectIndex repair = objects[inspection].outputs.back().peer;
+  const ObjectIndexSet branch = collect_reachable_objects(
+      objects, {repair}, &ObjectDefinition::outputs,
+      [&](const ObjectDefinition&, const Link& link) {
+        return !main_flow.contains(repair) && !main_flow.contains(link.peer);
+      });
+  const ObjectIndexSet after_repair = collect_reachable_objects(
+      objects, {repair}, &ObjectDefinition::outputs,
+      [&](const ObjectDefinition& object, const Link& link) {
+        return link.peer != inspection && is_body_link(object, link) &&
+               (!main_flow.contains(link.peer) ||
+                flow_numbers[link.peer] >= flow_numbers[inspection]);
+      });
+  collect_reachable_objects(
+      objects, {inspection}, &ObjectDefinition::inputs,
+      [&](const ObjectDefinition& object, const Link& input) {
+        if (!after_repair.contains(input.peer) ||
+            !is_body_link(object, input) ||
+            (branch.contains(input.peer) && !main_flow.contains(input.peer))) {
+          return false;
+        }
+        ObjectDefinition& sender = objects[input.peer];
+        if (input.crosses_areas && has_main_flow[sender.area] &&
+            std::ranges::count(sender.repair_trip_outputs, input.peer_link) ==
+                0) {
+          sender.repeated_exit_outputs.push_back(input.peer_link);
+          objects[inspection].repeats_areas = true;
+        }
+        return true;
+      });
+}
+
+void mark_repair_branches(ObjectDefinitions& objects, std::size_t area_count) {
   const std::vector<ObjectIndex> inspections = filter_object_indexes(
       objects,
       [&](ObjectIndex index) { return objects[index].has_rework_output; });
@@ -208,11 +251,7 @@ void mark_repair_branches(ObjectDefinitions& objects) {
   };
   const ObjectIndexSet main_flow = collect_reachable_objects(
       objects, filter_object_indexes(objects, is_origin),
-      &ObjectDefinition::outputs,
-      [](const ObjectDefinition& object, const Link& link) {
-        return is_body_link(object, link) &&
-               !(object.has_rework_output && &link == &object.outputs.back());
-      });
+      &ObjectDefinition::outputs, is_regular_body_link);
   const std::vector<ObjectIndex> loop_numbers = number_loops(objects, true);
   const std::vector<ObjectIndex> flow_numbers = number_loops(objects, false);
   for (const ObjectIndex index : inspections) {
@@ -220,13 +259,18 @@ void mark_repair_branches(ObjectDefinitions& objects) {
     mark_repair_branch(objects, index, main_flow, flow_numbers,
                        loop_numbers[index] == loop_numbers[repair]);
   }
+  std::vector<bool> has_main_flow(area_count);
+  for (const ObjectIndex index : main_flow)
+    has_main_flow[objects[index].area] = true;
+  for (const ObjectIndex index : inspections)
+    mark_repeated_exits(objects, index, main_flow, flow_numbers, has_main_flow);
 }
 
 }  // namespace
 
 void assign_kpi_roles(PlantDefinition& plant) {
   mark_component_holders(plant);
-  mark_repair_branches(plant.objects);
+  mark_repair_branches(plant.objects, plant.areas.size());
 }
 
 }  // namespace twinwarp::plant

@@ -129,16 +129,18 @@ void configure_oven(PlantDraft& draft, ObjectIndex index) {
   ObjectDefinition& oven = draft.plant.objects[index];
   Link& exit = oven.outputs[0];
   ObjectDefinition& successor = draft.plant.objects[exit.peer];
-  const bool can_reserve = oven.outputs.size() == 1 &&
-                           successor.inputs.size() == 1 &&
-                           exit.credit_mode <= CreditMode::kImmediate;
+  const bool is_only_link =
+      oven.outputs.size() == 1 && successor.inputs.size() == 1;
+  const bool can_reserve =
+      is_only_link && exit.credit_mode <= CreditMode::kImmediate;
   const std::optional<bool> declared = draft.objects[index].reserves_exit;
   oven.has_default_reservation =
-      !declared && can_reserve && successor.type == ObjectType::kBuffer;
+      !declared && is_only_link && successor.type == ObjectType::kBuffer;
   oven.reserves_exit = declared.value_or(oven.has_default_reservation &&
                                          successor.parameters.capacity >=
                                              oven.parameters.capacity);
-  if (!oven.reserves_exit && !oven.has_default_reservation) return;
+  if (!oven.reserves_exit && !(oven.has_default_reservation && can_reserve))
+    return;
   if (!can_reserve) {
     return draft.add_object_error(
         index, "reserve_exit",

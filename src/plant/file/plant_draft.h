@@ -11,6 +11,10 @@
 
 namespace twinwarp::plant {
 
+// A stored file has passed only the checks of its release. The `utc_offsets` of
+// an edited one are compared with those that the cluster has stored.
+enum class FileOrigin { kNew, kEdited, kStored };
+
 // The fields of an object that take effect once all objects have been read.
 struct ObjectDraft {
   std::vector<ObjectIndex> successors;
@@ -43,6 +47,7 @@ struct PlantDraft {
   std::optional<std::uint32_t> lp_count;
   // Null for revision 0.
   const pb::Numbering* numbering = nullptr;
+  FileOrigin origin = FileOrigin::kNew;
   // Whether a calendar has used this machine's tzdata.
   bool has_loaded_time_zone = false;
 };

@@ -102,8 +102,10 @@ std::vector<PlantError> build_draft(std::string_view text,
 }
 
 absl::StatusOr<PlantDraft> build_valid_draft(
-    std::string_view text, const pb::Numbering* numbering = nullptr) {
+    std::string_view text, FileOrigin origin = FileOrigin::kNew,
+    const pb::Numbering* numbering = nullptr) {
   PlantDraft draft;
+  draft.origin = origin;
   draft.numbering = numbering;
   const std::vector<PlantError> errors =
       build_draft(text, kMaxCountedErrorCount, draft);
@@ -125,6 +127,13 @@ absl::StatusOr<PlantDraft> build_valid_draft(
     lines.push_back(error.format_message());
   }
   return absl::InvalidArgumentError(fmt::format("{}", fmt::join(lines, "\n")));
+}
+
+absl::StatusOr<std::shared_ptr<PlantDefinition>> complete_definition(
+    absl::StatusOr<PlantDraft> draft) {
+  if (!draft.ok()) return draft.status();
+  summarize_objects(draft->plant);
+  return std::make_shared<PlantDefinition>(std::move(draft->plant));
 }
 
 }  // namespace
@@ -152,15 +161,18 @@ std::vector<PlantError> validate_plant(std::string_view text) {
 
 absl::StatusOr<std::shared_ptr<PlantDefinition>> parse_revision(
     std::string_view text, const pb::Numbering* numbering) {
-  absl::StatusOr<PlantDraft> draft = build_valid_draft(text, numbering);
-  if (!draft.ok()) return draft.status();
-  summarize_objects(draft->plant);
-  return std::make_shared<PlantDefinition>(std::move(draft->plant));
+  return complete_definition(
+      build_valid_draft(text, FileOrigin::kStored, numbering));
 }
 
 absl::StatusOr<std::shared_ptr<const PlantDefinition>> parse_plant(
     std::string_view text) {
-  return parse_revision(text, nullptr);
+  return complete_definition(build_valid_draft(text));
+}
+
+absl::StatusOr<std::shared_ptr<const PlantDefinition>> parse_edited_plant(
+    std::string_view text) {
+  return complete_definition(build_valid_draft(text, FileOrigin::kEdited));
 }
 
 void pin_time_zones(const PlantDefinition& plant,

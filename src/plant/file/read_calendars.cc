@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "absl/time/civil_time.h"
@@ -74,6 +76,22 @@ std::vector<UtcOffset> read_utc_offsets(FieldReader& reader) {
   return offsets;
 }
 
+// Compares the years 2018 to 2022, on which the tzdata releases since then
+// agree. Stored offsets need no tzdata, so an unknown zone matches.
+bool matches_time_zone(const Calendar& calendar, std::string_view time_zone) {
+  constexpr Time kFirstTime = 1514764800 * kSecond;
+  auto offsets = load_utc_offsets(std::string(time_zone));
+  if (!offsets.ok()) return true;
+  Calendar expected;
+  expected.utc_offsets = *std::move(offsets);
+  for (Time time = std::max(kFirstTime, calendar.utc_offsets[0].begin);
+       time < kFirstTime + 5 * (365 * kDay); time += kDay) {
+    if (calendar.convert_to_local(time) != expected.convert_to_local(time))
+      return false;
+  }
+  return true;
+}
+
 Calendar read_calendar(FieldReader& reader, PlantDraft& draft) {
   Calendar calendar;
   calendar.name = reader.read_name();
@@ -82,6 +100,13 @@ Calendar read_calendar(FieldReader& reader, PlantDraft& draft) {
   if (std::vector<UtcOffset> pinned = read_utc_offsets(reader);
       !pinned.empty()) {
     calendar.utc_offsets = std::move(pinned);
+    if (draft.origin == FileOrigin::kNew && time_zone &&
+        !matches_time_zone(calendar, *time_zone)) {
+      reader.add_error(
+          "utc_offsets",
+          fmt::format(R"(are not those of time_zone="{}"; delete the field)",
+                      *time_zone));
+    }
   } else if (time_zone) {
     draft.has_loaded_time_zone = true;
     auto offsets = load_utc_offsets(std::string(*time_zone));

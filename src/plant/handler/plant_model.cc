@@ -117,7 +117,7 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kExitCapacity:
       return set_exit_capacity(step, message.number);
     case MessageKind::kRequestMode:
-      return switch_output_to_requests(step, message.link);
+      return switch_output_credit_mode(step, message);
     case MessageKind::kDivert:
     case MessageKind::kAttach:
     case MessageKind::kRelink:

@@ -4,6 +4,7 @@
 
 #include "plant/model/current_object.h"
 #include "plant/model/held_parts.h"
+#include "plant/model/routing.h"
 #include "plant/tracking/gates.h"
 
 namespace twinwarp::plant {
@@ -32,10 +33,18 @@ bool may_select_output(const ObjectDefinition& object, const StateView& state,
                        std::size_t output) {
   const Slot& slot = state.get_slot(0);
   if (slot.verdict == Verdict::kRework ||
-      state.get_core().has_condition(kIsRevised) ||
-      get_current_parameters(object, state).batch_size > 1) {
+      state.count_records<ClosedOutputRecord>() > 0) {
     return true;
   }
+  if (object.routing == Routing::kRoundRobin) {
+    return output ==
+           count_routed_parts(object, state) % object.count_regular_outputs();
+  }
+  if (object.routing == Routing::kPercentage) {
+    const auto* const selected = state.find_record<SelectedOutputRecord>();
+    return selected == nullptr || selected->output == output;
+  }
+  if (get_current_parameters(object, state).batch_size > 1) return true;
   if (object.routing == Routing::kVariant)
     return output == object.attribute_outputs[slot.part.variant];
   return object.routing != Routing::kColor ||

@@ -10,6 +10,7 @@
 #include "plant/model/current_object.h"
 #include "plant/model/held_parts.h"
 #include "plant/model/ideal_time.h"
+#include "plant/model/transit_time.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -24,7 +25,7 @@ struct ObjectCounters {
   KpiCounters counters;
   std::int64_t sent_count = 0;
   std::int64_t area_exit_count = 0;
-  // Those of the exits after which the body returns.
+  // Those of the exits after which the body returns, or that it repeats.
   std::int64_t repair_trip_count = 0;
   YieldRecord yield;
 };
@@ -40,6 +41,14 @@ void add_activity(const ObjectDefinition& object, const StateView& state,
       core.has_condition(kSlowed) && core.activity == Activity::kWorking;
   const Duration slowed_time = is_slowed ? time - core.updated_at : 0;
   core.accumulate_until(time);
+  if (object.type == ObjectType::kTransfer) {
+    Duration& starved_time =
+        core.activity_times[static_cast<std::size_t>(Activity::kStarved)];
+    const Duration working_time =
+        compute_transit_working_time(state, starved_time);
+    starved_time -= working_time;
+    core.activity_times[kWorking] += working_time;
+  }
   for (std::size_t activity = 0; activity < kActivityCount; ++activity) {
     counters.activity_milliseconds[activity] +=
         core.activity_times[activity] / kMillisecond;
@@ -58,7 +67,9 @@ ObjectCounters read_counters(const ObjectDefinition& object,
   Core core = state.get_core();
   core.accumulate_until(time);
   const auto totals = state.copy_record<TotalsRecord>();
-  ObjectCounters result = {.yield = state.copy_record<YieldRecord>()};
+  ObjectCounters result = {
+      .repair_trip_count = state.copy_record<RepeatedExitRecord>().count,
+      .yield = state.copy_record<YieldRecord>()};
   KpiCounters& counters = result.counters;
   counters.job_count = totals.shipped_count;
   counters.scrap_count = totals.scrapped_count;

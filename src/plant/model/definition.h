@@ -330,11 +330,16 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   // Of an inspection: whether its rework link leads back to it, or through
   // another area to an inspection of its own area.
   bool has_reinspection = false;
+  // Of an inspection: whether the way back has `repeated_exit_outputs`.
+  bool repeats_areas = false;
   // Whether it is a device without a `calendar` in the plant file.
   bool has_station_calendar = false;
   std::uint16_t priority_input_count = 0;
   // The outputs by which bodies leave the area for a repair and then return.
   std::vector<std::uint16_t> repair_trip_outputs;
+  // The outputs of the main flow by which a repaired body leaves the area
+  // again.
+  std::vector<std::uint16_t> repeated_exit_outputs;
   // Whether the flow can do without this object: each predecessor has another
   // successor, or it is a source, a sink or a device.
   bool is_avoidable = false;

@@ -9,6 +9,7 @@
 #include "plant/model/routing.h"
 #include "plant/model/tracking_hooks.h"
 #include "plant/model/transfer_pauses.h"
+#include "plant/model/transit_time.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -51,6 +52,7 @@ void receive_part(AnyStep auto& step, const Event& event,
       step.modify_slot(step.get_core().part_count - 1).ready_clock +=
           sum_transfer_pauses(step.get_view(), event.send_time,
                               step.get_time());
+      record_transit_time(step, event.send_time);
     }
   }
 }
@@ -67,6 +69,39 @@ void release_credits(AnyStep auto& step, std::size_t output, bool is_reply,
                      .flag = is_reply,
                      .link = link.peer_link,
                      .number = count});
+}
+
+// A buffer without slots first revokes the credits that it has passed on,
+// because a part that is already on its way could not leave again.
+void handle_revocation(AnyStep auto& step, const Message& message) {
+  if (!step.kHasSpecialRules || step.get_capacity() != 0 ||
+      message.number > 0 || step.get_core().granted_count == 0) {
+    return release_credits(step, message.link, true, message.number);
+  }
+  step.template upsert_record<DeferredRevocationRecord>(message.link);
+  step.set_tracking_flag(kHasDeferredRevocation, true);
+  for (std::size_t input = 0; input < step.get_input_count(); ++input) {
+    InputState& state = step.get_input(input);
+    if (state.granted_count == 0 || state.is_revoking) continue;
+    state.is_revoking = true;
+    step.send_over_link(step.get_input_links()[input],
+                        {.kind = MessageKind::kRevoke});
+  }
+}
+
+bool has_deferred_revocation(AnyStep auto& step) {
+  return step.kHasSpecialRules &&
+         step.get_core().has_tracking_flag(kHasDeferredRevocation);
+}
+
+void complete_revocations(Step& step) {
+  if (step.get_core().granted_count > 0) return;
+  step.get_view().visit_records<DeferredRevocationRecord>(
+      [&](std::uint32_t output, const auto&) {
+        release_credits(step, output, true);
+      });
+  step.erase_all_records<DeferredRevocationRecord>();
+  step.set_tracking_flag(kHasDeferredRevocation, false);
 }
 
 bool is_entry_suspended(AnyStep auto& step) {
@@ -140,9 +175,23 @@ std::optional<std::size_t> find_requested_output(Step& step) {
   return part ? find_required_output(step, *part) : std::nullopt;
 }
 
+// Whether the part that a buffer without slots admits next would wait in it for
+// the reader of a preferred output.
+bool awaits_preferred_reader(Step& step) {
+  if (step.get_object().routing != Routing::kFirstFree ||
+      !find_next_request(step))
+    return false;
+  for (std::size_t output = 0; output < step.get_core().output_count;
+       ++output) {
+    if (step.get_output(output).has_usable_credit()) break;
+    if (await_sighting(step, output)) return true;
+  }
+  return false;
+}
+
 // Returns how many parts may be here or have a credit to come here.
 std::uint32_t compute_slot_limit(AnyStep auto& step) {
-  if (!is_admitting(step)) return 0;
+  if (!is_admitting(step) || has_deferred_revocation(step)) return 0;
   const std::uint32_t capacity = step.get_capacity();
   if (!step.kHasSpecialRules ||
       (capacity != 0 && !step.get_object().reserves_exit)) {
@@ -153,6 +202,8 @@ std::uint32_t compute_slot_limit(AnyStep auto& step) {
     if (has_reader_successor(step)) return capacity;
   } else if (const auto output = find_requested_output(step)) {
     return step.get_output(*output).has_usable_credit() ? 1 : 0;
+  } else if (step.is_tracked() && awaits_preferred_reader(step)) {
+    return 0;
   }
   // The limit is the space beyond the exit.
   std::uint32_t credit_count = 0;
@@ -305,13 +356,22 @@ std::uint32_t select_leaving_part(const AnyStep auto& step) {
   return part;
 }
 
+[[gnu::cold, gnu::noinline]] void count_repeated_exit(Step& step,
+                                                      std::size_t output) {
+  if (std::ranges::count(step.get_object().repeated_exit_outputs, output) > 0)
+    ++step.upsert_record<RepeatedExitRecord>().count;
+}
+
 // Returns the number of parts that have left by `output`.
 std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
                         std::size_t output, Duration delay) {
   const Link& link = step.get_output_links()[output];
   Slot slot = end_stay(step, position);
   if (forms_batches(step)) count_batch_part(step, slot.part);
-  if (link.crosses_areas) slot.part = clear_area_flags(slot.part);
+  if (link.crosses_areas) {
+    slot.part = clear_area_flags(slot.part);
+    if (slot.part.is_repeating_areas) count_repeated_exit(step, output);
+  }
   Message message = create_part_message(step, MessageKind::kPart, slot);
   message.link = link.peer_link;
   step.send_message(link.peer, delay, message);
@@ -324,7 +384,18 @@ std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
   return ++state.sent_count;
 }
 
+void record_selected_output(Step& step) {
+  if (step.get_object().routing != Routing::kPercentage ||
+      step.get_core().part_count == 0) {
+    return;
+  }
+  const std::size_t output = select_fixed_output(step, step.get_slot(0).part);
+  step.upsert_record<SelectedOutputRecord>().output = output;
+}
+
 void finish_event(AnyStep auto& step) {
+  if (!step.is_running()) record_selected_output(step);
+  if (has_deferred_revocation(step)) complete_revocations(step);
   release_shared_credits(step);
   if (step.kHasSpecialRules && step.has_type(ObjectType::kTransfer)) {
     report_transfer_status(step);
@@ -411,7 +482,7 @@ void handle_link_message(AnyStep auto& step, const Event& event,
       }
       return;
     case MessageKind::kRevoke:
-      return release_credits(step, message.link, true, message.number);
+      return handle_revocation(step, message);
     default:
       return expedite_job(step);
   }

@@ -34,7 +34,8 @@ std::uint8_t draw_attribute(Step& step, Purpose purpose,
 // Forgets a part that no longer exists on its own.
 void discard_part(Step& step, Part part, DepartureReason reason) {
   return_carrier(step, part);
-  if (has_directory(step)) report_departure(step, part.id, reason);
+  if (is_presence_recorded(step, part.id))
+    report_departure(step, part.id, reason);
   if (const auto* watch =
           step.get_view().find_record_by_id<WatchRecord>(part.id)) {
     step.modify_record(watch).departure_time = step.get_time();
@@ -193,6 +194,7 @@ void count_inspection(Step& step, Slot& slot) {
     part.has_failed_in_area = true;
   }
   part.is_reworked = has_failed;
+  if (step.get_object().repeats_areas) part.is_repeating_areas = has_failed;
   part.needs_rework = false;
 }
 

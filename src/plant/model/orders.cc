@@ -41,7 +41,9 @@ void copy_attributes(const auto& from, auto& to) {
   if (from.color != kNoAttribute) to.color = from.color;
 }
 
-void mark_order_started(Step& step, const Order& started) {
+// With `overtakes`, the planned orders before `started` may be skipped.
+void mark_order_started(Step& step, const Order& started,
+                        bool overtakes = true) {
   if (started.status == OrderStatus::kStarted) return;
   OrderTable table(step);
   const auto end_order = [&](Order order, OrderStatus status) {
@@ -49,6 +51,7 @@ void mark_order_started(Step& step, const Order& started) {
     order.end_time = step.get_time();
     table.store_order(order);
   };
+  if (!overtakes) return end_order(started, OrderStatus::kStarted);
   for (Order order : table.list_planned_orders_before(started.sequence)) {
     if (++order.overtaken_count < kMaxOvertakenCount) {
       table.store_order(order);
@@ -149,7 +152,7 @@ void answer_order_query(Step& step, ObjectIndex source, Message message) {
   if (entry != nullptr && entry->location != kNoObject) {
     message.link = kOrderAttributes;
     // A forecast has the locations from the time of its fork.
-    if (step.is_live()) step.send_message(entry->location, 0, message);
+    if (has_directory(step)) step.send_message(entry->location, 0, message);
   } else if (departure == nullptr ||
              (departure->reason != DepartureReason::kShipped &&
               departure->reason != DepartureReason::kScrapped)) {
@@ -236,6 +239,8 @@ Part start_order(Step& step, Part part) {
     order->has_serial_number = true;
   }
   mark_order_started(step, *order);
+  if (!has_directory(step) && is_presence_recorded(step, part.id))
+    report_location(step, part.id);
   return part;
 }
 
@@ -270,7 +275,7 @@ void handle_order_message(Step& step, ObjectIndex sender, Message message) {
     copy_attributes(*order, change);
     upsert_order(step, change);
   } else {
-    mark_order_started(step, *order);
+    mark_order_started(step, *order, step.get_plant().has_body_id_sensors);
   }
   // The body may still be moving in this instant.
   if (message.link == kOrderSighted)

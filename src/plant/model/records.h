@@ -251,6 +251,42 @@ struct RequestedPartRecord {
   std::uint32_t color = 0;
 };
 
+// The repaired bodies that have left by
+// ObjectDefinition::repeated_exit_outputs.
+struct RepeatedExitRecord {
+  static constexpr std::uint16_t kKind = 180;
+
+  std::int64_t count = 0;
+};
+
+// See plant/model/transit_time.h. All are totals at the last arrival.
+struct TransitTimeRecord {
+  static constexpr std::uint16_t kKind = 181;
+
+  // The time of Activity::kStarved.
+  Duration starved_time = 0;
+  // The share of it with a part in transit.
+  Duration transit_time = 0;
+  // The share of that which has counted as working.
+  Duration working_time = 0;
+};
+
+// On a paused object with Routing::kPercentage: the output of its first part.
+// Deadlock detection has no seed to sample it with.
+struct SelectedOutputRecord {
+  static constexpr std::uint16_t kKind = 182;
+
+  std::uint64_t output = 0;
+};
+
+// On a buffer without slots: a kRevoke that awaits the credits which the buffer
+// has passed on. The key is the output.
+struct DeferredRevocationRecord {
+  static constexpr std::uint16_t kKind = 183;
+
+  std::uint64_t reserved = 0;
+};
+
 // On an assembly: the components that its jobs have used, minus those that it
 // has joined. Evidence can put a job before its component, or after. The key is
 // the input.

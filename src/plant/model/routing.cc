@@ -36,6 +36,16 @@ bool acquire_credit(AnyStep auto& step, std::size_t output, const Part& part,
 
 }  // namespace
 
+std::uint64_t count_routed_parts(const ObjectDefinition& object,
+                                 const StateView& state) {
+  std::uint64_t sent_count = 0;
+  for (const OutputState& output :
+       state.get_outputs().first(object.count_regular_outputs())) {
+    sent_count += output.sent_count;
+  }
+  return sent_count;
+}
+
 std::size_t select_fixed_output(AnyStep auto& step, const Part& part) {
   const ObjectDefinition& object = step.get_object();
   if (object.routing == Routing::kVariant) {
@@ -44,11 +54,7 @@ std::size_t select_fixed_output(AnyStep auto& step, const Part& part) {
   if (object.routing == Routing::kColor) {
     return object.attribute_outputs[part.color];
   }
-  const std::size_t output_count = object.count_regular_outputs();
-  std::uint64_t sent_count = 0;
-  for (std::size_t output = 0; output < output_count; ++output) {
-    sent_count += step.get_output(output).sent_count;
-  }
+  const std::uint64_t sent_count = count_routed_parts(object, step.get_view());
   if (object.routing == Routing::kPercentage) {
     const std::vector<double>& weights = object.output_weights;
     const std::size_t output = select_by_weight(
@@ -57,7 +63,7 @@ std::size_t select_fixed_output(AnyStep auto& step, const Part& part) {
                ? std::ranges::max_element(weights) - weights.begin()
                : output;
   }
-  return sent_count % output_count;
+  return sent_count % object.count_regular_outputs();
 }
 
 std::optional<std::size_t> select_free_output(AnyStep auto& step, Part part) {
@@ -67,7 +73,12 @@ std::optional<std::size_t> select_free_output(AnyStep auto& step, Part part) {
       return output;
     // The reply arrives in this instant, and decides whether to look further.
     if (step.get_output(output).request == Request::kSent) break;
-    if (step.is_tracked() && await_sighting(step, output)) break;
+    // A part waits before a buffer without slots, but not in it.
+    if (step.is_tracked() &&
+        (step.get_capacity() != 0 || step.get_core().part_count == 0) &&
+        await_sighting(step, output)) {
+      break;
+    }
   }
   return std::nullopt;
 }

@@ -8,6 +8,10 @@
 
 namespace twinwarp::plant {
 
+// Returns the number of parts that have left by a regular output.
+std::uint64_t count_routed_parts(const ObjectDefinition& object,
+                                 const StateView& state);
+
 // Returns the output for the part of `slot` if that output has a credit.
 // Otherwise requests one where that is necessary.
 std::optional<std::size_t> select_output(AnyStep auto& step, const Slot& slot);

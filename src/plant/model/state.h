@@ -63,6 +63,8 @@ enum TrackingFlag : std::uint16_t {
   kHasAnnouncedParts = 4,
   // It has a WithdrawnJobsRecord.
   kHasWithdrawnJobs = 8,
+  // It has a DeferredRevocationRecord.
+  kHasDeferredRevocation = 32,
   // It is a source that has received orders.
   kHasOrders = 256,
   // A counter has surveyed it; see plant/estimation/observations.h.
@@ -72,7 +74,9 @@ enum TrackingFlag : std::uint16_t {
 struct Part {
   PartId id;
   // 0 for the next part of a source, which has not entered the plant yet.
-  std::uint32_t unit_count : 24 = 0;
+  std::uint32_t unit_count : 23 = 0;
+  // Whether it has failed its last inspection with `repeats_areas`.
+  std::uint32_t is_repeating_areas : 1 = 0;
   std::uint32_t needs_rework : 1 = 0;
   // Cleared by a failure at an inspection without `has_reinspection`.
   std::uint32_t is_inspected : 1 = 0;
@@ -90,7 +94,7 @@ struct Part {
   std::uint8_t variant = 0;
   std::uint8_t color = 0;
 };
-inline constexpr std::uint32_t kMaxUnitCount = (1U << 24) - 1;
+inline constexpr std::uint32_t kMaxUnitCount = (1U << 23) - 1;
 
 enum class Stage : std::uint8_t {
   // For its turn, its components, a carrier or a vehicle.

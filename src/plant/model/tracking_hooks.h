@@ -71,14 +71,19 @@ inline constexpr std::uint64_t kUnreadSerialOffset = 1000000000;
 bool has_directory(const AnyStep auto& step) {
   return step.is_live() && step.get_plant().has_body_id_sensors;
 }
+// Whether the home object of `id` knows when that part is in the plant. Without
+// has_directory, it does not follow the part, and only orders consult it.
+bool is_presence_recorded(const AnyStep auto& step, const PartId& id) {
+  return has_directory(step) || (step.is_live() && !id.is_generated());
+}
 // The result is the same in all revisions of `plant`.
 ObjectIndex get_home_object(const PlantDefinition& plant, const PartId& id);
 // Whether only a reading can give `id` to a part.
 bool is_real_id(const PlantDefinition& plant, const PartId& id);
 // The home of an initial part is the object that starts with it.
 void register_initial_part(Step& step, const PartId& id);
-// These require has_directory. The part is at this object, or has left the
-// plant from it.
+// These require is_presence_recorded. The part is at this object, or has left
+// the plant from it.
 void report_location(Step& step, PartId id);
 void report_departure(Step& step, PartId id, DepartureReason reason);
 // Gives `arrival` the identity that it got in transit.

@@ -48,6 +48,11 @@ void append_departure(Step& step, const DepartureRecord& departure) {
 
 void update_location(Step& step, const Event& event, const Message& message) {
   const PartId& id = message.part.id;
+  // No lookup has erased the former departure of an ID that an order reuses.
+  if (!has_directory(step) && message.number != kNoObject) {
+    step.erase_records<DepartureRecord>(
+        [&](auto, const DepartureRecord& record) { return record.id == id; });
+  }
   const auto* const entry =
       step.get_view().find_record_by_id<DirectoryRecord>(id);
   if (message.number != kNoObject) {

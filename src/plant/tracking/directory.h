@@ -4,7 +4,8 @@
 // when the part arrives, and which remembers for a while how it left the plant.
 // A reader asks the home object for the holder, and then exchanges identities
 // with it. An exchange completes within one instant, so no cut has an ID twice.
-// Only a live plant with body-ID sensors keeps this directory.
+// Only a live plant with body-ID sensors keeps all of this directory; see
+// is_presence_recorded.
 
 #include <optional>
 

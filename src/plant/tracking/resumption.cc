@@ -3,6 +3,7 @@
 #include "plant/model/availability.h"
 #include "plant/model/credit_mode.h"
 #include "plant/model/exit_reservation.h"
+#include "plant/model/held_parts.h"
 #include "plant/model/ideal_time.h"
 #include "plant/model/jobs.h"
 #include "plant/model/orders.h"
@@ -59,6 +60,12 @@ void resume_tracking(Step& step, const ResumptionMessage& message) {
       [&](auto, const InTransitRecord& record) {
         report_location(step, record.identity.id);
       });
+  // Without readers, model version 3 recorded no IDs.
+  if (!has_directory(step)) {
+    visit_held_parts(step.get_view(), [&](const Slot& slot, Holding) {
+      if (!slot.part.id.is_generated()) report_location(step, slot.part.id);
+    });
+  }
   if (!message.has_counter) return;
   if (const SensorDefinition* const sensor =
           step.find_sensor(message.counter)) {

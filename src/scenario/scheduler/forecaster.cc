@@ -239,6 +239,15 @@ absl::Status Forecaster::check_availability() const {
 absl::StatusOr<pb::ScenarioRecord> Forecaster::read_record(
     pb::ScenarioRead::Detail detail) {
   TWINWARP_RETURN_IF_ERROR(check_availability());
+  const pb::ScenarioRequest& request = current_->get_request();
+  if (const std::uint32_t revision = context_.definition->find_revision(
+          request.fork_time() + request.horizon());
+      revision != request.revision()) {
+    return absl::UnavailableError(
+        fmt::format("the forecast will have revision={} of the plant once that "
+                    "edit is committed",
+                    revision));
+  }
   const ScenarioJob* const ensemble = ensemble_.request_result();
   return (ensemble != nullptr ? *ensemble : *current_).copy_record(detail);
 }

@@ -1,0 +1,51 @@
+// KPIs and deadlocks of plants with loops.
+
+#include <gtest/gtest.h>
+
+#include "plant/model/test_plant.h"
+
+namespace twinwarp::plant {
+namespace {
+
+TEST(LoopKpisTest, UpstreamAreasCountARepairedBodyOnce) {
+  TestPlant plant(format_plant_file(R"(
+      {"name":"in","type":"source","interval":"5m","next":["booth"],"area":"paint"},
+      {"name":"booth","type":"station","cycle_time":"1s","next":["check"],"area":"paint"},
+      {"name":"check","type":"inspection","cycle_time":"1s","next":["wax"],
+       "rework":"polish","rework_rate":0.3,"area":"paint"},
+      {"name":"polish","type":"station","cycle_time":"1s","next":["wax"],"area":"paint"},
+      {"name":"wax","type":"station","cycle_time":"1s","next":["audit"],"area":"wax"},
+      {"name":"audit","type":"inspection","cycle_time":"1s","next":["out"],
+       "rework":"repair","rework_rate":0.3,"area":"quality"},
+      {"name":"repair","type":"station","cycle_time":"1s","next":["booth"],"area":"quality"},
+      {"name":"out","type":"sink","area":"quality"})"));
+  for (const Kpis& area : plant.measure_until(1004 * kMinute).areas)
+    EXPECT_EQ(area.job_count, 200);
+  EXPECT_GT(plant.count_departed("wax"), 250);
+}
+
+TEST(LoopKpisTest, StoppedSplitIsDeadlockedOnlyIfItStaysBlocked) {
+  for (const char* routing :
+       {R"("round_robin")", R"("percentage","shares":{"polish":1,"out":1})"}) {
+    for (int minute = 1; minute < 60; ++minute) {
+      TestPlant plant(format_plant_file(fmt::format(R"(
+          {{"name":"in","type":"source","next":["queue"]}},
+          {{"name":"queue","type":"buffer","capacity":2,"next":["split"]}},
+          {{"name":"split","type":"station","cycle_time":"50s",
+            "next":["polish","out"],"routing":{}}},
+          {{"name":"polish","type":"station","cycle_time":"1s","next":["queue"]}},
+          {{"name":"out","type":"sink"}})",
+                                                    routing)));
+      plant.add_changes(R"({"object":"out","stop_for":"630s"})");
+      const auto expected = plant.run_until(minute * kMinute).list_deadlocks();
+      ASSERT_TRUE(minute < 59 || !expected.empty());
+      plant.add_changes(R"({"object":"split","stop_for":"1h"})");
+      ASSERT_EQ(plant.run_until((minute + 30) * kMinute).list_deadlocks(),
+                expected)
+          << routing << " minute=" << minute;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace twinwarp::plant
