@@ -163,3 +163,20 @@ def test_queries_of_reused_name_and_renamed_area(start_cluster):
             kpis["job_count"] * 3600 / seconds
         )
         assert kpis["covered_seconds"] == pytest.approx(seconds)
+
+
+def test_kpis_count_the_jobs_that_an_edit_releases(start_cluster):
+    plant = create_plant(travel_time="1h")
+    source, _, belt, _ = plant["objects"]
+    source["interval"] = "1h"
+    belt.update(capacity=1, area="paint")
+    store = {"name": "store", "type": "buffer", "capacity": 40, "initial_parts": 40}
+    plant["objects"][1]["next"] = ["store"]
+    plant["objects"].append({**store, "area": "body", "next": ["belt"]})
+    node = start_cluster(plant=plant, node_count=1)
+    advance_commit_point(node, 1)
+    belt["capacity"] = 31
+    switch_time = apply_plant(node, plant)
+    assert node.get_json("/v1/kpis")["areas"]["body"]["job_count"] == 31
+    path = f"/v1/kpis?object=store&from={switch_time}&to={switch_time + 1}"
+    assert node.get_json(path)["object"]["job_count"] == 30

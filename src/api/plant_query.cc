@@ -19,6 +19,9 @@ constexpr Duration kMaxRetentionMargin = kMinute;
 constexpr Duration kReservationRetryInterval = 200 * kMillisecond;
 // The results of a query take at most about this much memory for each object.
 constexpr std::size_t kResultBytesPerObject = 16;
+// The committed answers of earlier model versions take the state 1 ns after a
+// switch for the migrated one.
+constexpr ModelVersion kFirstExactSwitchModelVersion = 4;
 
 void query_committed(ApiContext& context,
                      std::shared_ptr<RequestControl> client, Time time,
@@ -110,12 +113,18 @@ void register_snapshot_function(ApiContext& context, const std::string& name,
     return function(get_plant_version(context, arguments.version),
                     state.snapshot, arguments.argument);
   };
+  const StateSelection selection = {.has_reading_digest =
+                                        options.has_reading_digest};
+  const auto create_mapper = [&context, selection,
+                              map_state](MapArguments arguments) {
+    // The two times differ only with PlantQuery::reads_migrated_state.
+    if (get_model_version(context.service.get_genesis(), arguments.version) >=
+        kFirstExactSwitchModelVersion)
+      arguments.to = arguments.from;
+    return create_state_mapper(selection, map_state, arguments);
+  };
   context.service.register_history_function(
-      name, {std::bind_front(create_state_mapper,
-                             StateSelection{.has_reading_digest =
-                                                options.has_reading_digest},
-                             map_state),
-             options.merge_results});
+      name, {create_mapper, options.merge_results});
 }
 
 std::string select_greatest_result(std::span<const std::string> results) {

@@ -234,6 +234,7 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
   TWINWARP_RETURN_IF_ERROR(parse_question(schedule, fields, request));
   if (const auto shift = fields.parse_string("shift"))
     extend_shift_window(plant, overrides, simulated, *shift, request);
+  TWINWARP_RETURN_IF_ERROR(resolve_clock_times(schedule, request));
   parse_experiment(fields, request);
   parse_execution(fields, request);
   const json* target =

@@ -56,10 +56,20 @@ class QuestionParser {
   absl::Status parse_changes(FieldParser& fields) {
     if (const json* const changes =
             fields.find_field("changes", &json::is_array, "an array")) {
-      TWINWARP_ASSIGN_OR_RETURN(*request_.mutable_changes(),
-                                resolve_change_times(*changes, "changes"));
+      request_.set_changes(serialize_json(*changes));
     }
     return fields.get_status();
+  }
+
+  absl::Status resolve_all_change_times() {
+    TWINWARP_RETURN_IF_ERROR(
+        resolve_change_times("changes", *request_.mutable_changes()));
+    for (int index = 0; index < request_.alternatives_size(); ++index) {
+      TWINWARP_RETURN_IF_ERROR(resolve_change_times(
+          fmt::format("alternatives[{}].changes", index),
+          *request_.mutable_alternatives(index)->mutable_changes()));
+    }
+    return absl::OkStatus();
   }
 
   absl::Status parse_comparison(FieldParser& fields) {
@@ -159,8 +169,10 @@ class QuestionParser {
   }
 
   // A time of day is in the window if possible, and otherwise before it.
-  absl::StatusOr<std::string> resolve_change_times(
-      json changes, const std::string& path) const {
+  absl::Status resolve_change_times(const std::string& path,
+                                    std::string& text) const {
+    if (text.empty()) return absl::OkStatus();
+    json changes = json::parse(text);
     const plant::Interval window = get_window(request_);
     const Time min_time =
         std::max(fork_time_, std::min(window.begin, subtract_day(window.end)));
@@ -185,7 +197,8 @@ class QuestionParser {
       }
       change["at"] = plant::format_clock_time(calendar_, time);
     }
-    return serialize_json(changes);
+    text = serialize_json(changes);
+    return absl::OkStatus();
   }
 
   absl::Status parse_alternative(const json& object) {
@@ -207,10 +220,8 @@ class QuestionParser {
     }
     pb::ScenarioAlternative& alternative = *request_.add_alternatives();
     alternative.set_name(name.value_or(""));
-    TWINWARP_ASSIGN_OR_RETURN(
-        *alternative.mutable_changes(),
-        resolve_change_times(changes != nullptr ? *changes : json::array(),
-                             path + ".changes"));
+    alternative.set_changes(changes != nullptr ? serialize_json(*changes)
+                                               : "[]");
     return absl::OkStatus();
   }
 
@@ -232,8 +243,10 @@ class QuestionParser {
         parameter == "stop_for" || parameter == "after" || parameter == "at";
     for (const json& value : *values) {
       (is_field ? change : change["set"])[*parameter] = value;
+      const std::string name = *parameter + " " + format_change_value(value);
+      // A result names an alternative without a name by its changes.
       TWINWARP_RETURN_IF_ERROR(parse_alternative(
-          {{"name", *parameter + " " + format_change_value(value)},
+          {{"name", name.size() <= kMaxLabelBytes ? name : ""},
            {"changes", json::array({change})}}));
     }
     return absl::OkStatus();
@@ -251,9 +264,15 @@ absl::Status parse_question(const plant::Schedule& schedule,
                             FieldParser& fields, pb::ScenarioRequest& request) {
   QuestionParser parser(schedule, request);
   TWINWARP_RETURN_IF_ERROR(parser.parse_period(fields));
-  parser.set_utc_offset();
   TWINWARP_RETURN_IF_ERROR(parser.parse_changes(fields));
   return parser.parse_comparison(fields);
+}
+
+absl::Status resolve_clock_times(const plant::Schedule& schedule,
+                                 pb::ScenarioRequest& request) {
+  QuestionParser parser(schedule, request);
+  parser.set_utc_offset();
+  return parser.resolve_all_change_times();
 }
 
 }  // namespace twinwarp

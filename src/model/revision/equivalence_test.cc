@@ -240,6 +240,21 @@ TEST(EquivalenceTest, CountedJobsEnterAStoppedTransfer) {
   }
 }
 
+TEST(EquivalenceTest, ATransferAdmitsFromANewPredecessorUnlessStopped) {
+  for (const bool is_stopped : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_stopped={}", is_stopped));
+    EditedPlant line = start_transfer_line();
+    line.run_for(kHour + 4 * kSecond);
+    line.apply_reading("bridge.fault", Value::from_number(is_stopped ? 1 : 0));
+    line.get_entry("weld")["next"] = {"store"};
+    line.file["objects"].push_back(
+        R"({"name":"store","type":"buffer","capacity":1,"next":["bridge"]})"_json);
+    line.apply_file();
+    line.run_for(10 * kMinute);
+    EXPECT_EQ(line.get_state("store")["departed_count"], is_stopped ? 0 : 60);
+  }
+}
+
 TEST(EquivalenceTest, AnEditEndsALiveMixWithARemovedName) {
   for (const int weight : {0, 1}) {
     EditedPlant line = start_oven_line();

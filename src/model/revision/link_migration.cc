@@ -56,6 +56,7 @@ class LinkMigration {
     for (Event event : std::exchange(events, {})) {
       if (migrate_event(event)) events.push_back(event);
     }
+    restore_transfer_credits(events);
     return std::move(components_);
   }
 
@@ -95,6 +96,37 @@ class LinkMigration {
     return is_new && link.delay > 0
                ? std::min(get_capacity(receiver), kMaxGrantSize)
                : 0;
+  }
+
+  // A transfer that has lost its credits, as with a new predecessor, grants its
+  // free slots without delay. They are suspended until it reports its status.
+  void restore_transfer_credits(const std::vector<Event>& events) {
+    if (object_.type != ObjectType::kTransfer) return;
+    const Link& link = object_.inputs[0];
+    if (count_first_credits(link, step_.get_index()) > 0 ||
+        std::ranges::any_of(inputs_, &LinkMapping::keeps_credits))
+      return;
+    // Each part in transit gets a credit too.
+    const std::int64_t free_count =
+        std::min<std::int64_t>(
+            std::int64_t{step_.get_capacity()} - step_.get_core().part_count,
+            kMaxGrantSize) -
+        std::ranges::count_if(events, [](const Event& event) {
+          return find_part_in_transit(event).has_value();
+        });
+    if (free_count <= 0) return;
+    const auto count = static_cast<std::uint32_t>(free_count);
+    step_.get_input(0).is_suspended = true;
+    step_.get_input(0).granted_count = count;
+    step_.get_core().granted_count = count;
+    step_.send_message(link.peer, 0,
+                       {.kind = MessageKind::kTransferStatus,
+                        .flag = true,
+                        .link = link.peer_link});
+    step_.send_message(link.peer, 0,
+                       {.kind = MessageKind::kCredit,
+                        .link = link.peer_link,
+                        .number = count});
   }
 
   std::vector<OutputState> migrate_outputs() {

@@ -55,6 +55,7 @@ void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
 KpiRecorder::KpiRecorder(SharedDefinition definition,
                          const pb::ScenarioRequest& request)
     : definition_(std::move(definition)),
+      fork_time_(request.fork_time()),
       window_start_time_(request.window_start()),
       end_time_(request.fork_time() + request.horizon()) {}
 
@@ -100,6 +101,8 @@ void KpiRecorder::record_final_state(const Snapshot& snapshot) {
   outcome.set_digest(compute_digest(snapshot));
   set_part_totals(plant::count_parts(*definition_, snapshot), outcome);
   for (const auto& departure : plant::list_departures(*definition_, snapshot)) {
+    // The live twin may have watched the same body.
+    if (departure.time <= fork_time_) continue;
     pb::Departure& entry = *outcome.add_departures();
     entry.set_id(departure.id);
     entry.set_object(departure.object);

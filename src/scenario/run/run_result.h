@@ -43,6 +43,7 @@ class KpiRecorder : public RunRecorder {
   void record_final_state(const Snapshot& snapshot);
 
   SharedDefinition definition_;
+  Time fork_time_;
   Time window_start_time_;
   Time end_time_;
   // Sorted by object.
