@@ -16,6 +16,23 @@ namespace {
 constexpr Duration kRevisionFetchTimeout = 2 * kSecond;
 constexpr std::uint32_t kMaxRevisionTimeoutFactor = 10;
 
+// Whether the switches from `added` on are an upgrade, followed by those from
+// `missing` on: the edits that the earlier release had not committed.
+bool is_inserted_upgrade(const VersionSwitches& known,
+                         VersionSwitches::const_iterator missing,
+                         const VersionSwitches& switches,
+                         VersionSwitches::const_iterator added) {
+  const auto is_same_edit = [](const auto& left, const auto& right) {
+    return left.time() == right.time() &&
+           left.revision_id() == right.revision_id();
+  };
+  return added != switches.end() &&
+         added->model_version() > missing->model_version() &&
+         std::mismatch(missing, known.end(), std::next(added), switches.end(),
+                       is_same_edit)
+                 .first == known.end();
+}
+
 }  // namespace
 
 VersionRecorder::VersionRecorder(pb::Genesis& genesis, NodeIndex node,
@@ -50,7 +67,8 @@ absl::Status VersionRecorder::record_switches(const VersionSwitches& switches) {
         return left.time() == right.time() &&
                left.model_version() == right.model_version();
       });
-  if (missing != known.end()) {
+  if (missing != known.end() &&
+      !is_inserted_upgrade(known, missing, switches, added)) {
     return absl::DataLossError(fmt::format(
         "the control nodes lack the switch to model_version={} at {}, which "
         "node {} has recorded",

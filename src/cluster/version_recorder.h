@@ -22,8 +22,8 @@ class VersionRecorder {
   void upgrade_format();
 
   // Stores the switches that the genesis lacks. `switches` are chosen values of
-  // the control register. Fails unless they extend those of the genesis, and as
-  // prepare_revision does.
+  // the control register. Fails unless they extend those of the genesis or
+  // insert an upgrade among them, and as prepare_revision does.
   absl::Status record_switches(const VersionSwitches& switches);
 
   // Stores a revision that a switch has chosen, or may choose.

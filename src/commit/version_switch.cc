@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace twinwarp {
@@ -12,6 +13,28 @@ ModelVersion get_register_version(const NodeContext& context,
                                   const pb::ControlState& state) {
   return state.switches().empty() ? context.genesis.model_version()
                                   : state.switches().rbegin()->model_version();
+}
+
+// The switches after `time` are uncommitted edits. No stored history belongs to
+// them, so the new model can apply them.
+void insert_model_switch(Time time, ModelVersion model_version,
+                         VersionSwitches& switches) {
+  const int index =
+      static_cast<int>(std::ranges::upper_bound(std::as_const(switches), time,
+                                                {}, &pb::VersionSwitch::time) -
+                       switches.cbegin());
+  pb::VersionSwitch& version_switch = *switches.Add();
+  // The revision stays.
+  if (index > 0) version_switch = switches[index - 1];
+  version_switch.set_time(time);
+  std::rotate(switches.pointer_begin() + index, switches.pointer_end() - 1,
+              switches.pointer_end());
+  for (auto entry = switches.begin() + index; entry != switches.end();
+       ++entry) {
+    entry->set_model_version(model_version);
+    entry->set_has_spread_segments(true);
+    entry->set_has_index_offset(true);
+  }
 }
 
 }  // namespace
@@ -25,23 +48,11 @@ void switch_model_version(const NodeContext& context, Proposer& proposer,
     return done();
   }
   const Time time = proposer.get_commit_time();
-  if (const VersionSwitches& switches = proposer.get_state().switches();
-      !switches.empty() && switches.rbegin()->time() > time) {
-    return done();
-  }
   spdlog::info("switching from model_version={} to {} after commit_time={}",
                from, to, format_time(time));
   proposer.write_state(
       [&](pb::ControlState& state) {
-        pb::VersionSwitch version_switch;
-        // The revision stays.
-        if (!state.switches().empty())
-          version_switch = *state.switches().rbegin();
-        version_switch.set_time(time);
-        version_switch.set_model_version(to);
-        version_switch.set_has_spread_segments(true);
-        version_switch.set_has_index_offset(true);
-        *state.add_switches() = version_switch;
+        insert_model_switch(time, to, *state.mutable_switches());
       },
       std::move(done));
 }
@@ -53,10 +64,8 @@ absl::Status check_model_version(const NodeContext& context,
   return absl::FailedPreconditionError(fmt::format(
       "the cluster has model_version={}, and this release runs version {}; {}",
       version, context.model.version,
-      version > context.model.version ? "install the later release again"
-      : state.configuration().epoch() > 0
-          ? "run the previous release until its last `twinwarp plant apply` is "
-            "committed"
+      version > context.model.version
+          ? "install the later release again"
           : "the cluster never started and has no history, so erase its data "
             "directories and run `twinwarp cluster init` again"));
 }

@@ -74,6 +74,31 @@ TEST_F(RevisionTest, AReadingOfANewSensorSurvivesAPowerLossBeforeTheSwitch) {
   EXPECT_THAT(list_readings(2, 0), testing::ElementsAre(reading));
 }
 
+TEST_F(RevisionTest, AnUpgradePrecedesAnUncommittedEdit) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time watermark = send_heartbeat();
+  const Time edit_time = choose_switch(2);
+  const Reading reading{edit_time + 1, kAddedSensor};
+  ASSERT_TRUE(write_batch(3, {.readings = {reading}, .revision = 1}).ok());
+  cluster.run_for(2 * kSecond);
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.upgrade_model();
+  cluster.start_nodes(cluster.list_nodes());
+  cluster.run_for(5 * kSecond);
+  ASSERT_TRUE(close_source().ok());
+  ASSERT_TRUE(wait_for_commit(2));
+  EXPECT_THAT(list_readings(2, 0), testing::ElementsAre(reading));
+  for (const NodeIndex node : cluster.list_nodes()) {
+    const pb::Genesis& genesis = cluster.get_service(node).get_genesis();
+    ASSERT_THAT(list_switch_times(genesis, kMinTime, kMaxTime),
+                testing::ElementsAre(watermark, edit_time));
+    for (const VersionIndex version : {1, 2}) {
+      EXPECT_EQ(get_model_version(genesis, version), 2);
+      EXPECT_EQ(get_switch(genesis, version).revision(), version - 1);
+    }
+  }
+}
+
 TEST_F(RevisionTest, OneOfTwoEditsOfARevisionIsChosen) {
   ScriptedCluster& cluster = start_cluster();
   const auto first = request_switch(1, "first");

@@ -153,6 +153,11 @@ std::vector<NodeIndex> ScriptedCluster::list_nodes() const {
   return nodes;
 }
 
+void ScriptedCluster::upgrade_model() {
+  ++model_.version;
+  model_.migrate_to_next_version = [](ModelVersion, Snapshot&) {};
+}
+
 void ScriptedCluster::start_nodes(const std::vector<NodeIndex>& nodes) {
   for (const NodeIndex node : nodes) {
     Machine& machine = machines_[node];

@@ -113,6 +113,8 @@ class ScriptedCluster {
   Stub& start_stub(NodeIndex node);
   // Drops the unsynced writes of `nodes`.
   void stop_nodes(const std::vector<NodeIndex>& nodes);
+  // Nodes that start afterwards run the next model version.
+  void upgrade_model();
 
   void run_for(Duration duration);
   // Returns whether `is_done` became true within `timeout`.
