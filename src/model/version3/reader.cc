@@ -21,7 +21,7 @@ nlohmann::json Reader::describe_state(ObjectIndex object,
       description.contains("/parameters/calendar"_json_pointer) &&
       !plant::StateView(std::string(state))
            .get_core()
-           .has_condition(plant::kHasOverrides)) {
+           .has_condition(plant::kHasOverrides | plant::kIsRemoved)) {
     description["parameters"]["calendar"] =
         plant.default_calendar == plant::kNoIndex
             ? "none"
