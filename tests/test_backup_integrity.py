@@ -137,6 +137,25 @@ def test_backup_copies_lost_files_again(one_node, start_cluster, tmp_path):
     assert result.returncode == 1 and str(paths[1]) in result.stderr
 
 
+def test_backup_continues_after_a_lost_last_file_near_expiry(start_cluster, tmp_path):
+    options = ("--segment-duration=10m", "--forecast-horizon=0s")
+    cluster = start_cluster(
+        *options, "--initial-downtime=30m", plant=PLANT, node_count=1
+    )
+    cluster.wait_for_commit(time.time_ns())
+    interval = create_backup(cluster, tmp_path)
+    expected = read_history(cluster, *interval)
+    max(tmp_path.glob("segments/0/*")).unlink()
+    run_twinwarp("cluster", "set", "--url", cluster.url, "--retention=5m")
+    cluster.wait_for_commit(time.time_ns())
+
+    first_time, last_time = create_backup(cluster, tmp_path)
+
+    assert first_time == interval[0] and last_time > interval[1]
+    restored = start_cluster(*options, "--retention=0s", backup=tmp_path, node_count=1)
+    assert read_history(restored, *interval) == expected
+
+
 def test_backup_refuses_a_cluster_with_another_history(one_node, tmp_path):
     one_node.stop()
     data_directory = one_node.nodes[0]["data_dir"]

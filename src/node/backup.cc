@@ -107,7 +107,8 @@ absl::Status create_divergence_error(const BackupArchive& archive,
 }
 
 // Returns the time through which the files can stay: the end of the backup,
-// unless the last files are lost. Fails with kOutOfRange if that has expired.
+// unless the last files are lost. Fails with kOutOfRange if an intact end has
+// expired.
 absl::StatusOr<Time> find_resume_time(RetryingClient& client,
                                       const BackupArchive& archive) {
   const Time first_time = archive.interval.first_time;
@@ -117,10 +118,16 @@ absl::StatusOr<Time> find_resume_time(RetryingClient& client,
         compute_backup_digest(archive, time);
     if (absl::IsDataLoss(digest.status())) continue;
     TWINWARP_RETURN_IF_ERROR(digest.status());
-    TWINWARP_ASSIGN_OR_RETURN(
-        const std::string summary,
-        client.fetch_body(fmt::format("/v1/summary?at={}", time)));
-    if (nlohmann::json::parse(summary).at("digest") == format_digest(*digest)) {
+    const absl::StatusOr<std::string> summary =
+        client.fetch_body(fmt::format("/v1/summary?at={}", time));
+    // The history after the backup's end may still be retained.
+    if (absl::IsOutOfRange(summary.status()) &&
+        time < archive.interval.last_time) {
+      return archive.interval.last_time;
+    }
+    TWINWARP_RETURN_IF_ERROR(summary.status());
+    if (nlohmann::json::parse(*summary).at("digest") ==
+        format_digest(*digest)) {
       return time;
     }
     return create_divergence_error(
