@@ -10,8 +10,7 @@ Scripts: `clock_jump_commits_future`, `fast_clock_commits_future`.
   any amount. A follower drops a lead of over 2 s at the next recent wave.
 - **Tests.** `ClockSourceTest`.
 - **Cost.** When samples are over 75 ms apart, as with a `failure_timeout` above 375 ms and slow rounds, the commit point trails by up to 125 ms more; not measured.
-- **Remaining.** Such a coordinator can close up to 75 ms of `lateness` early. A follower uses its jumped clock until the next wave, and a lead of up to
-  2 s then falls by 10 ms a wave. A simulator fault for jumps showed both, in derived watermarks and against its exact bound on commits, and was left out.
+- **Remaining.** Such a coordinator can close up to 75 ms of `lateness` early. For followers, see `follower_clock_derives_future_watermarks`.
 - **A failed attempt.** At first the bound could fall. With two dead nodes and two late clocks, a wave then carried a time 49 minutes old, and a reading got
   `too_far_ahead` (1 of 20,000 seeds). The bound now only rises, and a wave says when its time is over 1 s behind.
 - **Rejected.** A bound by wall-clocks alone stops commits when a time server steps all of them back.

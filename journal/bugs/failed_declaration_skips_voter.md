@@ -12,5 +12,5 @@ Scripts: `failed_declaration_skips_voter`, `cut_off_node_declares_healthy_nodes_
 - **Tests.** The three `IdentityTest` cases on declarations, `VoterTest.ADeclarationHasNoEffectAfterItsRequestHasEnded` and `tests/test_node_identity.py`.
 - **Cost.** One more call and one more probe. Two control nodes must be named in one command; separate ones both fail, and name both nodes.
   A request that times out just as the cluster resumes
-  has an unknown outcome, like any 503: the voters may have skipped the node while it was pending.
+  has an unknown outcome, like any 503; see `timed_out_declaration_skips_voter`.
 - **Rejected.** A plain expiry either ends before the command's next request, or outlasts the command.

@@ -7,5 +7,7 @@
 - **Test:** `LostSegmentTest.ASourceWithAReadingInItLosesItsHold`.
 - **Cost:** the batch stays undecided until a copy returns or the segment expires.
 - **Rejected:** refusing the reading as late. It may be in the lost history, which can return.
-- **Not fixed:** with such a segment, `cluster drain` times out (the script's `--drain`), and no surplus copy is deleted.
-  Both need proof that the other nodes lack the segment, and a failed copy may only have timed out.
+- **The script's `--drain`:** `cluster drain` waited for every missing copy, and so timed out. It now ignores those for which every node of the epoch
+  has replied, for 10 s, that it has none. A failed call does not count, since that node may have the last copy.
+  The test is `test_segment_without_an_intact_copy_blocks_no_drain`.
+- **Unchanged:** with such a segment, `cluster wait` fails, no surplus copy is deleted, and no lost node sets its data aside.

@@ -2,6 +2,7 @@
 
 import json
 import time
+import uuid
 from datetime import datetime
 from typing import Any, Iterator, Mapping, Optional, Sequence, Union
 from urllib.parse import quote, urlencode
@@ -188,7 +189,8 @@ class Client:
             ]
         if at is not None:
             request["at"] = convert_to_nanoseconds(at)
-        return self._request_json("POST", "/v1/scenarios", request)["id"]
+        target = _build_target("scenarios", request_id=uuid.uuid4().hex)
+        return self._request_json("POST", target, request)["id"]
 
     def get_scenario(self, scenario_id: str) -> Scenario:
         return self._request_json("GET", _build_target("scenarios", scenario_id))

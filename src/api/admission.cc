@@ -120,6 +120,7 @@ struct ReadingAdmission::Submission {
                                       (!request.refusals.empty() ||
                                        request.has_ignored_values),
                       .identity = request.identity};
+    batch.check_awaited = request.check_awaited;
     batch.readings.reserve(slice.size());
     for (const std::uint32_t position : slice)
       batch.readings.push_back(request.readings[position]);
@@ -226,7 +227,7 @@ void ReadingAdmission::submit_request(IngestRequest request,
     DisorderedRequest disordered{*request.max_disorder, request.readings,
                                  request.heartbeat_time};
     if (request.readings.empty() && request.refusals.empty()) {
-      disordered.arrival_time = *now - service_.get_max_request_age();
+      disordered.arrival_time = service_.get_earliest_arrival_time();
     }
     submission->derived_watermark =
         derive_watermark(disordered, *now, service_.get_genesis());

@@ -43,6 +43,8 @@ struct IngestRequest {
   bool is_holding = false;
   // A later revision may have a sensor for a value that was ignored.
   bool has_ignored_values = false;
+  // As in IngestBatch.
+  RequestCheck check_awaited;
 
   std::vector<Reading> readings;
   // The index of each entry of `readings`.

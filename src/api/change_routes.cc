@@ -55,6 +55,7 @@ void submit_changes_at(ApiContext& context, const RecentChanges& recent,
   status.Update(check_last_change_time(context.service, change, time));
   if (!status.ok()) return responder.send_error(status);
   IngestRequest changes{.plant = context.get_plant(),
+                        .check_awaited = responder.get_client()->check_awaited,
                         .readings = std::move(change.readings),
                         .indexes = std::move(change.indexes)};
   for (Reading& reading : changes.readings) {

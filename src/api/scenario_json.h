@@ -23,6 +23,8 @@ struct ScenarioBody {
   std::string plant_scenario;
   // Whether it has "window" or "shift".
   bool has_window = false;
+  // From the query; see ScenarioService::submit_scenario.
+  std::string request_id;
 };
 
 // Fails with kResourceExhausted if the request is too large.

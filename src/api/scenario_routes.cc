@@ -109,6 +109,7 @@ Callback<pb::ScenarioRecord> render_scenario(const ScenarioApi& api,
 }
 
 void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
+                             const std::string& request_id,
                              pb::ScenarioRequest request) {
   const auto send_id = [responder](const pb::ScenarioRecord& record) {
     const std::string& id = record.request().id();
@@ -118,12 +119,11 @@ void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
   };
   read_scenario_history(api.context, responder, std::move(request),
                         [=](pb::ScenarioRequest complete_request) {
-                          const absl::Status status =
-                              responder.get_client()->check_awaited();
-                          if (!status.ok()) return responder.send_error(status);
                           api.scenarios.submit_scenario(
                               std::move(complete_request),
-                              responder.on_result<pb::ScenarioRecord>(send_id));
+                              responder.on_result<pb::ScenarioRecord>(send_id),
+                              request_id,
+                              responder.get_client()->check_awaited);
                         });
 }
 
@@ -133,8 +133,9 @@ void parse_scenario(const ScenarioApi& api, const Responder& responder,
                     Time fork_time) {
   const auto parse_body = [=](const SharedPlantVersion& version,
                               const std::vector<ScheduleOverride>& overrides) {
-    const auto submit = responder.on_result<pb::ScenarioRequest>(
-        std::bind_front(submit_scenario_request, api, responder));
+    const auto submit =
+        responder.on_result<pb::ScenarioRequest>(std::bind_front(
+            submit_scenario_request, api, responder, body->request_id));
     const pb::Genesis& genesis = api.context.service.get_genesis();
     ModelSource source;
     if (!body->plant_file.empty()) {
@@ -200,6 +201,7 @@ absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
   const Quota::Reservation reservation =
       api.pending_bytes->reserve_amount(request.body.size());
   if (!reservation) return create_pending_bytes_error();
+  const std::string request_id(request.find_query("request_id").value_or(""));
   api.context.scenario_workers.run_task(
       [text = std::move(request.body)] { return split_scenario_body(text); },
       [=](absl::StatusOr<ScenarioBody> parts) {
@@ -208,6 +210,7 @@ absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
               413, "too_large", std::string(parts.status().message())));
         }
         if (!parts.ok()) return responder.send_error(parts.status());
+        parts->request_id = request_id;
         const auto pending =
             std::make_shared<std::pair<ScenarioBody, Quota::Reservation>>(
                 *std::move(parts), reservation);
@@ -254,7 +257,8 @@ absl::Status delete_scenario(const ScenarioApi& api, HttpRequest& request,
                              const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(const std::string id, parse_id(request));
   api.scenarios.cancel_scenario(id,
-                                render_scenario(api, responder, std::nullopt));
+                                render_scenario(api, responder, std::nullopt),
+                                responder.get_client()->check_awaited);
   return absl::OkStatus();
 }
 
@@ -397,7 +401,8 @@ void add_scenario_routes(ApiContext& context, ScenarioService& scenarios) {
          .confirmation = Confirmation::kBeforeRefusal,
          .handler = std::bind_front(handler, api)});
   };
-  add_route("POST", "/v1/scenarios", Role::kPlan, {}, post_scenario);
+  add_route("POST", "/v1/scenarios", Role::kPlan, {"request_id"},
+            post_scenario);
   add_route("GET", "/v1/scenarios", Role::kRead, {"limit", "before", "search"},
             list_scenarios);
   add_route("GET", "/v1/scenarios/{id}", Role::kRead, {"area", "detail"},

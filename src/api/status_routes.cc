@@ -95,6 +95,7 @@ json describe_cluster(const pb::ClusterStatus& status) {
           {"awaited_nodes", status.awaited_nodes()},
           {"lost_nodes", status.lost_nodes()},
           {"missing_segment_count", status.missing_segment_count()},
+          {"lost_segment_count", status.lost_segment_count()},
           {"committed_event_count", status.committed_event_count()},
           {"rolled_back_count", status.rolled_back_count()},
           {"eviction_count", status.eviction_count()},

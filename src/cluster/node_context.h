@@ -102,6 +102,13 @@ struct NodeContext {
     }
   }
 
+  void record_member_disks(const pb::Configuration& configuration) const {
+    for (const pb::Member& member : configuration.members()) {
+      network.get_disk_owners().set_member_disk(member.index(),
+                                                member.disk_id());
+    }
+  }
+
   const pb::Member self;
   const std::uint32_t configured_node_count;
   const std::size_t memory_budget_bytes;

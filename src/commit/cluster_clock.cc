@@ -21,7 +21,7 @@ constexpr Duration kSteadyTolerance = kMaxStep / 2;
 // commit point may be ahead.
 constexpr Duration kMaxExtrapolation = 75 * kMillisecond;
 // Exceeds the age of a time that is recent.
-constexpr Duration kMaxFollowerLead = 2 * kSecond;
+constexpr Duration kMaxUnconfirmedLead = 1500 * kMillisecond;
 
 // Returns the lowest of the `quorum_size` highest offsets that agree. One of
 // those clocks is right, so the result is not ahead of the true time.
@@ -35,6 +35,16 @@ std::optional<Duration> find_agreed_offset(const std::vector<Duration>& sorted,
 }
 
 }  // namespace
+
+bool ClusterClock::is_confirmed() const {
+  return is_synchronized_ && get_unconfirmed_lead() <= kMaxUnconfirmedLead;
+}
+
+Duration ClusterClock::get_unconfirmed_lead() const {
+  if (!is_synchronized_) return 0;
+  const Duration elapsed = tasks_.get_running_time() - bound_update_time_;
+  return std::max<Duration>(get_time() - get_bounded_time() - elapsed, 0);
+}
 
 Time ClusterClock::get_time() const {
   return offset_ ? clock_.get_monotonic_time() + *offset_
@@ -67,19 +77,25 @@ void ClusterClock::raise_bound() {
   times.reserve(shown_times_.size());
   for (const auto& [voter, time] : shown_times_) times.push_back(time);
   std::ranges::sort(times);
-  bound_ = std::max(bound_, times[times.size() - quorum_size_]);
+  raise_bound(times[times.size() - quorum_size_]);
 }
 
-void ClusterClock::set_time(Time time, bool is_recent) {
+void ClusterClock::raise_bound(Time time) {
+  if (time <= bound_) return;
+  bound_ = time;
+  bound_update_time_ = tasks_.get_running_time();
+}
+
+void ClusterClock::set_time(Time time, std::optional<Duration> max_age) {
   // A delayed message carries an old time, which must not look like a step if
   // this node becomes the coordinator, so the offset falls only gradually.
   constexpr Duration kMaxDecrease = 10 * kMillisecond;
   const Duration offset = time - clock_.get_monotonic_time();
   offset_ = std::max(offset, offset_.value_or(offset) - kMaxDecrease);
-  // Only a jump of this node's monotonic clock explains a larger difference.
-  if (is_recent) offset_ = std::min(*offset_, offset + kMaxFollowerLead);
-  is_synchronized_ |= is_recent;
-  bound_ = std::max(bound_, time - kMaxExtrapolation);
+  // Only a wrong monotonic clock explains a larger difference.
+  if (max_age && *offset_ > offset + *max_age) offset_ = offset;
+  is_synchronized_ |= max_age.has_value();
+  raise_bound(time - kMaxExtrapolation);
   update_steady_offset();
 }
 

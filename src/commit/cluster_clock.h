@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/task_queue.h"
 #include "transport/network.h"
 
 namespace twinwarp {
@@ -16,21 +17,27 @@ namespace twinwarp {
 // far as a quorum of clocks shows at one instant, of which one must be right.
 class ClusterClock {
  public:
-  explicit ClusterClock(const Clock& clock) : clock_(clock) {}
+  ClusterClock(const Clock& clock, TaskQueue& tasks)
+      : clock_(clock), tasks_(tasks) {}
 
   // Whether get_time() is known to be close to the cluster's time. No decision
   // may depend on that before.
   bool is_synchronized() const { return is_synchronized_; }
-  // Never ahead of the cluster's time once this node has received any; until
+  // Like is_synchronized(), but false after a long suspension until another
+  // node confirms its length. It may be a jump of the monotonic clock.
+  bool is_confirmed() const;
+  // How much of get_time() rests only on such suspensions.
+  Duration get_unconfirmed_lead() const;
+  // Advances by the monotonic clock once this node has received any time; until
   // then its own wall-clock.
   Time get_time() const;
   // This node's wall-clock without the steps since it last agreed with the
   // cluster's time. Empty until that time is known.
   std::optional<Time> get_steady_time() const;
 
-  // On any node: adopts the time that the coordinator sent. `is_recent`: the
-  // message cannot have been delayed for long.
-  void set_time(Time time, bool is_recent);
+  // On any node: adopts the time that the coordinator sent. The cluster's
+  // time is at most `max_age` later, which is given only if it is short.
+  void set_time(Time time, std::optional<Duration> max_age);
 
   // On the coordinator: records a control node's clock, which was requested at
   // the monotonic time `request_time`.
@@ -72,8 +79,10 @@ class ClusterClock {
   std::vector<OffsetRange> list_offsets_at(Time instant) const;
   void update_steady_offset();
   void raise_bound();
+  void raise_bound(Time time);
 
   const Clock& clock_;
+  TaskQueue& tasks_;
   // The recent samples of each control node, oldest first.
   std::map<NodeIndex, std::deque<Sample>> samples_;
   // The last time that each control node has shown.
@@ -81,6 +90,8 @@ class ClusterClock {
   std::size_t quorum_size_ = 0;
   // The latest time that a quorum has shown, to this node or to a coordinator.
   Time bound_ = kMinTime;
+  // The running time at which bound_ last rose.
+  Time bound_update_time_ = 0;
   std::optional<Duration> offset_;
   std::optional<Duration> steady_offset_;
   bool is_synchronized_ = false;

@@ -31,7 +31,8 @@ class ClusterClockTest : public ::testing::Test {
   Duration get_error() const { return cluster_clock_.get_time() - clock_.now; }
 
   ManualClock clock_;
-  ClusterClock cluster_clock_{clock_};
+  TaskQueue tasks_{clock_};
+  ClusterClock cluster_clock_{clock_, tasks_};
 };
 
 TEST_F(ClusterClockTest, ColdStartWaitsForThreeClocksThatAgree) {
@@ -66,7 +67,7 @@ TEST_F(ClusterClockTest, ThreeClocksThatAreNeverAheadAtOnceDoNotMoveTheTime) {
 
 // Simulator seed 5098994.
 TEST_F(ClusterClockTest, ATimeThatMayHaveBeenDelayedIsReplacedByTheClocks) {
-  cluster_clock_.set_time(clock_.now - kMinute, false);
+  cluster_clock_.set_time(clock_.now - kMinute, std::nullopt);
   EXPECT_FALSE(cluster_clock_.is_synchronized());
   sample_clocks({{0, 0}, {1, 0}, {2, 0}});
   EXPECT_TRUE(cluster_clock_.is_synchronized());

@@ -50,6 +50,10 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
       [this](Peer peer, pb::SwitchRequest& request,
              const Callback<pb::SwitchReply>& reply) {
         if (!is_coordinating()) return reply(get_role_error());
+        // Its parent_id orders it with other edits.
+        const absl::Status status = coordinator_->get_fences().check_fence(
+            request.fence(), "the plant");
+        if (!status.ok()) return reply(status);
         reply(coordinator_->request_switch(peer.index, request));
       });
   context.messenger.register_service<pb::StatusRequest, pb::ClusterStatus>(
@@ -60,6 +64,12 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
         }
         reply(coordinator_->get_status());
       });
+  context.messenger
+      .register_service<pb::DeclarationDraftRequest, pb::DeclareLostRequest>(
+          [this](Peer, pb::DeclarationDraftRequest& request,
+                 const Callback<pb::DeclareLostRequest>& reply) {
+            reply(draft_declaration(request.node()));
+          });
   context.messenger.register_service<pb::DeclareLostRequest, pb::LostNode>(
       [this](Peer, pb::DeclareLostRequest& request,
              Callback<pb::LostNode> reply) {
@@ -155,19 +165,36 @@ bool ControlNode::is_elected() const {
          !coordinator_->has_ended();
 }
 
+absl::StatusOr<pb::DeclareLostRequest> ControlNode::draft_declaration(
+    NodeIndex node) const {
+  if (!is_elected()) return get_role_error();
+  TWINWARP_ASSIGN_OR_RETURN(const pb::LostNode disk,
+                            coordinator_->find_disk(node));
+  pb::DeclareLostRequest request;
+  request.set_node(node);
+  request.set_disk_id(disk.disk_id());
+  *request.mutable_fence() = coordinator_->get_fences().issue_fence();
+  return request;
+}
+
 void ControlNode::handle_declaration(const pb::DeclareLostRequest& request,
                                      Callback<pb::LostNode> reply) {
   if (!is_elected()) return reply(get_role_error());
-  if (const auto disk = coordinator_->find_disk(request.node());
-      !disk.ok() || !request.has_disk_id()) {
-    return reply(disk);
-  }
+  absl::Status admission = coordinator_->find_declared_disk(request).status();
+  admission.Update(coordinator_->get_fences().check_fence(
+      request.fence(), fmt::format("the loss of node {}", request.node())));
+  if (!admission.ok()) return reply(admission);
   // The sender may have taken its own isolation for that of the node.
   check_node_absent(
       context_, request.node(),
       [this, request, reply = std::move(reply)](const absl::Status& status) {
         if (!status.ok()) return reply(status);
         if (!is_elected()) return reply(get_role_error());
+        // The epochs of a blocked recovery may be shorter than the probe.
+        if (context_.clock.get_monotonic_time() - request.fence().issue_time() >
+            kRequestTimeout) {
+          return reply(absl::AbortedError("the coordinator was suspended"));
+        }
         coordinator_->declare_lost(request, reply);
       });
 }

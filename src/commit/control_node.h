@@ -34,6 +34,8 @@ class ControlNode {
   pb::BallotReply create_ballot_reply(NodeIndex reader,
                                       std::uint32_t read_count);
   bool is_elected() const;
+  absl::StatusOr<pb::DeclareLostRequest> draft_declaration(
+      NodeIndex node) const;
   void handle_declaration(const pb::DeclareLostRequest& request,
                           Callback<pb::LostNode> reply);
   absl::Status get_role_error() const;

@@ -11,6 +11,7 @@
 #include "commit/epoch_ends.h"
 #include "commit/settings_change.h"
 #include "commit/version_switch.h"
+#include "consensus/lost_nodes.h"
 #include "membership/disk_replacement.h"
 #include "membership/placement.h"
 
@@ -150,28 +151,28 @@ absl::StatusOr<pb::LostNode> Coordinator::find_disk(NodeIndex node) const {
     return absl::NotFoundError(
         fmt::format("node {} is not a member of the cluster", node));
   }
-  pb::LostNode lost;
-  lost.set_index(node);
-  lost.set_disk_id(member == nullptr ? 0 : member->disk_id());
-  return lost;
+  return create_lost_node(proposer_.get_state(), node);
+}
+
+absl::StatusOr<pb::LostNode> Coordinator::find_declared_disk(
+    const pb::DeclareLostRequest& request) const {
+  TWINWARP_ASSIGN_OR_RETURN(pb::LostNode lost, find_disk(request.node()));
+  if (lost.disk_id() == request.disk_id()) return lost;
+  return absl::FailedPreconditionError(fmt::format(
+      "node {} has been replaced, so it is not lost", request.node()));
 }
 
 void Coordinator::declare_lost(const pb::DeclareLostRequest& request,
                                Callback<pb::LostNode> reply) {
   const NodeIndex node = request.node();
-  const absl::StatusOr<pb::LostNode> lost = find_disk(node);
+  const absl::StatusOr<pb::LostNode> lost = find_declared_disk(request);
   if (!lost.ok()) return reply(lost);
-  if (lost->disk_id() != request.disk_id()) {
-    return reply(absl::FailedPreconditionError(
-        fmt::format("node {} has been replaced, so it is not lost", node)));
-  }
   if (is_running() && is_participant(configuration_, node)) {
     return reply(absl::UnavailableError(fmt::format(
         "node {} still takes part in epoch {}", node, configuration_.epoch())));
   }
   auto done = [lost, reply = std::move(reply)] { reply(lost); };
-  if (std::ranges::count(proposer_.get_state().lost_nodes(), node,
-                         &pb::LostNode::index) > 0) {
+  if (is_declared_lost(proposer_.get_state(), node)) {
     return proposer_.confirm_leadership(std::move(done));
   }
   spdlog::warn("node {} is declared lost", node);

@@ -75,6 +75,9 @@ class Coordinator {
   // These require is_elected().
   // Returns `node` with its current disk.
   absl::StatusOr<pb::LostNode> find_disk(NodeIndex node) const;
+  // Fails unless `request` names the current disk of its node.
+  absl::StatusOr<pb::LostNode> find_declared_disk(
+      const pb::DeclareLostRequest& request) const;
   // The caller has found that the node does not respond.
   void declare_lost(const pb::DeclareLostRequest& request,
                     Callback<pb::LostNode> reply);
@@ -118,7 +121,7 @@ class Coordinator {
   pb::Configuration configuration_;
   Proposer proposer_;
   HoldManager holds_{context_, proposer_, clock_, state_.sources};
-  FenceTable fences_{context_.clock, configuration_};
+  FenceTable fences_{context_.clock, [this] { return proposer_.get_ballot(); }};
   InputSequencer sequencer_{context_, proposer_, clock_};
   std::optional<CommitDriver> driver_;
   std::optional<RevisionSwitcher> switcher_;

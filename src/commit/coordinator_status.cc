@@ -43,6 +43,7 @@ pb::ClusterStatus Coordinator::get_status() const {
   status.set_holding_commit(driver_->describe_limit());
   *status.mutable_flow_limit() = driver_->get_flow_limit();
   status.set_missing_segment_count(report.missing_segment_count());
+  status.set_lost_segment_count(report.lost_segment_count());
   status.set_committed_event_count(report.committed_event_count());
   status.set_rolled_back_count(report.rolled_back_count());
   *status.mutable_failed_objects() = report.failed_objects();

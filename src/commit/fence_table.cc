@@ -20,10 +20,23 @@ std::string describe_command_subject(const pb::SettingsChange& /*request*/) {
 
 pb::CommandFence FenceTable::issue_fence() const {
   pb::CommandFence fence;
-  fence.set_epoch(configuration_.epoch());
+  fence.set_epoch(get_epoch_());
   fence.set_command_count(command_count_);
   fence.set_issue_time(clock_.get_monotonic_time());
   return fence;
+}
+
+absl::Status FenceTable::check_fence(const pb::CommandFence& fence,
+                                     const std::string& subject) const {
+  const auto last = last_commands_.find(subject);
+  if (fence.epoch() != get_epoch_() ||
+      fence.issue_time() < clock_.get_monotonic_time() - kRequestTimeout ||
+      (last != last_commands_.end() &&
+       fence.command_count() < last->second.number)) {
+    return absl::AbortedError(
+        fmt::format("the command for {} was delayed for too long", subject));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status FenceTable::admit_command(const pb::CommandFence& fence,
@@ -36,13 +49,8 @@ absl::Status FenceTable::admit_command(const pb::CommandFence& fence,
       return entry.second.monotonic_time < oldest_time;
     });
   }
-  AdmittedCommand& last = last_commands_[subject];
-  if (fence.epoch() != configuration_.epoch() ||
-      fence.issue_time() < oldest_time || fence.command_count() < last.number) {
-    return absl::AbortedError(fmt::format(
-        "the command for {} reached the coordinator too late", subject));
-  }
-  last = {++command_count_, now};
+  TWINWARP_RETURN_IF_ERROR(check_fence(fence, subject));
+  last_commands_[subject] = {++command_count_, now};
   return absl::OkStatus();
 }
 

@@ -13,7 +13,7 @@ struct FenceTableTest : ::testing::Test, Clock {
 
   Time now = 0;
   pb::Configuration configuration;
-  FenceTable table{*this, configuration};
+  FenceTable table{*this, [this] { return configuration.epoch(); }};
 };
 
 TEST_F(FenceTableTest, ACommandVoidsTheEarlierFencesOfItsSubjectOnly) {

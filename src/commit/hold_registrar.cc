@@ -46,7 +46,7 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
                                     Duration timeout,
                                     Callback<std::uint64_t> done) {
   const std::string& source = entry.source();
-  if (!clock_.is_synchronized()) {
+  if (!clock_.is_confirmed()) {
     return done(absl::UnavailableError(fmt::format(
         "node {} does not know the cluster's time yet", context_.get_index())));
   }
@@ -118,7 +118,7 @@ std::uint64_t HoldRegistrar::get_source_version() const {
 
 bool HoldRegistrar::is_current(Time watermark) const {
   const Time now = clock_.get_time();
-  return watermark >= now - kCurrentSourceLag &&
+  return watermark >= now - clock_.get_unconfirmed_lead() - kCurrentSourceLag &&
          !is_too_far_ahead(watermark, now, context_.get_settings());
 }
 

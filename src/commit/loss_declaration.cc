@@ -17,11 +17,12 @@ Duration get_probe_timeout(const NodeContext& context) {
 }
 
 void notify_voter(const NodeContext& context, NodeIndex voter, NodeIndex lost,
-                  std::uint64_t command_id) {
+                  std::uint64_t command_id, const RequestCheck& check_awaited) {
   context.messenger.call_peer<pb::VoterReply>(
       voter, Lane::kLive, pb::PollRequest(), kRequestTimeout / 4,
       [=, &context](const absl::StatusOr<pb::VoterReply>& reply) {
-        if (!reply.ok() || reply->is_voting()) return;
+        // The reply is the fence of the notice.
+        if (!reply.ok() || reply->is_voting() || !check_awaited().ok()) return;
         pb::LostVoterNotice notice;
         *notice.mutable_generation() =
             get_generation(reply->voter().crash_vector(), voter);
@@ -35,37 +36,65 @@ void notify_voter(const NodeContext& context, NodeIndex voter, NodeIndex lost,
 // A coordinator that waits for a lost node keeps its role, even if its link to
 // this node is broken. Only a relay that has just answered gets the request,
 // since a paused one could deliver it after the lost node has been replaced.
+template <typename Reply, typename Request>
 void relay_declaration(const NodeContext& context, NodeIndex voter,
-                       const pb::DeclareLostRequest& request,
-                       const Callback<pb::LostNode>& on_success) {
+                       const Request& request,
+                       const Callback<Reply>& on_success) {
   send_hedged_call<pb::PingReply>(
       context.messenger, context.list_routes(voter, 0), pb::PingRequest(),
       get_probe_timeout(context), [=, &context](const auto& ping) {
         if (!ping.ok() || ping->route.first_hop == voter) return;
-        context.messenger.call_peer<pb::LostNode>(
+        context.messenger.call_peer<Reply>(
             ping->route, Lane::kLive, request, context.get_call_timeout(),
-            [on_success](const absl::StatusOr<pb::LostNode>& reply) {
+            [on_success](const absl::StatusOr<Reply>& reply) {
               if (reply.ok()) on_success(reply);
             });
       });
 }
 
 // `deadline` is a running time.
+template <typename Reply, typename Request>
 void send_declaration(const NodeContext& context,
-                      CoordinatorClient& coordinator,
-                      const pb::DeclareLostRequest& request, Time deadline,
-                      Callback<pb::LostNode> done) {
+                      CoordinatorClient& coordinator, const Request& request,
+                      Time deadline, Callback<Reply> done) {
   const auto finish_once =
-      [pending = std::make_shared<Callback<pb::LostNode>>(std::move(done))](
-          const absl::StatusOr<pb::LostNode>& reply) {
+      [pending = std::make_shared<Callback<Reply>>(std::move(done))](
+          const absl::StatusOr<Reply>& reply) {
         if (*pending) std::exchange(*pending, nullptr)(reply);
       };
   for (NodeIndex voter = 0; voter < context.get_voter_count(); ++voter) {
     if (voter == request.node() || voter == context.get_index()) continue;
-    relay_declaration(context, voter, request, finish_once);
+    relay_declaration<Reply>(context, voter, request, finish_once);
   }
-  coordinator.call_coordinator<pb::LostNode>(
+  coordinator.call_coordinator<Reply>(
       request, deadline - context.get_running_time(), finish_once);
+}
+
+// Gets the node's disk and a fence, and then acts like send_fenced_request.
+void record_declaration(const NodeContext& context,
+                        CoordinatorClient& coordinator, NodeIndex node,
+                        Time deadline, const RequestCheck& check_awaited,
+                        const StatusCallback& done) {
+  const auto handle_reply =
+      [=, &context, &coordinator](const absl::StatusOr<pb::LostNode>& reply) {
+        if (!absl::IsAborted(reply.status())) return done(reply.status());
+        if (context.get_running_time() >= deadline)
+          return done(absl::UnavailableError(reply.status().message()));
+        record_declaration(context, coordinator, node, deadline, check_awaited,
+                           done);
+      };
+  pb::DeclarationDraftRequest request;
+  request.set_node(node);
+  send_declaration<pb::DeclareLostRequest>(
+      context, coordinator, request, deadline,
+      [=, &context,
+       &coordinator](const absl::StatusOr<pb::DeclareLostRequest>& draft) {
+        const absl::Status status =
+            draft.ok() ? check_awaited() : draft.status();
+        if (!status.ok()) return done(status);
+        send_declaration<pb::LostNode>(context, coordinator, *draft, deadline,
+                                       handle_reply);
+      });
 }
 
 }  // namespace
@@ -87,20 +116,6 @@ void declare_node_lost(const NodeContext& context,
                        std::uint64_t command_id,
                        const RequestCheck& check_awaited, StatusCallback done) {
   const Time deadline = context.get_running_time() + kRequestTimeout;
-  pb::DeclareLostRequest request;
-  request.set_node(node);
-  const auto declare_disk =
-      [=, &context,
-       &coordinator](const absl::StatusOr<pb::LostNode>& disk) mutable {
-        if (const absl::Status status =
-                disk.ok() ? check_awaited() : disk.status();
-            !status.ok()) {
-          return done(status);
-        }
-        request.set_disk_id(disk->disk_id());
-        send_declaration(context, coordinator, request, deadline,
-                         [done](const auto& reply) { done(reply.status()); });
-      };
   check_node_absent(
       context, node,
       [=, &context, &coordinator, done = std::move(done)](absl::Status status) {
@@ -109,9 +124,11 @@ void declare_node_lost(const NodeContext& context,
         const NodeIndex voter_count = context.get_voter_count();
         for (NodeIndex voter = 0; node < voter_count && voter < voter_count;
              ++voter) {
-          if (voter != node) notify_voter(context, voter, node, command_id);
+          if (voter != node)
+            notify_voter(context, voter, node, command_id, check_awaited);
         }
-        send_declaration(context, coordinator, request, deadline, declare_disk);
+        record_declaration(context, coordinator, node, deadline, check_awaited,
+                           done);
       });
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "commit/fenced_command.h"
 #include "membership/placement.h"
 #include "rpc/retry.h"
 
@@ -35,14 +36,13 @@ void apply_revision(const NodeContext& context, CoordinatorClient& coordinator,
       context.tasks,
       RetrySchedule({interval, interval},
                     context.get_running_time() + kApplyTimeout),
-      [&coordinator, request, check_awaited = std::move(check_awaited)](
+      [&context, &coordinator, request,
+       check_awaited = std::move(check_awaited)](
           Duration, int, const Callback<pb::VersionSwitch>& finish) {
-        // Another code than kUnavailable ends the attempts.
-        if (const absl::Status status = check_awaited(); !status.ok())
-          return finish(absl::AbortedError(status.message()));
-        coordinator.call_coordinator<pb::SwitchReply>(
-            request, kRequestTimeout,
+        send_fenced_command<pb::SwitchReply>(
+            context, coordinator, request, check_awaited,
             [finish](const absl::StatusOr<pb::SwitchReply>& reply) {
+              // Another code than kUnavailable ends the attempts.
               if (absl::IsUnavailable(reply.status())) {
                 return finish(absl::AbortedError(reply.status().message()));
               }

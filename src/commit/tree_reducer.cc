@@ -35,6 +35,8 @@ void merge_report(pb::Report& merged, pb::Report report) {
   merged.mutable_batch_counts()->MergeFrom(report.batch_counts());
   merged.set_in_flight_count(merged.in_flight_count() +
                              report.in_flight_count());
+  merged.set_lost_segment_count(merged.lost_segment_count() +
+                                report.lost_segment_count());
   merged.set_missing_segment_count(merged.missing_segment_count() +
                                    report.missing_segment_count());
   merged.set_committed_event_count(merged.committed_event_count() +

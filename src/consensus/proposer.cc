@@ -1,10 +1,12 @@
 #include "consensus/proposer.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/check.h"
 #include "consensus/crash_vector.h"
+#include "consensus/lost_nodes.h"
 
 namespace twinwarp {
 
@@ -183,8 +185,11 @@ void Proposer::start_prepare() {
 
 void Proposer::start_accept() {
   const pb::RegisterValue* newest = nullptr;
+  std::set<NodeIndex> skipped_voters;
   for (const VoterLink& link : voters_) {
     if (!link.grant) continue;
+    skipped_voters.insert(link.grant->skipped_voters().begin(),
+                          link.grant->skipped_voters().end());
     const pb::RegisterValue& value = link.grant->voter().value();
     if (newest == nullptr ||
         get_order(value.version()) > get_order(newest->version())) {
@@ -194,6 +199,10 @@ void Proposer::start_accept() {
   TWINWARP_CHECK(newest != nullptr);
   TWINWARP_CHECK(newest->version().ballot() < ballot_);
   state_ = newest->state();
+  for (const NodeIndex voter : skipped_voters) {
+    if (!is_declared_lost(state_, voter))
+      *state_.add_lost_nodes() = create_lost_node(state_, voter);
+  }
   value_.set_commit_time(newest->commit_time());
   *value_.mutable_batch_counts() = newest->batch_counts();
   if (newest->has_lowest_watermark()) {

@@ -17,7 +17,10 @@ namespace {
 constexpr Duration kRejoinInterval = 50 * kMillisecond;
 // A declaration ends a rejoin only while its request is certain to be pending.
 constexpr Duration kPendingDeclarationAge = kRequestTimeout / 2;
-// It then combines with the earlier requests of the same command.
+// The vote is withdrawn unless a value is accepted by this age. The probe
+// before a declaration takes up to a quarter of its request's time.
+constexpr Duration kMaxUndecidedDeclarationAge = 3 * kRequestTimeout / 4;
+// A declaration combines with the earlier requests of the same command.
 constexpr Duration kMaxDeclarationAge = 3 * kRequestTimeout;
 
 }  // namespace
@@ -45,6 +48,7 @@ Voter::Voter(const NodeContext& context, SteadyClock read_steady_time)
         create_crash_vector(context.get_voter_count());
   }
   disk_owners_.adopt_table(control_state_.disk_owners());
+  context.record_member_disks(control_state_.configuration());
   context.storage.add_damage_listener([this] { store_state(true); });
 
   Messenger& messenger = context.messenger;
@@ -87,6 +91,7 @@ Voter::Voter(const NodeContext& context, SteadyClock read_steady_time)
 }
 
 void Voter::tick() {
+  expire_declaration();
   if (!check_own_machine().ok()) {
     if (is_voting_) start_rejoin();
     return;
@@ -103,6 +108,12 @@ void Voter::tick() {
     return finish_rejoin();
   }
   if (can_finish_rejoin()) {
+    if (!has_read_voting_quorum()) skipped_peers_ = list_unread_peers();
+    for (const NodeIndex peer : skipped_peers_) {
+      declaration_end_time_ =
+          std::max(declaration_end_time_, lost_peers_.at(peer).poll_time() +
+                                              kMaxUndecidedDeclarationAge);
+    }
     voting_record_ = create_voting_record(state_.crash_vector());
     return finish_rejoin();
   }
@@ -189,6 +200,7 @@ void Voter::handle_poll(NodeIndex candidate, Reply reply) {
 
 void Voter::handle_prepare(NodeIndex proposer, std::uint64_t ballot,
                            Reply reply) {
+  expire_declaration();
   // Strictly greater, so that a restarted proposer cannot win a ballot twice.
   const bool is_granted = is_voting_ && ballot > state_.promised_ballot();
   if (is_granted) {
@@ -201,6 +213,7 @@ void Voter::handle_prepare(NodeIndex proposer, std::uint64_t ballot,
 
 void Voter::handle_accept(NodeIndex proposer, pb::AcceptRequest& request,
                           Reply reply) {
+  expire_declaration();
   rejoin_if_superseded(
       get_generation(request.crash_vector(), context_.get_index()));
   pb::RegisterValue& value = *request.mutable_value();
@@ -223,10 +236,13 @@ void Voter::handle_accept(NodeIndex proposer, pb::AcceptRequest& request,
     *state_.mutable_value() = value;
     store_state(changes_state);
   }
+  skipped_peers_.clear();
+  lost_peers_.clear();
   send_reply(true, false, std::move(reply));
 }
 
 void Voter::handle_rejoin(const pb::RejoinRequest& request, Reply reply) {
+  expire_declaration();
   rejoin_if_superseded(request.receiver_generation());
   // A voter that rejoins stores the generation before it votes, or learns it
   // again after a restart. So a cold start can read a disk that takes no write.
@@ -279,8 +295,17 @@ void Voter::rejoin_if_superseded(const pb::Generation& generation) {
   }
 }
 
+void Voter::expire_declaration() {
+  if (!skipped_peers_.empty() &&
+      context_.clock.get_monotonic_time() > declaration_end_time_) {
+    start_rejoin();
+  }
+}
+
 void Voter::start_rejoin() {
   is_voting_ = false;
+  // Otherwise can_resume_voting would skip them again.
+  if (!std::exchange(skipped_peers_, {}).empty()) voting_record_.reset();
   pb::Generation& own = *state_.mutable_crash_vector()->mutable_generations(
       static_cast<int>(context_.get_index()));
   // Safety needs only the increment. Wall-clock makes it rare that an earlier
@@ -384,14 +409,18 @@ bool Voter::can_resume_voting() const {
   return false;
 }
 
-bool Voter::can_finish_rejoin() const {
+bool Voter::has_read_voting_quorum() const {
   std::uint32_t voting_count = 0;
   for (NodeIndex peer = 0; peer < context_.get_voter_count(); ++peer) {
     if (const pb::VoterReply* reply = find_rejoin_reply(peer)) {
       voting_count += reply->is_voting() ? 1 : 0;
     }
   }
-  if (voting_count >= context_.get_quorum_size()) return true;
+  return voting_count >= context_.get_quorum_size();
+}
+
+bool Voter::can_finish_rejoin() const {
+  if (has_read_voting_quorum()) return true;
 
   // No quorum votes, so any disk may be old. A chosen value is on three disks,
   // of which at most two are old, empty or declared lost. The third may be any
@@ -420,7 +449,7 @@ void Voter::finish_rejoin() {
   TWINWARP_CHECK(state_.promised_ballot() >= state_.value().version().ballot());
   rejoin_replies_.clear();
   rejoin_failure_counts_.clear();
-  lost_peers_.clear();
+  if (skipped_peers_.empty()) lost_peers_.clear();
   empty_peers_.clear();
   is_voting_ = true;
   // Gives a running coordinator one heartbeat to make contact.
@@ -455,6 +484,8 @@ void Voter::send_reply(bool is_granted, bool includes_control_state,
   if (includes_control_state && voting_record_) {
     *message.mutable_voting_record() = *voting_record_;
   }
+  message.mutable_skipped_voters()->Assign(skipped_peers_.begin(),
+                                           skipped_peers_.end());
   message.set_is_voting(is_voting_);
   message.set_is_granted(is_granted);
   auto send = [this, message = std::move(message),

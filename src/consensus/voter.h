@@ -76,10 +76,13 @@ class Voter {
   absl::Status check_own_machine() const;
   // Returns how many unread peers were declared lost within `max_age`.
   std::size_t count_declared_peers(Duration max_age) const;
+  bool has_read_voting_quorum() const;
   bool can_finish_rejoin() const;
   // Whether no other process can have taken this voter's index.
   bool can_resume_voting() const;
   void finish_rejoin();
+  // Withdraws the vote if the declaration of skipped_peers_ may have failed.
+  void expire_declaration();
 
   void store_state(bool includes_control_state);
   // Replies once everything that the reply reveals is durable.
@@ -107,6 +110,10 @@ class Voter {
   std::map<NodeIndex, std::uint64_t> rejoin_failure_counts_;
   // The last notice for each peer.
   std::map<NodeIndex, pb::LostVoterNotice> lost_peers_;
+  // The peers that this voter has not read, until it accepts a value.
+  std::vector<NodeIndex> skipped_peers_;
+  // The monotonic time until which their declaration is certain to be pending.
+  Time declaration_end_time_ = 0;
   // The change count of disk_owners_ for which rejoin_replies_ were requested.
   std::uint64_t owner_change_count_ = 0;
   std::map<NodeIndex, pb::VoterReply> rejoin_replies_;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "flow/request_control.h"
 #include "ingest/series.pb.h"
 #include "kernel/reading.h"
 
@@ -54,6 +55,9 @@ struct IngestBatch {
   // If set, the sequences count from 0 in each request, and the primary assigns
   // the stored ones.
   std::optional<pb::RequestIdentity> identity;
+  // If set, it precedes each request to a primary, which is then valid only in
+  // the current epoch.
+  RequestCheck check_awaited;
 };
 
 enum class Admission : std::uint8_t {

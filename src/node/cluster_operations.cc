@@ -26,14 +26,14 @@ absl::Status annotate_node_error(const ClusterConfig& config, NodeIndex node,
                       std::string(status.message()))};
 }
 
-// Returns kUnavailable unless the coordinator answers and no copy is missing.
-absl::StatusOr<json> fetch_repaired_status(HttpClient& client) {
-  TWINWARP_ASSIGN_OR_RETURN(json status, fetch_confirmed_status(client));
-  if (status.at("missing_segment_count") != 0) {
+// Returns kUnavailable if more than `max_count` copies are missing.
+absl::Status check_missing_segments(const json& status,
+                                    std::uint64_t max_count) {
+  if (status.at("missing_segment_count") > max_count) {
     return absl::UnavailableError(fmt::format(
         "missing_segment_count={}", status.at("missing_segment_count").dump()));
   }
-  return status;
+  return absl::OkStatus();
 }
 
 // A node is absent until failure_timeout has passed, and evicted afterwards.
@@ -48,7 +48,8 @@ absl::Status create_node_down_error(const json& node) {
 }
 
 absl::Status check_full_redundancy(HttpClient& client) {
-  TWINWARP_ASSIGN_OR_RETURN(const json status, fetch_repaired_status(client));
+  TWINWARP_ASSIGN_OR_RETURN(const json status, fetch_confirmed_status(client));
+  TWINWARP_RETURN_IF_ERROR(check_missing_segments(status, 0));
   // The upgrade runs this against release 0.1.0, which lacks the field.
   const json lost_nodes = status.value("lost_nodes", json::array());
   for (const json& node : status.at("nodes")) {
@@ -70,12 +71,16 @@ absl::Status check_full_redundancy(HttpClient& client) {
 }
 
 absl::Status check_node_has_no_lp(HttpClient& client, NodeIndex node) {
-  TWINWARP_ASSIGN_OR_RETURN(const json status, fetch_repaired_status(client));
+  TWINWARP_ASSIGN_OR_RETURN(const json status, fetch_confirmed_status(client));
+  std::uint64_t lost_count =
+      status.value("lost_segment_count", std::uint64_t{0});
   for (const json& member : status.at("nodes")) {
-    if (is_node_down(member) && member.at("replica_count") != 0) {
-      return create_node_down_error(member);
-    }
+    if (!is_node_down(member)) continue;
+    if (member.at("replica_count") != 0) return create_node_down_error(member);
+    // It may have the last copies.
+    if (member.at("index") == node) lost_count = 0;
   }
+  TWINWARP_RETURN_IF_ERROR(check_missing_segments(status, lost_count));
   for (const json& lp : status.at("lps")) {
     const json& replicas = lp.at("replicas");
     if (std::find(replicas.begin(), replicas.end(), node) != replicas.end()) {

@@ -19,6 +19,8 @@ constexpr std::size_t kMaxCopyCount = 8;
 constexpr int kMaxUnsyncedLpCount = 8;
 // Queries that began before their segments expired can still finish.
 constexpr SegmentIndex kExpiryMargin = 1;
+// A participant that lacks a segment may still be sealing it.
+constexpr Duration kMinLossDuration = 10 * kSecond;
 constexpr std::size_t kMaxNamedRangeCount = 5;
 
 }  // namespace
@@ -56,6 +58,7 @@ void HistoryMaintainer::tick(bool is_history_complete) {
   next_scan_time_ = now + kScanInterval;
   if (!is_sealing_) seal_next_lp(0);
   count_missing();
+  count_lost_segments();
   if (missing_count_ > 0 && copy_count_ == 0) {
     lp_position_ = 0;
     copy_next_segments();
@@ -140,6 +143,24 @@ void HistoryMaintainer::count_missing() {
   if (missing_count_ != previous_count) span_begins_.clear();
 }
 
+void HistoryMaintainer::count_lost_segments() {
+  const std::uint64_t previous_count = std::exchange(lost_count_, 0);
+  for (auto& [lp, indexes] : lost_segments_) {
+    indexes &= find_missing(lp, 0);
+    lost_count_ += indexes.size();
+  }
+  std::erase_if(lost_segments_,
+                [](const auto& entry) { return entry.second.empty(); });
+  if (lost_count_ > previous_count)
+    last_loss_time_ = context_.get_running_time();
+}
+
+std::uint64_t HistoryMaintainer::get_lost_count() const {
+  return context_.get_running_time() - last_loss_time_ >= kMinLossDuration
+             ? lost_count_
+             : 0;
+}
+
 void HistoryMaintainer::copy_next_segments() {
   while (copy_count_ < kMaxCopyCount && loader_.has_space_for_copies()) {
     const std::optional<SegmentId> id = take_next_missing();
@@ -147,17 +168,22 @@ void HistoryMaintainer::copy_next_segments() {
     ++copy_count_;
     loader_.copy_segments(
         *id, next_index_,
-        lifetime_.guard_callback([this, id, end = next_index_] {
-          if (loader_.has_space_for_copies()) {
-            unavailable_[id->lp] +=
-                segments_.find_missing(id->lp, id->index, end);
-          }
-          context_.tasks.post_task(WorkClass::kRepair,
-                                   lifetime_.guard_callback([this] {
-                                     --copy_count_;
-                                     copy_next_segments();
-                                   }));
-        }));
+        lifetime_.guard_callback(
+            [this, id, end = next_index_](bool have_participants_replied) {
+              const SegmentIndexSet missing =
+                  segments_.find_missing(id->lp, id->index, end);
+              lost_segments_[id->lp] -= missing;
+              if (loader_.has_space_for_copies()) {
+                unavailable_[id->lp] += missing;
+                if (have_participants_replied)
+                  lost_segments_[id->lp] += missing;
+              }
+              context_.tasks.post_task(WorkClass::kRepair,
+                                       lifetime_.guard_callback([this] {
+                                         --copy_count_;
+                                         copy_next_segments();
+                                       }));
+            }));
   }
 }
 

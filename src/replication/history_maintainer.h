@@ -29,6 +29,8 @@ class HistoryMaintainer {
   void tick(bool is_history_complete);
 
   std::uint64_t get_missing_count() const { return missing_count_; }
+  // The missing segments that every participant has lacked for some seconds.
+  std::uint64_t get_lost_count() const;
   // The stored segments that do not count as copies until they are verified.
   std::uint64_t get_unverified_count() const { return unverified_count_; }
   // Names the segments of which no copy could be found, and the findings and
@@ -42,6 +44,7 @@ class HistoryMaintainer {
   void post_sealing_step(const pb::CommitPoint& commit, int unsynced_count);
   SegmentIndexSet find_missing(LpIndex lp, SegmentIndex begin) const;
   void count_missing();
+  void count_lost_segments();
   void copy_next_segments();
   // Moves next_index_ past the missing segments of the returned one's file.
   std::optional<SegmentId> take_next_missing();
@@ -67,6 +70,11 @@ class HistoryMaintainer {
   std::uint64_t unverified_count_ = 0;
   // The missing segments whose last copy attempt failed.
   std::map<LpIndex, SegmentIndexSet> unavailable_;
+  // Those for which every participant replied in that attempt.
+  std::map<LpIndex, SegmentIndexSet> lost_segments_;
+  std::uint64_t lost_count_ = 0;
+  // The running time at which lost_count_ last rose.
+  Time last_loss_time_ = 0;
   // For the first segment of each named range, see find_span_begin.
   std::map<SegmentId, SegmentIndex> span_begins_;
   std::vector<std::string> warnings_;

@@ -61,7 +61,7 @@ void SegmentLoader::load_segment(
   const auto [load, is_new] = loads_.try_emplace(id);
   load->second.push_back(std::move(done));
   if (!is_new) return;
-  const auto finish_load = [this, id] {
+  const auto finish_load = [this, id](bool /*have_participants_replied*/) {
     absl::StatusOr<std::shared_ptr<const Segment>> segment =
         segments_.read_segment(id);
     SegmentId target = id;
@@ -90,7 +90,7 @@ void SegmentLoader::search_segment(
 }
 
 void SegmentLoader::copy_segments(SegmentId first, SegmentIndex end,
-                                  std::function<void()> done) {
+                                  std::function<void(bool)> done) {
   // An evicted node may have the last copy and only lack a link. Queries do not
   // wait for such nodes, which are usually dead.
   std::vector<PeerRoute> candidates;
@@ -238,7 +238,8 @@ void SegmentLoader::request_segments(const std::shared_ptr<Transfer>& transfer,
     transfer->candidates.pop_back();
     missing = segments_.find_missing(lp, first_index, transfer->end);
   }
-  if (missing.empty() || transfer->candidates.empty()) return transfer->done();
+  if (missing.empty() || transfer->candidates.empty())
+    return transfer->done(transfer->have_participants_replied);
   pb::SegmentRequest request;
   request.set_lp(lp);
   request.set_begin_index(boost::icl::first(missing));
@@ -248,8 +249,11 @@ void SegmentLoader::request_segments(const std::shared_ptr<Transfer>& transfer,
   context_.messenger.call_peer<pb::SegmentReply>(
       transfer->candidates.back(), Lane::kBulk, request, kCopyTimeout,
       [this, transfer](absl::StatusOr<pb::SegmentReply> reply) {
-        if (!reply.ok()) return request_segments(transfer, transfer->end);
-        store_segments(transfer, *reply);
+        if (reply.ok()) return store_segments(transfer, *reply);
+        if (is_participant(view_.configuration,
+                           transfer->candidates.back().target))
+          transfer->have_participants_replied = false;
+        request_segments(transfer, transfer->end);
       });
 }
 
@@ -283,7 +287,7 @@ void SegmentLoader::store_segments(const std::shared_ptr<Transfer>& transfer,
   if (!has_space_for_copies()) {
     auto& [index, encoded] = *copies.begin();
     segments_.cache_copy({lp, index}, std::move(encoded));
-    return transfer->done();
+    return transfer->done(false);
   }
   // The next reply travels while the disk syncs, unless too much waits for it.
   unsynced_bytes_ += size;

@@ -34,9 +34,9 @@ class SegmentLoader {
 
   // Copies the missing segments of first.lp in [first.index, end). Calls
   // `done`, possibly at once, when each is stored here or no reachable node
-  // has it.
+  // has it. Its argument is whether every participant that was asked replied.
   void copy_segments(SegmentId first, SegmentIndex end,
-                     std::function<void()> done);
+                     std::function<void(bool)> done);
 
   // Late ticks show that the node is short of CPU time, and slow bulk copies.
   void tick();
@@ -50,9 +50,10 @@ class SegmentLoader {
     SegmentIndex end = 0;
     // The last is being asked, and the others are next.
     std::vector<PeerRoute> candidates;
-    std::function<void()> done;
+    std::function<void(bool)> done;
     // The pages of the next segment that have arrived.
     std::string received_bytes;
+    bool have_participants_replied = true;
   };
   // A segment that is being sent in pages.
   struct PagedSegment {

@@ -8,12 +8,14 @@
 
 #include "cluster/settings.h"
 #include "cluster/timeouts.h"
+#include "commit/fenced_command.h"
 #include "model/plant_version.h"
 #include "rpc/retry.h"
 #include "scenario/membership.h"
 #include "scenario/request.h"
 #include "scenario/run/run_host.h"
 #include "scenario/scheduler/scheduler.h"
+#include "storage/file_bytes.h"
 
 namespace twinwarp {
 
@@ -33,6 +35,7 @@ class ScenarioService::Implementation {
         forecast_horizon_(options.forecast_horizon) {
     register_live_input_functions(context);
     register_scheduler_service<pb::ScenarioRequest, pb::ScenarioRequest>();
+    register_scheduler_service<pb::ScenarioFenceRequest, pb::CommandFence>();
     register_scheduler_service<pb::ScenarioCommand, pb::ScenarioRecord>();
     register_scheduler_service<pb::ScenarioListRequest, pb::ScenarioRecords>();
     register_scheduler_service<pb::ForecastQuery, pb::ForecastAnswer>();
@@ -69,6 +72,25 @@ class ScenarioService::Implementation {
     run_with_retries<Reply>(
         tasks, RetrySchedule({}, tasks.get_running_time() + timeout), attempt,
         std::move(done));
+  }
+
+  // The coordinator's service has the type CommandFenceRequest.
+  void call_scheduler(const pb::CommandFenceRequest& /*request*/,
+                      Callback<pb::CommandFence> done, Duration timeout) {
+    call_scheduler(pb::ScenarioFenceRequest(), std::move(done), timeout);
+  }
+
+  void send_command(const pb::ScenarioCommand& command,
+                    RequestCheck check_awaited,
+                    Callback<pb::ScenarioRecord> done,
+                    Duration timeout = kRequestTimeout) {
+    TaskQueue& tasks = context.twin.get_messenger().get_tasks();
+    send_fenced_request<pb::ScenarioRecord>(
+        tasks, RetrySchedule({}, tasks.get_running_time() + timeout),
+        [this](const auto& message, Duration remaining_time, auto reply) {
+          call_scheduler(message, std::move(reply), remaining_time);
+        },
+        command, std::move(check_awaited), std::move(done));
   }
 
   ScenarioContext context;
@@ -116,27 +138,32 @@ ScenarioService::~ScenarioService() = default;
 void ScenarioService::tick() { implementation_->tick(); }
 
 void ScenarioService::submit_scenario(pb::ScenarioRequest request,
-                                      Callback<pb::ScenarioRecord> done) {
+                                      Callback<pb::ScenarioRecord> done,
+                                      std::string_view request_id,
+                                      RequestCheck check_awaited) {
   ScenarioContext& context = implementation_->context;
   request.set_submit_time(
       context.twin.get_cluster_time().value_or(context.clock.get_wall_time()));
   // Ids sort by the commit point, which a wrong clock does not affect.
   const Time order_time =
       std::max(context.twin.get_statistics().commit_point, request.fork_time());
-  request.set_id(format_scenario_id(order_time, context.generate_id()));
+  request.set_id(format_scenario_id(
+      order_time,
+      request_id.empty() ? context.generate_id() : hash_bytes(request_id, 0)));
   apply_request_defaults(*context.definition, context.twin.get_genesis().seed(),
                          request);
   request.set_selected_object_count(request.selected_objects_size());
   const Callback<pb::ScenarioRequest> submit_request =
       [this, &context, done = std::move(done),
+       check_awaited = std::move(check_awaited),
        deadline = context.get_monotonic_time() + kRequestTimeout](
           absl::StatusOr<pb::ScenarioRequest> final_request) {
         if (!final_request.ok()) return done(final_request.status());
         final_request->clear_selected_objects();
         pb::ScenarioCommand command;
         *command.mutable_submit() = *std::move(final_request);
-        implementation_->call_scheduler(
-            command, done,
+        implementation_->send_command(
+            command, check_awaited, done,
             std::max(deadline - context.get_monotonic_time(), kMillisecond));
       };
   // A separate call, so that a repeated submission has the same fork time.
@@ -155,10 +182,12 @@ void ScenarioService::read_scenario(const std::string& id,
 }
 
 void ScenarioService::cancel_scenario(const std::string& id,
-                                      Callback<pb::ScenarioRecord> done) {
+                                      Callback<pb::ScenarioRecord> done,
+                                      RequestCheck check_awaited) {
   pb::ScenarioCommand command;
   command.set_cancel_id(id);
-  implementation_->call_scheduler(command, std::move(done));
+  implementation_->send_command(command, std::move(check_awaited),
+                                std::move(done));
 }
 
 void ScenarioService::list_scenarios(std::uint32_t limit,

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "base/clock.h"
 #include "base/status.h"
@@ -52,14 +53,17 @@ class ScenarioService {
 
   // Returns the record once it is durable, or fails with kResourceExhausted.
   // Requires: `request` passed validate_request, and its fork time is set and
-  // committed.
+  // committed. If a stored scenario has the same `request_id`, which may be
+  // empty for none, its record is returned instead.
   void submit_scenario(pb::ScenarioRequest request,
-                       Callback<pb::ScenarioRecord> done);
+                       Callback<pb::ScenarioRecord> done,
+                       std::string_view request_id = "",
+                       RequestCheck check_awaited = absl::OkStatus);
   // These two fail with kNotFound for an unknown id.
   void read_scenario(const std::string& id, pb::ScenarioRead::Detail detail,
                      Callback<pb::ScenarioRecord> done);
-  void cancel_scenario(const std::string& id,
-                       Callback<pb::ScenarioRecord> done);
+  void cancel_scenario(const std::string& id, Callback<pb::ScenarioRecord> done,
+                       RequestCheck check_awaited = absl::OkStatus);
   // Newest first, without results. An empty `before_id` starts at the newest.
   void list_scenarios(std::uint32_t limit, const std::string& before_id,
                       Callback<pb::ScenarioRecords> done);

@@ -50,6 +50,35 @@ TEST_F(ClockSourceTest, AFastClockOnTheCoordinatorCommitsNoFutureTime) {
   expect_current_commit_point(300 * kMicrosecond);
 }
 
+TEST_F(ClockSourceTest, AFollowerReportsNoTimeByALongJump) {
+  ScriptedCluster& cluster = start_cluster();
+  const TwinService& service = cluster.get_service(3);
+  advance_clocks(3, 10 * kMinute);
+  EXPECT_FALSE(cluster.run_until(kSecond, [&] {
+    return service.get_cluster_time().value_or(kMinTime) > cluster.get_time();
+  }));
+  EXPECT_TRUE(service.get_cluster_time().ok());
+}
+
+TEST_F(ClockSourceTest, AFollowerDerivesNoFutureArrivalTimeFromAShortJump) {
+  ScriptedCluster& cluster = start_cluster();
+  const TwinService& service = cluster.get_service(3);
+  cluster.get_network().cut_links(3, cluster.list_nodes());
+  advance_clocks(3, kSecond);
+  EXPECT_FALSE(cluster.run_until(3 * kSecond, [&] {
+    return service.get_earliest_arrival_time() > cluster.get_time();
+  }));
+}
+
+TEST_F(ClockSourceTest, AFastClockOnAFollowerAccumulatesNoLead) {
+  ScriptedCluster& cluster = start_cluster();
+  EXPECT_FALSE(cluster.run_until(10 * kSecond, [&] {
+    advance_clocks(3, 500 * kMicrosecond);
+    return cluster.get_service(3).get_cluster_time().value() >
+           cluster.get_time() + 300 * kMillisecond;
+  }));
+}
+
 TEST_F(ClockSourceTest, AStepOfAllWallClocksIsNotFollowed) {
   ScriptedCluster& cluster = start_cluster();
   for (const Duration error : {-kHour, kHour}) {

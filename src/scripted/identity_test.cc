@@ -100,6 +100,38 @@ TEST_F(IdentityTest, AFailedDeclarationDoesNotLetAColdStartSkipTheNode) {
   EXPECT_EQ(count_readings(0, 0), 1);
 }
 
+TEST_F(IdentityTest, ADeclarationThatTimesOutBeforeAnElectionHasNoEffect) {
+  ScriptedCluster& cluster = start_cluster();
+  const std::vector<NodeIndex> present = {0, 1, 2, 3};
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.start_nodes(present);
+  cluster.run_for(3 * kSecond);
+  for (const NodeIndex node : present) cluster.get_disk(node).is_stalled = true;
+  ASSERT_FALSE(declare_lost(0, 4).ok());
+  for (const NodeIndex node : present)
+    cluster.get_disk(node).is_stalled = false;
+  cluster.run_for(10 * kSecond);
+  EXPECT_THAT(read_status(0).awaited_nodes(), testing::ElementsAre(4));
+  EXPECT_TRUE(declare_lost(0, 4).ok());
+}
+
+TEST_F(IdentityTest, AColdStartListsTheNodeThatItHasSkipped) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 6});
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.start_nodes({0, 1, 2, 3, 5});
+  cluster.run_for(3 * kSecond);
+  // The client waits for the probe and for the notices to the four voters.
+  int check_count = 0;
+  cluster.get_service(5).declare_lost(
+      4, [](const auto&) {}, 0,
+      [&] {
+        return ++check_count <= 5 ? absl::OkStatus()
+                                  : absl::UnavailableError("abandoned");
+      });
+  ASSERT_TRUE(wait_for_commit(0));
+  EXPECT_THAT(read_status(0).lost_nodes(), testing::ElementsAre(4));
+}
+
 TEST_F(IdentityTest, AnEmptyNodeThatCannotStoreTheGenesisCanBeDeclaredLost) {
   ScriptedCluster& cluster = start_cluster();
   cluster.stop_nodes(cluster.list_nodes());

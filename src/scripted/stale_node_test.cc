@@ -1,3 +1,6 @@
+#include "consensus/register.pb.h"
+#include "history/codec.h"
+#include "ingest/ingest.pb.h"
 #include "scripted/source_fixture.h"
 
 namespace twinwarp::scripted {
@@ -23,6 +26,12 @@ class StaleNodeTest : public SourceFixture {
   void deliver_command() {
     get_cluster().get_network().heal_links();
     get_cluster().run_for(2 * kSecond);
+  }
+
+  Stub& replace_with_stub() {
+    get_cluster().stop_nodes({kStaleNode});
+    EXPECT_TRUE(wait_for_commit(0));
+    return get_cluster().start_stub(kStaleNode);
   }
 
   void set_retention(Duration retention) {
@@ -85,6 +94,54 @@ TEST_F(StaleNodeTest, ADelayedSettingsChangeDoesNotUndoALaterOne) {
   set_retention(kHour);
   deliver_command();
   EXPECT_EQ(read_status(0).settings().retention(), kHour);
+}
+
+TEST_F(StaleNodeTest, AnEditWithTheFenceOfAnEarlierEpochIsRefused) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 7});
+  Stub& stub = replace_with_stub();
+  pb::SwitchRequest request;
+  request.set_revision_id(1);
+  *request.mutable_fence() =
+      cluster
+          .wait_for_result(
+              stub.call_node<pb::CommandFence>(0, pb::CommandFenceRequest()))
+          .value();
+  set_retention(kHour);
+  ASSERT_TRUE(wait_for_commit(0));
+  EXPECT_TRUE(absl::IsAborted(
+      cluster.wait_for_result(stub.call_node<pb::SwitchReply>(0, request))
+          .status()));
+}
+
+TEST_F(StaleNodeTest, ADeclarationWithTheFenceOfAnEarlierEpochIsRefused) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 7});
+  cluster.stop_nodes({5});
+  Stub& stub = replace_with_stub();
+  pb::DeclarationDraftRequest request;
+  request.set_node(5);
+  const auto draft = cluster.wait_for_result(
+      stub.call_node<pb::DeclareLostRequest>(0, request));
+  set_retention(kHour);
+  ASSERT_TRUE(wait_for_commit(0));
+  EXPECT_TRUE(absl::IsAborted(
+      cluster.wait_for_result(stub.call_node<pb::LostNode>(0, draft.value()))
+          .status()));
+  EXPECT_THAT(read_status(0).lost_nodes(), testing::IsEmpty());
+}
+
+TEST_F(StaleNodeTest, AChangeThatArrivesInALaterEpochIsRefused) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 7});
+  const Reading change{cluster.get_time() + 10 * kSecond, 0};
+  Stub& stub = replace_with_stub();
+  pb::AdmitRequest request;
+  append_reading(change, *request.mutable_readings());
+  request.set_epoch(cluster.get_service(0).get_configuration().epoch());
+  set_retention(kHour);
+  ASSERT_TRUE(wait_for_commit(0));
+  EXPECT_FALSE(
+      cluster.wait_for_result(stub.call_node<pb::AdmitReply>(0, request)).ok());
+  ASSERT_TRUE(wait_for_commit(0, 10 * kSecond));
+  EXPECT_EQ(count_readings(0, 0), 0);
 }
 
 TEST_F(StaleNodeTest, ConcurrentCommandsForOneSubjectBothSucceed) {

@@ -144,7 +144,9 @@ void FaultInjector::end_fault(std::uint64_t id) {
 void FaultInjector::end_clock_faults() {
   for (auto next = active_faults_.begin(); next != active_faults_.end();) {
     const auto& [id, fault] = *next++;
-    if (fault.type->begin == begin_clock_step) end_fault(id);
+    if (fault.type->begin == begin_clock_step ||
+        fault.type->begin == begin_wrong_clock_source)
+      end_fault(id);
   }
 }
 

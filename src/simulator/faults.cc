@@ -6,6 +6,7 @@
 
 #include "cluster/settings.h"
 #include "membership/placement.h"
+#include "simulator/abandoned_request.h"
 #include "simulator/duplicate_machine.h"
 #include "simulator/power_loss.h"
 
@@ -273,6 +274,29 @@ FaultEnd begin_node_addition(FaultContext& context, NodeIndex /*node*/) {
   return do_nothing;
 }
 
+// The hardware counter from which both clocks of a machine are derived.
+struct ClockSource {
+  void advance_clocks(Duration step) {
+    error += step;
+    machine.step_wall_clock(step);
+    machine.step_monotonic_clock(step);
+  }
+
+  Machine& machine;
+  Duration error = 0;
+};
+
+// Advances `source` by `percent` of the elapsed time, until it is destroyed.
+void schedule_drift(Environment& environment,
+                    const std::weak_ptr<ClockSource>& source, int percent) {
+  constexpr Duration kInterval = 2 * kMillisecond;
+  environment.schedule_task(kInterval, [&environment, source, percent] {
+    if (source.expired()) return;
+    source.lock()->advance_clocks(kInterval * percent / 100);
+    schedule_drift(environment, source, percent);
+  });
+}
+
 constexpr FaultType define_machine_fault(std::string_view name,
                                          decltype(FaultType::begin) begin,
                                          int weight) {
@@ -306,6 +330,7 @@ constexpr std::array kFaultTypes = {
     define_machine_fault("cut from coordinator", begin_cut_from_coordinator, 1),
     define_machine_fault("pair isolation", begin_pair_isolation, 1),
     define_machine_fault("network delay", begin_network_delay, 2),
+    define_machine_fault("abandoned request", begin_abandoned_request, 2),
     define_disk_loss("empty disk", begin_empty_disk, 5),
     define_disk_loss("old disk", begin_old_disk, 6),
     define_disk_loss("recent disk", begin_recent_disk, 6),
@@ -315,6 +340,10 @@ constexpr std::array kFaultTypes = {
               .weight = 3},
     FaultType{.name = "clock step",
               .begin = begin_clock_step,
+              .weight = 2,
+              .is_tolerated_indefinitely = true},
+    FaultType{.name = "wrong clock source",
+              .begin = begin_wrong_clock_source,
               .weight = 2,
               .is_tolerated_indefinitely = true},
     FaultType{.name = "total power loss",
@@ -358,6 +387,32 @@ FaultEnd begin_clock_step(FaultContext& context, NodeIndex node) {
   machine.step_wall_clock(step);
   return [&context, &machine, step] {
     machine.step_wall_clock(-step);
+    --context.wrong_clock_count;
+  };
+}
+
+// Both clocks jump or run fast. A time server then corrects the wall-clock.
+FaultEnd begin_wrong_clock_source(FaultContext& context, NodeIndex node) {
+  if (context.wrong_clock_count == 2) return do_nothing;
+  ++context.wrong_clock_count;
+  context.on_wrong_clock_source();
+  Environment& environment = context.cluster.get_environment();
+  const auto source = std::make_shared<ClockSource>(
+      ClockSource{context.cluster.get_machine(node)});
+  if (context.random.draw_one_in(3)) {
+    const int percent = 1 + context.random.draw_index(50);
+    environment.write_trace(TraceLevel::kFaults,
+                            "the clocks of node {} gain {}%", node, percent);
+    schedule_drift(environment, source, percent);
+  } else {
+    source->advance_clocks(
+        context.random.draw_log_uniform(20 * kMillisecond, kHour));
+    environment.write_trace(TraceLevel::kFaults,
+                            "the clocks of node {} jump by {}", node,
+                            format_duration(source->error));
+  }
+  return [&context, source] {
+    source->machine.step_wall_clock(-source->error);
     --context.wrong_clock_count;
   };
 }

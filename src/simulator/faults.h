@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -22,6 +23,12 @@ struct FaultContext {
   Duration last_clock_step = 0;
   // When the last task of schedule_return is due.
   Time last_return_time = kMinTime;
+  // Runs before a monotonic clock becomes wrong.
+  std::function<void()> on_wrong_clock_source = [] {};
+  // See begin_abandoned_request.
+  int abandoned_request_count = 0;
+  // For each source, the version of the settings with its correction.
+  std::map<std::string, std::uint64_t> correction_versions;
 };
 
 // Ends a fault.
@@ -44,6 +51,7 @@ std::span<const FaultType> get_fault_types();
 
 FaultEnd begin_isolation(FaultContext& context, NodeIndex node);
 FaultEnd begin_clock_step(FaultContext& context, NodeIndex node);
+FaultEnd begin_wrong_clock_source(FaultContext& context, NodeIndex node);
 
 // Calls `end` after `delay`, whether or not faults are still being injected.
 void schedule_return(FaultContext& context, Duration delay, FaultEnd end);

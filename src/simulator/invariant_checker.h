@@ -43,7 +43,12 @@ class InvariantChecker {
   }
 
   // The largest error of the median of the control nodes' clocks.
-  Duration get_clock_error() const { return parameters_.max_clock_skew; }
+  Duration get_clock_error() const {
+    return parameters_.max_clock_skew + extrapolation_error_;
+  }
+  // A coordinator whose monotonic clock is wrong may be ahead by this much
+  // more.
+  void allow_extrapolation_error() { extrapolation_error_ = 75 * kMillisecond; }
 
   // `time` is at or before the commit point according to `node`.
   void record_committed_time(NodeIndex node, Time time);
@@ -105,6 +110,7 @@ class InvariantChecker {
   const Parameters& parameters_;
   const TestModel& model_;
   VersionSwitches switches_;
+  Duration extrapolation_error_ = 0;
   Time commit_point_ = kMinTime;
   std::map<NodeIndex, Time> write_commit_points_;
   std::function<void()> commit_observer_ = [] {};

@@ -55,7 +55,8 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
     return process_->get_time() + machine_.wall_clock_error_;
   }
   Time get_monotonic_time() const override {
-    return process_->get_time() - monotonic_origin_;
+    return process_->get_time() - monotonic_origin_ +
+           machine_.monotonic_clock_error_;
   }
   Duration get_cpu_time() const override { return process_->get_cpu_time(); }
 

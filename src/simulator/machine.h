@@ -53,6 +53,8 @@ class Machine {
     scenario_task_interval_ = interval;
   }
   void step_wall_clock(Duration step) { wall_clock_error_ += step; }
+  // Requires: `step` is not negative.
+  void step_monotonic_clock(Duration step) { monotonic_clock_error_ += step; }
 
   // These return null, or 0, during an outage.
   std::shared_ptr<Process> get_process() const;
@@ -77,6 +79,7 @@ class Machine {
   std::uint32_t listed_node_count_;
   Disk disk_;
   Duration wall_clock_error_;
+  Duration monotonic_clock_error_ = 0;
   bool is_former_ = false;
   Duration event_cost_ = kMicrosecond;
   Duration scenario_task_interval_ = 0;

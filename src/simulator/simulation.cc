@@ -8,6 +8,7 @@
 
 #include "cluster/settings.h"
 #include "membership/placement.h"
+#include "simulator/abandoned_request.h"
 #include "simulator/copy_checker.h"
 #include "simulator/data_loss.h"
 #include "simulator/fault_injector.h"
@@ -53,6 +54,9 @@ class Simulation {
       observe_message(sender, receiver, lane, message);
     });
     checker_.set_commit_observer([this] { injector_.observe_commit(); });
+    injector_.get_context().on_wrong_clock_source = [this] {
+      checker_.allow_extrapolation_error();
+    };
     cluster_.set_write_observer(
         std::bind_front(&CopyChecker::check_write, &copy_checker_));
   }
@@ -95,6 +99,7 @@ class Simulation {
     const Time end_time = finish_writers();
     const std::vector<Reading> history = read_history(end_time);
     read_switches();
+    verify_corrected_sources(injector_.get_context());
     planner_.verify_results({history.begin(), history.end()});
     if (parameters_.exceeds_fault_model()) {
       exceed_fault_model();

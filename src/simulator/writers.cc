@@ -125,7 +125,7 @@ absl::Status HoldingSource::add_derived_watermark(const TwinService& service,
     // detect.
     constexpr Duration kMaxUndetectedDelay = 150 * kMillisecond;
     request.max_disorder += kMaxUndetectedDelay;
-    request.arrival_time = *now - service.get_max_request_age();
+    request.arrival_time = service.get_earliest_arrival_time();
   }
   batch.derived_watermark =
       derive_watermark(request, *now, service.get_genesis());

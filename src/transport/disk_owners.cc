@@ -44,6 +44,13 @@ absl::Status DiskOwners::check_machine(std::uint32_t index,
   return absl::FailedPreconditionError(describe_replacement(*owner));
 }
 
+bool DiskOwners::is_successor(std::uint32_t index,
+                              std::uint64_t disk_id) const {
+  const auto member = member_disk_ids_.find(index);
+  return member != member_disk_ids_.end() && member->second != disk_id &&
+         find_replacement(index, disk_id) == nullptr;
+}
+
 std::string describe_replacement(const pb::DiskOwner& owner) {
   return fmt::format(
       "this disk of node {} was replaced by the machine at {}, and is refused "

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -32,7 +33,15 @@ class DiskOwners {
   absl::Status check_machine(std::uint32_t index, std::uint64_t disk_id,
                              std::string_view address) const;
 
+  // Records the disk that node `index` has in an activated epoch.
+  void set_member_disk(std::uint32_t index, std::uint64_t disk_id) {
+    member_disk_ids_[index] = disk_id;
+  }
+  // Whether `disk_id` would replace that disk if it took part in an epoch.
+  bool is_successor(std::uint32_t index, std::uint64_t disk_id) const;
+
  private:
+  std::map<std::uint32_t, std::uint64_t> member_disk_ids_;
   pb::DiskOwnerTable table_;
   std::uint64_t local_disk_id_ = 0;
   std::uint64_t change_count_ = 0;

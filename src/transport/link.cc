@@ -54,6 +54,7 @@ void Link::connect_to_peer() {
   hello.set_session(context_.session);
   hello.set_sequence(context_.next_sequence++);
   hello.set_address(options.addresses[options.index]);
+  hello.set_cluster_id(context_.disk_owners.get_table().cluster_id());
   hello.set_disk_id(context_.disk_owners.get_local_disk_id());
   connection_ = std::make_shared<Connection>(
       context_, Connection::Socket(context_.io_context));
@@ -86,6 +87,7 @@ bool Link::adopt_connection(const std::shared_ptr<Connection>& connection,
   close_connection();
   peer_session_ = hello.session();
   peer_sequence_ = hello.sequence();
+  peer_cluster_id_ = hello.cluster_id();
   peer_disk_id_ = hello.disk_id();
   peer_address_.clear();
   connection_ = connection;
@@ -93,6 +95,8 @@ bool Link::adopt_connection(const std::shared_ptr<Connection>& connection,
   pb::LinkReply reply;
   reply.mutable_welcome()->set_session(context_.session);
   reply.mutable_welcome()->set_next_sequence(context_.next_sequence);
+  reply.mutable_welcome()->set_cluster_id(
+      context_.disk_owners.get_table().cluster_id());
   reply.mutable_welcome()->set_disk_id(
       context_.disk_owners.get_local_disk_id());
   connection_->send_frame(reply.SerializeAsString());
@@ -121,6 +125,7 @@ void Link::handle_reply(std::string_view frame) {
     case pb::LinkReply::kWelcome:
       peer_session_ = reply.welcome().session();
       peer_sequence_ = reply.welcome().next_sequence();
+      peer_cluster_id_ = reply.welcome().cluster_id();
       peer_disk_id_ = reply.welcome().disk_id();
       if (refuse_former_machine()) return;
       return open_link();
@@ -137,8 +142,10 @@ void Link::handle_reply(std::string_view frame) {
 }
 
 bool Link::refuse_former_machine() {
-  const absl::Status status =
+  absl::Status status =
       context_.disk_owners.check_machine(peer_, peer_disk_id_, peer_address_);
+  status.Update(
+      context_.successors.admit_frame(peer_, peer_cluster_id_, peer_disk_id_));
   if (!status.ok()) fail(std::string(status.message()));
   return !status.ok();
 }

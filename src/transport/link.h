@@ -77,6 +77,7 @@ class Link : private Connection::Handler {
   // The peer has abandoned this session's hellos with lower sequences.
   std::uint64_t peer_session_ = 0;
   std::uint64_t peer_sequence_ = 0;
+  std::uint64_t peer_cluster_id_ = 0;
   std::uint64_t peer_disk_id_ = 0;
   // Where this node has reached the peer; empty if the peer has connected.
   std::string peer_address_;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "transport/successor_tracker.h"
 #include "transport/tcp_network.h"
 
 namespace twinwarp {
@@ -14,6 +15,7 @@ struct LinkContext {
   boost::asio::io_context& io_context;
   const TcpNetworkOptions options;
   DiskOwners& disk_owners;
+  SuccessorTracker successors{disk_owners};
   std::optional<boost::asio::ssl::context> tls_context;
   NetworkHandler* handler = nullptr;
   std::size_t queued_byte_total = 0;

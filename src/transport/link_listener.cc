@@ -103,6 +103,10 @@ void LinkListener::handle_frame(Connection& connection,
     status =
         owners.check_machine(hello.sender(), hello.disk_id(), hello.address());
   }
+  if (status.ok()) {
+    status = context_.successors.admit_frame(hello.sender(), hello.cluster_id(),
+                                             hello.disk_id());
+  }
   if (status.ok() && adopt_connection_(connection.shared_from_this(), hello)) {
     connections_.erase(&connection);
     return;

@@ -166,6 +166,24 @@ TEST_F(ReplacedDiskTest, IsAcceptedInTheMachineThatHasTheAddress) {
   EXPECT_THAT(nodes[1].failed_peers, IsEmpty());
 }
 
+TEST_F(TcpNetworkTest, PrefersANewDiskToTheMemberThatItWillReplace) {
+  TestNode& receiver = start_node(0);
+  receiver.network->get_disk_owners().set_member_disk(1, 0);
+  TestNode& former = start_node(1);
+  options.addresses[1] = options.addresses[2];
+  TestNode& successor = nodes[2];
+  successor.network = TcpNetwork::create(io_context, options).value();
+  successor.network->set_handler(successor);
+  successor.network->get_disk_owners().set_local_disk(0, 7);
+  successor.network->send_message(0, Lane::kLive, "successor");
+  run_until([&] { return !receiver.live_messages.empty(); });
+  former.network->send_message(0, Lane::kLive, "former");
+  run_until([&] {
+    return receiver.live_messages.size() > 1 || !former.failed_peers.empty();
+  });
+  EXPECT_THAT(receiver.live_messages, ElementsAre("successor"));
+}
+
 TEST_F(TcpNetworkTest, DeliversToItselfOutsideTheCall) {
   TestNode& node = start_node(2);
   node.network->send_message(2, Lane::kLive, "self");

@@ -295,6 +295,7 @@ void Epoch::report_wave(const Wave& wave) {
   report.set_missing_segment_count(active_->maintainer.get_missing_count() +
                                    active_->maintainer.get_unverified_count() +
                                    state_.missing_record_count);
+  report.set_lost_segment_count(active_->maintainer.get_lost_count());
   report.set_committed_event_count(engine.committed_count);
   report.set_rolled_back_count(engine.rolled_back_count);
   if (!recoveries_.empty()) {

@@ -64,7 +64,7 @@ void LiveTwin::flush_buffers() {
 }
 
 absl::StatusOr<Time> LiveTwin::get_cluster_time() const {
-  if (state_.clock.is_synchronized()) return state_.clock.get_time();
+  if (state_.clock.is_confirmed()) return state_.clock.get_time();
   return absl::UnavailableError(fmt::format(
       "node {} does not know the cluster's time yet", context_.get_index()));
 }

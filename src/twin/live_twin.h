@@ -47,6 +47,9 @@ class LiveTwin : public TwinService {
     return participant_.get_statistics();
   }
   absl::StatusOr<Time> get_cluster_time() const override;
+  Time get_earliest_arrival_time() const override {
+    return state_.clock.get_bounded_time() - get_max_request_age();
+  }
   Duration get_max_request_age() const override {
     return context_.tasks.get_max_input_age();
   }

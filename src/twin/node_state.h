@@ -18,7 +18,7 @@ namespace twinwarp {
 // The data of a node that outlives its epochs.
 struct NodeState {
   explicit NodeState(const NodeContext& context)
-      : clock(context.clock),
+      : clock(context.clock, context.tasks),
         memory(context.memory_budget_bytes),
         segments(context.storage),
         scrubber(context.storage, segments, context.tasks,

@@ -101,6 +101,10 @@ void Participant::register_handlers() {
         if (!is_active()) {
           return reply(absl::FailedPreconditionError(describe_inactivity()));
         }
+        if (request.has_epoch() && request.epoch() < epoch_->get_number()) {
+          return reply(absl::FailedPreconditionError(fmt::format(
+              "epoch={} of the request has ended", request.epoch())));
+        }
         epoch_->admit_readings(request, std::move(reply));
       });
   messenger.register_service<pb::SwitchDirective, pb::SwitchReport>(
@@ -169,20 +173,22 @@ void Participant::receive_directive(pb::Directive& directive) {
 
 void Participant::handle_directive(pb::Directive& directive) {
   const Time cluster_time = directive.now();
-  bool is_recent = false;
+  std::optional<Duration> max_age;
   if (directive.has_compressed_recover()) {
     if (!start_epoch(directive)) return;
   } else if (Epoch* epoch = find_epoch(directive.epoch())) {
     if (!epoch->is_next_wave(directive.wave())) return;
-    is_recent =
+    if (const Duration delay = epoch->get_max_delay(directive.wave());
         !directive.is_now_behind() &&
-        epoch->get_max_delay(directive.wave()) <
-            kMaxDirectiveDelay + context_.get_settings().round_interval();
+        delay < kMaxDirectiveDelay + context_.get_settings().round_interval()) {
+      max_age = delay + directive.now_lag();
+    }
     const bool was_active = epoch->is_active();
     epoch->handle_directive(directive);
     if (!was_active) {
       state_.view.is_connected = true;
       context_.network.get_disk_owners().adopt_table(next_disk_owners_);
+      context_.record_member_disks(state_.view.configuration);
       connector_.start_epoch(state_.view.configuration);
       on_activated_();
     }
@@ -191,7 +197,7 @@ void Participant::handle_directive(pb::Directive& directive) {
   }
   state_.view.directive_time = context_.get_running_time();
   if (epoch_->get_parent() != context_.get_index()) {
-    state_.clock.set_time(cluster_time, is_recent);
+    state_.clock.set_time(cluster_time, max_age);
     context_.backoff.get_delays().adopt_delays(directive,
                                                state_.view.directive_time);
   }

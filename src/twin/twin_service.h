@@ -80,11 +80,16 @@ class TwinService {
   virtual MemoryAccount& get_memory_account() = 0;
 
   // Wall-clock as the cluster agrees on it. Fails with kUnavailable until this
-  // node has learned it. A node's own clock may be wrong.
+  // node has learned it, also after a long suspension. A node's own clocks may
+  // be wrong.
   virtual absl::StatusOr<Time> get_cluster_time() const = 0;
   // How long a request that is handled now may have waited while this node was
   // suspended.
   virtual Duration get_max_request_age() const = 0;
+  // A lower bound of the cluster's time at the arrival of such a request, which
+  // holds however fast this node's clocks run. Requires: get_cluster_time()
+  // succeeds.
+  virtual Time get_earliest_arrival_time() const = 0;
 
   // Succeeds once every reading is durable or refused.
   virtual void submit_readings(IngestBatch batch,

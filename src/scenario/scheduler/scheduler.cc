@@ -71,8 +71,17 @@ absl::Status Scheduler::prepare_request() {
 
 void Scheduler::handle_request(const pb::ScenarioCommand& command,
                                Callback<pb::ScenarioRecord> reply) {
+  if (command.has_submit() || command.has_cancel_id()) {
+    const absl::Status status =
+        fences_.check_fence(command.fence(), "a scenario");
+    if (!status.ok()) return reply(status);
+  }
   switch (command.command_case()) {
     case pb::ScenarioCommand::kSubmit:
+      if (const auto id = find_id_with_same_number(command.submit().id());
+          id && *id != command.submit().id()) {
+        return repeat_submission(*id, std::move(reply));
+      }
       return submit_scenario(command.submit(), std::move(reply));
     case pb::ScenarioCommand::kRead:
       return read_scenario(command.read(), std::move(reply));
@@ -121,6 +130,33 @@ void Scheduler::submit_scenario(const pb::ScenarioRequest& request,
         if (!status.ok()) return done(status);
         done(record);
       });
+}
+
+void Scheduler::repeat_submission(const std::string& id,
+                                  Callback<pb::ScenarioRecord> done) {
+  pb::ScenarioRead read;
+  read.set_id(id);
+  read_scenario(
+      read,
+      lifetime_.guard_callback(
+          [this, done = std::move(done)](
+              const absl::StatusOr<pb::ScenarioRecord>& record) {
+            // The next attempt finds the record, or no longer finds its id.
+            if (!record.ok())
+              return done(absl::UnavailableError(record.status().message()));
+            if (record->state() != pb::ScenarioRecord::UNFINISHED)
+              return done(record);
+            submit_scenario(record->request(), done);
+          }));
+}
+
+std::optional<std::string> Scheduler::find_id_with_same_number(
+    const std::string& id) const {
+  const std::string number = id.substr(id.find('-'));
+  for (const auto& [other, entry] : entries_) {
+    if (other.ends_with(number)) return other;
+  }
+  return store_.find_id_with_suffix(number);
 }
 
 absl::Status Scheduler::check_capacity(

@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/lifetime.h"
+#include "commit/fence_table.h"
 #include "scenario/scheduler/ensemble.h"
 #include "scenario/scheduler/forecast_record.h"
 #include "scenario/scheduler/forecaster.h"
@@ -39,6 +41,10 @@ class Scheduler {
   // Returns `request` with the fork time at which to submit it.
   void handle_request(const pb::ScenarioRequest& request,
                       Callback<pb::ScenarioRequest> reply);
+  void handle_request(const pb::ScenarioFenceRequest& /*request*/,
+                      const Callback<pb::CommandFence>& reply) const {
+    reply(fences_.issue_fence());
+  }
   // Must succeed before each handle_request.
   absl::Status prepare_request();
 
@@ -59,6 +65,12 @@ class Scheduler {
 
   void submit_scenario(const pb::ScenarioRequest& request,
                        Callback<pb::ScenarioRecord> done);
+  // Replies with the scenario `id` once it is durable.
+  void repeat_submission(const std::string& id,
+                         Callback<pb::ScenarioRecord> done);
+  // See format_scenario_id.
+  std::optional<std::string> find_id_with_same_number(
+      const std::string& id) const;
   absl::Status check_capacity(const pb::ScenarioRequest& request) const;
   void read_scenario(const pb::ScenarioRead& read,
                      Callback<pb::ScenarioRecord> done);
@@ -84,6 +96,9 @@ class Scheduler {
 
   ScenarioContext& context_;
   ReplicatedStore& store_;
+  FenceTable fences_{context_.clock, [this] {
+                       return context_.twin.get_configuration().epoch();
+                     }};
   RecordFinalizer finalizer_{store_};
   BaselineDirectory baselines_;
   CacheInventory inventory_{context_, baselines_};

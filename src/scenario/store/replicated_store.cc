@@ -229,6 +229,17 @@ void ReplicatedStore::fetch_indexes(bool is_complete, Callback<Indexes> done) {
   }
 }
 
+std::optional<std::string> ReplicatedStore::find_id_with_suffix(
+    const std::string& suffix) const {
+  for (const auto& [id, entry] : store_.get_index()) {
+    if (id.ends_with(suffix)) return id;
+  }
+  for (const auto& [id, missing] : missing_records_) {
+    if (id.ends_with(suffix)) return id;
+  }
+  return std::nullopt;
+}
+
 bool ReplicatedStore::is_finished(const std::string& id) const {
   const auto missing = missing_records_.find(id);
   return store_.contains_record(id, {pb::ScenarioRecord::FAILED, 0}) ||

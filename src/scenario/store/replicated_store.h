@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -46,6 +47,9 @@ class ReplicatedStore {
   bool contains_record(const std::string& id) const {
     return store_.get_index().contains(id) || missing_records_.contains(id);
   }
+
+  std::optional<std::string> find_id_with_suffix(
+      const std::string& suffix) const;
 
   // Whether any known record of the scenario has a final state.
   bool is_finished(const std::string& id) const;

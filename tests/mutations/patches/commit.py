@@ -4,6 +4,30 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
+        "execute_command_without_fence",
+        "commit/fence_table.cc",
+        "const auto last = last_commands_.find(subject);",
+        "if (MUTANT) return absl::OkStatus(); ORIGINAL",
+    ),
+    Mutation(
+        "extrapolate_time_without_bound",
+        "commit/cluster_clock.cc",
+        "Time ClusterClock::get_bounded_time() const {",
+        "ORIGINAL if (MUTANT) return get_time();",
+    ),
+    Mutation(
+        "use_time_after_long_suspension",
+        "commit/cluster_clock.cc",
+        "bool ClusterClock::is_confirmed() const {",
+        "ORIGINAL if (MUTANT) return is_synchronized_;",
+    ),
+    Mutation(
+        "keep_lead_of_follower_clock",
+        "commit/cluster_clock.cc",
+        "if (max_age &&",
+        "ORIGINAL !MUTANT &&",
+    ),
+    Mutation(
         "pace_rounds_while_catching_up",
         "commit/commit_driver.cc",
         "const bool is_catching_up =",

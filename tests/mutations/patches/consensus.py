@@ -4,6 +4,18 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
+        "keep_vote_after_failed_declaration",
+        "consensus/voter.cc",
+        "void Voter::expire_declaration() {",
+        "ORIGINAL if (MUTANT) return;",
+    ),
+    Mutation(
+        "skip_voter_without_listing_it",
+        "consensus/proposer.cc",
+        "for (const NodeIndex voter : skipped_voters) {",
+        "ORIGINAL if (MUTANT) break;",
+    ),
+    Mutation(
         "leave_superseded_voter_uninformed",
         "consensus/proposer.cc",
         "  notify_superseded_voters();",
@@ -66,8 +78,8 @@ MUTATIONS = [
     Mutation(
         "declare_loss_of_later_disk",
         "commit/coordinator.cc",
-        "lost->disk_id() != request.disk_id()",
-        "ORIGINAL && !MUTANT",
+        "lost.disk_id() == request.disk_id()",
+        "ORIGINAL || MUTANT",
     ),
     Mutation(
         "prefer_lost_node_as_reserve",

@@ -1,0 +1,89 @@
+// Tests of what-if requests that are repeated or abandoned.
+
+#include "simulator/scenario_fixture.h"
+
+namespace twinwarp::simulator {
+namespace {
+
+class ScenarioRequestTest : public ScenarioFixture {
+ protected:
+  ScenarioRequestTest() : ScenarioFixture({.node_count = 6}) {}
+
+  std::string submit_with_request_id(const std::string& request_id) {
+    return cluster_
+        .wait_for_result<pb::ScenarioRecord>(
+            kMinute,
+            [=, this](TwinService& twin, Callback<pb::ScenarioRecord> done) {
+              get_scenarios(twin).submit_scenario(create_request(),
+                                                  std::move(done), request_id);
+            })
+        .value()
+        .request()
+        .id();
+  }
+
+  int count_scenarios() {
+    return cluster_
+        .wait_for_result<pb::ScenarioRecords>(
+            kMinute,
+            [this](TwinService& twin, Callback<pb::ScenarioRecords> done) {
+              get_scenarios(twin).list_scenarios(10, "", std::move(done));
+            })
+        .value()
+        .records_size();
+  }
+};
+
+TEST_F(ScenarioRequestTest, ARepeatedRequestIdReturnsTheSameScenario) {
+  const std::string id = submit_with_request_id("first");
+  EXPECT_EQ(submit_with_request_id("first"), id);
+  kill_scheduler();
+  EXPECT_EQ(submit_with_request_id("first"), id);
+  wait_until_done(id);
+  EXPECT_EQ(submit_with_request_id("first"), id);
+  EXPECT_NE(submit_with_request_id("second"), id);
+  EXPECT_EQ(count_scenarios(), 2);
+}
+
+TEST_F(ScenarioRequestTest, ASubmissionThatArrivesInALaterEpochIsRefused) {
+  constexpr NodeIndex kSender = 5;
+  SimulatedNetwork& network = cluster_.get_network();
+  std::optional<SimulatedNetwork::FaultId> cut;
+  const RequestCheck check_and_abandon = [&] {
+    if (cut) return absl::UnavailableError("abandoned");
+    cut = network.add_fault(
+        {[](NodeIndex sender, NodeIndex) { return sender == kSender; }, 0,
+         Lane::kBulk});
+    return absl::OkStatus();
+  };
+  cluster_.send_request<pb::ScenarioRecord>(
+      kSender,
+      [&](TwinService& twin, Callback<pb::ScenarioRecord> done) {
+        get_scenarios(twin).submit_scenario(create_request(), std::move(done),
+                                            "", check_and_abandon);
+      },
+      [](const auto&) {});
+  ASSERT_TRUE(environment_.run_until(kSecond, [&] { return cut.has_value(); }));
+  const std::uint64_t epoch = cluster_.find_newest_configuration().epoch();
+  cluster_.send_request<pb::Settings>(
+      0,
+      [](TwinService& twin, Callback<pb::Settings> done) {
+        pb::SettingsChange change;
+        change.set_retention(kHour);
+        twin.change_settings(change, std::move(done));
+      },
+      [](const auto&) {});
+  ASSERT_TRUE(environment_.run_until(kSecond, [&] {
+    return cluster_.get_machine(find_scheduler_node())
+               .get_service()
+               ->get_configuration()
+               .epoch() > epoch;
+  }));
+  environment_.run_for(100 * kMillisecond);
+  network.remove_fault(cut.value_or(0));
+  environment_.run_for(5 * kSecond);
+  EXPECT_EQ(count_scenarios(), 0);
+}
+
+}  // namespace
+}  // namespace twinwarp::simulator

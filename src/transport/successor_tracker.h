@@ -1,0 +1,56 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+
+#include "transport/network.h"
+
+namespace twinwarp {
+
+// Decides between two running machines with one index, before an epoch has
+// recorded the replacement. All peers prefer the new disk, since the machines
+// would otherwise keep closing each other's connections.
+class SuccessorTracker {
+ public:
+  explicit SuccessorTracker(const DiskOwners& owners) : owners_(owners) {}
+
+  // Call for each frame from `peer`. Fails with kFailedPrecondition if a
+  // successor of `disk_id` has sent one within kSuccessorTimeout.
+  absl::Status admit_frame(NodeIndex peer, std::uint64_t cluster_id,
+                           std::uint64_t disk_id) {
+    if (owners_.is_successor(peer, disk_id)) {
+      if (cluster_id == owners_.get_table().cluster_id())
+        contacts_[peer] = {disk_id, std::chrono::steady_clock::now()};
+      return absl::OkStatus();
+    }
+    const auto contact = contacts_.find(peer);
+    if (contact == contacts_.end()) return absl::OkStatus();
+    if (disk_id == contact->second.disk_id ||
+        std::chrono::steady_clock::now() - contact->second.time >
+            kSuccessorTimeout) {
+      contacts_.erase(contact);
+      return absl::OkStatus();
+    }
+    return absl::FailedPreconditionError(
+        fmt::format("a machine with a new disk is joining as node {}; stop the "
+                    "former machine",
+                    peer));
+  }
+
+ private:
+  static constexpr std::chrono::seconds kSuccessorTimeout{2};
+
+  struct Contact {
+    std::uint64_t disk_id = 0;
+    std::chrono::steady_clock::time_point time;
+  };
+
+  const DiskOwners& owners_;
+  // The last frame of each node's successor.
+  std::map<NodeIndex, Contact> contacts_;
+};
+
+}  // namespace twinwarp
