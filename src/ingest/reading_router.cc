@@ -188,6 +188,11 @@ void ReadingRouter::send_part(Part part) {
     request.set_is_whole_batch(part.positions.size() == batch.readings.size());
     part.submission->is_watermark_forwarded |= request.is_whole_batch();
   }
+  if (batch.check_awaited) {
+    if (absl::Status status = batch.check_awaited(); !status.ok())
+      return fail_submission(*part.submission, std::move(status));
+    request.set_epoch(view_.configuration.epoch());
+  }
   const ResendOptions& options = part.submission->batch.resend_options;
   request.set_resends_late_states(options.resends_late_states);
   request.set_resends_quality_changes(options.resends_quality_changes);

@@ -144,6 +144,19 @@ TEST_F(StaleNodeTest, AChangeThatArrivesInALaterEpochIsRefused) {
   EXPECT_EQ(count_readings(0, 0), 0);
 }
 
+TEST_F(StaleNodeTest, AnAbandonedChangeIsNotRepeatedInALaterEpoch) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 7});
+  delay_command([&](TwinService& service, RequestCheck check) {
+    service.submit_readings(
+        {.readings = {{cluster.get_time() + 10 * kSecond, 0}},
+         .check_awaited = std::move(check)},
+        [](const auto&) {});
+  });
+  cluster.stop_nodes({0});
+  ASSERT_TRUE(wait_for_commit(1, 10 * kSecond));
+  EXPECT_EQ(count_readings(1, 0), 0);
+}
+
 TEST_F(StaleNodeTest, ConcurrentCommandsForOneSubjectBothSucceed) {
   ScriptedCluster& cluster = start_cluster();
   int success_count = 0;

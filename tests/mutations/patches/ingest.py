@@ -4,6 +4,18 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
+        "repeat_abandoned_change",
+        "ingest/reading_router.cc",
+        "if (batch.check_awaited)",
+        "if (!MUTANT && batch.check_awaited)",
+    ),
+    Mutation(
+        "admit_change_of_earlier_epoch",
+        "twin/participant.cc",
+        "if (request.has_epoch() &&",
+        "ORIGINAL !MUTANT &&",
+    ),
+    Mutation(
         "admit_change_of_earlier_epoch",
         "twin/participant.cc",
         "if (request.has_epoch() &&",
