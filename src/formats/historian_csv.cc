@@ -144,6 +144,12 @@ class HistorianReader {
     return collector_.get_resolver().is_known_series({.tag = std::string(tag)});
   }
 
+  bool is_robot_column(std::size_t column) const {
+    const std::string_view name = get_name_without_unit(header_, column);
+    return contains_name(kRobotFieldNames, canonicalize_name(name)) &&
+           fields_.find_declared_role(name) == FieldRole::kNone;
+  }
+
   // The rows below another header would be read with the wrong columns.
   void check_changed_header(const CsvRow& row) {
     if (std::ranges::any_of(row.cells, is_numeric_cell) ||
@@ -224,6 +230,13 @@ class HistorianReader {
              fields_.find_declared_role(name) == FieldRole::kNone;
     };
     std::erase_if(layout_.tags, is_tag_column);
+    // "Robot" may also be a tag that a rule such as "*" ignores.
+    std::erase_if(layout_.tags, [this](std::size_t column) {
+      return is_robot_column(column) &&
+             collector_.get_resolver()
+                     .resolve_series({.tag = header_.row.cells[column]})
+                     .outcome == SeriesResolution::Outcome::kIgnored;
+    });
     std::erase_if(layout_.qualities, [&](const QualityColumn& quality) {
       return is_tag_column(quality.column);
     });
@@ -425,6 +438,7 @@ class HistorianReader {
     using Kind = PathSegment::Kind;
     std::vector<PathSegment> path;
     for (const std::size_t column : layout_.tags) {
+      if (row.get_cell(column).empty() && is_robot_column(column)) continue;
       const bool is_location =
           std::ranges::count(layout_.locations, column) > 0;
       path.push_back({std::string(row.get_cell(column)),

@@ -561,5 +561,16 @@ TEST_F(HistorianCsvTest, QualityBesideOeeFiguresNeedsAConvention) {
               ElementsAre("a@1000=null", "a@2000=2"));
 }
 
+TEST_F(HistorianCsvTest, RobotSeparatesSeriesUnlessItIsEmptyOrIgnored) {
+  const std::string text = "time,robot,tag,value\n$1,R1,a,1\n";
+  EXPECT_THAT(parse_text(text + "$2,R2,a,2"),
+              ElementsAre(HasSubstr("would merge")));
+  EXPECT_THAT(parse_text(text + "$2,,a,2"),
+              ElementsAre("a@1000=1", "a@2000=2"));
+  options.tag_map = create_tag_map("I,a\n*,");
+  EXPECT_THAT(parse_text("time,Robot,I\n$1,0,1\n$2,1,2"),
+              ElementsAre("a@1000=1", "a@2000=2"));
+}
+
 }  // namespace
 }  // namespace twinwarp
