@@ -60,6 +60,23 @@ def test_forecast_has_every_acknowledged_edit(start_cluster):
     assert node.get_json("/v1/forecast")["result"]["plant"]["job_count"]["mean"] < 70
 
 
+def test_default_extension_follows_a_live_calendar(start_cluster):
+    start, end = (
+        time.strftime("%H:%M", time.gmtime(time.time() + 3600 * hours))
+        for hours in (6, 4)
+    )
+    plant = create_plant(travel_time="30m")
+    plant["objects"][1]["cycle_time"] = "60s"
+    shifts = [{"start": start, "end": end}]
+    plant["calendars"] = [{"name": "day", "time_zone": "UTC", "shifts": shifts}]
+    node = start_cluster(plant=plant, node_count=1)
+    commit_changes(node, [{"area": "body", "set": {"calendar": "day"}}])
+    stop = {"object": "weld", "after": "210m", "stop_for": "20m"}
+    result = run_what_if(node, horizon="4h", baseline=True, changes=[stop])
+    # The plant is off shift for 2 h after the horizon.
+    assert parse_time(result["extension"]["to"]) - parse_time(result["to"]) > 2 * HOUR
+
+
 def draw_changes(plant, generator):
     """Slows the first station, so that no loop fills, and changes all queues."""
     mean = generator.randint(75, 150)

@@ -8,8 +8,8 @@ namespace twinwarp {
 
 void register_scenario_history_function(ApiContext& context);
 
-// Calls `done` with the overrides of `plant` at the committed `time`. Without a
-// window, only the time zone needs them, so that most requests need no query.
+// Calls `done` with the overrides of `plant` at the committed `time`. Without
+// `has_window`, only the time zone needs them, which rarely takes a query.
 void read_schedule_overrides(
     ApiContext& context, const Responder& responder,
     const plant::PlantDefinition& plant, Time time, bool has_window,

@@ -190,7 +190,12 @@ absl::StatusOr<ScenarioBody> split_scenario_body(std::string body) {
   if (const json id = object.value("plant_scenario", json());
       id.is_string() && parts.plant_file.empty())
     parts.plant_scenario = id;
-  parts.has_window = object.contains("window") || object.contains("shift");
+  const bool includes_baseline = object.value("baseline", json()) == true ||
+                                 object.contains("alternatives") ||
+                                 object.contains("sweep");
+  parts.needs_schedule =
+      object.contains("window") || object.contains("shift") ||
+      (includes_baseline && object.value("extension", json()).is_null());
   parts.request = std::move(body);
   return parts;
 }

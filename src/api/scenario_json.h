@@ -21,8 +21,8 @@ struct ScenarioBody {
   std::optional<Time> fork_time;
   // The ID of the scenario whose plant file is to be used, or empty.
   std::string plant_scenario;
-  // Whether it has "window" or "shift".
-  bool has_window = false;
+  // Whether it has "window" or "shift", or may get the default extension.
+  bool needs_schedule = false;
   // From the query; see ScenarioService::submit_scenario.
   std::string request_id;
 };

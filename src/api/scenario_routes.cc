@@ -151,7 +151,7 @@ void parse_scenario(const ScenarioApi& api, const Responder& responder,
   };
   const auto read_overrides = [=](const SharedPlantVersion& version) {
     read_schedule_overrides(api.context, responder, version->get_definition(),
-                            fork_time, body->has_window,
+                            fork_time, body->needs_schedule,
                             std::bind_front(parse_body, version));
   };
   load_plant_version(api.context, fork_time,
