@@ -155,9 +155,12 @@ void SequenceAssigner::merge_run(std::vector<Reading>& run,
                     std::span(run).first(
                         relation == Relation::kDistinct ? 1 : run.size()));
   if (relation == Relation::kCopy || !may_return(run.front())) {
-    const auto match = std::ranges::find_end(stored_run, run, {},
-                                             &Reading::value, &Reading::value);
-    if (!match.empty()) index = match.begin() - stored_run.begin();
+    const auto match =
+        std::find_end(stored_run.begin(), stored_run.end(), run.begin(),
+                      run.end(), [](const Reading& left, const Reading& right) {
+                        return left.value == right.value;
+                      });
+    if (match != stored_run.end()) index = match - stored_run.begin();
   }
   for (Reading& reading : run) {
     if (index == stored_run.size()) {
