@@ -6,5 +6,4 @@
 - **Fix.** The register has each watermark that is over 1 s ahead. A first watermark is written with the registration.
 - **Test.** `HoldFaultTest.AFutureWatermarkSurvivesARestartOfAllNodes`.
 - **Cost.** Up to two writes of the control state a second while some source is ahead; not measured. A new field, with a default.
-- **Limit.** A later watermark is written up to 500 ms after its response. It is lost if both its node and the coordinator fail in that time.
   Writing before the response would cost a source that is always ahead one register write for each request.

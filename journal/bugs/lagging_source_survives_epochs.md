@@ -6,4 +6,3 @@
 - **Fix.** An interruption of under 3 s excuses only the lag that it adds. It restarts the deadline once, until the source makes progress.
 - **Test.** `SourceTableTest.LaggingSourceExpiresDespiteFrequentEpochs`.
 - **Cost.** None known; not measured.
-- **Limit.** A new coordinator, or a longer interruption, still excuses all lag.

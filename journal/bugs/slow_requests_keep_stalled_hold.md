@@ -8,4 +8,3 @@
 - **Test.** `SourceTableTest.SlowRequestsDoNotKeepTheHoldOfAConstantWatermark`.
 - **Cost.** A source whose slow requests succeed for over `max_hold` + 5.6 s without a higher watermark now expires.
 - **Rejected.** Excusing only requests that advance: a source with one request at a time waits just as long for the others.
-- **Limit.** A watermark that advances a little with each slow request cannot be told from a slow cluster, and holds.

@@ -227,7 +227,8 @@ void ReadingAdmission::submit_request(IngestRequest request,
     DisorderedRequest disordered{*request.max_disorder, request.readings,
                                  request.heartbeat_time};
     if (request.readings.empty() && request.refusals.empty()) {
-      disordered.arrival_time = service_.get_earliest_arrival_time();
+      disordered.arrival_time =
+          service_.get_earliest_arrival_time() - request.age;
     }
     submission->derived_watermark =
         derive_watermark(disordered, *now, service_.get_genesis());

@@ -36,6 +36,8 @@ struct IngestRequest {
   std::optional<Duration> max_disorder;
   // The timestamp of a heartbeat, which then replaces the newest reading's.
   std::optional<Time> heartbeat_time;
+  // The time since the request's headers arrived.
+  Duration age = 0;
   ResendOptions resend_options;
   // As in IngestBatch.
   std::optional<pb::RequestIdentity> identity;

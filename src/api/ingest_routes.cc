@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <chrono>
 
 #include "api/readings_parser.h"
 #include "api/routes.h"
@@ -45,18 +46,21 @@ absl::Status post_readings(ApiContext& context, HttpRequest& request,
     }
   }
   const auto plant = context.get_plant();
-  const auto submit_request =
-      [&context, responder, plant,
-       is_holding = flow.has_value()](absl::StatusOr<IngestRequest> parsed) {
-        if (absl::IsResourceExhausted(parsed.status())) {
-          return responder.send_response(create_error_response(
-              413, "too_large", std::string(parsed.status().message())));
-        }
-        if (!parsed.ok()) return responder.send_error(parsed.status());
-        parsed->is_holding = is_holding;
-        parsed->plant = plant;
-        context.admission.handle_request(*std::move(parsed), responder);
-      };
+  const auto submit_request = [&context, responder, plant,
+                               is_holding = flow.has_value(),
+                               header_time = request.header_time](
+                                  absl::StatusOr<IngestRequest> parsed) {
+    if (absl::IsResourceExhausted(parsed.status())) {
+      return responder.send_response(create_error_response(
+          413, "too_large", std::string(parsed.status().message())));
+    }
+    if (!parsed.ok()) return responder.send_error(parsed.status());
+    parsed->is_holding = is_holding;
+    parsed->age = (std::chrono::steady_clock::now() - header_time) /
+                  std::chrono::nanoseconds(1);
+    parsed->plant = plant;
+    context.admission.handle_request(*std::move(parsed), responder);
+  };
   if (request.body.size() <= kMaxInlineBodyBytes) {
     auto parsed =
         decode_request(request.body, encoding, kMaxInlineBodyBytes, *plant);

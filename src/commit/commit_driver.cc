@@ -90,17 +90,18 @@ void CommitDriver::advance_round() {
   pacing_end_time_ =
       std::min(pacing_end_time_, now + context_.get_settings().lateness());
   if (advance_bulk_steps()) return;
-  const Time target = std::min(get_target_time(), commit_time_ + kMaxCloseStep);
+  const Duration max_backlog =
+      kSlowBacklog + context_.get_settings().round_interval();
+  const Time target = std::min(
+      get_target_time(),
+      commit_time_ + std::max(kMaxCloseStep, max_backlog + kSlowBacklog));
   const bool may_repeat =
       waves_.empty() && (failed_wave_count_ < kUnpacedWaveCount ||
                          now - wave_start_time_ >= kWavePause);
   // An engine at its memory budget advances only a little with each wave, so
   // round_interval would limit how fast it catches up. Overlapping waves would
   // always find messages in flight.
-  const bool is_catching_up =
-      target - final_time_ >
-      std::min(kSlowBacklog + context_.get_settings().round_interval(),
-               kMaxCloseStep - kSlowBacklog);
+  const bool is_catching_up = target - final_time_ > max_backlog;
   if (!is_catching_up) use_grants(target);
   if (is_catching_up
           ? may_repeat

@@ -3,17 +3,22 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 #include <vector>
 
 namespace twinwarp {
 namespace {
 
-// A watermark that is less far beyond wall-clock, or beyond the stored one, is
-// not written, because a new coordinator starts max_hold afresh.
-constexpr Duration kMinStoredLead = kSecond;
-// Bounds the writes for sources whose watermarks are always in the future.
-constexpr Duration kWatermarkWriteInterval = 500 * kMillisecond;
+constexpr Duration kLagCheckInterval = 50 * kMillisecond;
+// Bounds the writes while many sources lag.
+constexpr Duration kLagWriteInterval = 500 * kMillisecond;
+
+int count_silent_holders(const pb::HoldLags& lags) {
+  return static_cast<int>(std::ranges::count_if(
+      lags.entries(),
+      [](const auto& entry) { return entry.silent_duration() > 0; }));
+}
 
 // These two keep the sources sorted, and move only pointers: thousands of
 // sources may register or close at once.
@@ -32,6 +37,16 @@ void erase_source(const std::string& source, pb::ControlState& state) {
       std::equal_range(sources.begin(), sources.end(), source);
   sources.erase(begin, end);
   state.set_source_version(state.source_version() + 1);
+}
+
+void erase_lags_of_ended_holds(pb::ControlState& state) {
+  auto& entries = *state.mutable_hold_lags()->mutable_entries();
+  const auto has_ended = [&state](const pb::HoldLags::Entry& entry) {
+    return !std::binary_search(state.sources().begin(), state.sources().end(),
+                               entry.source());
+  };
+  entries.erase(std::remove_if(entries.begin(), entries.end(), has_ended),
+                entries.end());
 }
 
 // Keeps the newest kMaxNonHolderCount, of those from `oldest_time` on.
@@ -55,6 +70,8 @@ void HoldManager::start_epoch() {
         {state.hold_versions(index), state.future_watermarks(index)},
         proposer_.get_commit_time(), context_.get_running_time());
   }
+  sources_.restore_lags(state.hold_lags(), proposer_.get_ballot(),
+                        clock_.get_bounded_time(), context_.get_running_time());
   sources_.reset_sources(
       {state.sources().begin(), state.sources().end()},
       {state.lost_sources().begin(), state.lost_sources().end()},
@@ -74,6 +91,7 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
   const auto& holders = proposer_.get_state().sources();
   const Time now = context_.get_running_time();
   std::vector<std::string> added_sources;
+  bool has_future_watermark = false;
   for (const pb::HoldRequest::Entry& entry : request.entries()) {
     const std::string& source = entry.source();
     if (std::binary_search(holders.begin(), holders.end(), source)) {
@@ -83,8 +101,13 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
         continue;
       }
       // The hold must not expire before the request's report arrives.
-      sources_.record_report(source, {.wait_duration = kUndecidedWaitDuration},
-                             now);
+      SourceReport report{.wait_duration = kUndecidedWaitDuration,
+                          .source_version = result.source_version()};
+      if (entry.decided_time() > clock_.get_bounded_time()) {
+        report.watermark = entry.decided_time();
+        has_future_watermark = true;
+      }
+      sources_.record_report(source, report, now);
       continue;
     }
     if (refuse_closed_source(entry, result)) continue;
@@ -102,7 +125,8 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
     }
   }
   const auto done = [reply = std::move(reply), result] { reply(result); };
-  if (added_sources.empty()) return proposer_.confirm_leadership(done);
+  if (added_sources.empty() && !has_future_watermark)
+    return proposer_.confirm_leadership(done);
   write_sources(
       [&](pb::ControlState& state) {
         for (const std::string& source : added_sources) {
@@ -181,31 +205,33 @@ void HoldManager::apply_pending_closes() {
       std::move(finish_closes));
 }
 
-// A source may be silent until its watermark is due, so a new coordinator would
-// not learn that from the source.
-void HoldManager::store_future_watermarks() {
-  if (context_.get_running_time() < next_watermark_write_time_) return;
-  const Time now = clock_.get_bounded_time();
-  const auto& stored = proposer_.get_state().future_watermarks();
-  const std::vector<SourceTable::StoredHold> holds =
-      sources_.list_stored_holds(now);
-  bool has_advanced = false;
-  for (int index = 0; index < std::ssize(holds); ++index) {
-    const Time stored_time = index < stored.size() ? stored[index] : 0;
-    has_advanced |= holds[index].future_watermark >
-                    std::max(stored_time, now) + kMinStoredLead;
+void HoldManager::store_lags() {
+  if (context_.get_running_time() < next_lag_check_time_) return;
+  next_lag_check_time_ = context_.get_running_time() + kLagCheckInterval;
+  const pb::HoldLags& stored = proposer_.get_state().hold_lags();
+  pb::HoldLags lags = sources_.list_lags();
+  if (std::ranges::equal(lags.entries(), stored.entries(), {},
+                         &pb::HoldLags::Entry::SerializeAsString,
+                         &pb::HoldLags::Entry::SerializeAsString)) {
+    return;
   }
-  next_watermark_write_time_ =
-      context_.get_running_time() +
-      kWatermarkWriteInterval / (has_advanced ? 1 : 10);
-  if (has_advanced) write_sources([](pb::ControlState&) {}, [] {});
+  lags.set_epoch(proposer_.get_ballot());
+  lags.set_time(clock_.get_bounded_time());
+  // The next coordinator must not continue a silence that has ended.
+  if (std::abs(lags.time() - stored.time()) < kLagWriteInterval &&
+      count_silent_holders(lags) >= count_silent_holders(stored)) {
+    return;
+  }
+  proposer_.write_state(
+      [&lags](pb::ControlState& state) { *state.mutable_hold_lags() = lags; },
+      [] {});
 }
 
 void HoldManager::supervise_sources(bool is_commit_stalled) {
   proposer_.set_lowest_watermark(
       std::min(sources_.find_lowest_watermark(), clock_.get_bounded_time()));
   apply_pending_closes();
-  store_future_watermarks();
+  store_lags();
   if (const auto stepped = clock_.get_stepped_time();
       stepped && sources_.confirms_clock_step(*stepped)) {
     clock_.accept_step();
@@ -270,6 +296,7 @@ void HoldManager::write_sources(
           state.add_future_watermarks(hold.future_watermark);
         }
         TWINWARP_CHECK(state.hold_versions_size() == state.sources_size());
+        erase_lags_of_ended_holds(state);
         // A watermark from before this time is no longer current.
         erase_old_closes(
             now - kDelayedRequestLifetime - context_.get_settings().max_ahead(),

@@ -27,7 +27,8 @@ class HoldManager {
   // Loads the sources from the register, at the activation of the epoch.
   void start_epoch();
 
-  // A new holder starts at `commit_time`, or at its entry's decided_time.
+  // A new holder starts at `commit_time`, or at its entry's decided_time. One
+  // that is in the future is durable before `reply`.
   void hold_sources(const pb::HoldRequest& request, Time commit_time,
                     Callback<pb::HoldReply> reply);
   // Calls `done` once the register does not list `source`.
@@ -48,7 +49,7 @@ class HoldManager {
                             pb::HoldReply& reply) const;
   bool may_precede_close(const pb::HoldRequest::Entry& entry) const;
   void apply_pending_closes();
-  void store_future_watermarks();
+  void store_lags();
   void write_sources(absl::FunctionRef<void(pb::ControlState&)> update_holders,
                      std::function<void()> done);
 
@@ -58,7 +59,7 @@ class HoldManager {
   SourceTable& sources_;
   std::vector<std::pair<std::string, std::function<void()>>> pending_closes_;
   Time next_close_time_ = kMinTime;
-  Time next_watermark_write_time_ = kMinTime;
+  Time next_lag_check_time_ = kMinTime;
 };
 
 }  // namespace twinwarp

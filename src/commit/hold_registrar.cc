@@ -51,13 +51,15 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
         "node {} does not know the cluster's time yet", context_.get_index())));
   }
   if (!is_current(entry.watermark())) return done(get_source_version());
-  if (is_hold_known(source)) {
+  if (is_hold_known(source) &&
+      !must_store_watermark(source, entry.decided_time())) {
     record_renewal(source);
     return done(get_source_version());
   }
   const auto pending =
       std::make_shared<Callback<std::uint64_t>>(std::move(done));
-  const auto handle_reply = [this, source, pending](
+  const auto handle_reply = [this, source, pending,
+                             decided_time = entry.decided_time()](
                                 const absl::StatusOr<pb::HoldReply>& reply) {
     const Callback<std::uint64_t> done = std::exchange(*pending, nullptr);
     if (!done) return;
@@ -80,6 +82,7 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
         std::max(replied_source_version_, reply->source_version());
     if (reply->source_version() >= view_.source_version) {
       view_.holders.insert(source);
+      renewals_[source].stored_watermark = decided_time;
       record_renewal(source);
     }
     done(reply->source_version());
@@ -98,16 +101,16 @@ void HoldRegistrar::start_epoch() {
 }
 
 bool HoldRegistrar::is_hold_known(const std::string& source) const {
-  const auto renewal = renewal_times_.find(source);
-  return view_.holders.contains(source) && renewal != renewal_times_.end() &&
-         context_.clock.get_monotonic_time() - renewal->second <
+  const auto renewal = renewals_.find(source);
+  return view_.holders.contains(source) && renewal != renewals_.end() &&
+         context_.clock.get_monotonic_time() - renewal->second.monotonic_time <
              get_max_hold(context_.get_settings(), source) / 2;
 }
 
 void HoldRegistrar::record_renewal(const std::string& source) {
-  renewal_times_[source] = context_.clock.get_monotonic_time();
-  if (renewal_times_.size() <= 2 * view_.holders.size()) return;
-  std::erase_if(renewal_times_, [this](const auto& renewal) {
+  renewals_[source].monotonic_time = context_.clock.get_monotonic_time();
+  if (renewals_.size() <= 2 * view_.holders.size()) return;
+  std::erase_if(renewals_, [this](const auto& renewal) {
     return !view_.holders.contains(renewal.first);
   });
 }
@@ -120,6 +123,17 @@ bool HoldRegistrar::is_current(Time watermark) const {
   const Time now = clock_.get_time();
   return watermark >= now - clock_.get_unconfirmed_lead() - kCurrentSourceLag &&
          !is_too_far_ahead(watermark, now, context_.get_settings());
+}
+
+bool HoldRegistrar::must_store_watermark(const std::string& source,
+                                         Time watermark) const {
+  // A smaller advance may be lost, because a new coordinator starts max_hold
+  // afresh. This bounds the writes for a source that is always in the future.
+  constexpr Duration kMinStoredLead = kSecond;
+  Time known_time = clock_.get_time();
+  if (const auto renewal = renewals_.find(source); renewal != renewals_.end())
+    known_time = std::max(known_time, renewal->second.stored_watermark);
+  return is_current(watermark) && watermark > known_time + kMinStoredLead;
 }
 
 void HoldRegistrar::send_request() {

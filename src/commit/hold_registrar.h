@@ -32,6 +32,10 @@ class HoldRegistrar {
 
   // Whether `watermark` is close enough to wall-clock to start a hold.
   bool is_current(Time watermark) const;
+  // Whether `watermark` must reach the register, as an entry's decided_time,
+  // before it is acknowledged. The source may be silent until then, so a new
+  // coordinator would not learn it from the source.
+  bool must_store_watermark(const std::string& source, Time watermark) const;
 
   // Gives up on the request to the last epoch's parent.
   void start_epoch();
@@ -41,6 +45,13 @@ class HoldRegistrar {
   struct Holds {
     std::vector<pb::HoldRequest::Entry> entries;
     std::vector<Callback<pb::HoldReply>> waiters;
+  };
+
+  struct Renewal {
+    // The monotonic time of the holder's last current watermark at this node.
+    Time monotonic_time = 0;
+    // The decided_time of the last entry that the coordinator has answered.
+    Time stored_watermark = kMinTime;
   };
 
   // Whether `source` holds, and cannot have expired without this node's
@@ -54,8 +65,7 @@ class HoldRegistrar {
   const NodeContext& context_;
   ClusterView& view_;
   const ClusterClock& clock_;
-  // The monotonic time of each holder's last current watermark at this node.
-  std::map<std::string, Time> renewal_times_;
+  std::map<std::string, Renewal> renewals_;
   // The highest of this epoch's replies, which may overtake the waves.
   std::uint64_t replied_source_version_ = 0;
   // One request is outstanding at a time.

@@ -19,6 +19,10 @@ struct SourceReport {
   void merge_report(const SourceReport& other) {
     watermark = std::max(watermark, other.watermark);
     clock_time = std::max(clock_time, other.clock_time);
+    if (other.reading_time) {
+      reading_time =
+          std::min(reading_time.value_or(kMaxTime), *other.reading_time);
+    }
     wait_duration = std::max(wait_duration, other.wait_duration);
     is_unregistered |= other.is_unregistered;
     source_version = other.source_version;
@@ -29,6 +33,9 @@ struct SourceReport {
   // The newest timestamp in the request. Unlike a derived watermark, it depends
   // only on the source's clock.
   std::optional<Time> clock_time;
+  // The oldest timestamp of a reading that is no duplicate, or kMaxTime. If
+  // empty, `clock_time` is the timestamp of a reading or of a heartbeat.
+  std::optional<Time> reading_time;
   // For this long from now, the source waits for the cluster.
   Duration wait_duration = 0;
   // The request was too far from wall-clock to make the source a holder.
@@ -41,6 +48,7 @@ inline void pack_source_report(const SourceReport& report,
                                pb::Watermarks::Entry& entry) {
   if (report.watermark) entry.set_time(*report.watermark);
   if (report.clock_time) entry.set_clock_time(*report.clock_time);
+  if (report.reading_time) entry.set_reading_time(*report.reading_time);
   entry.set_wait_duration(report.wait_duration);
   entry.set_is_unregistered(report.is_unregistered);
   entry.set_source_version(report.source_version);
@@ -52,6 +60,7 @@ inline SourceReport unpack_source_report(const pb::Watermarks::Entry& entry) {
                       .source_version = entry.source_version()};
   if (entry.has_time()) report.watermark = entry.time();
   if (entry.has_clock_time()) report.clock_time = entry.clock_time();
+  if (entry.has_reading_time()) report.reading_time = entry.reading_time();
   return report;
 }
 

@@ -24,6 +24,12 @@ constexpr Duration kMinimumProgress = 100 * kMillisecond;
 // How long successful requests can keep a source from advancing: one that has
 // its old watermark, and the next one.
 constexpr Duration kMaxWaitWithoutAdvance = 2 * kRequestTimeout;
+// A reading that is older at its report was not current when it was sent.
+constexpr Duration kMinBacklogAge = kCurrentSourceLag + kRequestTimeout;
+
+Duration truncate_to_seconds(Duration duration) {
+  return duration / kSecond * kSecond;
+}
 
 // Returns whether `watermark` is new.
 bool add_recent_watermark(Time watermark, std::vector<Time>& watermarks) {
@@ -109,6 +115,48 @@ std::vector<SourceTable::StoredHold> SourceTable::list_stored_holds(
     holds.push_back({holder.version, is_future ? holder.watermark : 0});
   }
   return holds;
+}
+
+void SourceTable::restore_lags(const pb::HoldLags& lags, std::uint64_t epoch,
+                               Time now, Time running_time) {
+  if (lags.epoch() <= std::exchange(epoch_, epoch)) return;
+  std::map<std::string, pb::HoldLags::Entry> entries;
+  for (const auto& entry : lags.entries()) entries[entry.source()] = entry;
+  for (auto& [name, holder] : holders_) {
+    const pb::HoldLags::Entry& entry = entries[name];
+    holder.evaluation_time =
+        running_time - std::max<Duration>(now - lags.time(), 0);
+    holder.own_lag = entry.own_lag();
+    holder.advance_time = holder.own_time - entry.silent_duration();
+    holder.is_silent_since_epoch_start = entry.silent_duration() > 0;
+    holder.is_catch_up_restarted = entry.is_catch_up_restarted();
+    holder.catch_up.reset();
+    if (entry.has_catch_up_duration()) {
+      holder.catch_up = {entry.own_lag(),
+                         holder.own_time + entry.catch_up_duration()};
+    }
+  }
+}
+
+pb::HoldLags SourceTable::list_lags() const {
+  pb::HoldLags lags;
+  for (const auto& [name, holder] : holders_) {
+    const Duration silent_duration =
+        holder.is_silent_since_epoch_start
+            ? truncate_to_seconds(holder.own_time - holder.advance_time)
+            : 0;
+    if (holder.own_lag <= kCurrentSourceLag && silent_duration == 0) continue;
+    pb::HoldLags::Entry& entry = *lags.add_entries();
+    entry.set_source(name);
+    entry.set_own_lag(truncate_to_seconds(holder.own_lag));
+    entry.set_silent_duration(silent_duration);
+    entry.set_is_catch_up_restarted(holder.is_catch_up_restarted);
+    if (holder.catch_up) {
+      entry.set_catch_up_duration(truncate_to_seconds(
+          holder.catch_up->deadline - holder.own_time + kSecond - 1));
+    }
+  }
+  return lags;
 }
 
 std::vector<Time> SourceTable::list_current_watermarks(
@@ -214,29 +262,36 @@ void SourceTable::record_report(const std::string& source,
   if (report.wait_duration > kUndecidedWaitDuration) {
     holder.retry_end_time = holder.wait_end_time;
   }
-  if (report.source_version < holder.version ||
-      (!report.watermark && !report.clock_time)) {
-    return;
-  }
+  if (report.source_version < holder.version) return;
+  const Time reading_time =
+      report.reading_time.value_or(report.clock_time.value_or(kMaxTime));
+  holder.reading_time = std::min(holder.reading_time, reading_time);
+  if (!report.watermark && !report.clock_time) return;
   const bool may_be_copy =
       report.watermark &&
       !add_recent_watermark(*report.watermark, holder.recent_watermarks) &&
       *report.watermark <= holder.watermark &&
       *report.watermark >= holder.watermark - kDelayedRequestLifetime;
   holder.clock_time = report.clock_time;
-  // A source that allows for more disorder lowers its watermarks, but they stay
-  // current.
+  // A small step back is harmless while the watermarks stay current.
   const Duration tolerance = report.is_unregistered ? 0 : kCurrentSourceLag;
   if (report.clock_time && holder.has_reported &&
       *report.clock_time < holder.watermark - tolerance) {
+    // A source with a larger disorder keeps its earlier watermarks, and stays
+    // within the lag that a hold allows.
+    const bool is_clock_step =
+        reading_time <= holder.watermark ||
+        *report.clock_time < holder.watermark - kCurrentSourceLag -
+                                 get_max_hold(settings_, source);
     return detect_regression(holder, *report.clock_time, may_be_copy,
-                             running_time);
+                             is_clock_step, running_time);
   }
   // A clock with aligned timestamps repeats its watermarks after a step back.
   // Unlike a series of delayed copies, its series continues with new ones.
   if (holder.regression && holder.regression->is_sustained &&
       report.clock_time && report.is_unregistered) {
-    detect_regression(holder, *report.clock_time, may_be_copy, running_time);
+    detect_regression(holder, *report.clock_time, may_be_copy, false,
+                      running_time);
     if (holder.regression && !holder.regression->is_sustained)
       holder.regression.reset();
   } else {
@@ -245,6 +300,8 @@ void SourceTable::record_report(const std::string& source,
   if (report.watermark && *report.watermark >= holder.watermark) {
     holder.has_advanced |= *report.watermark > holder.watermark;
     holder.has_reported = true;
+    holder.wait_without_advance -= std::min(
+        holder.wait_without_advance, *report.watermark - holder.watermark);
     set_watermark(*found, *report.watermark);
   }
 }
@@ -346,9 +403,6 @@ std::vector<pb::SourceStatus> SourceTable::get_statuses(Time now) const {
 }
 
 void SourceTable::restart_hold(Holder& holder, Time running_time) {
-  // Frequent short interruptions must not excuse the source's own lag.
-  if (running_time - holder.evaluation_time >= kClientRetryDuration)
-    holder.own_lag = 0;
   holder.evaluation_time = running_time;
   holder.advance_time = holder.own_time;
   holder.wait_without_advance = 0;
@@ -373,7 +427,8 @@ void SourceTable::resume_hold(Holder& holder, Time running_time) {
 // timestamps in any order. A clock that stepped back produces a series that
 // advances in real time below the watermark.
 void SourceTable::detect_regression(Holder& holder, Time clock_time,
-                                    bool may_be_copy, Time running_time) {
+                                    bool may_be_copy, bool is_clock_step,
+                                    Time running_time) {
   const Duration offset = clock_time - running_time;
   std::optional<Regression>& series = holder.regression;
   if (!series || clock_time <= series->last_clock_time ||
@@ -381,6 +436,7 @@ void SourceTable::detect_regression(Holder& holder, Time clock_time,
     series = {.start_time = running_time, .offset = offset};
   }
   series->last_clock_time = clock_time;
+  series->is_clock_step |= is_clock_step;
   if (series->count == 0 ||
       running_time - series->count_time >= kBurstDuration) {
     ++series->count;
@@ -390,8 +446,8 @@ void SourceTable::detect_regression(Holder& holder, Time clock_time,
   series->is_sustained =
       series->count >= kRegressionCount &&
       running_time - series->start_time >= kRegressionDuration;
-  holder.has_clock_regressed =
-      series->is_sustained && series->original_count >= kRegressionCount;
+  holder.has_clock_regressed = series->is_sustained && series->is_clock_step &&
+                               series->original_count >= kRegressionCount;
 }
 
 Duration SourceTable::take_wait_duration(Holder& holder,
@@ -423,13 +479,17 @@ bool SourceTable::evaluate_hold(Holder& holder, Duration max_hold, Time now,
       is_overloaded_ ? lag : std::min(holder.excused_lag + wait_duration, lag);
   holder.own_lag = lag - holder.excused_lag;
 
+  holder.has_sent_backlog |=
+      std::exchange(holder.reading_time, kMaxTime) < now - kMinBacklogAge;
   const bool has_advanced = std::exchange(holder.has_advanced, false);
   if ((!has_advanced && lag > kCurrentSourceLag) ||
       is_too_far_ahead(holder.watermark, now, settings_)) {
     return holder.own_time - holder.advance_time <= max_hold;
   }
   holder.advance_time = holder.own_time;
-  holder.wait_without_advance = 0;
+  // Slow requests limit the speed of a watermark only if it follows a backlog.
+  if (std::exchange(holder.has_sent_backlog, false) || lag <= kCurrentSourceLag)
+    holder.wait_without_advance = 0;
   holder.is_silent_since_epoch_start = false;
 
   const Duration own_lag = holder.own_lag;

@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "cluster/cluster.pb.h"
 #include "commit/source_report.h"
+#include "consensus/register.pb.h"
 
 namespace twinwarp {
 
@@ -60,6 +61,13 @@ class SourceTable {
                     Time commit_time, Time running_time);
   // Sorted by the holder's name.
   std::vector<StoredHold> list_stored_holds(Time now) const;
+  // Adopts `lags` if another coordinator has written them since this table's
+  // last epoch. Call it between restore_hold and reset_sources.
+  void restore_lags(const pb::HoldLags& lags, std::uint64_t epoch, Time now,
+                    Time running_time);
+  // Only the entries. Their durations are rounded to whole seconds in the
+  // source's favor, so that they change rarely.
+  pb::HoldLags list_lags() const;
   // The recent watermarks of a holder that could still start a hold.
   std::vector<Time> list_current_watermarks(const std::string& source,
                                             Time now) const;
@@ -134,6 +142,8 @@ class SourceTable {
     int original_count;
     // Whether the series is too long and regular to be a coincidence.
     bool is_sustained;
+    // Whether a larger disorder cannot explain the series.
+    bool is_clock_step;
   };
   // A holder that is too far behind must reduce `own_lag` before `deadline`,
   // which is a Holder::own_time.
@@ -155,6 +165,10 @@ class SourceTable {
     bool has_advanced = false;
     // Of the last request; empty if that had no timestamp.
     std::optional<Time> clock_time;
+    // The oldest SourceReport::reading_time since the last evaluation.
+    Time reading_time = kMaxTime;
+    // Whether it has sent old readings since its last advance.
+    bool has_sent_backlog = false;
     std::optional<Regression> regression;
     bool has_clock_regressed = false;
 
@@ -164,8 +178,9 @@ class SourceTable {
     Time wait_end_time = kMinTime;
     // The same, for failed requests only.
     Time retry_end_time = kMinTime;
-    // How long it has waited since it last advanced or was current, a request
-    // failed, or the cluster was interrupted.
+    // How much longer it has waited than its watermark has advanced, since it
+    // was current or advanced over a backlog, a request failed, or the cluster
+    // was interrupted.
     Duration wait_without_advance = 0;
     // The running time during which the source did not wait for the cluster.
     Duration own_time = 0;
@@ -201,7 +216,8 @@ class SourceTable {
   // Returns the part of the time since the last evaluation that is excused.
   Duration take_wait_duration(Holder& holder, Time running_time) const;
   static void detect_regression(Holder& holder, Time clock_time,
-                                bool may_be_copy, Time running_time);
+                                bool may_be_copy, bool is_clock_step,
+                                Time running_time);
   // Returns whether `holder` may go on holding.
   bool evaluate_hold(Holder& holder, Duration max_hold, Time now,
                      Time running_time) const;
@@ -212,6 +228,8 @@ class SourceTable {
 
   const pb::Settings& settings_;
   bool is_overloaded_ = false;
+  // That of the last restore_lags.
+  std::uint64_t epoch_ = 0;
   Holders holders_;
   // The limit and name of each entry of holders_.
   std::set<std::pair<Time, std::string_view>> limits_;

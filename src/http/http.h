@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -34,6 +35,9 @@ struct HttpRequest {
   Fields headers;
   // As sent: a Content-Encoding is left to the handler.
   std::string body;
+  // When the headers had arrived. The body may have taken much longer.
+  std::chrono::steady_clock::time_point header_time =
+      std::chrono::steady_clock::now();
   // Whether the client has closed the connection.
   std::function<bool()> is_cancelled = [] { return false; };
 };

@@ -273,19 +273,27 @@ void ReadingRouter::finish_submission(
         [this, submission] { finish_submission(submission); });
   }
   // The hold may have expired while the request waited for the cluster.
-  if (has_watermark(batch) && !view_.holders.contains(batch.source) &&
-      registrar_.is_current(submission->hold.watermark()) &&
+  if (const Time watermark = submission->hold.watermark();
+      has_watermark(batch) && registrar_.is_current(watermark) &&
+      (!view_.holders.contains(batch.source) ||
+       registrar_.must_store_watermark(batch.source, watermark)) &&
       !std::exchange(submission->is_registration_repeated, true)) {
+    submission->hold.set_decided_time(watermark);
     return start_submission(submission);
   }
   const SourceReport report{
       .watermark = batch.get_watermark(),
       .clock_time = batch.watermark ? batch.watermark
                                     : batch.derived_watermark.clock_time,
+      .reading_time = find_reading_time(*submission),
       .is_unregistered = submission->is_unregistered,
       .source_version = submission->source_version.value_or(0)};
   if (!batch.source.empty() && (report.watermark || report.clock_time)) {
     relay_.publish_report(batch.source, report);
+  } else if (batch.is_holding) {
+    relay_.publish_report(batch.source,
+                          {.reading_time = report.reading_time,
+                           .source_version = report.source_version});
   }
   if (has_watermark(batch) && !submission->is_watermark_forwarded) {
     grant_relay_.add_watermark(batch.source,
@@ -327,6 +335,19 @@ std::optional<Time> ReadingRouter::find_decided_time(
     }
   }
   return watermark;
+}
+
+std::optional<Time> ReadingRouter::find_reading_time(
+    const Submission& submission) {
+  const IngestBatch& batch = submission.batch;
+  const DerivedWatermark& derived = batch.derived_watermark;
+  if (!batch.watermark && derived.clock_time) return std::nullopt;
+  Time oldest_time = kMaxTime;
+  for (std::size_t index = 0; index < batch.readings.size(); ++index) {
+    if (submission.result.admissions[index] != Admission::kDuplicate)
+      oldest_time = std::min(oldest_time, batch.readings[index].time);
+  }
+  return oldest_time;
 }
 
 // Nodes that are cut off together respond to each other, but get no waves.

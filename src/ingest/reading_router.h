@@ -85,6 +85,8 @@ class ReadingRouter {
   void report_waiting(const Submission& submission, Duration wait_duration);
   // The watermark, but before the readings that are undecided.
   static std::optional<Time> find_decided_time(const Submission& submission);
+  // See SourceReport::reading_time.
+  static std::optional<Time> find_reading_time(const Submission& submission);
   // Whether a watermark reaches a coordinator well before the hold would
   // expire.
   bool can_deliver_watermark(const std::string& source) const;

@@ -42,6 +42,80 @@ TEST_F(HoldFaultTest, AFutureWatermarkSurvivesARestartOfAllNodes) {
   expect_hold(watermark);
 }
 
+TEST_F(HoldFaultTest, AFutureWatermarkIsDurableWhenItIsAcknowledged) {
+  for (const bool has_reading : {false, true}) {
+    ScriptedCluster& cluster = start_cluster();
+    ASSERT_TRUE(send_watermark(2, cluster.get_time() + 3 * kSecond).ok());
+    const Time watermark = cluster.get_time() + 25 * kSecond;
+    IngestBatch batch{.source = "gateway", .watermark = watermark};
+    if (has_reading) batch.readings = {{cluster.get_time() + 4 * kSecond, 1}};
+    ASSERT_TRUE(write_batch(2, batch).ok());
+    cluster.stop_nodes(cluster.list_nodes());
+    cluster.start_nodes(cluster.list_nodes());
+    cluster.run_for(25 * kSecond);
+    expect_hold(watermark);
+  }
+}
+
+TEST_F(HoldFaultTest, LowerWatermarksShowAWrongClockOnlyWithALateReading) {
+  constexpr Duration kDisorder = 6 * kSecond;
+  for (const Duration reading_age : {Duration{0}, kDisorder}) {
+    ScriptedCluster& cluster = start_cluster();
+    send_heartbeat();
+    for (int index = 1; index <= 100; ++index) {
+      cluster.run_for(100 * kMillisecond);
+      IngestBatch batch{.source = "gateway",
+                        .watermark = cluster.get_time() - kDisorder};
+      if (index == 30) batch.readings = {{cluster.get_time() - reading_age, 1}};
+      ASSERT_TRUE(write_batch(2, batch).ok());
+    }
+    EXPECT_EQ(read_source_state(), reading_age == 0 ? "behind" : "wrong_clock");
+  }
+}
+
+TEST_F(HoldFaultTest, SlowRequestsExcuseAGrowingLagOnlyWithABacklog) {
+  for (const bool has_backlog : {false, true}) {
+    ScriptedCluster& cluster = start_cluster();
+    Time watermark = send_heartbeat();
+    for (int index = 0; index < 150; ++index) {
+      watermark += kMillisecond;
+      cluster.get_network().cut_lane(1, 3, Lane::kLive);
+      const auto result = submit_batch(
+          1, {.source = "gateway",
+              .watermark = watermark,
+              .readings = {{has_backlog ? watermark : cluster.get_time(), 3}}});
+      cluster.run_for(220 * kMillisecond);
+      cluster.get_network().heal_links();
+      ASSERT_TRUE(cluster.wait_for_result(result).ok());
+    }
+    EXPECT_EQ(read_source_state(), has_backlog ? "behind" : "expired");
+  }
+}
+
+TEST_F(HoldFaultTest, AHoldExpiresDespiteFrequentChangesOfTheCoordinator) {
+  for (const bool is_silent : {false, true}) {
+    ScriptedCluster& cluster = start_cluster();
+    Time watermark = send_heartbeat();
+    for (int failover_count = 0; failover_count < 10; ++failover_count) {
+      const NodeIndex coordinator =
+          read_status(2).configuration().coordinator();
+      cluster.get_machine(coordinator).is_paused = true;
+      cluster.run_for(1500 * kMillisecond);
+      cluster.get_machine(coordinator).is_paused = false;
+      for (int index = 0; index < 20; ++index) {
+        if (!is_silent) {
+          ASSERT_TRUE(send_watermark((coordinator + 1) % 5, ++watermark).ok());
+        }
+        cluster.run_for(200 * kMillisecond);
+      }
+      ASSERT_NE(read_status(2).configuration().coordinator(), coordinator);
+      if (read_source_state() == "expired") break;
+    }
+    EXPECT_EQ(read_source_state(), "expired") << "is_silent=" << is_silent;
+    EXPECT_LT(cluster.get_time() - watermark, 40 * kSecond);
+  }
+}
+
 TEST_F(HoldFaultTest, AnEpochRepeatsNoWatermarkFromBeforeTheHold) {
   for (const Duration lead : {kHour, 50 * kSecond}) {
     ScriptedCluster& cluster = start_cluster();

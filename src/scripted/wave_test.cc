@@ -1,3 +1,5 @@
+#include <set>
+
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -155,6 +157,18 @@ TEST_F(RoundIntervalTest, TheLagStaysBoundedWithALongInterval) {
   ScriptedCluster& cluster = start_cluster(options);
   cluster.run_for(kMinute);
   EXPECT_GT(read_commit_point(0).value(), cluster.get_time() - 12 * kSecond);
+}
+
+TEST_F(RoundIntervalTest, CommitsAreHalfOfALongIntervalApart) {
+  ClusterOptions options;
+  options.settings.set_round_interval(12 * kSecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  std::set<Time> commit_points;
+  for (int second = 0; second < 60; ++second) {
+    commit_points.insert(read_commit_point(0).value());
+    cluster.run_for(kSecond);
+  }
+  EXPECT_LE(commit_points.size(), 11U);
 }
 
 }  // namespace

@@ -1,0 +1,11 @@
+# A heartbeat whose body was delayed released later readings
+
+- **Found by** a review of the promises about holds.
+- **Symptom.** The last byte of an empty batch with `max_disorder` came 3 s late, and the source's next reading was `too_late`.
+- **Cause.** The heartbeat counted from the end of its body.
+- **Fix.** It counts from the arrival of its headers.
+- **Test.** `test_delayed_heartbeats.py`.
+- **Cost.** One more read of the clock for each request; not measured.
+- **Limit.** A heartbeat without a timestamp whose headers are delayed too gives the node the same bytes at the same times as one
+  that was sent later. No rule can advance the watermark for one and not for the other. `max_disorder` must cover that delay, or
+  the heartbeat must have a `watermark`. [hold-expiry.md](../hold-expiry.md) has a rejected alternative.

@@ -1,0 +1,35 @@
+"""A heartbeat without a timestamp whose body arrives after its headers."""
+
+import contextlib
+import http.client
+import json
+import time
+from urllib.parse import urlsplit
+
+from local_cluster import wait_until
+
+HEARTBEAT = {"source": "gateway", "max_disorder": "500ms", "readings": []}
+DELAY_SECONDS = 8
+
+
+def test_a_heartbeat_counts_from_the_arrival_of_its_headers(start_cluster):
+    cluster = start_cluster("--max-hold", "60s", node_count=1)
+
+    def acquire_hold():
+        cluster.post_json("/v1/readings", HEARTBEAT)
+        sources = cluster.get_json("/v1/status")["sources"]
+        return any(source["holding"] for source in sources)
+
+    wait_until(acquire_hold)
+    body = json.dumps(HEARTBEAT).encode()
+    headers = {"Content-Type": "application/json", "Content-Length": str(len(body))}
+    connection = http.client.HTTPConnection(urlsplit(cluster.url).netloc, timeout=30)
+    with contextlib.closing(connection):
+        connection.request("POST", "/v1/readings", body[:-1], headers)
+        time.sleep(DELAY_SECONDS)
+        connection.send(body[-1:])
+        assert connection.getresponse().status == 200
+    time.sleep(0.5)
+    (source,) = cluster.get_json("/v1/status")["sources"]
+    assert source["holding"]
+    assert source["lag_seconds"] > DELAY_SECONDS / 2
