@@ -15,7 +15,6 @@ namespace twinwarp {
 // reply came within `timeout`.
 inline void send_bulk_ping(Messenger& messenger, PeerRoute route,
                            Duration timeout, std::function<void(bool)> done) {
-  constexpr std::size_t kJumboFrameBytes = 9000;
   pb::BulkPing ping;
   ping.set_padding(std::string(kJumboFrameBytes, '\0'));
   messenger.call_peer<pb::BulkPing>(

@@ -33,6 +33,7 @@ std::uint32_t Messenger::hash_type_name(const std::string& name) {
 void Messenger::handle_message(NodeIndex sender, Lane lane,
                                std::string_view message) {
   const auto envelope = parse_message<pb::Envelope>(message);
+  record_transfer({sender, lane}, message.size());
   for (const pb::Frame& frame : envelope.frames()) {
     if (frame.type() == kReplyType) {
       if (lane == Lane::kLive) unanswered_since_.erase(sender);
@@ -137,8 +138,9 @@ void Messenger::start_call(PeerRoute route, Lane lane, std::uint32_t type,
   }
   const Link link(route.first_hop, lane);
   const Time now = tasks_.get_running_time();
-  calls_.emplace_hint(calls_.end(), ++last_call_id_,
-                      PendingCall{link, now + timeout, std::move(done)});
+  calls_.emplace_hint(
+      calls_.end(), ++last_call_id_,
+      PendingCall{link, now + timeout, std::move(done), body.size()});
   if (lane == Lane::kLive) unanswered_since_.try_emplace(link.first, now);
   add_frame(link, type, last_call_id_, std::move(body));
 }
@@ -158,9 +160,15 @@ void Messenger::relay_call(Peer caller, Lane lane, const pb::Frame& frame) {
              });
 }
 
+void Messenger::record_transfer(Link link, std::size_t size) {
+  if (link.second == Lane::kBulk && size >= kJumboFrameBytes)
+    forget_bulk_failure(link.first);
+}
+
 void Messenger::finish_call(const pb::Frame& frame) {
   const auto call = calls_.extract(frame.call_id());
   if (call.empty()) return;
+  record_transfer(call.mapped().link, call.mapped().request_size);
   if (frame.error_code() == 0) {
     call.mapped().done(std::string_view(frame.body()));
   } else {
@@ -182,6 +190,10 @@ void Messenger::fail_calls(
     }
   }
   for (const PendingCall& call : failed) {
+    if (call.link.second == Lane::kBulk) {
+      bulk_failure_times_.try_emplace(call.link.first,
+                                      tasks_.get_running_time());
+    }
     call.done(absl::UnavailableError(
         fmt::format("node {} {}", call.link.first, reason)));
   }

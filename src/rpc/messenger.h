@@ -20,6 +20,8 @@ namespace twinwarp {
 // A connection that stays silent this long is replaced, because TCP would
 // otherwise retransmit with exponential backoff long after a partition ends.
 inline constexpr Duration kSilentLinkTimeout = 3 * kSecond;
+// A message of this size needs packets of the full MTU.
+inline constexpr std::size_t kJumboFrameBytes = 9000;
 
 struct Peer {
   NodeIndex index = 0;
@@ -120,6 +122,12 @@ class Messenger : public NetworkHandler {
     silent_link_timeout_ = timeout;
     network_.set_min_acknowledgement_timeout(timeout);
   }
+  // For each peer, the running time of the first failed call on Lane::kBulk
+  // since a message of kJumboFrameBytes last crossed that lane.
+  const std::map<NodeIndex, Time>& get_bulk_failure_times() const {
+    return bulk_failure_times_;
+  }
+  void forget_bulk_failure(NodeIndex peer) { bulk_failure_times_.erase(peer); }
   void expire_calls();
   // Closes the connections with `peer`, and handles that as a link failure.
   void reset_link(NodeIndex peer);
@@ -138,6 +146,7 @@ class Messenger : public NetworkHandler {
     Link link;
     Time deadline = 0;
     Callback<std::string_view> done;
+    std::size_t request_size = 0;
   };
 
   template <typename Message>
@@ -154,6 +163,7 @@ class Messenger : public NetworkHandler {
                   std::string body, Duration timeout,
                   Callback<std::string_view> done);
   void relay_call(Peer caller, Lane lane, const pb::Frame& frame);
+  void record_transfer(Link link, std::size_t size);
   void finish_call(const pb::Frame& frame);
   void fail_calls(const std::function<bool(const PendingCall&)>& matches,
                   std::string_view reason);
@@ -176,6 +186,7 @@ class Messenger : public NetworkHandler {
   // For each peer, the time of the first call on Lane::kLive since its last
   // reply.
   std::map<NodeIndex, Time> unanswered_since_;
+  std::map<NodeIndex, Time> bulk_failure_times_;
   Duration silent_link_timeout_ = kSilentLinkTimeout;
   std::map<Link, pb::Envelope> outbox_;
 };

@@ -1,3 +1,4 @@
+#include "membership/bulk_ping.h"
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -43,6 +44,19 @@ TEST_F(LinkFaultTest, ANodeThatCannotTransferATailIsEvictedUntilItCan) {
     cluster.get_network().heal_links();
     cluster.run_for(5 * kSecond);
     EXPECT_THAT(list_members(3, pb::Member::EVICTED), ElementsAre(5));
+  }
+}
+
+TEST_F(LinkFaultTest, AFailedBulkCallEvictsTheFaultyEndOfItsLink) {
+  for (const NodeIndex faulty_node : {2, 6}) {
+    ScriptedCluster& cluster = start_cluster({.node_count = 8});
+    cluster.run_for(5 * kSecond);
+    cut_bulk_lanes(faulty_node);
+    send_bulk_ping(cluster.get_service(6).get_messenger(), 2, kSecond,
+                   [](bool has_reply) { EXPECT_FALSE(has_reply); });
+    cluster.run_for(15 * kSecond);
+    expect_steady_progress(3);
+    EXPECT_THAT(list_members(3, pb::Member::EVICTED), ElementsAre(faulty_node));
   }
 }
 

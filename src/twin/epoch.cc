@@ -165,6 +165,7 @@ void Epoch::tick() {
   monitor_.tick(is_disk_full(context_.storage.get_space()) ||
                 state_.replicas.get_write_delay() > max_write_delay);
   if (!active_) return;
+  bulk_lanes_.tick(state_.view.flow.has_value());
   active_->load.tick();
   active_->admission.tick();
   active_->maintainer.tick(is_history_complete_);

@@ -8,6 +8,7 @@
 #include "commit/participant_machine.h"
 #include "commit/tree_reducer.h"
 #include "ingest/primary_admission.h"
+#include "membership/bulk_lane_monitor.h"
 #include "membership/load_meter.h"
 #include "membership/peer_monitor.h"
 #include "replication/history_maintainer.h"
@@ -98,6 +99,7 @@ class Epoch {
   const NodeStatistics initial_statistics_;
   ParticipantMachine machine_;
   PeerMonitor monitor_;
+  BulkLaneMonitor bulk_lanes_{context_, get_configuration(), monitor_};
   TreeReducer tree_;
   EventLinks links_;
 
