@@ -16,7 +16,7 @@ def test_a_heartbeat_counts_from_the_arrival_of_its_headers(start_cluster):
     cluster = start_cluster("--max-hold", "60s", node_count=1)
 
     def acquire_hold():
-        cluster.post_json("/v1/readings", HEARTBEAT)
+        cluster.send_until_decided("POST", "/v1/readings", HEARTBEAT)
         sources = cluster.get_json("/v1/status")["sources"]
         return any(source["holding"] for source in sources)
 

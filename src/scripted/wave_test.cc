@@ -161,14 +161,14 @@ TEST_F(RoundIntervalTest, TheLagStaysBoundedWithALongInterval) {
 
 TEST_F(RoundIntervalTest, CommitsAreHalfOfALongIntervalApart) {
   ClusterOptions options;
-  options.settings.set_round_interval(12 * kSecond);
+  options.settings.set_round_interval(10 * kSecond);
   ScriptedCluster& cluster = start_cluster(options);
   std::set<Time> commit_points;
   for (int second = 0; second < 60; ++second) {
     commit_points.insert(read_commit_point(0).value());
     cluster.run_for(kSecond);
   }
-  EXPECT_LE(commit_points.size(), 11U);
+  EXPECT_LE(commit_points.size(), 13U);
 }
 
 }  // namespace
