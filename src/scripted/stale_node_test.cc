@@ -1,3 +1,4 @@
+#include "cluster/revision.pb.h"
 #include "consensus/register.pb.h"
 #include "history/codec.h"
 #include "ingest/ingest.pb.h"

@@ -223,10 +223,13 @@ TEST_F(VoterTest, ADeclarationAppliesOnlyToTheGenerationThatItNames) {
 
 TEST_F(VoterTest, ADeclarationHasNoEffectAfterItsRequestHasEnded) {
   start_peers({1, 2}, false);
-  send_notice(4, read_generation());
+  const pb::Generation generation = read_generation();
+  send_notice(4, generation);
   cluster_.run_for(kRequestTimeout);
   start_peers({3}, false);
   EXPECT_FALSE(voter_->is_voting());
+  // Withdrawing a vote would have raised it.
+  EXPECT_EQ(read_generation().counter(), generation.counter());
 }
 
 TEST_F(VoterTest, StopsIfThreeDisksAreEmptyOrDeclaredLost) {

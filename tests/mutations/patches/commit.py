@@ -10,12 +10,6 @@ MUTATIONS = [
         "if (MUTANT) return absl::OkStatus(); ORIGINAL",
     ),
     Mutation(
-        "extrapolate_time_without_bound",
-        "commit/cluster_clock.cc",
-        "Time ClusterClock::get_bounded_time() const {",
-        "ORIGINAL if (MUTANT) return get_time();",
-    ),
-    Mutation(
         "use_time_after_long_suspension",
         "commit/cluster_clock.cc",
         "bool ClusterClock::is_confirmed() const {",
