@@ -18,7 +18,7 @@ from typing import Any
 from harness.client import SECOND, Client, Endpoints, get_time
 from harness.deployment import add_deployment_options, open_deployment
 from harness.feed import list_feed_arguments
-from local_cluster import BINARY, parse_time, wait_until
+from local_cluster import BINARY, parse_time, read_peak_memory_mib, wait_until
 
 _WINDOW_SECONDS = 10
 _LOST_STATES = ("expired", "wrong_clock")
@@ -148,6 +148,12 @@ def main() -> None:
                 for multiple in options.multiples
             ],
         }
+        if deployment.cluster:
+            # The samples miss short peaks.
+            report["high_water_mib"] = [
+                read_peak_memory_mib(node["process_group"])
+                for node in deployment.cluster.nodes
+            ]
     print(json.dumps(report))
 
 

@@ -110,6 +110,11 @@ def is_process_running(process_id: int) -> bool:
     return len(threads) > 1 or "State:\tZ" not in status
 
 
+def read_peak_memory_mib(process_id: int) -> int:
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) // 1024
+
+
 class LocalCluster:
     """A cluster under `directory`, run by `twinwarp cluster up`."""
 

@@ -103,6 +103,7 @@ def list_requests(plant, at):
         ("POST", "/v1/cluster", "", "", b""),
         ("POST", "/v1/series-claims", "", "", b""),
         ("PATCH", "/v1/settings", "", "", {"max_hold": "10m"}),
+        ("PUT", "/v1/backup", "", instant, None),
         ("PUT", "/v1/nodes/{index}/drain", "9", "", None),
         ("PUT", "/v1/nodes/{index}/lost", "9", "", None),
         ("DELETE", "/v1/nodes/{index}/drain", "3", "", None),

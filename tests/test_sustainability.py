@@ -1,5 +1,6 @@
 """Edits and live changes are checked with the parameters that will be in effect."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -93,3 +94,37 @@ def test_capacity_behind_an_unlimited_source_is_limited(cluster):
 
     assert response.status == 400
     assert b"200000 parts in zero time" in response.body
+
+
+@pytest.mark.parametrize("thread_count", [1, 2], ids=["sequential", "concurrent"])
+def test_only_one_of_an_edit_and_a_change_is_accepted(start_cluster, thread_count):
+    cluster = start_cluster(
+        "--forecast-horizon=0s", "--max-hold=5m", plant=create_plant()
+    )
+    hold = {"source": "gateway", "watermark": time.time_ns(), "readings": []}
+    assert post_until_decided(cluster, "/v1/readings", hold).status == 200
+    edited = create_plant("edited-1", travel_time="1ms")
+    # The hold keeps this time open, and the edit's switch follows it.
+    change = {
+        "time": time.time_ns(),
+        "changes": [{"object": "edited-0", "set": {"travel_time": "1ms"}}],
+    }
+    with ThreadPoolExecutor(thread_count) as pool:
+        responses = [
+            pool.submit(post_until_decided, cluster, "/v1/plant", edited, 1),
+            pool.submit(post_until_decided, cluster, "/v1/changes", change, 2),
+        ]
+    assert sorted(x.result().status for x in responses) == [200, 400]
+
+
+def test_uncommitted_change_is_checked_after_a_restart(start_cluster):
+    cluster = start_cluster("--forecast-horizon=0s", plant=create_plant())
+    assert (
+        set_parameters(cluster, "edited-0", 1, "50s", travel_time="1ms").status == 200
+    )
+    cluster.stop()
+    cluster.start()
+
+    assert (
+        set_parameters(cluster, "edited-1", 2, "50s", travel_time="1ms").status == 400
+    )

@@ -12,5 +12,10 @@ admitted beside another only if the budget has room.
 
 **Cost.** Large bodies are parsed by one thread; not measured.
 
-**Remaining.** The two worst peaks fell from 582 to 335 MiB and from 529 to 420 MiB, but three kinds stay at 340 to
-390 MiB (one run each). Parsing is not in the memory account, so with large tails a flood can still exceed the budget.
+**Second fix** (`bad_ingest_flood_exceeds_memory`). Three kinds of body still took 340 to 390 MiB. A body above 256 KiB is now
+parsed in slices of 128 KiB. Each quota for bodies is at most a third of the budget, and the messages for one request's invalid
+entries at most a sixteenth. With 64 MiB the script grows by 49 MiB. `test_flood_of_invalid_bodies_stays_within_the_budget`, with
+128 MiB, grows by 85 MiB instead of 293. `ReadingsParserTest.ParsesALargeBodyLikeASmallOne` compares both paths. The cost is
+one more pass over a large body; not measured.
+
+**Remaining.** Parsing is not in the memory account. Floods of line protocol were not measured again.

@@ -17,6 +17,8 @@
 
 namespace twinwarp {
 
+class PendingChanges;
+
 // What the routes of one TwinService share. Handlers and their callbacks may
 // capture it by reference: none of them runs after its destruction.
 struct ApiContext {
@@ -45,6 +47,8 @@ struct ApiContext {
   std::function<void(Time time, const PlantQuery& query,
                      Callback<PlantAnswer> done)>
       query_forecast;
+  // Set by add_change_routes.
+  std::shared_ptr<PendingChanges> pending_changes;
 };
 
 }  // namespace twinwarp

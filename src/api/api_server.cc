@@ -131,6 +131,7 @@ class ApiServer::Implementation : public RequestDispatcher {
         io_context(protocol_context),
         clock(protocol_clock),
         server(protocol_context, *this) {
+    server.limit_body_quotas(options.max_body_quota_bytes);
     add_static_routes(router);
     add_process_route("/healthz", Role::kPublic, [] {
       return create_json_response({{"alive", true}});

@@ -30,6 +30,8 @@ struct ApiServerOptions {
   // unset, no token is needed, `host` must be a loopback address, and requests
   // for other host names or from other origins are refused.
   std::function<std::optional<Role>(std::string_view token)> find_token_role;
+  // See HttpServer::limit_body_quotas.
+  std::size_t max_body_quota_bytes = SIZE_MAX;
 };
 
 // The HTTP API of one node process. All calls are on the protocol thread, which

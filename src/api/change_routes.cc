@@ -198,6 +198,7 @@ void submit_orders(ApiContext& context, const SharedPlantVersion& version,
 
 void add_change_routes(ApiContext& context) {
   const auto recent = std::make_shared<PendingChanges>();
+  context.pending_changes = recent;
   register_parameter_functions(context, recent);
   context.router.add_route(
       {.method = "POST",

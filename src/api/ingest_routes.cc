@@ -17,13 +17,14 @@ constexpr std::size_t kMaxInlineBodyBytes = 256 << 10;
 // Fails with kResourceExhausted if the decoded body exceeds `max_bytes`.
 absl::StatusOr<IngestRequest> decode_request(
     const std::string& body, std::string_view encoding, std::size_t max_bytes,
-    const plant::PlantDefinition& plant) {
-  if (encoding == "identity") return parse_readings_request(body, plant);
+    const plant::PlantDefinition& plant, std::size_t max_message_bytes) {
+  if (encoding == "identity")
+    return parse_readings_request(body, plant, max_message_bytes);
   TWINWARP_ASSIGN_OR_RETURN(const std::string text,
                             encoding == "zstd"
                                 ? inflate_zstd_bytes(body, max_bytes)
                                 : inflate_bytes(body, max_bytes));
-  return parse_readings_request(text, plant);
+  return parse_readings_request(text, plant, max_message_bytes);
 }
 
 absl::Status post_readings(ApiContext& context, HttpRequest& request,
@@ -61,17 +62,20 @@ absl::Status post_readings(ApiContext& context, HttpRequest& request,
     parsed->plant = plant;
     context.admission.handle_request(*std::move(parsed), responder);
   };
+  const std::size_t max_message_bytes =
+      context.service.get_memory_account().get_budget_bytes() / 16;
   if (request.body.size() <= kMaxInlineBodyBytes) {
-    auto parsed =
-        decode_request(request.body, encoding, kMaxInlineBodyBytes, *plant);
+    auto parsed = decode_request(request.body, encoding, kMaxInlineBodyBytes,
+                                 *plant, max_message_bytes);
     if (!absl::IsResourceExhausted(parsed.status())) {
       submit_request(std::move(parsed));
       return absl::OkStatus();
     }
   }
   context.ingest_workers.run_task(
-      [plant, body = std::move(request.body), encoding] {
-        return decode_request(body, encoding, kMaxIngestBodyBytes, *plant);
+      [plant, body = std::move(request.body), encoding, max_message_bytes] {
+        return decode_request(body, encoding, kMaxIngestBodyBytes, *plant,
+                              max_message_bytes);
       },
       submit_request);
   return absl::OkStatus();

@@ -34,15 +34,14 @@ std::string replace_number(const std::string& text) {
   return fmt::format(R"({{"{}":"{}"}})", kInexactNumberField, text);
 }
 
-// Returns the size of the string literal at the start of `text`.
+}  // namespace
+
 std::size_t find_literal_size(std::string_view text) {
   std::size_t size = 1;
   while (size < text.size() && text[size] != '"')
     size += text[size] == '\\' ? 2 : 1;
   return size + 1;
 }
-
-}  // namespace
 
 std::string replace_large_numbers(std::string_view text) {
   std::string result;

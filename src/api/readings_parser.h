@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "api/admission.h"
@@ -8,8 +9,10 @@
 namespace twinwarp {
 
 // Parses the body of POST /v1/readings. An invalid reading becomes a refusal;
-// any other error fails the request. Thread-safe.
+// any other error fails the request. The refusals' messages beyond a total of
+// `max_message_bytes` are omitted. Thread-safe.
 absl::StatusOr<IngestRequest> parse_readings_request(
-    const std::string& body, const plant::PlantDefinition& plant);
+    const std::string& body, const plant::PlantDefinition& plant,
+    std::size_t max_message_bytes = SIZE_MAX);
 
 }  // namespace twinwarp

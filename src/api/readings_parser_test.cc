@@ -7,6 +7,7 @@
 #include <cmath>
 #include <random>
 
+#include "absl/strings/str_replace.h"
 #include "api/test_plant.h"
 #include "client/reading_json.h"
 #include "http/limits.h"
@@ -55,6 +56,43 @@ TEST(ReadingsParserTest, PreservesEveryBitOfRandomDoubles) {
     ASSERT_TRUE(request.ok()) << body;
     ASSERT_EQ(request->readings.at(0).value, Value::from_number(number));
   }
+}
+
+// Whitespace makes the body large enough to be parsed in pieces.
+TEST(ReadingsParserTest, ParsesALargeBodyLikeASmallOne) {
+  const std::string valid_body =
+      R"({"source":"[\"",~"readings":[~{"sensor":"weld.body","time":1,)"
+      R"("value":"],\\"}~,~[[],{}]~,~1e400,~{"sensor":"weld.current",)"
+      R"("time":2,~"value":3}~],"watermark":5}~)";
+  const std::string padding(kMaxBodyBytes, ' ');
+  std::vector<std::string> bodies = {valid_body, R"({"readings":[~]})",
+                                     R"({"readings":[1,~]})"};
+  std::mt19937 random(1);
+  for (std::size_t index = 0; index < valid_body.size(); ++index) {
+    bodies.push_back(std::string(valid_body).erase(index, 1));
+    bodies.push_back(
+        std::string(valid_body).insert(index, 1, R"(,[]{}"\)"[random() % 7]));
+  }
+  for (const std::string& body : bodies) {
+    const auto expected = parse_body(absl::StrReplaceAll(body, {{"~", " "}}));
+    const auto actual = parse_body(absl::StrReplaceAll(body, {{"~", padding}}));
+    ASSERT_EQ(actual.status().code(), expected.status().code()) << body;
+    if (!expected.ok()) continue;
+    EXPECT_EQ(actual->source, expected->source);
+    EXPECT_EQ(actual->watermark, expected->watermark);
+    EXPECT_EQ(actual->readings, expected->readings);
+    EXPECT_EQ(actual->indexes, expected->indexes);
+    EXPECT_EQ(actual->refusals.size(), expected->refusals.size());
+  }
+}
+
+TEST(ReadingsParserTest, AnOversizedEntryIsRefusedAlone) {
+  const auto request = parse_body(fmt::format(
+      R"({{"readings":[[{}],{{"sensor":"weld.current","time":2,"value":3}}]}})",
+      fmt::join(std::vector<int>(kMaxBodyBytes), ",")));
+  ASSERT_TRUE(request.ok()) << request.status();
+  EXPECT_THAT(request->indexes, ElementsAre(1));
+  EXPECT_EQ(request->refusals.size(), 1);
 }
 
 TEST(ReadingsParserTest, AcceptsIntegersBeyond64BitsThatSpellADouble) {

@@ -45,6 +45,8 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
 
  private:
   void query_parameters() {
+    if (!options_.is_dry_run)
+      announcement_ = context_.pending_changes->announce_edit();
     query_live_parameters(
         context_,
         responder_.on_result<LiveParameters>(std::bind_front(
@@ -125,6 +127,7 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
   std::string text_;
   const Responder responder_;
   Quota::Reservation reservation_;
+  Quota::Reservation announcement_;
   RevisionId parent_id_ = 0;
   std::vector<std::uint32_t> used_spares_;
   absl::Status status_;

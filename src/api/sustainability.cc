@@ -84,6 +84,7 @@ std::vector<Reading> merge_pending_changes(const LiveParameters& live,
   for (const std::vector<std::string>& results : live.pending_changes) {
     for (std::string_view bytes : results) {
       if (bytes.empty()) continue;
+      consume_record<std::size_t>(bytes);
       add_changes(consume_sized_bytes(bytes));
       if (includes_announced) add_changes(bytes);
     }
@@ -92,6 +93,14 @@ std::vector<Reading> merge_pending_changes(const LiveParameters& live,
   // A repeated request is applied once.
   changes.erase(std::unique(changes.begin(), changes.end()), changes.end());
   return changes;
+}
+
+bool has_announced_edit(const LiveParameters& live) {
+  return std::ranges::any_of(live.pending_changes, [](const auto& results) {
+    return std::ranges::any_of(results, [](std::string_view bytes) {
+      return !bytes.empty() && consume_record<std::size_t>(bytes) > 0;
+    });
+  });
 }
 
 // Skips the instants before `own_changes` first make an object faster.
@@ -123,12 +132,27 @@ absl::Status check_timeline(const LiveParameters& live,
           "changes speed objects up at more than {} different times",
           kMaxRateCheckCount));
     }
+    if (is_own_faster && includes_announced && has_announced_edit(live))
+      return absl::UnavailableError(
+          "an edit of the plant, its rate is unknown");
     has_effect |= is_own_faster;
     if (!is_faster || !has_effect) continue;
     TWINWARP_RETURN_IF_ERROR(
         plant::check_event_rate(plant, overrides, live.node_count));
   }
   return absl::OkStatus();
+}
+
+// A change before an uncommitted edit stays in effect after it.
+absl::Status check_revisions(const LiveParameters& live,
+                             const plant::PlantDefinition& plant,
+                             std::span<const Reading> own_changes,
+                             bool includes_announced) {
+  TWINWARP_RETURN_IF_ERROR(
+      check_timeline(live, plant, own_changes, includes_announced));
+  if (live.newest_plant->revision <= plant.revision) return absl::OkStatus();
+  return check_timeline(live, *live.newest_plant, own_changes,
+                        includes_announced);
 }
 
 }  // namespace
@@ -155,9 +179,11 @@ void PendingChanges::record_changes(std::span<const Reading> changes,
                        plant::affects_event_rate);
 }
 
-std::string PendingChanges::encode_changes() const {
-  std::string bytes;
-  append_sized_bytes(bytes, get_array_bytes(recorded_changes_));
+std::string PendingChanges::encode_changes(
+    std::vector<Reading> stored_changes) const {
+  std::string bytes = encode_record(edits_.get_used_amount());
+  std::ranges::copy(recorded_changes_, std::back_inserter(stored_changes));
+  append_sized_bytes(bytes, get_array_bytes(stored_changes));
   for (const auto& announcement : announcements_) {
     if (const Announcement changes = announcement.lock()) {
       bytes += get_array_bytes(*changes);
@@ -170,8 +196,11 @@ void register_parameter_functions(
     ApiContext& context, const std::shared_ptr<const PendingChanges>& pending) {
   register_snapshot_function(context, kOverridesFunction, list_overrides);
   context.service.register_history_function(
-      kPendingChangesFunction, {.map_node = [pending](std::string_view) {
-        return pending->encode_changes();
+      kPendingChangesFunction,
+      {.map_node = [&context, pending](std::string_view) {
+        return pending->encode_changes(context.service.get_query_service()
+                                           .get_replicas()
+                                           .list_rate_changes());
       }});
 }
 
@@ -201,7 +230,8 @@ void query_live_parameters(ApiContext& context, Callback<LiveParameters> done) {
                   answer->time, answer->plant->share_definition(),
                   std::move(answer->results), std::move(pending),
                   static_cast<std::size_t>(
-                      context.service.get_configuration().members_size())});
+                      context.service.get_configuration().members_size()),
+                  context.get_plant()});
             });
       });
 }
@@ -210,10 +240,10 @@ absl::Status check_sustainability(const LiveParameters& live,
                                   const plant::PlantDefinition& plant,
                                   std::span<const Reading> own_changes) {
   const absl::Status status =
-      check_timeline(live, plant, own_changes, /*includes_announced=*/true);
+      check_revisions(live, plant, own_changes, /*includes_announced=*/true);
   if (status.ok()) return absl::OkStatus();
   TWINWARP_RETURN_IF_ERROR(
-      check_timeline(live, plant, own_changes, /*includes_announced=*/false));
+      check_revisions(live, plant, own_changes, /*includes_announced=*/false));
   return absl::UnavailableError(
       fmt::format("nothing was applied; repeat the request. With a concurrent "
                   "change, {}",

@@ -23,11 +23,17 @@ class PendingChanges {
   Announcement announce_changes(std::span<const Reading> changes, Time time);
   // Adds changes that are being logged.
   void record_changes(std::span<const Reading> changes, Time commit_point);
-  std::string encode_changes() const;
+  // Shows other checks that an edit is in progress, until the result is
+  // destroyed.
+  Quota::Reservation announce_edit() { return edits_.reserve_amount(1); }
+  // `stored_changes` are in this node's tails. The node that they came through
+  // may have failed.
+  std::string encode_changes(std::vector<Reading> stored_changes) const;
 
  private:
   std::vector<Reading> recorded_changes_;
   std::vector<Announcement::weak_type> announcements_;
+  Quota edits_{SIZE_MAX};
 };
 
 void register_parameter_functions(
@@ -42,6 +48,8 @@ struct LiveParameters {
   // The PendingChanges of each node that has answered.
   HistoryResult pending_changes;
   std::size_t node_count = 0;
+  // A later revision than `plant` if an edit is uncommitted.
+  std::shared_ptr<const plant::PlantDefinition> newest_plant;
 };
 
 void query_live_parameters(ApiContext& context, Callback<LiveParameters> done);
@@ -49,7 +57,8 @@ void query_live_parameters(ApiContext& context, Callback<LiveParameters> done);
 // Thread-safe. `own_changes` is an Announcement, or empty if `plant` is an
 // edit. Fails as plant::check_event_rate does if an instant from their effect
 // on is unsustainable, even if a later one undoes it. If that depends on
-// another change that is only announced, the code is kUnavailable.
+// another change that is only announced, the code is kUnavailable, as it is
+// for a change that makes an object faster while an edit is announced.
 absl::Status check_sustainability(const LiveParameters& live,
                                   const plant::PlantDefinition& plant,
                                   std::span<const Reading> own_changes);

@@ -11,9 +11,7 @@ constexpr Duration kMinIdleDuration = 5 * kSecond;
 constexpr Duration kMaxIdleDuration = 5 * kMinute;
 // Measured on the reference plant.
 constexpr std::size_t kModelBytesPerObject = 1024;
-// Queries keep unused models beyond the idle limit for this long, up to this
-// size.
-constexpr Duration kQueryRetentionDuration = kMinute;
+// Queries keep unused models beyond the idle limit up to this size.
 constexpr std::size_t kMaxQueriedBytes = 800'000 * kModelBytesPerObject;
 
 }  // namespace
@@ -66,9 +64,8 @@ void ModelStore::load_model(RevisionId id, Callback<SharedModel> done,
       });
 }
 
-void ModelStore::retain_queried_model(RevisionId id) {
-  entries_.at(id).query_deadline =
-      tasks_.get_running_time() + kQueryRetentionDuration;
+ModelStore::Lease ModelStore::retain_queried_model(RevisionId id) {
+  return entries_.at(id).lease;
 }
 
 void ModelStore::run_in_background(std::function<void()> work,
@@ -108,7 +105,7 @@ void ModelStore::tick() {
   const auto is_expired = [&](const Entry& entry) {
     const bool is_excess =
         idle_bytes > kMaxQueriedBytes ||
-        (idle_bytes > idle_limit_bytes_ && now > entry.query_deadline &&
+        (idle_bytes > idle_limit_bytes_ && entry.lease.use_count() == 1 &&
          entry.use_time != last_revision_use_time);
     return now - entry.use_time >=
            (is_excess ? kMinIdleDuration : kMaxIdleDuration);

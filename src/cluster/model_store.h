@@ -48,9 +48,9 @@ class ModelStore {
   // selects an edit of the revision, which the genesis need not have.
   void load_model(RevisionId id, Callback<SharedModel> done,
                   const std::string& delta = "");
-  // Keeps a model for a minute even beyond the idle limit. Requires: it is in
-  // memory.
-  void retain_queried_model(RevisionId id);
+  // Keeps a loaded model beyond the idle limit until the result is destroyed.
+  using Lease = std::shared_ptr<const void>;
+  Lease retain_queried_model(RevisionId id);
 
   void run_in_background(std::function<void()> work,
                          std::function<void()> done);
@@ -65,7 +65,7 @@ class ModelStore {
   struct Entry {
     SharedModel model;
     Time use_time = 0;
-    Time query_deadline = kMinTime;
+    Lease lease = std::make_shared<char>();
   };
 
   absl::StatusOr<SharedModel> find_or_load_model(RevisionId id);

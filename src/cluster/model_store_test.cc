@@ -56,15 +56,18 @@ TEST_F(ModelStoreTest, KeepsTheLatestUnusedModelsThatFitAndAtLeastOne) {
 
 TEST_F(ModelStoreTest, AQueryAcrossRevisionsLoadsEachOnce) {
   store.set_idle_limit(0);
+  std::vector<ModelStore::Lease> leases;
   for (int round = 0; round < 2; ++round) {
     for (RevisionId id = 1; id <= kRevisionCount; ++id) {
-      store.load_model(
-          id, [this, id](const auto&) { store.retain_queried_model(id); });
+      store.load_model(id, [&, id](const auto&) {
+        leases.push_back(store.retain_queried_model(id));
+      });
       EXPECT_EQ(tasks.has_tasks(), round == 0);
       run_for(3 * kSecond);
     }
   }
-  run_for(kMinute);
+  leases.clear();
+  run_for(kSecond);
   EXPECT_EQ(store.find_model(1), nullptr);
 }
 

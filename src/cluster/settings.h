@@ -51,6 +51,8 @@ inline Time get_retention_floor(const pb::Settings& settings,
     time -= std::min<Time>(downtime->end_time(), commit_time) -
             std::min<Time>(downtime->begin_time(), commit_time);
   }
+  if (settings.has_backup_lag() && time <= settings.backup_lag().end_time())
+    time = std::min<Time>(time, settings.backup_lag().begin_time());
   return std::max(floor, time);
 }
 

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/compression.h"
 #include "commit/epoch_ends.h"
+#include "commit/retention_change.h"
 #include "commit/settings_change.h"
 #include "commit/version_switch.h"
 #include "consensus/lost_nodes.h"
@@ -110,12 +111,49 @@ void Coordinator::close_source(const std::string& source,
 
 void Coordinator::change_settings(const pb::SettingsChange& change,
                                   Callback<pb::Settings> reply) {
+  if (change.has_backup_time())
+    return record_backup(change.backup_time(), std::move(reply));
   request_settings(context_, proposer_, change,
                    [this, reply = std::move(reply)](
                        const absl::StatusOr<pb::Settings>& settings) {
                      if (settings.ok()) machine_.end_epoch();
                      reply(settings);
                    });
+}
+
+void Coordinator::record_backup(Time time, Callback<pb::Settings> reply) {
+  if (time < context_.genesis.start_time() ||
+      time > driver_->get_commit_time()) {
+    return reply(absl::InvalidArgumentError(
+        fmt::format("at={} is not a committed time", format_time(time))));
+  }
+  const std::optional<pb::Settings> settings =
+      add_backup_lag(get_newest_settings(context_, proposer_.get_state()), time,
+                     clock_.get_bounded_time());
+  proposer_.write_state(
+      [&](pb::ControlState& state) {
+        state.set_backup_time(time);
+        if (settings) *state.mutable_requested_settings() = *settings;
+      },
+      [this, settings, reply = std::move(reply)] {
+        if (settings) machine_.end_epoch();
+        reply(context_.get_settings());
+      });
+}
+
+void Coordinator::free_disk_space() {
+  if (proposer_.get_state().has_requested_settings()) return;
+  const std::optional<pb::Settings> settings =
+      raise_retention_floor(context_.get_settings(), proposer_.get_state(),
+                            driver_->get_commit_time());
+  if (!settings) return;
+  spdlog::warn("a disk is nearly full, so the history before {} expires",
+               format_time(settings->retention_floor()));
+  proposer_.write_state(
+      [&](pb::ControlState& state) {
+        *state.mutable_requested_settings() = *settings;
+      },
+      [this] { machine_.end_epoch(); });
 }
 
 void Coordinator::drain_node(const pb::DrainRequest& request,
@@ -417,6 +455,10 @@ void Coordinator::supervise_commit() {
              driver_->get_commit_time(), context_.get_running_time())) {
       membership_.relieve_node(node);
     }
+  }
+  if (const auto& report = driver_->get_report();
+      report && report->is_disk_nearly_full()) {
+    free_disk_space();
   }
   // Until history is complete, a lost node may have the last copy of a segment.
   if (const auto& report = driver_->get_report();

@@ -101,6 +101,8 @@ class Coordinator {
   bool supervise_membership();
   bool supervise_catch_up();
   void supervise_commit();
+  void record_backup(Time time, Callback<pb::Settings> reply);
+  void free_disk_space();
   void request_set_aside() const;
   pb::DiskOwnerTable create_disk_owners() const;
   std::set<NodeIndex> get_lost_nodes() const;

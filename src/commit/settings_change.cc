@@ -49,12 +49,14 @@ void activate_settings(const NodeContext& context, Proposer& proposer,
                  proposer.get_state().settings().version());
   if (const Time floor = get_retention_floor(context.get_settings(),
                                              proposer.get_commit_time());
-      floor > context.genesis.start_time()) {
+      floor >
+      std::max(context.genesis.start_time(), settings.retention_floor())) {
     settings.set_retention_floor(floor);
   }
   // A shorter retention must free space, also on disks that a catch-up filled.
   if (settings.retention() < context.get_settings().retention()) {
     settings.clear_downtimes();
+    settings.clear_backup_lag();
   }
   spdlog::info("changing the settings to {}", settings.ShortDebugString());
   proposer.write_state(
@@ -66,6 +68,11 @@ void activate_settings(const NodeContext& context, Proposer& proposer,
         context.versions.record_settings(settings);
         done();
       });
+}
+
+void count_automatic_change(pb::Settings& settings) {
+  settings.set_version(settings.version() + 1);
+  settings.set_downtime_change_count(settings.downtime_change_count() + 1);
 }
 
 Duration get_min_downtime(const pb::Settings& settings) {
@@ -91,8 +98,7 @@ pb::Settings add_downtime(pb::Settings settings, Time commit_time, Time now) {
   downtimes.erase(
       downtimes.begin(),
       std::ranges::upper_bound(downtimes, floor, {}, &pb::Downtime::end_time));
-  settings.set_version(settings.version() + 1);
-  settings.set_downtime_change_count(settings.downtime_change_count() + 1);
+  count_automatic_change(settings);
   return settings;
 }
 

@@ -22,6 +22,9 @@ void request_settings(const NodeContext& context, Proposer& proposer,
 void activate_settings(const NodeContext& context, Proposer& proposer,
                        std::function<void()> done);
 
+// Raises the version for a change that no operator has made.
+void count_automatic_change(pb::Settings& settings);
+
 // A shorter interruption counts toward the retention.
 Duration get_min_downtime(const pb::Settings& settings);
 

@@ -46,6 +46,13 @@ class MemoryAccount {
   }
   bool is_exhausted() const { return get_used_bytes() > budget_bytes_; }
 
+  // Whether the heap nears the budget, with the memory that no consumer
+  // reports.
+  bool has_heap_pressure() const { return has_heap_pressure_; }
+  void set_heap_pressure(bool has_pressure) {
+    has_heap_pressure_ = has_pressure;
+  }
+
  private:
   std::size_t get_room_limit() const { return budget_bytes_ / 4 * 3; }
   std::size_t get_used_bytes() const {
@@ -54,6 +61,7 @@ class MemoryAccount {
 
   const std::size_t budget_bytes_;
   std::array<std::size_t, kMemoryConsumerNames.size()> usages_{};
+  bool has_heap_pressure_ = false;
 };
 
 }  // namespace twinwarp

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 
@@ -23,10 +24,12 @@ class Quota {
             [used = used_, amount](const void*) { *used -= amount; }};
   }
 
+  void reduce_limit(std::size_t limit) { limit_ = std::min(limit_, limit); }
+  std::size_t get_limit() const { return limit_; }
   std::size_t get_used_amount() const { return *used_; }
 
  private:
-  const std::size_t limit_;
+  std::size_t limit_;
   const std::shared_ptr<std::size_t> used_ = std::make_shared<std::size_t>(0);
 };
 

@@ -83,8 +83,11 @@ class SegmentReader {
   // The result is valid until the next call.
   absl::StatusOr<const pb::Segment*> read_part(std::size_t index) {
     if (index == frames_.size() - 1) return &last_part_;
-    TWINWARP_RETURN_IF_ERROR(parse_frame(frames_[index], part_));
-    return &part_;
+    // A message that is parsed again would leave its fields in the arena.
+    part_arena_.Reset();
+    auto* const part = Arena::CreateMessage<pb::Segment>(&part_arena_);
+    TWINWARP_RETURN_IF_ERROR(parse_frame(frames_[index], *part));
+    return part;
   }
 
  private:
@@ -101,7 +104,7 @@ class SegmentReader {
   std::string_view packed_frame_;
   Arena arena_;
   pb::Segment& last_part_ = *Arena::CreateMessage<pb::Segment>(&arena_);
-  pb::Segment& part_ = *Arena::CreateMessage<pb::Segment>(&arena_);
+  Arena part_arena_;
 };
 
 void unpack_part_readings(const pb::Segment& part, Time from, Time to,

@@ -190,13 +190,14 @@ std::shared_ptr<const Segment> SegmentStore::find_cached(SegmentId id) {
   const auto cached = std::ranges::find(cache_, id, &CacheEntry::id);
   if (cached == cache_.end()) return nullptr;
   cache_.splice(cache_.begin(), cache_, cached);
+  cached->segment->readings.drop_caches();
   return cached->segment;
 }
 
 std::shared_ptr<const Segment> SegmentStore::decode_stored(
     SegmentId id, const std::string& encoded) {
   if (auto cached = find_cached(id)) return cached;
-  absl::StatusOr<Segment> decoded = decode_segment(encoded);
+  absl::StatusOr<Segment> decoded = decode_segment(encoded, &storage_);
   if (!decoded.ok()) {
     mark_damaged(id.lp, {id.index});
     return nullptr;

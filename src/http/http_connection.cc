@@ -209,8 +209,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
       discarded_bytes_ += std::exchange(body, {}).size();
     if (!reserve_body(get_quotas().request_bytes, body)) {
       group_->dispatcher->record_overload_refusal(request_);
-      return send_response(
-          create_overload_response("request", kMaxBufferedBodyBytes));
+      return send_response(create_overload_response(
+          "request", get_quotas().request_bytes.get_limit()));
     }
     if (!parser_->is_done()) {
       return start_operation(kTransferTimeout, [this](auto& stream) {
@@ -252,8 +252,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send_response(HttpResponse response) {
     if (group_->dispatcher == nullptr) return;
     if (!reserve_body(get_quotas().response_bytes, response.body)) {
-      response =
-          create_overload_response("response", kMaxBufferedResponseBytes);
+      response = create_overload_response(
+          "response", get_quotas().response_bytes.get_limit());
     }
     // After consecutive 503s Telegraf waits up to 60 s, which outlasts its
     // hold. After 500 it retries at its next flush.

@@ -150,6 +150,13 @@ std::uint16_t HttpServer::get_port() const {
   return listener_->acceptor.local_endpoint().port();
 }
 
+void HttpServer::limit_body_quotas(std::size_t max_bytes) {
+  for (BodyQuotas& quotas : listener_->group->quotas) {
+    quotas.request_bytes.reduce_limit(max_bytes);
+    quotas.response_bytes.reduce_limit(max_bytes);
+  }
+}
+
 std::size_t HttpServer::get_body_bytes() const {
   std::size_t bytes = 0;
   for (const BodyQuotas& quotas : listener_->group->quotas) {

@@ -54,6 +54,9 @@ class HttpServer {
   absl::Status start_listening(const std::string& host, std::uint16_t port,
                                bool requires_loopback);
 
+  // Reduces each quota for bodies to at most `max_bytes`.
+  void limit_body_quotas(std::size_t max_bytes);
+
   std::uint16_t get_port() const;
   std::size_t get_connection_count() const;
   // Of the bodies of the requests and responses in progress.

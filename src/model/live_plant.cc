@@ -12,7 +12,9 @@
 #include "model/version2/reader.h"
 #include "model/version3/migration.h"
 #include "model/version3/reader.h"
+#include "plant/model/event_rate.h"
 #include "plant/model/plant_model.h"
+#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {
@@ -63,6 +65,10 @@ PartitionedModel create_live_plant(const SharedDefinition& definition,
   }
   partitioned.plant_versions.push_back(
       std::make_shared<PlantVersion>(definition));
+  partitioned.is_rate_change = [](const Reading& reading) {
+    return plant::is_parameter_sensor(reading.sensor) &&
+           plant::affects_event_rate(reading);
+  };
   partitioned.sensor_lps.reserve(definition->sensors.size());
   for (const plant::SensorDefinition& sensor : definition->sensors) {
     partitioned.sensor_lps.push_back(partitioned.object_lps[sensor.object]);

@@ -70,6 +70,9 @@ struct PartitionedModel {
   // Called when this becomes the newest revision; see list_revision_end_times.
   // May be empty.
   std::function<void(std::vector<Time>)> set_revision_end_times;
+  // Whether a reading may change the rate of events. Requires that sensor_lps
+  // lacks its sensor. May be empty.
+  std::function<bool(const Reading&)> is_rate_change;
   // For the model versions 1 to `version`; empty unless `model` is a plant.
   std::vector<std::shared_ptr<const PlantVersion>> plant_versions;
 };

@@ -85,6 +85,13 @@ absl::Status copy_series_claims(RetryingClient& client,
                                  : archive.write_series_claims(claims);
 }
 
+absl::Status report_backup_time(RetryingClient& client, Time time) {
+  const absl::Status status =
+      client.fetch_body(fmt::format("/v1/backup?at={}", time), "PUT").status();
+  // The nodes of an earlier release lack the route.
+  return absl::IsNotFound(status) ? absl::OkStatus() : status;
+}
+
 absl::StatusOr<std::uint64_t> compute_backup_digest(
     const BackupArchive& archive, Time time) {
   BackupReader reader(archive);
@@ -256,6 +263,7 @@ absl::StatusOr<BackupArchive> back_up_history(
   status = copier.repair_files(*archive);
   status.Update(archive->write_manifest());
   status.Update(copy_series_claims(client, *archive));
+  status.Update(report_backup_time(client, archive->interval.last_time));
   TWINWARP_RETURN_IF_ERROR(status);
   return archive;
 }

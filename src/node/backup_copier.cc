@@ -21,12 +21,12 @@ constexpr std::uint32_t kFirstFormatWithSpans = 4;
 }  // namespace
 
 absl::StatusOr<std::string> RetryingClient::fetch_body(
-    const std::string& target) {
+    const std::string& target, std::string_view method) {
   ClientResponse response;
   TWINWARP_RETURN_IF_ERROR(retry_until_available(
       [&]() -> absl::Status {
         TWINWARP_ASSIGN_OR_RETURN(response,
-                                  client_.send_request("GET", target));
+                                  client_.send_request(method, target));
         return convert_to_status(response);
       },
       retry_timeout_));

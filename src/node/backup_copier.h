@@ -15,7 +15,8 @@ class RetryingClient {
   RetryingClient(const ClientOptions& options, Duration retry_timeout)
       : client_(options), retry_timeout_(retry_timeout) {}
 
-  absl::StatusOr<std::string> fetch_body(const std::string& target);
+  absl::StatusOr<std::string> fetch_body(const std::string& target,
+                                         std::string_view method = "GET");
 
  private:
   HttpClient client_;

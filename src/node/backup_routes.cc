@@ -111,6 +111,23 @@ absl::Status get_segment(ApiContext& context, HttpRequest& request,
   return absl::OkStatus();
 }
 
+absl::Status put_backup(ApiContext& context, HttpRequest& request,
+                        const Responder& responder) {
+  TWINWARP_ASSIGN_OR_RETURN(const auto time,
+                            parse_time_parameter(request, "at"));
+  if (!time)
+    return absl::InvalidArgumentError("the query parameter at is required");
+  pb::SettingsChange change;
+  change.set_backup_time(*time);
+  context.service.change_settings(
+      change,
+      responder.on_result<pb::Settings>([responder](const pb::Settings&) {
+        responder.send_response({.status = 204});
+      }),
+      responder.get_client()->check_awaited);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 void add_backup_routes(ApiContext& context) {
@@ -138,6 +155,10 @@ void add_backup_routes(ApiContext& context) {
                             .query_parameters = {"lp", "at", "span"},
                             .confirmation = Confirmation::kBeforeRefusal,
                             .handler = bind_context(context, get_segment)});
+  context.router.add_route({.method = "PUT",
+                            .pattern = "/v1/backup",
+                            .query_parameters = {"at"},
+                            .handler = bind_context(context, put_backup)});
 }
 
 }  // namespace twinwarp

@@ -109,6 +109,7 @@ void NodeIncarnation::attach_service(TwinService& service) {
   // stall a virtual machine for tens of milliseconds; see
   // journal/what-if-duty.md.
   prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  limit_thread_caches(config_.memory_budget_bytes / 16);
   scenarios_.emplace(
       ScenarioOptions{.incarnation = incarnation_,
                       .memory_budget_bytes = config_.memory_budget_bytes / 2,
@@ -144,6 +145,12 @@ void NodeIncarnation::schedule_tick() {
       release_free_pages(
           kReleasedBytesPerTick,
           budget_bytes / (has_large_tails || storage_->is_pacing() ? 16 : 2));
+      // The models on both sides of an edit come on top of the budget. Its last
+      // quarter is for the allocations between two ticks.
+      constexpr std::size_t kModelBytesPerObject = 2 << 10;
+      memory.set_heap_pressure(trim_heap(
+          budget_bytes / 4 * 3 +
+          service->get_model().object_lps.size() * kModelBytesPerObject));
     }
     twin_->tick();
     if (scenarios_) scenarios_->tick();

@@ -67,8 +67,10 @@ class NodeProcess {
  private:
   ApiServerOptions get_api_options() {
     const NodeConfig& node = config_.nodes[index_];
-    ApiServerOptions options{.host = node.http_listen_host,
-                             .port = node.http_address.port};
+    ApiServerOptions options{
+        .host = node.http_listen_host,
+        .port = node.http_address.port,
+        .max_body_quota_bytes = config_.memory_budget_bytes / 3};
     if (!config_.credentials_directory) return options;
     const TlsFiles files =
         get_tls_files(*config_.credentials_directory, index_);

@@ -44,8 +44,10 @@ void LocalEvaluation::start_next_item() {
       revision_id,
       lifetime_.guard_callback([=, this](absl::StatusOr<SharedModel> model) {
         if (!model.ok()) return finish_item(model.status());
-        if (has_many_revisions)
-          context_.node.models.retain_queried_model(revision_id);
+        if (has_many_revisions) {
+          model_leases_[revision_id] =
+              context_.node.models.retain_queried_model(revision_id);
+        }
         item_.is_loading = false;
         model_ = *std::move(model);
         post_step();
@@ -96,7 +98,10 @@ void LocalEvaluation::run_step() {
     std::optional<std::string> result = item_.mapper->finish_mapping();
     return result ? finish_item(*std::move(result)) : post_step();
   }
-  if (item_.loaded_segment) return scan_decoded_part(*item_.loaded_segment);
+  if (item_.loaded_segment) {
+    item_.loaded_segment->readings.drop_caches();
+    return scan_decoded_part(*item_.loaded_segment);
+  }
   if (item_.encoded_scan) return scan_sealed_segment();
 
   const Replica* replica = context_.replicas.find_replica(id.lp);

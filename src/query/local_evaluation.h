@@ -66,6 +66,7 @@ class LocalEvaluation {
   bool has_item_ = false;
   Item item_;
   SharedModel model_;
+  std::map<RevisionId, ModelStore::Lease> model_leases_;
   Lifetime lifetime_;
 };
 

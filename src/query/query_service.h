@@ -44,6 +44,7 @@ class QueryService {
   // Likewise for a query of one object, from a quota that no other query uses.
   absl::StatusOr<Quota::Reservation> reserve_point_memory(std::size_t bytes);
 
+  const ReplicaStore& get_replicas() const { return context_.replicas; }
   QueryScheduler& get_point_scheduler() { return context_.point_scheduler; }
   QueryScheduler& get_plant_scheduler() { return context_.plant_scheduler; }
 

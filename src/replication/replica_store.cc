@@ -239,6 +239,15 @@ void ReplicaStore::apply_reset(const pb::Reset& reset) {
         decode_segment(reset.tail(), tail_memory_.find_spill_storage());
     std::optional<Replica> old = erase_replica(reset.lp());
     if (!tail.ok()) return;
+    tail->readings.search_backward(
+        kMaxTime,
+        [this](SensorIndex sensor) {
+          return sensor >= context_.model.sensor_lps.size();
+        },
+        [this](const Reading& reading) {
+          index_rate_change(reading);
+          return reading.time > get_commit_time();
+        });
     std::uint64_t base_sequence = sequence_;
     std::size_t base_offset = log_offset_;
     if (reset.keeps_readings()) {
@@ -305,8 +314,23 @@ void ReplicaStore::insert_readings(const pb::Readings& readings) {
     auto& replica = replicas_[context_.model.get_sensor_lp(reading.sensor)];
     if (replica && replica->tail.readings.insert(reading).second) {
       ++reading_count_;
+      if (reading.sensor >= context_.model.sensor_lps.size())
+        index_rate_change(reading);
     }
   }
+}
+
+void ReplicaStore::index_rate_change(const Reading& reading) {
+  const auto& is_rate_change = context_.model.is_rate_change;
+  if (!is_rate_change || !is_rate_change(reading)) return;
+  rate_changes_.insert(reading);
+  rate_changes_.erase_prefix(
+      find_reading_after(rate_changes_, get_commit_time()));
+}
+
+std::vector<Reading> ReplicaStore::list_rate_changes() const {
+  return {find_reading_after(rate_changes_, get_commit_time()),
+          rate_changes_.end()};
 }
 
 void ReplicaStore::truncate_log(WriteBatch& batch) {

@@ -71,6 +71,8 @@ class ReplicaStore {
   }
   // The readings in all tails.
   std::size_t get_reading_count() const { return reading_count_; }
+  // Those after get_commit_time for which the model's is_rate_change holds.
+  std::vector<Reading> list_rate_changes() const;
   // The highest values recorded on this disk.
   std::uint64_t get_epoch() const { return record_.epoch(); }
   Time get_commit_time() const { return record_.commit_time(); }
@@ -92,6 +94,9 @@ class ReplicaStore {
   void extend_replica(pb::Reset reset);
   void drop_replica(LpIndex lp);
 
+  void set_heap_pressure(bool has_pressure) {
+    tail_memory_.set_heap_pressure(has_pressure);
+  }
   // Does one short step of TailMemory, and returns the bytes of the tails.
   std::size_t limit_memory() {
     tail_memory_.pack_excess(
@@ -133,6 +138,7 @@ class ReplicaStore {
   // Returns the erased replica.
   std::optional<Replica> erase_replica(LpIndex lp);
   void insert_readings(const pb::Readings& readings);
+  void index_rate_change(const Reading& reading);
   bool should_log_tail(LpIndex lp) const;
   bool depends_on_unsynced_segment(const pb::LogRecord& record) const;
   // Returns null unless a span begins in the first segment.
@@ -149,6 +155,7 @@ class ReplicaStore {
   // Indexed by LP.
   std::vector<std::optional<Replica>> replicas_;
   std::size_t reading_count_ = 0;
+  ReadingSet rate_changes_;
   TailMemory tail_memory_{context_, [this](LpIndex lp) {
                             return replicas_[lp] ? &replicas_[lp]->tail
                                                  : nullptr;

@@ -40,7 +40,7 @@ std::size_t TailMemory::get_used_bytes(std::size_t reading_count) const {
 std::size_t TailMemory::get_total_bytes(std::size_t reading_count) const {
   return (reading_count -
           std::min(reading_count, total_size_.packed_reading_count)) *
-             kBytesPerReading +
+             kBytesPerReading * reading_weight_ +
          total_size_.packed_bytes + total_size_.history_bytes;
 }
 

@@ -33,6 +33,12 @@ class TailMemory {
   // frees them.
   std::size_t get_used_bytes(std::size_t reading_count) const;
 
+  // Under MemoryAccount::has_heap_pressure, unpacked readings count twice, so
+  // they are packed sooner and slow their sources sooner.
+  void set_heap_pressure(bool has_pressure) {
+    reading_weight_ = has_pressure ? 2 : 1;
+  }
+
  private:
   struct TailSize {
     std::size_t packed_reading_count = 0;
@@ -49,6 +55,7 @@ class TailMemory {
   // Of each LP at its last visit, and their sum.
   std::vector<TailSize> sizes_;
   TailSize total_size_;
+  std::size_t reading_weight_ = 1;
   std::size_t dropped_fill_count_ = 0;
   LpIndex next_lp_ = 0;
 };

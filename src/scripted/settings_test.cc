@@ -15,6 +15,28 @@ class SettingsTest : public SourceFixture {
                         }))
                     .ok());
   }
+  void record_backup(Time time) {
+    pb::SettingsChange change;
+    change.set_backup_time(time);
+    change_settings(change);
+  }
+  // Returns a commit point.
+  Time start_with_retention() {
+    ClusterOptions options;
+    options.settings.set_segment_duration(kSecond);
+    options.settings.set_retention(20 * kSecond);
+    start_cluster(options).run_for(5 * kSecond);
+    return read_commit_point(0).value();
+  }
+  void catch_up_with_nearly_full_disk() {
+    ScriptedCluster& cluster = get_cluster();
+    cluster.stop_nodes(cluster.list_nodes());
+    cluster.run_for(40 * kSecond);
+    cluster.get_disk(3).free_bytes /= 20;
+    cluster.start_nodes(cluster.list_nodes());
+    ASSERT_TRUE(wait_for_commit(0));
+    cluster.run_for(3 * kSecond);
+  }
   absl::Status query_instant(Time time) {
     return get_cluster()
         .wait_for_result(
@@ -147,6 +169,35 @@ TEST_F(SettingsTest, OnlyAShorterRetentionDeletesTheHistoryOfADowntime) {
   };
   EXPECT_TRUE(query_with_retention(30 * kSecond).ok());
   EXPECT_TRUE(absl::IsOutOfRange(query_with_retention(25 * kSecond)));
+}
+
+TEST_F(SettingsTest, ANearlyFullDiskMakesDowntimeCountWithoutABackup) {
+  const Time stop_time = start_with_retention();
+  catch_up_with_nearly_full_disk();
+  EXPECT_TRUE(absl::IsOutOfRange(query_instant(stop_time + 15 * kSecond)));
+  EXPECT_TRUE(query_instant(read_commit_point(0).value() - 19 * kSecond).ok());
+}
+
+TEST_F(SettingsTest, ANearlyFullDiskKeepsWhatTheLastBackupLacks) {
+  const Time backup_time = start_with_retention();
+  record_backup(backup_time);
+  catch_up_with_nearly_full_disk();
+  for (const Time time : {backup_time, backup_time + 10 * kSecond}) {
+    record_backup(time);
+    get_cluster().run_for(kSecond);
+    EXPECT_TRUE(query_instant(time).ok());
+    EXPECT_TRUE(absl::IsOutOfRange(query_instant(time - 1)));
+  }
+}
+
+TEST_F(SettingsTest, TheEndOfABackupStaysForOneRetentionAfterItsRun) {
+  const Time backup_time = start_with_retention();
+  get_cluster().run_for(15 * kSecond);
+  record_backup(backup_time);
+  get_cluster().run_for(19 * kSecond);
+  EXPECT_TRUE(query_instant(backup_time).ok());
+  get_cluster().run_for(2 * kSecond);
+  EXPECT_TRUE(absl::IsOutOfRange(query_instant(backup_time + 14 * kSecond)));
 }
 
 // No repair copies them, so their damage would last.

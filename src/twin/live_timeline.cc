@@ -20,6 +20,11 @@ constexpr Duration kHorizonStep = 100 * kMillisecond;
 // In a bulk step, while the previous one had fewer readings than this.
 constexpr Duration kLongHorizonStep = kSecond;
 constexpr std::size_t kMaxLongStepReadingCount = 1000;
+// A step ends early if an LP has more readings in it than this, and than its
+// share of the engine's budget holds.
+constexpr std::size_t kMinStepReadingCount = 2048;
+// With the records of its execution, and the unused capacity of their queues.
+constexpr std::size_t kBytesPerQueuedReading = 512;
 
 // History is written this far past the time that could be closed now, so that a
 // wave finds it durable. See journal/write-ahead-commit.md.
@@ -155,6 +160,22 @@ bool LiveTimeline::is_memory_short() const {
          (recorder_ && recorder_->get_buffered_bytes() > budget);
 }
 
+Time LiveTimeline::limit_step_end(Time max_time) const {
+  const std::size_t max_count =
+      std::max(kMinStepReadingCount, get_engine_budget(context_) /
+                                         kBytesPerQueuedReading / lps_.size());
+  for (const LpIndex lp : lps_) {
+    const ReadingSet& readings = replicas_.find_replica(lp)->tail.readings;
+    if (readings.size() <= max_count) continue;
+    std::size_t count = 0;
+    for (const Reading& reading : get_readings_after(readings, horizon_)) {
+      if (reading.time >= max_time) break;
+      if (++count == max_count) max_time = reading.time;
+    }
+  }
+  return max_time;
+}
+
 // The engine's queue so holds one step's readings, however long the backlog.
 bool LiveTimeline::advance_horizon() {
   // More queued readings would leave even less memory for executing them.
@@ -165,7 +186,7 @@ bool LiveTimeline::advance_horizon() {
       context_.has_unbounded_optimism
           ? now + kUnboundedLead
           : std::min(now + kLead, closed_time_ + kMaxSpeculation);
-  const Time target =
+  Time target =
       horizon_ + (recorder_ && step_reading_count_ < kMaxLongStepReadingCount
                       ? kLongHorizonStep
                       : kHorizonStep);
@@ -173,6 +194,7 @@ bool LiveTimeline::advance_horizon() {
       (horizon_ > final_time_ + kLead && is_memory_short())) {
     return false;
   }
+  target = limit_step_end(target);
   step_reading_count_ = 0;
   for (std::size_t position = 0; position < lps_.size(); ++position) {
     std::size_t count = 0;

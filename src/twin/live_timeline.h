@@ -104,6 +104,8 @@ class LiveTimeline {
   bool is_executable(const Reading& reading) const {
     return reading.time <= get_version_end_time(context_.genesis, version_);
   }
+  // Returns `max_time`, or less if a step to it would have too many readings.
+  Time limit_step_end(Time max_time) const;
   // Adds one step of readings to the engine, if it may run that far.
   bool advance_horizon();
   // The time through which events may be executed now.

@@ -43,11 +43,15 @@ LiveTwin::LiveTwin(const NodeContext& context)
 void LiveTwin::tick() {
   participant_.tick();
   router_.tick();
+  const bool has_pressure = state_.memory.has_heap_pressure();
+  state_.replicas.set_heap_pressure(has_pressure);
   state_.memory.set_usage(MemoryConsumer::kTails,
                           state_.replicas.limit_memory());
   context_.models.retain_models_from(state_.replicas.get_commit_time());
-  context_.models.set_idle_limit(std::min(state_.memory.get_room_bytes(),
-                                          context_.memory_budget_bytes / 4));
+  context_.models.set_idle_limit(
+      has_pressure ? 0
+                   : std::min(state_.memory.get_room_bytes(),
+                              context_.memory_budget_bytes / 4));
   state_.gate_sources.tick();
   state_.queries.tick(TwinNode::kTickInterval);
   coordinator_.tick();

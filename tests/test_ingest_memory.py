@@ -1,0 +1,80 @@
+"""Invalid bodies and dense readings stay within a node's memory_budget."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from local_cluster import read_peak_memory_mib
+
+PLANT = {
+    "format": 1,
+    "objects": [
+        {"name": "in", "type": "source", "next": ["weld"]},
+        {"name": "weld", "type": "station", "cycle_time": "500ms", "next": ["out"]},
+        {"name": "out", "type": "sink"},
+    ],
+    "sensors": [{"name": "weld.current", "object": "weld", "kind": "analog"}],
+}
+BUDGET_MIB = 128
+
+
+@contextlib.contextmanager
+def start_checked_node(start_cluster):
+    options = ("--forecast-horizon=0s", "--max-hold=5m")
+    cluster = start_cluster(
+        f"--memory-budget={BUDGET_MIB}MiB", *options, plant=PLANT, node_count=1
+    )
+    process_id = cluster.nodes[0]["process_group"]
+    initial_mib = read_peak_memory_mib(process_id)
+    yield cluster
+    growth_mib = read_peak_memory_mib(process_id) - initial_mib
+    print(f"growth_mib={growth_mib}")
+    assert growth_mib <= BUDGET_MIB
+
+
+def test_flood_of_invalid_bodies_stays_within_the_budget(start_cluster):
+    unknown_reading = b'{"sensor":"%s","time":1,"value":1}' % (b"x" * 45)
+    fields = b"{%s}" % b",".join(b'"%d":""' % index for index in range(1_150_000))
+    entry_lists = [
+        [b"1"] * 7_000_000,
+        [b"{}"] * 200_000,
+        [unknown_reading] * 200_000,
+        [fields],
+        [fields, b"1e"],
+    ]
+    bodies = [b'{"readings":[%s]}' % b",".join(entries) for entries in entry_lists]
+    with start_checked_node(start_cluster) as cluster:
+
+        def post_body(body):
+            with contextlib.suppress(OSError):
+                cluster.send_request("POST", "/v1/readings", body)
+
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(post_body, bodies * 8))
+        statuses = [
+            cluster.send_until_decided("POST", "/v1/readings", body).status
+            for body in bodies
+        ]
+        assert statuses == [400, 422, 422, 422, 400]
+
+
+def test_readings_within_two_milliseconds_stay_within_the_budget(start_cluster):
+    batch_size = 20_000
+    with start_checked_node(start_cluster) as cluster:
+        hold = {"source": "gateway", "watermark": time.time_ns(), "readings": []}
+        assert cluster.send_until_decided("POST", "/v1/readings", hold).status == 200
+        last_time = time.time_ns() + 8 * 10**9
+        for _ in range(100):
+            readings = b",".join(
+                b'{"sensor":"weld.current","time":%d,"value":1}' % (last_time + offset)
+                for offset in range(batch_size)
+            )
+            last_time += batch_size
+            body = b'{"source":"gateway","watermark":%d,"readings":[%s]}' % (
+                last_time - 1,
+                readings,
+            )
+            response = cluster.send_until_decided("POST", "/v1/readings", body)
+            assert response.status == 200
+        cluster.send_until_decided("DELETE", "/v1/sources/gateway")
+        cluster.wait_for_commit(last_time)
