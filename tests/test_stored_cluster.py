@@ -265,6 +265,21 @@ def test_what_if_starts_from_a_migrated_state(upgraded, offset):
     assert run["parts"].pop("entered") == sum(run["parts"].values())
 
 
+def test_what_if_window_includes_history_before_the_switch(upgraded):
+    cluster, record = upgraded
+    begin = record["commit_point"] - 5 * SECOND
+    window = {"from": begin, "to": begin + 30 * SECOND}
+    expected, actual = (
+        cluster.get_json(run_what_if(cluster, window=window, at=instant))["result"]
+        for instant in (begin, begin + 1)
+    )
+    for area, kpis in expected["areas"].items():
+        for name in ("job_count", "work_in_progress", "first_pass_yield", "oee"):
+            assert actual["areas"][area][name]["mean"] == pytest.approx(
+                kpis[name]["mean"], abs=0.001
+            ), (area, name)
+
+
 def test_extended_backup_restores_both_versions(upgraded, archive, tmp_path):
     original, record = upgraded
     backup = original.directory.parent / "backup"

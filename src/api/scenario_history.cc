@@ -13,6 +13,7 @@
 #include "plant/model/clock_time.h"
 #include "plant/tracking/directory.h"
 #include "scenario/request.h"
+#include "scenario/run/fork.h"
 
 namespace twinwarp {
 namespace {
@@ -100,7 +101,7 @@ struct ScenarioHistoryReader
           plant::format_clock_time(
               calendar, (min_time + kSecond - 1) / kSecond * kSecond))));
     }
-    send_query(time, {.function = "kpis"},
+    send_query(time, {.function = kForkKpiFunction},
                &ScenarioHistoryReader::handle_totals);
   }
 

@@ -113,6 +113,8 @@ void add_flow(const PlantDefinition& plant, const ObjectDefinition& object,
     add_parts(share.area);
     share.area.job_count += own.area_exit_count;
     if (is_current) share.area.job_count -= own.repair_trip_count;
+  } else if (is_current) {
+    return;
   }
   share.area.inspected_count += yield.area_inspected_count;
   share.area.passed_count +=

@@ -140,5 +140,23 @@ TEST(AreaKpiTest, BottleneckCountsOnlyTheTimeInTheArea) {
   EXPECT_EQ(report.areas[1].bottleneck, 2);
 }
 
+TEST(YieldTest, AreaCountsComponentsOnlyIfItHasNoBodies) {
+  for (const auto& [area, expected] :
+       {std::pair("plant", 1.0), std::pair("panels", 0.7)}) {
+    TestPlant plant(format_plant_file(fmt::format(
+        R"({{"name":"in","type":"source","next":["framing"]}},
+           {{"name":"panels","type":"source","next":["gauge"]}},
+           {{"name":"gauge","type":"inspection","cycle_time":"20s","scrap_rate":0.3,
+             "area":"{}","next":["framing"]}},
+           {{"name":"framing","type":"assembly","components":["gauge"],"cycle_time":"1m",
+             "next":["check"]}},
+           {{"name":"check","type":"inspection","cycle_time":"20s","next":["out"]}},
+           {{"name":"out","type":"sink"}})",
+        area)));
+    const Kpis kpis = plant.measure_until(100 * kHour).areas.back();
+    EXPECT_NEAR(kpis.first_pass_yield.value_or(0), expected, 0.02) << area;
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

@@ -40,6 +40,26 @@ TEST(RemovalTest, FlowAvoidsARemovedBranchUntilItIsRestored) {
       60);
 }
 
+TEST(RemovalTest, OtherBranchesKeepTheRatioOfTheirShares) {
+  for (const auto& [routing, expected] :
+       {std::pair(R"("round_robin")", 3000),
+        std::pair(R"("percentage","shares":{"a":10,"b":50,"c":40})", 1200),
+        std::pair(R"("percentage","shares":{"a":0,"b":50,"c":50})", 0),
+        std::pair(R"("percentage","shares":{"a":0,"b":1,"c":0})", 6000)}) {
+    TestPlant plant(format_plant_file(fmt::format(
+        R"({{"name":"in","type":"source","interval":"1m","routing":{},"next":["a","b","c"]}},
+           {{"name":"a","type":"station","cycle_time":"20s","next":["out"]}},
+           {{"name":"b","type":"station","cycle_time":"20s","next":["out"]}},
+           {{"name":"c","type":"station","cycle_time":"20s","next":["out"]}},
+           {{"name":"out","type":"sink"}})",
+        routing)));
+    plant.add_changes(R"({"object":"b","remove":true})");
+    const int count =
+        plant.run_until(100 * kHour).get_state("a")["departed_count"];
+    EXPECT_NEAR(count, expected, 0.1 * expected) << routing;
+  }
+}
+
 TEST(RemovalTest, ObjectInSeriesIsBypassedAndIgnoresItsSensors) {
   TestPlant plant = create_plant();
   plant.add_reading(kMinute, "weld.fault", 1);

@@ -1,6 +1,8 @@
 #include "plant/model/routing.h"
 
 #include <algorithm>
+#include <span>
+#include <vector>
 
 #include "plant/model/tracking_hooks.h"
 
@@ -34,6 +36,35 @@ bool acquire_credit(AnyStep auto& step, std::size_t output, const Part& part,
   return false;
 }
 
+std::size_t select_output_by_share(AnyStep auto& step,
+                                   std::span<const double> weights,
+                                   std::uint64_t sent_count) {
+  const std::size_t output =
+      select_by_weight(weights, step.draw_bits(Purpose::kRouting, sent_count));
+  return has_closed_dependency(step, output)
+             ? std::ranges::max_element(weights) - weights.begin()
+             : output;
+}
+
+// Applies Routing::kPercentage or kRoundRobin to the successors in service.
+// Returns nothing if none of them has a share.
+std::optional<std::size_t> select_open_output(Step& step,
+                                              std::uint64_t sent_count) {
+  const ObjectDefinition& object = step.get_object();
+  const bool has_shares = object.routing == Routing::kPercentage;
+  std::vector<double> weights(object.count_regular_outputs());
+  std::vector<std::size_t> outputs;
+  for (std::size_t output = 0; output < weights.size(); ++output) {
+    if (step.get_view().find_record<ClosedOutputRecord>(output) != nullptr)
+      continue;
+    weights[output] = has_shares ? object.output_weights[output] : 1;
+    if (weights[output] > 0) outputs.push_back(output);
+  }
+  if (outputs.empty()) return std::nullopt;
+  return has_shares ? select_output_by_share(step, weights, sent_count)
+                    : outputs[sent_count % outputs.size()];
+}
+
 }  // namespace
 
 std::uint64_t count_routed_parts(const ObjectDefinition& object,
@@ -55,14 +86,13 @@ std::size_t select_fixed_output(AnyStep auto& step, const Part& part) {
     return object.attribute_outputs[part.color];
   }
   const std::uint64_t sent_count = count_routed_parts(object, step.get_view());
-  if (object.routing == Routing::kPercentage) {
-    const std::vector<double>& weights = object.output_weights;
-    const std::size_t output = select_by_weight(
-        weights, step.draw_bits(Purpose::kRouting, sent_count));
-    return has_closed_dependency(step, output)
-               ? std::ranges::max_element(weights) - weights.begin()
-               : output;
+  if (step.has_condition(kIsRevised) &&
+      step.get_view().template count_records<ClosedOutputRecord>() > 0) {
+    if (const auto output = select_open_output(step, sent_count))
+      return *output;
   }
+  if (object.routing == Routing::kPercentage)
+    return select_output_by_share(step, object.output_weights, sent_count);
   return sent_count % object.count_regular_outputs();
 }
 

@@ -4,6 +4,7 @@
 #include "base/compression.h"
 #include "cluster/version_history.h"
 #include "history/codec.h"
+#include "plant/kpi/kpi.h"
 
 namespace twinwarp {
 namespace {
@@ -21,14 +22,27 @@ Snapshot decompress_snapshot(std::string_view compressed) {
 }
 
 // A what-if runs the current model version, on the revision of `state`.
-std::string create_lp_fork(const TwinService& twin, LpState state,
-                           const MapArguments& arguments) {
+SharedModel migrate_fork_state(const TwinService& twin, LpState& state,
+                               const MapArguments& arguments) {
   const pb::Genesis& genesis = twin.get_genesis();
-  const SharedModel model = twin.get_models().get_model(
+  SharedModel model = twin.get_models().get_model(
       get_switch(genesis, arguments.version).revision_id());
   model->migrate_snapshot(get_model_version(genesis, arguments.version),
                           model->version, state.snapshot);
+  return model;
+}
+
+std::string create_lp_fork(const TwinService& twin, LpState state,
+                           const MapArguments& arguments) {
+  migrate_fork_state(twin, state, arguments);
   return compress_snapshot(state.snapshot);
+}
+
+std::string count_fork_kpis(const TwinService& twin, LpState state,
+                            const MapArguments& arguments) {
+  const SharedModel model = migrate_fork_state(twin, state, arguments);
+  return plant::encode_kpi_totals(
+      model->get_plant().count_kpis(state.snapshot));
 }
 
 }  // namespace
@@ -41,6 +55,11 @@ void register_fork_function(TwinService& twin) {
            create_state_mapper, StateSelection{.has_reading_digest = true},
            StateFunction(std::bind_front(create_lp_fork, std::cref(twin)))),
        .caches_results = true});
+  twin.register_history_function(
+      kForkKpiFunction,
+      {.create_mapper = std::bind_front(
+           create_state_mapper, StateSelection(),
+           StateFunction(std::bind_front(count_fork_kpis, std::cref(twin))))});
 }
 
 void load_fork(TwinService& twin, Time time, std::vector<LpIndex> lps,

@@ -12,6 +12,11 @@ namespace twinwarp {
 // The committed state of some LPs at one time, compressed.
 using Fork = std::shared_ptr<const HistoryResult>;
 
+// The history function for the encoded KpiTotals of a fork, which are
+// comparable with those of a run even if an earlier model version wrote the
+// state.
+inline constexpr char kForkKpiFunction[] = "scenario.fork_kpis";
+
 // Lets other nodes load forks of the LPs that this node stores.
 void register_fork_function(TwinService& twin);
 
