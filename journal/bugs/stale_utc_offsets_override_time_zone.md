@@ -4,9 +4,11 @@ Also omitted_share_closes_route.
 
 - **Found by** the model-run test of known leftovers. A downloaded file kept the offsets of its former `time_zone`, and a successor without a share got no parts.
 - **Cause.** Nothing compared the offsets with the zone, and only the import of tables required each share.
-- **Fix.** Both are errors in a new file. The offsets are compared in 2018 to 2022, so that a file from another tzdata release stays valid. A stored file is exempt (`FileOrigin`).
-- **Failed attempt.** Comparing an edit's offsets with tzdata refused those that a cluster had stored for that zone. Edits keep their own rule.
-  The check also refused a user's own list with one recent transition, which is now exempt.
+- **Fix.** A new file's `time_zone` replaces offsets that differ from it, as in an edit. They are compared in 2018 to 2022, so that a file from another tzdata
+  release keeps its own. A cluster's file is exempt (`FileOrigin`), and so is a user's list with only recent transitions or one of the zone's offsets.
+  An omitted share is documented as 0; only in a table is it an error.
+- **Failed attempts.** Making both an error refused files that worked before (edited_time_zone_refused, omitted_share_refused).
+  Comparing an edit's offsets with tzdata refused stored ones.
 - **Tests.** `NewFileTest`.
-- **Cost.** A file with an omitted share needs an explicit 0 before its next edit or simulation.
-- **Left.** Two zones that have differed only since 2023 are not told apart.
+- **Cost.** One tzdata lookup for each calendar; not measured.
+- **Left.** Two zones that have differed only since 2023 are not told apart, nor is a zone with one nonzero offset from a new zone that has used it.

@@ -101,6 +101,7 @@ class PlantBuilder {
 
   // Reports the empty cells that are ambiguous, given all tables.
   void check_blank_cells() {
+    for (const auto& [name, index] : object_indexes_) check_shares(index);
     for (const DailyBreak& entry : daily_breaks_) {
       const Json& shifts = find_calendar(entry.calendar_name)->fields["shifts"];
       // The days above are a second meaning only if they put the break in some
@@ -189,6 +190,24 @@ class PlantBuilder {
     const auto entry =
         attributes_.find(error.field.substr(0, error.field.find('.')));
     return entry == attributes_.end() ? nullptr : &entry->second;
+  }
+
+  // A successor without a share would get no parts.
+  void check_shares(std::size_t object_index) const {
+    const Json& fields = sections_.at("objects")[object_index].fields;
+    if (!fields.contains("shares") || !fields.contains("next")) return;
+    for (const Json& successor : fields["next"]) {
+      const auto name = successor.get<std::string>();
+      if (fields["shares"].contains(name)) continue;
+      plant::PlantError error;
+      error.section = "objects";
+      error.index = object_index;
+      error.field = "shares." + name;
+      error.reason =
+          "is required, since another successor has a share; write 0 for no "
+          "parts";
+      locate_error(error);
+    }
   }
 
   // Beside 45%, the weight 35 would be 3500%.

@@ -78,7 +78,7 @@ absl::StatusOr<bool> erase_outdated_offsets(const ModelSource& source,
 absl::StatusOr<PlantEdit> create_plant_edit(
     const ModelSource& source, const plant::PlantDefinition& current,
     std::string_view text) try {
-  TWINWARP_ASSIGN_OR_RETURN(auto edited, plant::parse_edited_plant(text));
+  TWINWARP_ASSIGN_OR_RETURN(auto edited, plant::parse_revision(text, nullptr));
   const std::string edited_text = minify_json(text);
   PlantFileParts edited_parts = split_plant_file(edited_text);
   TWINWARP_ASSIGN_OR_RETURN(pb::RevisedPlant revised,
@@ -90,7 +90,7 @@ absl::StatusOr<PlantEdit> create_plant_edit(
       erase_outdated_offsets(source, current_parts, edited_parts));
   if (has_erased_offsets) {
     TWINWARP_ASSIGN_OR_RETURN(
-        edited, plant::parse_edited_plant(join_plant_file(edited_parts)));
+        edited, plant::parse_revision(join_plant_file(edited_parts), nullptr));
   }
   plant::pin_time_zones(*edited, edited_parts.fields);
 

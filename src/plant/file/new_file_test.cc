@@ -1,6 +1,5 @@
-// Mistakes that are refused in a new plant file, but not in a stored one.
+// Omitted and outdated fields of a new plant file.
 
-#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "plant/model/test_plant.h"
@@ -8,26 +7,18 @@
 namespace twinwarp::plant {
 namespace {
 
-void expect_refusal_unless_stored(const std::string& text, const char* reason) {
-  EXPECT_EQ(validate_plant(text).size(), 1);
-  EXPECT_THAT(parse_plant(text).status().ToString(),
-              testing::HasSubstr(reason));
-  EXPECT_FALSE(pin_plant(text).ok());
-  EXPECT_TRUE(parse_revision(text, nullptr).ok());
-}
-
-TEST(NewFileTest, SharesMustNameEverySuccessor) {
+TEST(NewFileTest, OmittedShareIsZero) {
   auto file = nlohmann::json::parse(format_plant_file(
       R"({"name":"in","type":"source","interval":"1m","next":["main","audit"],
           "routing":"percentage","shares":{"audit":5}},
          {"name":"main","type":"sink"},{"name":"audit","type":"sink"})"));
-  expect_refusal_unless_stored(file.dump(), "shares.main: is required");
-  EXPECT_FALSE(parse_edited_plant(file.dump()).ok());
+  const auto omitted = unwrap_result(parse_plant(file.dump()));
   file["objects"][0]["shares"]["main"] = 0;
-  EXPECT_TRUE(parse_plant(file.dump()).ok());
+  EXPECT_EQ(omitted->objects[0].output_weights,
+            unwrap_result(parse_plant(file.dump()))->objects[0].output_weights);
 }
 
-TEST(NewFileTest, OffsetsMustBeThoseOfTheTimeZone) {
+TEST(NewFileTest, OffsetsOfAnotherTimeZoneAreIgnored) {
   auto file = nlohmann::json::parse(unwrap_result(pin_plant(format_plant_file(
       R"({"name":"in","type":"source","interval":"1m","next":["out"]},
          {"name":"out","type":"sink"})",
@@ -36,11 +27,22 @@ TEST(NewFileTest, OffsetsMustBeThoseOfTheTimeZone) {
   nlohmann::json& calendar = file["calendars"][0];
   // Another tzdata release may have other rules for the future.
   calendar["utc_offsets"].erase(calendar["utc_offsets"].size() - 1);
-  EXPECT_TRUE(parse_plant(file.dump()).ok());
+  const auto get_offsets = [](auto plant) {
+    return unwrap_result(std::move(plant))->calendars[0].utc_offsets;
+  };
+  const auto stored = get_offsets(parse_revision(file.dump(), nullptr));
+  EXPECT_EQ(get_offsets(parse_plant(file.dump())), stored);
   for (const char* time_zone : {"Asia/Tokyo", "Africa/Lagos"}) {
     calendar["time_zone"] = time_zone;
-    expect_refusal_unless_stored(file.dump(), time_zone);
+    const auto expected = unwrap_result(load_utc_offsets(time_zone));
+    EXPECT_EQ(get_offsets(parse_plant(file.dump())), expected);
+    const std::string pinned = unwrap_result(pin_plant(file.dump()));
+    EXPECT_EQ(get_offsets(parse_revision(pinned, nullptr)), expected);
+    EXPECT_EQ(get_offsets(parse_revision(file.dump(), nullptr)), stored);
   }
+  calendar.update(
+      R"({"time_zone":"Europe/Berlin","utc_offsets":[[0,3600]]})"_json);
+  EXPECT_EQ(get_offsets(parse_plant(file.dump())).size(), 1);
 }
 
 }  // namespace

@@ -11,9 +11,8 @@
 
 namespace twinwarp::plant {
 
-// A stored file has passed only the checks of its release. The `utc_offsets` of
-// an edited one are compared with those that the cluster has stored.
-enum class FileOrigin { kNew, kEdited, kStored };
+// Only the `utc_offsets` of a new file are compared with tzdata.
+enum class FileOrigin { kNew, kStored };
 
 // The fields of an object that take effect once all objects have been read.
 struct ObjectDraft {

@@ -170,11 +170,6 @@ absl::StatusOr<std::shared_ptr<const PlantDefinition>> parse_plant(
   return complete_definition(build_valid_draft(text));
 }
 
-absl::StatusOr<std::shared_ptr<const PlantDefinition>> parse_edited_plant(
-    std::string_view text) {
-  return complete_definition(build_valid_draft(text, FileOrigin::kEdited));
-}
-
 void pin_time_zones(const PlantDefinition& plant,
                     nlohmann::ordered_json& file) {
   for (std::size_t index = 0; index < plant.calendars.size(); ++index) {

@@ -1,5 +1,3 @@
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "absl/time/civil_time.h"
@@ -87,6 +85,11 @@ bool matches_time_zone(const Calendar& calendar, std::string_view time_zone) {
     return true;
   auto offsets = load_utc_offsets(std::string(time_zone));
   if (!offsets.ok()) return true;
+  // So is one nonzero offset that the zone uses: it disables daylight saving.
+  const Duration first_offset = calendar.utc_offsets[0].offset;
+  if (calendar.utc_offsets.size() == 1 && first_offset != 0 &&
+      std::ranges::count(*offsets, first_offset, &UtcOffset::offset) > 0)
+    return true;
   Calendar expected;
   expected.utc_offsets = *std::move(offsets);
   for (Time time = std::max(kFirstTime, calendar.utc_offsets[0].begin);
@@ -102,17 +105,12 @@ Calendar read_calendar(FieldReader& reader, PlantDraft& draft) {
   calendar.name = reader.read_name();
   reader.require_field("time_zone");
   const auto time_zone = reader.read_string("time_zone");
-  if (std::vector<UtcOffset> pinned = read_utc_offsets(reader);
-      !pinned.empty()) {
-    calendar.utc_offsets = std::move(pinned);
-    if (draft.origin == FileOrigin::kNew && time_zone &&
-        !matches_time_zone(calendar, *time_zone)) {
-      reader.add_error(
-          "utc_offsets",
-          fmt::format(R"(are not those of time_zone="{}"; delete the field)",
-                      *time_zone));
-    }
-  } else if (time_zone) {
+  std::vector<UtcOffset> pinned = read_utc_offsets(reader);
+  const bool has_offsets = !pinned.empty();
+  if (has_offsets) calendar.utc_offsets = std::move(pinned);
+  if (time_zone &&
+      (!has_offsets || (draft.origin == FileOrigin::kNew &&
+                        !matches_time_zone(calendar, *time_zone)))) {
     draft.has_loaded_time_zone = true;
     auto offsets = load_utc_offsets(std::string(*time_zone));
     if (offsets.ok()) {

@@ -79,8 +79,7 @@ class ObjectReader {
         object_(draft.plant.objects[index]),
         parameters_(object_.parameters),
         draft_(draft.objects[index]),
-        index_(index),
-        is_new_file_(draft.origin != FileOrigin::kStored) {}
+        index_(index) {}
 
   // Returns the name of the area.
   std::string_view read_object(std::uint16_t default_calendar) {
@@ -199,21 +198,8 @@ class ObjectReader {
       reader_.require_field("shares");
       object_.output_weights =
           read_weights(reader_, "shares", {names.begin(), names.end()});
-      if (is_new_file_) check_shares(names);
     } else if (object_.routing >= Routing::kVariant) {
       read_routes(names);
-    }
-  }
-
-  void check_shares(const std::vector<std::string_view>& successors) {
-    const std::optional<JsonElement> shares = reader_.read_element("shares");
-    if (!shares || !shares->is_object()) return;
-    FieldReader weights = reader_.read_nested("shares", *shares);
-    for (const std::string_view name : successors) {
-      if (weights.has_field(name)) continue;
-      weights.add_error(name,
-                        "is required, since another successor has a share; "
-                        "write 0 for no parts");
     }
   }
 
@@ -416,7 +402,6 @@ class ObjectReader {
   Parameters& parameters_;
   ObjectDraft& draft_;
   ObjectIndex index_;
-  bool is_new_file_;
 };
 
 }  // namespace
