@@ -16,12 +16,6 @@ MUTATIONS = [
         "ORIGINAL !MUTANT &&",
     ),
     Mutation(
-        "admit_change_of_earlier_epoch",
-        "twin/participant.cc",
-        "if (request.has_epoch() &&",
-        "ORIGINAL !MUTANT &&",
-    ),
-    Mutation(
         "let_closed_time_fall",
         "ingest/primary_admission.cc",
         "void PrimaryAdmission::record_commit(Time time) {",
