@@ -58,7 +58,8 @@ def check_hold(directory):
                 )
                 time.sleep(0.3)
             log_message(
-                f"write_status={write.result().status} delete_status={delete.result().status}"
+                f"write_status={write.result().status} "
+                f"delete_status={delete.result().status}"
             )
             assert delete.result().status == 204
         time.sleep(1)
