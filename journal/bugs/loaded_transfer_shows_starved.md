@@ -7,4 +7,4 @@
   differential what-if, where the two can belong to different tiles.
 - **Test.** `TransitTimeTest` compares the working time with that of a conveyor, with stops.
 - **Cost.** A record update for each part in a transfer, and a lag of up to one `travel_time` in its shares.
-- **Left.** The state's `status` is still `starved`, since it is a function of the state alone (loaded_transfer_has_status_starved).
+- **The status** has [its own fix](loaded_transfer_has_status_starved.md).

@@ -8,4 +8,3 @@
 - **Test:** `InterruptionTest.StopsPostponeThePartsInATransfer`. It failed before the fix.
 - **Cost:** A new record kind in model version 4, and a search of the records at each arrival. Speed not
   measured.
-- **Rejected or left:** A transfer whose parts are all in transit still shows `starved`.

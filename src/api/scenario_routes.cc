@@ -420,10 +420,11 @@ void add_scenario_routes(ApiContext& context, ScenarioService& scenarios) {
                          const PlantVersion& plant, const Snapshot& snapshot,
                          std::string_view argument) {
           if (!reads_statuses) return function(plant, snapshot, argument);
-          return function(
-              plant,
-              plant::derive_device_activities(plant.get_definition(), snapshot),
-              argument);
+          return function(plant,
+                          plant::derive_device_activities(
+                              plant.get_definition(),
+                              plant::derive_transfer_activities(snapshot)),
+                          argument);
         });
   }
   register_scenario_history_function(context);

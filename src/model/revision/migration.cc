@@ -18,6 +18,7 @@
 #include "plant/model/loans.h"
 #include "plant/model/parameters.h"
 #include "plant/model/removal.h"
+#include "plant/model/transit_time.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -87,6 +88,7 @@ class ObjectRevision {
     }
     update_exit_reservation(step_);
     revise_parts();
+    revise_expected_arrival();
     revise_directory();
     revise_tracking(step_, former_);
     erase_events(MessageKind::kDebounceTimer, [&](const Event& event) {
@@ -291,6 +293,18 @@ class ObjectRevision {
       }
       apply_announcement(step_, *arrival);
       has_slot ? admit_part(step_, *arrival) : withdraw_arrival(*arrival);
+    }
+  }
+
+  // revise_parts may have ended the transit of the last parts.
+  void revise_expected_arrival() {
+    if (step_.get_view().copy_record<ExpectedArrivalRecord>().time <=
+        step_.get_time())
+      return;
+    step_.upsert_record<ExpectedArrivalRecord>() = {};
+    for (const Event& event : events_) {
+      if (find_part_in_transit(event))
+        record_expected_arrival(step_, event.time);
     }
   }
 

@@ -14,6 +14,10 @@ namespace {
 // object. Without a line, an estimate needs as many.
 constexpr double kObjectPriorCount = 5;
 constexpr double kMinInspectionCount = 200;
+// Of the inspections. The model's pace sets the number of the ungated ones.
+constexpr double kMaxUngatedShare = 0.2;
+// Of the verdicts of a sensor that reports changes. It may resend its value.
+constexpr double kMaxRepeatedShare = 0.05;
 
 // Keeps 4 significant digits, so that the value is short as text.
 void set_mean(Distribution& distribution, double nanoseconds) {
@@ -96,6 +100,12 @@ void estimate_outcome_rate(const StateView& state, Outcome outcome,
     if (counts.verdict_count < sample_count / 2) return;
     count = counts.outcome_count;
     sample_count = counts.verdict_count;
+  } else if (counts.ungated_count > kMaxUngatedShare * sample_count) {
+    return;
+  } else if (counts.pass_count >= kObjectPriorCount &&
+             counts.repeated_count < kMaxRepeatedShare * counts.verdict_count) {
+    // The sensor reports only changes, so consecutive failures are one verdict.
+    count = std::max(count, counts.held_count);
   }
   // A forecast marks parts again.
   count -= sample_count * marked_share * marked_probability.value_or(0);
@@ -149,6 +159,8 @@ void end_estimation(Step& step, bool uses_estimates) {
   step.erase_all_records<OutcomesRecord>();
   step.erase_all_records<LineRecord>();
   step.erase_all_records<LineMemberRecord>();
+  step.erase_all_records<LineNeighborRecord>();
+  step.erase_all_records<PlannedStopRecord>();
   step.erase_all_records<FaultObservationRecord>();
   step.erase_all_records<VerdictCountRecord>();
   leave_line(step);

@@ -178,10 +178,35 @@ double compute_unreported_down_share(const ObjectDefinition& object) {
          static_cast<double>(model.mtbf.mean);
 }
 
+LineMemberRecord get_declared_values(const ObjectDefinition& object) {
+  return {object.parameters.process_time, object.parameters.capacity};
+}
+
+// Returns the share of the line's jobs whose branches are out of service.
+double compute_removed_share(const Step& step,
+                             const std::vector<LineNeighbor>& entries) {
+  double share = 0;
+  for (const LineNeighbor& entry : entries) {
+    if (step.get_plant().objects[entry.object].is_avoidable &&
+        step.get_view()
+                .copy_record<LineNeighborRecord>(entry.object)
+                .slowest.is_removed != 0)
+      share += entry.job_share;
+  }
+  return share;
+}
+
 // Stores between a neighbor and the line even out its variation.
-double compute_neighbor_interval(const Step& step, const LineNeighbor& entry) {
+double compute_neighbor_interval(const Step& step, const LineNeighbor& entry,
+                                 bool uses_changes) {
   const ObjectDefinition& object = step.get_plant().objects[entry.object];
-  const Distribution& time = object.parameters.process_time;
+  const auto* const record =
+      uses_changes
+          ? step.get_view().find_record<LineNeighborRecord>(entry.object)
+          : nullptr;
+  const LineMemberRecord values =
+      record != nullptr ? record->slowest : get_declared_values(object);
+  const Distribution& time = values.process_time;
   const double mean = static_cast<double>(time.mean) *
                       compute_variant_factor(
                           object, *step.get_view().find_record<LineRecord>());
@@ -191,7 +216,7 @@ double compute_neighbor_interval(const Step& step, const LineNeighbor& entry) {
                              2 * compute_standard_deviation(time);
   return entry.job_share *
          std::max((mean + variation / (1 + entry.slot_count)) /
-                      std::max(object.parameters.capacity, 1U),
+                      std::max(values.capacity, 1U),
                   static_cast<double>(object.pitch));
 }
 
@@ -209,10 +234,7 @@ LineModel simulate_line(const Step& step, const LineRecord& line) {
         step.get_view().find_record<LineMemberRecord>(member);
     LineStage& stage = stages[index];
     stage.object = &object;
-    stage.values = record != nullptr
-                       ? *record
-                       : LineMemberRecord{object.parameters.process_time,
-                                          object.parameters.capacity};
+    stage.values = record != nullptr ? *record : get_declared_values(object);
     if (const Link* const input = find_only_input(object))
       stage.delay = static_cast<double>(input->delay);
     if (stage.values.capacity > 0) stages_with_slots.push_back(&stage);
@@ -254,17 +276,21 @@ double compute_variant_factor(const ObjectDefinition& object,
   return sum / kSurveyJobCount;
 }
 
-LineNeighbors describe_line_neighbors(const Step& step,
-                                      const LineModel& model) {
+LineNeighbors describe_line_neighbors(const Step& step, const LineModel& model,
+                                      bool uses_changes) {
   const ObjectDefinitions& objects = step.get_plant().objects;
   LineNeighbors neighbors;
   for (const bool is_upstream : {true, false}) {
-    for (const LineNeighbor& entry :
-         list_line_neighbors(objects, model, is_upstream)) {
+    const auto entries = list_line_neighbors(objects, model, is_upstream);
+    const double removed_share =
+        uses_changes ? compute_removed_share(step, entries) : 0;
+    for (LineNeighbor entry : entries) {
+      entry.job_share /= std::max(1 - removed_share, entry.job_share);
       const ObjectDefinition& object = objects[entry.object];
       double& interval = entry.is_counted ? neighbors.counted_interval
                                           : neighbors.max_interval;
-      interval = std::max(interval, compute_neighbor_interval(step, entry));
+      interval = std::max(interval,
+                          compute_neighbor_interval(step, entry, uses_changes));
       if (entry.is_counted) continue;
       neighbors.down_share += compute_unreported_down_share(object);
       for (const ObjectIndex device : object.devices)

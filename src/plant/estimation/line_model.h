@@ -42,7 +42,9 @@ struct LineNeighbors {
   double down_share = 0;
 };
 
-LineNeighbors describe_line_neighbors(const Step& step, const LineModel& model);
+// With `uses_changes`, LineNeighborRecord::slowest replaces the plant file.
+LineNeighbors describe_line_neighbors(const Step& step, const LineModel& model,
+                                      bool uses_changes);
 
 // Returns stratified samples whose mean is that of `distribution`.
 std::array<double, 64> draw_moment_samples(const Distribution& distribution);

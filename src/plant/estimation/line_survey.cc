@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "absl/container/flat_hash_set.h"
 #include "plant/estimation/line_model.h"
 #include "plant/estimation/observations.h"
 #include "plant/model/failure_times.h"
@@ -26,6 +27,10 @@ constexpr double kMinDisturbanceShare = 0.05;
 // Of a line's own downtime. With more from uncounted neighbors, the gaps
 // between counts say too little about the line.
 constexpr double kMaxNeighborDownShare = 0.25;
+// A neighbor explains intervals of up to this multiple of its own.
+constexpr double kPaceTolerance = 1.02;
+// Bounds the search for the counters around a changed object.
+constexpr std::size_t kMaxCounterSearchSize = 512;
 
 struct SurveyMessage {
   MessageKind kind = MessageKind::kSurvey;
@@ -105,11 +110,13 @@ bool has_known_stoppage(const Step& step, ObjectIndex counter) {
              }) != nullptr;
 }
 
-void send_line_status(Step& step, ObjectIndex counter, bool is_disturbed) {
+void send_line_status(Step& step, ObjectIndex counter, bool is_disturbed,
+                      MessageKind kind = MessageKind::kLineStatus) {
   const Distribution time = step.get_process_time();
   step.send_message(
       counter, 0,
       LineStatusMessage{
+          .kind = kind,
           .is_disturbed = is_disturbed,
           .is_removed = step.has_condition(kIsRemoved),
           .distribution_kind = static_cast<std::uint8_t>(time.kind),
@@ -286,12 +293,45 @@ std::optional<double> count_own_stops(const Step& step, const LineRecord& line,
 // may be a counted one, because the twin's queues can be off by a few parts.
 bool has_neighbor_pace(double observed, double modeled,
                        const LineNeighbors& neighbors) {
-  return (observed > modeled && observed <= 1.02 * neighbors.max_interval) ||
+  return (observed > modeled &&
+          observed <= kPaceTolerance * neighbors.max_interval) ||
          (neighbors.counted_interval > 1.1 * modeled &&
           std::abs(observed / neighbors.counted_interval - 1) < 0.03);
 }
 
-SurveyMessage compute_factors(const Step& step, const LineRecord& line,
+double get_longest_interval(const LineNeighbors& neighbors) {
+  return std::max(neighbors.max_interval, neighbors.counted_interval);
+}
+
+// Discards the observations whose pace a neighbor has set that differs from the
+// plant file, or has become faster. Returns the neighbors for the others.
+LineNeighbors account_for_neighbor_changes(const Step& step,
+                                           const LineModel& model,
+                                           LineRecord& line) {
+  const LineNeighbors declared =
+      describe_line_neighbors(step, model, /*uses_changes=*/false);
+  LineNeighbors neighbors =
+      step.get_view().count_records<LineNeighborRecord>() > 0
+          ? describe_line_neighbors(step, model, /*uses_changes=*/true)
+          : declared;
+  for (const auto field :
+       {&LineNeighbors::max_interval, &LineNeighbors::counted_interval}) {
+    if (neighbors.*field <= declared.*field) continue;
+    if (line.window.job_time <=
+        kPaceTolerance * neighbors.*field * line.window.job_count)
+      line.window = {};
+    neighbors.*field = declared.*field;
+  }
+  // The variant mix alone causes smaller differences.
+  if (get_longest_interval(neighbors) <
+      0.95 * std::exchange(line.neighbor_interval, 0)) {
+    line.window = {};
+    line.intervals = {};
+  }
+  return neighbors;
+}
+
+SurveyMessage compute_factors(const Step& step, LineRecord& line,
                               const LineNeighbors& neighbors) {
   const LineSurvey& survey = line.survey;
   ObservedRatio failures = {survey.failure_count, survey.failure_count,
@@ -325,8 +365,10 @@ SurveyMessage compute_factors(const Step& step, const LineRecord& line,
       intervals.observed_sum / 4);
   if (has_neighbor_pace(work_time / intervals.sample_count,
                         intervals.expected_sum / intervals.sample_count,
-                        neighbors))
+                        neighbors)) {
+    line.neighbor_interval = get_longest_interval(neighbors);
     return message;
+  }
   factors.job_count = static_cast<std::uint32_t>(intervals.sample_count);
   factors.cycle_time = static_cast<float>(work_time / intervals.expected_sum);
   return message;
@@ -349,9 +391,14 @@ void start_survey(Step& step) {
   step.erase_all_records<LineMemberRecord>();
   auto& line = step.upsert_record<LineRecord>();
   line.pace = model.pace;
+  const LineNeighbors neighbors =
+      account_for_neighbor_changes(step, model, line);
+  step.get_view().visit_records<LineNeighborRecord>(
+      [&](ObjectIndex, const LineNeighborRecord& record) {
+        step.modify_record(&record).slowest = record.current;
+      });
   close_count_window(step, line);
-  SurveyMessage message =
-      compute_factors(step, line, describe_line_neighbors(step, model));
+  SurveyMessage message = compute_factors(step, line, neighbors);
   line.survey = {};
   line.estimated_interval =
       line.pace.mean_interval * message.factors.cycle_time;
@@ -380,15 +427,32 @@ void account_for_disturbance(const Step& step, const LineMemberRecord& member,
     mark_uneven(line);
 }
 
+LineMemberRecord decode_line_status(const Step& step,
+                                    const LineStatusMessage& message) {
+  return {{static_cast<Distribution::Kind>(message.distribution_kind),
+           message.mean_time, message.first_shape, message.second_shape},
+          message.capacity,
+          message.is_removed,
+          message.is_disturbed ? step.get_time() : kMaxTime};
+}
+
 void update_line_member(Step& step, ObjectIndex sender,
                         const LineStatusMessage& message) {
   auto& member = step.upsert_record<LineMemberRecord>(sender);
   account_for_disturbance(step, member, step.upsert_record<LineRecord>());
-  member = {{static_cast<Distribution::Kind>(message.distribution_kind),
-             message.mean_time, message.first_shape, message.second_shape},
-            message.capacity,
-            message.is_removed,
-            message.is_disturbed ? step.get_time() : kMaxTime};
+  member = decode_line_status(step, message);
+}
+
+void update_line_neighbor(Step& step, ObjectIndex sender,
+                          const LineStatusMessage& message) {
+  const auto get_interval = [](const LineMemberRecord& values) {
+    return values.process_time.mean / std::max(values.capacity, 1U);
+  };
+  auto& [current, slowest] = step.upsert_record<LineNeighborRecord>(sender);
+  current = decode_line_status(step, message);
+  const std::uint32_t was_removed = slowest.is_removed | current.is_removed;
+  if (get_interval(current) >= get_interval(slowest)) slowest = current;
+  slowest.is_removed = was_removed;
 }
 
 void query_line_neighbors(Step& step) {
@@ -518,6 +582,31 @@ void report_line_status(Step& step) {
   send_line_status(step, record->counter, is_disturbed);
 }
 
+void notify_neighbor_counters(Step& step) {
+  if (!step.is_live()) return;
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  for (const auto links :
+       {&ObjectDefinition::inputs, &ObjectDefinition::outputs}) {
+    // Each object with the number of counters on the path to it. The first may
+    // be that of this object's own line.
+    std::vector<std::pair<ObjectIndex, int>> queue = {{step.get_index(), 0}};
+    absl::flat_hash_set<ObjectIndex> visited = {step.get_index()};
+    for (std::size_t next = 0; next < queue.size(); ++next) {
+      const auto [index, counter_count] = queue[next];
+      if (counter_count == 2) continue;
+      for (const Link& link : objects[index].*links) {
+        if (queue.size() >= kMaxCounterSearchSize) break;
+        if (!visited.insert(link.peer).second) continue;
+        const bool is_counter = objects[link.peer].has_completion_sensor;
+        if (is_counter)
+          send_line_status(step, link.peer, false,
+                           MessageKind::kNeighborStatus);
+        queue.emplace_back(link.peer, counter_count + (is_counter ? 1 : 0));
+      }
+    }
+  }
+}
+
 void handle_estimation_message(Step& step, const Event& event) {
   if (!step.is_live()) return;
   const auto message = event.payload.decode<Message>();
@@ -528,6 +617,9 @@ void handle_estimation_message(Step& step, const Event& event) {
   } else if (message.kind == MessageKind::kLineStatus) {
     update_line_member(step, event.sender,
                        event.payload.decode<LineStatusMessage>());
+  } else if (message.kind == MessageKind::kNeighborStatus) {
+    update_line_neighbor(step, event.sender,
+                         event.payload.decode<LineStatusMessage>());
   } else if (message.flag) {
     mark_uneven(step.upsert_record<LineRecord>());
   } else {

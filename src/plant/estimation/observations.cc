@@ -12,6 +12,26 @@ namespace {
 // The age at which an observation has about 1/e of its weight.
 constexpr auto kMemoryTime = static_cast<double>(14 * kDay);
 
+// Bounds the time of an inspection's event.
+constexpr int kMaxGateDistance = 256;
+
+struct PlannedStopMessage {
+  MessageKind kind = MessageKind::kPlannedStop;
+  std::array<std::uint8_t, 7> reserved{};
+  Time stop_until = kMinTime;
+};
+
+// Whether a `stop_for` applies to this object, to its station, or to a device
+// of either.
+bool has_planned_stop(const Step& step) {
+  const StateView state = step.get_view();
+  return state.copy_record<StoppageRecord>().stop_until > step.get_time() ||
+         state.search_records<PlannedStopRecord>(
+             [&](ObjectIndex, const PlannedStopRecord& record) {
+               return record.stop_until > step.get_time();
+             }) != nullptr;
+}
+
 bool is_fault_sensor(const Step& step, SensorIndex sensor) {
   return step.find_sensor(sensor)->kind == SensorKind::kFault;
 }
@@ -52,6 +72,13 @@ void end_fault_observation(Step& step, bool is_repaired) {
   if (!is_repaired) return;
   record.repair_time += static_cast<double>(get_down_clock(step) - begin_clock);
   step.upsert_record<FaultObservationRecord>().repair_count += 1;
+}
+
+// A fault that lasts into a planned stop gives no repair time.
+void interrupt_fault_observation(Step& step) {
+  if (has_planned_stop(step) &&
+      step.get_view().copy_record<ObservationRecord>().down_clock != kMaxTime)
+    end_fault_observation(step, false);
 }
 
 // Returns the new FaultObservationRecord::is_reporting.
@@ -99,6 +126,31 @@ void create_verdict_counts(Step& step) {
   step.erase_all_records<OutcomesRecord>();
   for (const Outcome outcome : {kReworkOutcome, kScrapOutcome})
     step.append_record(VerdictCountRecord{}, outcome);
+}
+
+bool has_outcome(const Step& step, Verdict verdict, Outcome outcome) {
+  if (verdict == Verdict::kNone || verdict == Verdict::kPass) return false;
+  return (outcome == kReworkOutcome) ==
+         (verdict == Verdict::kRework && step.get_object().has_rework_output);
+}
+
+// Whether a gate in the main flow determines how many parts pass this object.
+bool has_gated_flow(const Step& step) {
+  if (find_closed_gate(step.get_view(), kCompletionGate) != nullptr ||
+      find_closed_gate(step.get_view(), kReaderGate) != nullptr)
+    return true;
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  for (const bool is_upstream : {true, false}) {
+    ObjectIndex index = step.get_index();
+    for (int distance = 0; distance < kMaxGateDistance; ++distance) {
+      index = find_main_neighbor(objects, objects[index], is_upstream);
+      if (index == kNoObject) break;
+      if (objects[index].has_completion_sensor ||
+          objects[index].has_body_id_sensor)
+        return true;
+    }
+  }
+  return false;
 }
 
 bool has_equal_job_times(const ObjectDefinition& former,
@@ -191,14 +243,33 @@ void observe_fault(Step& step, const Reading& reading) {
   if (start_time == kMaxTime) return end_fault_observation(step, true);
   // A fault that a sensor has in its first good reading began at an unknown
   // time.
-  if (was_reporting && start_time == step.get_time() &&
-      step.get_view().copy_record<StoppageRecord>().stop_until <= start_time)
+  if (was_reporting && start_time == step.get_time() && !has_planned_stop(step))
     record.down_clock = std::min(record.down_clock, get_down_clock(step));
 }
 
 void observe_planned_stop(Step& step) {
-  if (step.get_view().copy_record<ObservationRecord>().down_clock != kMaxTime)
-    end_fault_observation(step, false);
+  if (!step.is_live()) return;
+  interrupt_fault_observation(step);
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  const auto notify_object = [&](ObjectIndex object) {
+    if (object == step.get_index() || !objects[object].has_fault_sensor) return;
+    step.send_message(
+        object, 0,
+        PlannedStopMessage{
+            .stop_until =
+                step.get_view().copy_record<StoppageRecord>().stop_until});
+  };
+  const ObjectIndex station = step.get_object().is_device()
+                                  ? step.get_object().station
+                                  : step.get_index();
+  notify_object(station);
+  std::ranges::for_each(objects[station].devices, notify_object);
+}
+
+void handle_planned_stop_message(Step& step, const Event& event) {
+  step.upsert_record<PlannedStopRecord>(event.sender).stop_until =
+      event.payload.decode<PlannedStopMessage>().stop_until;
+  interrupt_fault_observation(step);
 }
 
 void erase_removed_fault_signals(Step& step) {
@@ -213,17 +284,14 @@ void erase_removed_fault_signals(Step& step) {
 
 void observe_verdict(Step& step, Verdict verdict, Verdict previous_verdict) {
   create_verdict_counts(step);
-  const Outcome failure =
-      verdict == Verdict::kRework && step.get_object().has_rework_output
-          ? kReworkOutcome
-          : kScrapOutcome;
   for (const Outcome outcome : {kReworkOutcome, kScrapOutcome}) {
     auto& counts = step.upsert_record<VerdictCountRecord>(outcome);
     counts.verdict_count += 1;
+    if (previous_verdict == verdict) counts.repeated_count += 1;
     if (verdict == Verdict::kPass) {
       counts.pass_count += 1;
       if (previous_verdict == verdict) counts.repeated_pass_count += 1;
-    } else if (outcome == failure) {
+    } else if (has_outcome(step, verdict, outcome)) {
       counts.outcome_count += 1;
     }
   }
@@ -232,9 +300,9 @@ void observe_verdict(Step& step, Verdict verdict, Verdict previous_verdict) {
 void observe_inspection(Step& step) {
   const ObjectDefinition& object = step.get_object();
   const std::size_t rework_output = object.count_regular_outputs();
-  const bool has_verdicts =
-      step.get_view().copy_record<VerdictRecord>().last_verdict !=
-      Verdict::kNone;
+  const Verdict verdict =
+      step.get_view().copy_record<VerdictRecord>().last_verdict;
+  const bool has_verdicts = verdict != Verdict::kNone;
   const bool reports_rework =
       has_verdicts || has_closed_dependency(step, rework_output);
   if (!reports_rework &&
@@ -261,16 +329,19 @@ void observe_inspection(Step& step) {
   add_departures(outcomes.scrap_sample_count, has_verdicts, 0);
   add_departures(outcomes.scrap_count, has_verdicts, 2);
   outcomes.totals = totals;
+  const bool is_gated = has_gated_flow(step);
   for (const Outcome outcome : {kReworkOutcome, kScrapOutcome}) {
     auto& counts = step.upsert_record<VerdictCountRecord>(outcome);
     for (double* sum : {&counts.verdict_count, &counts.pass_count,
                         &counts.repeated_pass_count, &counts.outcome_count,
-                        &counts.marked_count}) {
+                        &counts.marked_count, &counts.ungated_count,
+                        &counts.held_count, &counts.repeated_count}) {
       *sum *= weight;
     }
-    if (step.get_slot(0).part.needs_rework &&
-        (outcome == kReworkOutcome ? reports_rework : has_verdicts))
-      counts.marked_count += 1;
+    if (!(outcome == kReworkOutcome ? reports_rework : has_verdicts)) continue;
+    if (step.get_slot(0).part.needs_rework) counts.marked_count += 1;
+    if (!is_gated) counts.ungated_count += 1;
+    if (has_outcome(step, verdict, outcome)) counts.held_count += 1;
   }
 }
 

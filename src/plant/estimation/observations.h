@@ -22,6 +22,8 @@ ObservationRecord& update_observations(Step& step);
 
 // Called after a `fault` or `running` sensor has changed its value or quality.
 void observe_fault(Step& step, const Reading& reading);
+// Handles kPlannedStop.
+void handle_planned_stop_message(Step& step, const Event& event);
 // Called for each verdict that is not a repeated sample.
 void observe_verdict(Step& step, Verdict verdict, Verdict previous_verdict);
 // Called when an inspection of a tracked object ends.
@@ -34,7 +36,7 @@ void leave_line(Step& step);
 // Called when a counter or a completion bit reports `increase` jobs, before
 // they end. `is_continuous` is whether it has reported the job before them.
 void observe_count(Step& step, std::int64_t increase, bool is_continuous);
-// Handles kSupplyQuery, kSurvey, kSurveyReply and kLineStatus.
+// Handles kSupplyQuery, kSurvey, kSurveyReply, kLineStatus and kNeighborStatus.
 void handle_estimation_message(Step& step, const Event& event);
 
 }  // namespace twinwarp::plant

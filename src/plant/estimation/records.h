@@ -78,6 +78,14 @@ inline FaultObservationRecord derive_fault_observations(
   return {record.failure_count, record.line.failure_count};
 }
 
+// The `stop_for` of another object among a station and its devices. The key is
+// that object.
+struct PlannedStopRecord {
+  static constexpr std::uint16_t kKind = 81;
+
+  Time stop_until = kMinTime;
+};
+
 // On an inspection whose outcomes a sensor has reported.
 struct OutcomesRecord {
   static constexpr std::uint16_t kKind = 71;
@@ -106,6 +114,12 @@ struct VerdictCountRecord {
   double outcome_count = 0;
   // The samples of OutcomesRecord that the model itself had marked for rework.
   double marked_count = 0;
+  // Those whose number no gate determined.
+  double ungated_count = 0;
+  // Those that ended while the sensor's last verdict was the Outcome.
+  double held_count = 0;
+  // The verdicts that equal the previous one.
+  double repeated_count = 0;
 };
 
 // The increases of a counter from one survey of its line to the next.
@@ -172,6 +186,9 @@ struct LineRecord {
   double estimated_interval = 0;
   // The delay that the line has yet to make up for.
   double backlog_time = 0;
+  // The interval of the neighbors that explained `intervals` at the last
+  // survey, or 0.
+  double neighbor_interval = 0;
   LinePace pace;
   CountWindow window;
   // The time of jobs, the number of stops, and their time in units of its mean.
@@ -204,6 +221,16 @@ struct LineMemberRecord {
   Time disturbance_time = kMaxTime;
 };
 
+// On a station with a counter, for an object before or behind it that a change
+// has affected. The key is that object.
+struct LineNeighborRecord {
+  static constexpr std::uint16_t kKind = 82;
+
+  LineMemberRecord current;
+  // Since the last survey.
+  LineMemberRecord slowest;
+};
+
 // On an object with the flag kIsInLine.
 struct LineMembershipRecord {
   static constexpr std::uint16_t kKind = 80;
@@ -213,6 +240,6 @@ struct LineMembershipRecord {
   std::uint32_t is_disturbed = 0;
 };
 
-static_assert(sizeof(ObservationRecord) == 112 && sizeof(LineRecord) == 344);
+static_assert(sizeof(ObservationRecord) == 112 && sizeof(LineRecord) == 352);
 
 }  // namespace twinwarp::plant

@@ -17,6 +17,7 @@
 #include "plant/model/retired_changes.h"
 #include "plant/model/sensors.h"
 #include "plant/model/specialized_step.h"
+#include "plant/model/transit_time.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/corrections.h"
 #include "plant/tracking/directory.h"
@@ -105,7 +106,10 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kSurvey:
     case MessageKind::kSurveyReply:
     case MessageKind::kLineStatus:
+    case MessageKind::kNeighborStatus:
       return handle_estimation_message(step, event);
+    case MessageKind::kPlannedStop:
+      return handle_planned_stop_message(step, event);
     case MessageKind::kResumption:
       return resume_tracking(step, event.payload.decode<ResumptionMessage>());
     case MessageKind::kOutputStatus:
@@ -114,6 +118,9 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       step.get_output(message.link).is_suspended = message.flag;
       step.get_output(message.link).withheld_count = message.number;
       return;
+    case MessageKind::kTransit:
+      return record_expected_arrival(
+          step, event.payload.decode<TransitMessage>().arrival_time);
     case MessageKind::kExitCapacity:
       return set_exit_capacity(step, message.number);
     case MessageKind::kRequestMode:

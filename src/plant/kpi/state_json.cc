@@ -21,6 +21,13 @@ bool has_core(std::string_view state) {
   return state.size() >= kStateHeaderSize + sizeof(Core);
 }
 
+bool expects_arrival(std::string_view state) {
+  const std::string aligned_state(state);
+  const StateView view(aligned_state);
+  return view.copy_record<ExpectedArrivalRecord>().time >
+         view.get_core().updated_at;
+}
+
 // Returns null for a parameter whose value is not in Parameters.
 Json convert_parameter(const PlantDefinition& plant,
                        const Parameters& parameters, Parameter parameter) {
@@ -210,6 +217,19 @@ Snapshot derive_device_activities(const PlantDefinition& definition,
   return snapshot;
 }
 
+Snapshot derive_transfer_activities(Snapshot snapshot) {
+  for (const Event& event : snapshot.pending_events) {
+    if (!find_part_in_transit(event)) continue;
+    const auto transfer = std::ranges::lower_bound(
+        snapshot.objects, event.receiver, {}, &ObjectState::object);
+    if (transfer != snapshot.objects.end() &&
+        transfer->object == event.receiver && has_core(transfer->bytes) &&
+        StateView(transfer->bytes).get_core().activity == Activity::kStarved)
+      transfer->bytes[kActivityOffset] = static_cast<char>(Activity::kWorking);
+  }
+  return snapshot;
+}
+
 Json convert_state_to_json(const PlantDefinition& definition,
                            ObjectIndex object, std::string_view state) {
   const ObjectDefinition& fields = definition.objects[object];
@@ -266,7 +286,10 @@ Json list_estimates(const PlantDefinition& definition, ObjectIndex object,
 
 std::string_view get_status_name(std::string_view state) {
   if (get_failure_code(state) != 0 || !has_core(state)) return "failed";
-  return kActivityNames.at(state[kActivityOffset]);
+  auto activity = static_cast<Activity>(state[kActivityOffset]);
+  if (activity == Activity::kStarved && expects_arrival(state))
+    activity = Activity::kWorking;
+  return kActivityNames.at(static_cast<std::size_t>(activity));
 }
 
 }  // namespace twinwarp::plant

@@ -15,6 +15,10 @@ namespace twinwarp::plant {
 Snapshot derive_device_activities(const PlantDefinition& definition,
                                   Snapshot snapshot);
 
+// A forecast sends no TransitMessage. Returns `snapshot` with each transfer
+// working that is starved although parts are in transit. Only for statuses.
+Snapshot derive_transfer_activities(Snapshot snapshot);
+
 // In the functions below, `state` includes the kernel header.
 
 // Returns {"name", "type", "area", "status", "part_count", "parts", ...}, as

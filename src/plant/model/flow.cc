@@ -375,6 +375,10 @@ std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
   Message message = create_part_message(step, MessageKind::kPart, slot);
   message.link = link.peer_link;
   step.send_message(link.peer, delay, message);
+  if (delay > 0 && step.is_live()) {
+    step.send_message(link.peer, 0,
+                      TransitMessage{.arrival_time = step.get_time() + delay});
+  }
   if (delay > 0 && has_directory(step)) {
     message.kind = MessageKind::kAnnouncement;
     step.send_message(link.peer, 0, message);

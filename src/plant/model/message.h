@@ -95,6 +95,8 @@ enum class MessageKind : std::uint8_t {
   kDeviceAlarm,
   // See plant/model/credit_mode.h. `link` is the receiver's output.
   kRequestMode,
+  // See TransitMessage.
+  kTransit,
 
   // See plant/model/orders.cc.
   kOrder = 63,
@@ -120,6 +122,8 @@ enum class MessageKind : std::uint8_t {
   kSurvey,
   kSurveyReply,
   kLineStatus,
+  kNeighborStatus,
+  kPlannedStop,
 };
 
 struct Message {

@@ -40,16 +40,19 @@ void apply_change(Step& step, const Parameters& parameters) {
   update_input_credit_mode(step);
   revise_failure_time(step, former.mtbf);
   revise_observations(step, step.get_object(), former);
+  if (former.process_time != parameters.process_time ||
+      former.capacity != parameters.capacity)
+    notify_neighbor_counters(step);
   update_shift(step);
 }
 
 // Overlapping stops add up to their union. A duration of 0 ends the stop.
 void apply_change(Step& step, const StopChange& stop) {
-  if (stop.duration > 0) observe_planned_stop(step);
   Time& stop_until = step.upsert_record<StoppageRecord>().stop_until;
   stop_until = stop.duration == 0
                    ? kMinTime
                    : std::max(stop_until, step.get_time() + stop.duration);
+  observe_planned_stop(step);
   update_conditions(step);
 }
 

@@ -271,6 +271,13 @@ struct TransitTimeRecord {
   Duration working_time = 0;
 };
 
+// When the last of the parts that have entered a live transfer arrives.
+struct ExpectedArrivalRecord {
+  static constexpr std::uint16_t kKind = 84;
+
+  Time time = kMinTime;
+};
+
 // On a paused object with Routing::kPercentage: the output of its first part.
 // Deadlock detection has no seed to sample it with.
 struct SelectedOutputRecord {

@@ -47,6 +47,7 @@ void clear_removed_sensors(Step& step) {
       step.get_view().find_record<GateRecord>(kCompletionGate);
   if (counter != nullptr && is_removed(counter->sensor)) {
     step.erase_all_records<FormerCountRecord>();
+    step.erase_all_records<CounterSpeedRecord>();
   }
   // After bad quality, the record has count=0 and names no sensor.
   const auto* const level = step.get_view().find_record<LevelRecord>();
@@ -83,6 +84,7 @@ void apply_change(Step& step, const RemovalChange& change) {
   update_input_credit_mode(step);
   schedule_failure(step);
   update_shift(step);
+  notify_neighbor_counters(step);
   if (step.get_object().is_avoidable)
     send_output_status(step, change.is_removed);
 }

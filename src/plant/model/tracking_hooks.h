@@ -33,10 +33,12 @@ void end_estimation(Step& step, bool uses_estimates);
 void observe_counted_job(Step& step);
 // Ends each event of an object with the flag kIsInLine.
 void report_line_status(Step& step);
+// Sends the values that changes have set to the nearest counters.
+void notify_neighbor_counters(Step& step);
 
 // Defined in plant/estimation/observations.cc.
 
-// Called when a `stop_for` begins.
+// Called after a `stop_for` has changed StoppageRecord::stop_until.
 void observe_planned_stop(Step& step);
 // Called after sensors may have been removed.
 void erase_removed_fault_signals(Step& step);

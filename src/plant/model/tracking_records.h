@@ -212,6 +212,14 @@ struct FormerCountRecord {
   std::int64_t debt = 0;
 };
 
+// Of a counter that is faster than its model.
+struct CounterSpeedRecord {
+  static constexpr std::uint16_t kKind = 83;
+
+  // The moving average of its increase in one modeled cycle.
+  double speed_factor = 1;
+};
+
 // What a gate knows about its last outage; see plant/tracking/outages.h. The
 // key is the GateKind. A counter has only `end_count`, and in `missing_count`
 // the counts that it has skipped until `offset_sighting_count`.

@@ -6,6 +6,11 @@
 
 namespace twinwarp::plant {
 
+void record_expected_arrival(Step& step, Time arrival_time) {
+  Time& time = step.upsert_record<ExpectedArrivalRecord>().time;
+  time = std::max(time, arrival_time);
+}
+
 void record_transit_time(Step& step, Time send_time) {
   const StateView state = step.get_view();
   const Time now = step.get_time();

@@ -8,6 +8,16 @@
 
 namespace twinwarp::plant {
 
+// To a transfer of a live plant, without delay: a part has entered it. This
+// only sets the status that queries show.
+struct TransitMessage {
+  MessageKind kind = MessageKind::kTransit;
+  std::array<std::uint8_t, 7> reserved{};
+  Time arrival_time = 0;
+};
+
+void record_expected_arrival(Step& step, Time arrival_time);
+
 // Called when a part that has entered a transfer at `send_time` arrives.
 void record_transit_time(Step& step, Time send_time);
 

@@ -145,10 +145,17 @@ CounterChange interpret_completions(Step& step, const SensorDefinition& sensor,
                                     double value) {
   const GateRecord gate = modify_gate(step, kCompletionGate);
   if (sensor.kind == SensorKind::kCounter) {
+    const Duration interval =
+        get_part_interval(step.get_object(), step.get_parameters());
+    const double speed_factor =
+        step.get_view().copy_record<CounterSpeedRecord>().speed_factor;
+    const double next_factor = compute_counter_speed(
+        sensor, gate, value, step.get_time(), interval, speed_factor);
+    if (next_factor != speed_factor)
+      step.upsert_record<CounterSpeedRecord>().speed_factor = next_factor;
     const CounterChange change = interpret_counter(
         sensor, gate, step.get_view().find_record<FormerCountRecord>(), value,
-        step.get_time(),
-        get_part_interval(step.get_object(), step.get_parameters()));
+        step.get_time(), interval, speed_factor);
     if (gate.has_value && change.is_discontinuous && value > gate.value) {
       record_discrepancy(step, Discrepancy::kCounterJump);
     }

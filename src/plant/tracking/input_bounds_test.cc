@@ -117,12 +117,32 @@ TEST(InputBoundsTest, CounterOfAFastStationFollowsAChangeOfItsLine) {
   }
 }
 
+TEST(InputBoundsTest, JumpAfterALongSilenceIsNoProduction) {
+  for (const auto& [increase, expected_count] :
+       {std::pair(3600, 3720), {9000, 120}, {30000, 120}}) {
+    TestPlant plant = create_gated_line("counter");
+    for (int count = 0; count <= 60; ++count) {
+      plant.add_reading(1 + count * kMinute, "weld.counter", count);
+      plant.add_reading(61 * kHour + count * kMinute, "weld.counter",
+                        60 + increase + count);
+    }
+    EXPECT_EQ(plant.run_until(63 * kHour).get_totals().shipped, expected_count);
+  }
+}
+
+TEST(InputBoundsTest, FastCounterKeepsItsSpeedDuringALongSilence) {
+  TestPlant plant = create_gated_line("counter");
+  add_counter_samples(plant, "weld.counter", {12 * kSecond, kMinute}, kHour);
+  plant.add_reading(kDay, "weld.counter", 7200);
+  EXPECT_EQ(plant.run_until(kDay + kMinute).get_totals().shipped, 7200);
+}
+
 TEST(InputBoundsTest, LargeBacklogIsServedOverTime) {
   TestPlant plant = create_gated_line("counter");
   plant.add_reading(1, "weld.counter", 0);
-  plant.add_reading(3 * kDay, "weld.counter", 39000);
-  EXPECT_LT(plant.run_until(3 * kDay + kSecond).get_totals().shipped, 3000);
-  EXPECT_EQ(plant.run_until(3 * kDay + 2 * kMinute).get_totals().shipped,
+  plant.add_reading(30 * kDay, "weld.counter", 39000);
+  EXPECT_LT(plant.run_until(30 * kDay + kSecond).get_totals().shipped, 3000);
+  EXPECT_EQ(plant.run_until(30 * kDay + 2 * kMinute).get_totals().shipped,
             39000);
 }
 

@@ -56,6 +56,8 @@ void resume_tracking(Step& step, const ResumptionMessage& message) {
   if (step.get_object().has_station_calendar) update_shift(step);
   register_orders(step);
   if (!step.is_live()) return;
+  if (step.has_condition(kHasOverrides | kIsRemoved))
+    notify_neighbor_counters(step);
   step.get_view().visit_records<InTransitRecord>(
       [&](auto, const InTransitRecord& record) {
         report_location(step, record.identity.id);
@@ -82,6 +84,9 @@ void revise_tracking(Step& step, const ObjectDefinition& former) {
   clear_removed_sensors(step);
   if (step.is_live()) schedule_gate_timeouts(step);
   erase_split_records(step);
+  // An added counter has yet to learn of the changes.
+  if (step.has_condition(kHasOverrides | kIsRemoved))
+    notify_neighbor_counters(step);
   const bool had_dependency = has_closed_dependency(step, kNoIndex);
   step.erase_records<ClosedGateRecord>([&](ObjectIndex gate,
                                            const ClosedGateRecord& record) {

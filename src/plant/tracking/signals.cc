@@ -8,6 +8,8 @@ namespace {
 
 // Bounds the work of one reading, also on a station that takes no time.
 constexpr double kMaxIncrease = 1e6;
+// The modeled cycles over which the speed of a counter is averaged.
+constexpr double kSpeedCycleCount = 100;
 
 double count_cycles(Duration elapsed, Duration cycle_time) {
   return static_cast<double>(elapsed) /
@@ -16,9 +18,13 @@ double count_cycles(Duration elapsed, Duration cycle_time) {
 
 // The two samples are `cycle_count` modeled cycles apart.
 CounterChange compare_samples(const SensorDefinition& sensor, double previous,
-                              double value, double cycle_count) {
+                              double value, double cycle_count,
+                              double speed_factor) {
+  // Only a short burst can be far faster than both the model and the counter's
+  // recent speed.
   const double possible_count =
-      std::min(kMaxSpeedFactor * cycle_count + 100, kMaxIncrease);
+      std::min({kMaxSpeedFactor * cycle_count + 100,
+                2 * speed_factor * cycle_count + 1000, kMaxIncrease});
   const double likely_count = std::min(2 * cycle_count + 3, kMaxIncrease);
   const auto accept_increase = [&](double increase) {
     return increase <= possible_count
@@ -51,11 +57,12 @@ CounterChange compare_samples(const SensorDefinition& sensor, double previous,
 CounterChange interpret_counter(const SensorDefinition& sensor,
                                 const GateRecord& gate,
                                 const FormerCountRecord* former, double value,
-                                Time time, Duration cycle_time) {
+                                Time time, Duration cycle_time,
+                                double speed_factor) {
   if (!gate.has_value) return {.is_discontinuous = true};
   const double cycle_count = count_cycles(time - gate.reading_time, cycle_time);
   const CounterChange change =
-      compare_samples(sensor, gate.value, value, cycle_count);
+      compare_samples(sensor, gate.value, value, cycle_count, speed_factor);
   if (former == nullptr || value == gate.value || value < former->value)
     return change;
   // A counter that was reset from a small value also reaches it by production.
@@ -64,14 +71,30 @@ CounterChange interpret_counter(const SensorDefinition& sensor,
       (value > former->value || value == 1)) {
     return change;
   }
-  const CounterChange restored =
-      compare_samples(sensor, former->value, value,
-                      count_cycles(time - former->time, cycle_time));
+  const CounterChange restored = compare_samples(
+      sensor, former->value, value,
+      count_cycles(time - former->time, cycle_time), speed_factor);
   if (restored.is_discontinuous ||
       (!change.is_discontinuous && change.increase < restored.increase)) {
     return change;
   }
   return {.increase = restored.increase, .is_restored = true};
+}
+
+double compute_counter_speed(const SensorDefinition& sensor,
+                             const GateRecord& gate, double value, Time time,
+                             Duration cycle_time, double speed_factor) {
+  if (!gate.has_value || value == gate.value) return speed_factor;
+  const double cycle_count = count_cycles(time - gate.reading_time, cycle_time);
+  // An increase that only `speed_factor` rejects counts here, so that a lasting
+  // speed is accepted from its second sample on.
+  const CounterChange change =
+      compare_samples(sensor, gate.value, value, cycle_count, kMaxSpeedFactor);
+  if (change.is_discontinuous) return speed_factor;
+  return std::max(
+      (speed_factor * kSpeedCycleCount + static_cast<double>(change.increase)) /
+          (kSpeedCycleCount + cycle_count),
+      1.0);
 }
 
 bool is_new_completion(const SensorDefinition& sensor, const GateRecord& gate,

@@ -21,12 +21,18 @@ struct CounterChange {
 };
 
 // `gate` and `former`, which may be null, are the state before the sample
-// `value` at `time`. `cycle_time` only tells a wrap from a reset, and
-// production from a corrupt or a restored value.
+// `value` at `time`. `cycle_time` and `speed_factor` only tell a wrap from a
+// reset, and production from a corrupt or a restored value.
 CounterChange interpret_counter(const SensorDefinition& sensor,
                                 const GateRecord& gate,
                                 const FormerCountRecord* former, double value,
-                                Time time, Duration cycle_time);
+                                Time time, Duration cycle_time,
+                                double speed_factor);
+
+// Returns the CounterSpeedRecord::speed_factor after that sample.
+double compute_counter_speed(const SensorDefinition& sensor,
+                             const GateRecord& gate, double value, Time time,
+                             Duration cycle_time, double speed_factor);
 
 // Returns whether two equal readings that are `elapsed` apart are too close to
 // belong to different jobs.

@@ -1,0 +1,109 @@
+// Causes outside an object that must not change its estimates.
+
+#include <gtest/gtest.h>
+
+#include "plant/tracking/test_line.h"
+
+namespace twinwarp::plant {
+namespace {
+
+// Returns null without an estimate.
+Json find_estimate(const TestPlant& plant, std::string_view object,
+                   const std::string& parameter) {
+  return plant.get_state(object)["estimates"][parameter]["estimated"];
+}
+
+// Framing is modeled at 60 s and takes 66 s. A change slows its supplier during
+// `slow_job_count` jobs.
+TEST(ConfoundersTest, PaceOfANeighborThatAChangeSlowsIsNoCycleTime) {
+  for (const int slow_job_count : {40, 900}) {
+    TestPlant live(format_plant_file(
+        R"({"name":"floors","type":"source","next":"framing"},
+           {"name":"panels","type":"source","next":"sides"},
+           {"name":"sides","type":"station","cycle_time":"50s","next":"rack"},
+           {"name":"rack","type":"buffer","capacity":20,"next":"framing"},
+           {"name":"framing","type":"assembly","cycle_time":"60s",
+            "components":["rack"],"next":"out"},
+           {"name":"out","type":"sink"})",
+        create_sensor("framing", "counter").dump()));
+    Duration time = kMinute;
+    int count = 0;
+    const auto run_jobs = [&](int job_count, Duration interval) {
+      for (int job = 0; job < job_count; ++job)
+        live.add_reading(time += interval, "framing.counter", count++);
+      return find_estimate(live.run_until(time), "framing", "cycle_time");
+    };
+    EXPECT_EQ(run_jobs(330, 66 * kSecond), "1m6s");
+    live.add_changes(R"({"object":"sides","set":{"cycle_time":"90s"}})");
+    EXPECT_EQ(run_jobs(slow_job_count, 90 * kSecond), "1m6s");
+    live.add_changes(R"({"object":"sides","set":{"cycle_time":"50s"}})");
+    EXPECT_EQ(run_jobs(200, 66 * kSecond), "1m6s");
+    EXPECT_NE(run_jobs(200, 80 * kSecond), "1m6s");
+  }
+}
+
+TEST(ConfoundersTest, CycleTimeIsLearnedOnceANeighborIsFaster) {
+  TestPlant live(format_series(
+      {create_station("weld", kMinute), create_buffer("queue", 2000),
+       create_station("mark", 90 * kSecond)},
+      {create_sensor("weld", "counter")}));
+  Duration time = 0;
+  for (int job = 0; job < 800; ++job) {
+    time += (job < 400 ? 90 : 66) * kSecond;
+    live.add_reading(time, "weld.counter", job);
+    if (job == 400) live.add_reading(time, "mark:cycle_time", "30s");
+  }
+  EXPECT_EQ(find_estimate(live.run_until(time), "weld", "cycle_time"), "1m6s");
+}
+
+// Two consecutive parts in 20 fail, and an inspection takes 80 s instead of 60.
+TEST(ConfoundersTest, VerdictChangesGiveARateOnlyIfAGateCountsTheParts) {
+  Json check = create_station("check", kMinute);
+  check.update(
+      {{"type", "inspection"}, {"rework", "repair"}, {"next", "pack"}});
+  for (const std::string gate : {"", "cut", "check", "pack"}) {
+    SCOPED_TRACE(gate);
+    std::vector<Json> sensors = {create_sensor("check", "verdict")};
+    if (!gate.empty()) sensors.push_back(create_sensor(gate, "counter"));
+    TestPlant live(format_series(
+        {create_station("cut", kMinute), check,
+         create_station("repair", kSecond), create_station("pack", kMinute)},
+        sensors));
+    for (int job = 0; job < 1000; ++job) {
+      const Duration time = kSecond * 80 * (job + 1);
+      if (!gate.empty()) live.add_reading(time, gate + ".counter", job);
+      if (job % 20 == 0) live.add_reading(time, "check.verdict", "rework");
+      if (job % 20 == 2) live.add_reading(time, "check.verdict", "pass");
+    }
+    const Json rate =
+        find_estimate(live.run_until(80000 * kSecond), "check", "rework_rate");
+    ASSERT_EQ(rate.is_null(), gate.empty());
+    if (rate.is_null()) continue;
+    EXPECT_NEAR(rate, 0.1, 0.005);
+  }
+}
+
+TEST(ConfoundersTest, PlannedStopOfAStationOrItsRobotIsNoRepairOfTheOther) {
+  for (const auto& [failing, stopped] :
+       {std::pair<std::string, std::string>("arm", "weld"), {"weld", "arm"}}) {
+    for (const Duration stop_delay : {-kMinute, kMinute}) {
+      TestPlant live(format_plant_file(
+          R"({"name":"in","type":"source","next":"weld"},
+             {"name":"weld","type":"station","cycle_time":"1m","next":"out"},
+             {"name":"arm","type":"robot","station":"weld"},
+             {"name":"out","type":"sink"})",
+          create_sensor(failing, "fault").dump()));
+      for (int hour = 1; hour <= 10; ++hour) {
+        live.add_reading(hour * kHour, failing + ".fault", 1);
+        live.add_reading(hour * kHour + (hour < 10 ? 5 * kMinute : kShift),
+                         failing + ".fault", 0);
+      }
+      live.add_reading(10 * kHour + stop_delay, stopped + ":stop_for", "8h");
+      EXPECT_EQ(find_estimate(live.run_until(kDay), failing, "mttr"), "5m")
+          << failing << " " << stop_delay;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace twinwarp::plant
