@@ -4,6 +4,7 @@
 #include "base/compression.h"
 #include "cluster/version_history.h"
 #include "history/codec.h"
+#include "model/plant_version.h"
 #include "plant/kpi/kpi.h"
 
 namespace twinwarp {
