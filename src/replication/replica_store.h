@@ -97,6 +97,9 @@ class ReplicaStore {
   void set_heap_pressure(bool has_pressure) {
     tail_memory_.set_heap_pressure(has_pressure);
   }
+  std::size_t get_unreported_bytes() const {
+    return tail_memory_.get_unreported_bytes(reading_count_);
+  }
   // Does one short step of TailMemory, and returns the bytes of the tails.
   std::size_t limit_memory() {
     tail_memory_.pack_excess(

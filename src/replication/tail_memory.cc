@@ -37,11 +37,15 @@ std::size_t TailMemory::get_used_bytes(std::size_t reading_count) const {
                     total_bytes - total_size_.history_bytes, total_bytes);
 }
 
-std::size_t TailMemory::get_total_bytes(std::size_t reading_count) const {
+std::size_t TailMemory::get_unpacked_bytes(std::size_t reading_count) const {
   return (reading_count -
           std::min(reading_count, total_size_.packed_reading_count)) *
-             kBytesPerReading * reading_weight_ +
-         total_size_.packed_bytes + total_size_.history_bytes;
+         kBytesPerReading;
+}
+
+std::size_t TailMemory::get_total_bytes(std::size_t reading_count) const {
+  return get_unpacked_bytes(reading_count) + total_size_.packed_bytes +
+         total_size_.history_bytes;
 }
 
 Storage* TailMemory::find_spill_storage() const {
@@ -58,12 +62,13 @@ void TailMemory::pack_excess(std::size_t reading_count, Time commit_time,
   const std::size_t limit_bytes =
       reading_count * kBytesPerReading > 3 * fifth_bytes ? fifth_bytes
                                                          : 2 * fifth_bytes;
-  const bool is_large = get_total_bytes(reading_count) > limit_bytes;
+  const std::size_t estimated_bytes =
+      get_total_bytes(reading_count) + get_unreported_bytes(reading_count);
+  const bool is_large = estimated_bytes > limit_bytes;
   // Uncommitted readings stay unpacked until they have left no room in the
   // MemoryAccount. That slows every source but the one that commit waits for.
   const bool packs_uncommitted =
-      get_total_bytes(reading_count) >
-      std::max(4 * fifth_bytes, kMinUncommittedBytes);
+      estimated_bytes > std::max(4 * fifth_bytes, kMinUncommittedBytes);
   std::size_t chunk_allowance = is_large ? kMaxChunksPerStep : 0;
   // Admission does not slow the changes down, so packing must keep up with
   // them.

@@ -33,10 +33,13 @@ class TailMemory {
   // frees them.
   std::size_t get_used_bytes(std::size_t reading_count) const;
 
-  // Under MemoryAccount::has_heap_pressure, unpacked readings count twice, so
-  // they are packed sooner and slow their sources sooner.
   void set_heap_pressure(bool has_pressure) {
-    reading_weight_ = has_pressure ? 2 : 1;
+    has_heap_pressure_ = has_pressure;
+  }
+  // Under MemoryAccount::has_heap_pressure, unpacked readings are assumed to
+  // take their size again, so they are packed and slow their sources sooner.
+  std::size_t get_unreported_bytes(std::size_t reading_count) const {
+    return has_heap_pressure_ ? get_unpacked_bytes(reading_count) : 0;
   }
 
  private:
@@ -48,6 +51,7 @@ class TailMemory {
   };
 
   void limit_caches();
+  std::size_t get_unpacked_bytes(std::size_t reading_count) const;
   std::size_t get_total_bytes(std::size_t reading_count) const;
 
   const NodeContext& context_;
@@ -55,7 +59,7 @@ class TailMemory {
   // Of each LP at its last visit, and their sum.
   std::vector<TailSize> sizes_;
   TailSize total_size_;
-  std::size_t reading_weight_ = 1;
+  bool has_heap_pressure_ = false;
   std::size_t dropped_fill_count_ = 0;
   LpIndex next_lp_ = 0;
 };

@@ -47,6 +47,7 @@ void LiveTwin::tick() {
   state_.replicas.set_heap_pressure(has_pressure);
   state_.memory.set_usage(MemoryConsumer::kTails,
                           state_.replicas.limit_memory());
+  state_.memory.set_unreported_bytes(state_.replicas.get_unreported_bytes());
   context_.models.retain_models_from(state_.replicas.get_commit_time());
   context_.models.set_idle_limit(
       has_pressure ? 0
