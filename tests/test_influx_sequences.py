@@ -10,12 +10,14 @@ from local_cluster import wait_until
 ORDERED = "source=ordered&max_disorder=1s"
 # The sensor's kind, the query, the requests, and the expected values. In a request, a
 # digit is a value, "-" is bad quality, "a" to "d" are ascending heartbeats, and "x" is
-# a reading of another sensor and time.
+# a reading of another sensor and time. "+" is ten earlier readings of the same sensor.
 CASES = {
     "returning_state": ("fault", "", ["01", "0", "0"], "010"),
     "changing_state": ("fault", "", ["0", "1", "0", "1"], "0101"),
     "longer_retry": ("fault", "", ["0", "1", "10", "10"], "010"),
     "reordered_retry": ("fault", "", ["1x", "0", "1x"], "10"),
+    "retry_after_many_times": ("fault", "", ["x1", "0+", "x1"], "10"),
+    "reordered_quality": ("analog", ORDERED, ["-b", "5a", "5a"], "5-"),
     "returning_event": ("cycle_complete", ORDERED, ["01a", "01b", "01bc"], "0101"),
     "other_first_line": ("cycle_complete", "", ["01", "x01", "x01"], "0101"),
     "retry_with_heartbeat": ("cycle_complete", ORDERED, ["01", "01a"], "01"),
@@ -48,6 +50,9 @@ def write_request(cluster, sensor, query, symbols, value_time):
             return f"twinwarp_heartbeat alive=1i {value_time + ord(symbol)}\n"
         if symbol == "x":
             return f"other value=1 {value_time - 1}\n"
+        if symbol == "+":
+            times = range(value_time - 10, value_time)
+            return "".join(f"{sensor} value=0i {time_ns}\n" for time_ns in times)
         fields = 'value=0,Quality="Bad"' if symbol == "-" else f"value={symbol}i"
         return f"{sensor} {fields} {value_time}\n"
 

@@ -6,4 +6,5 @@
 - **Fix.** It gets one line at a time, so the start of the invalid row is known. That row is reported, and parsing resumes at its second line.
 - **Test.** `StrayQuotationMarkInvalidatesOnlyItsRow`.
 - **Cost**, not measured: one more scan for line ends.
-- **Unchanged.** Plant tables, tag maps and orders fail as a whole. So does an InfluxDB export, whose invalid row may be the header of the rows below it.
+- **Unchanged.** Plant tables, tag maps and orders fail as a whole. So does an InfluxDB export if the row is a header, or a quality of an unknown point;
+  see `StrayQuotationMarkInvalidatesOneInfluxPoint`.

@@ -52,6 +52,7 @@ struct RowParser {
 
 struct InvalidRow {
   std::size_t number = 0;
+  std::string_view first_line;
   // What follows the first line of the row.
   std::string_view next_text;
 };
@@ -94,8 +95,8 @@ std::optional<InvalidRow> parse_rows(
   }
   csv_free(&parser);
   if (is_valid) return std::nullopt;
-  consume_csv_line(rows.remaining_text);
-  return InvalidRow{rows.row.number, rows.remaining_text};
+  const std::string_view first_line = consume_csv_line(rows.remaining_text);
+  return InvalidRow{rows.row.number, first_line, rows.remaining_text};
 }
 
 // Returns `text` without separators between groups of three digits and with a
@@ -254,7 +255,7 @@ absl::StatusOr<CsvHeader> find_csv_header(
 absl::Status read_csv_rows(
     std::string_view text, const CsvHeader& header,
     const std::function<void(CsvRow&)>& handle_row, std::size_t* skipped_count,
-    const std::function<void(std::string)>& handle_invalid_row) {
+    const std::function<void(const InvalidCsvRow&)>& handle_invalid_row) {
   const auto select_row = [&](CsvRow& row) {
     if (row.number > header.row.number && row.cells != header.row.cells) {
       handle_row(row);
@@ -270,7 +271,14 @@ absl::Status read_csv_rows(
         "row {}: a quotation mark is not closed, or is inside an unquoted cell",
         invalid_row->number);
     if (!handle_invalid_row) return absl::InvalidArgumentError(message);
-    handle_invalid_row(std::move(message));
+    InvalidCsvRow result{std::move(message)};
+    std::string line(invalid_row->first_line);
+    std::erase(line, '"');
+    parse_rows(
+        line, header.separator, SIZE_MAX,
+        [&](const CsvRow& row) { result.unquoted_row = row; },
+        invalid_row->number);
+    handle_invalid_row(result);
     text = invalid_row->next_text;
     first_number = invalid_row->number + 1;
   }

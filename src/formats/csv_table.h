@@ -70,6 +70,13 @@ absl::StatusOr<CsvHeader> find_csv_header(
     const std::function<bool(const CsvHeader&)>& is_header,
     std::string_view expectation);
 
+// A row with invalid quoting.
+struct InvalidCsvRow {
+  std::string message;
+  // Its first line without quotation marks, split at each separator.
+  CsvRow unquoted_row;
+};
+
 // Passes each row below `header` to `handle_row`, except for empty rows and
 // repeats of the header. Adds the number of title
 // rows and repeated headers to `skipped_count`, unless that is null. Invalid
@@ -79,7 +86,7 @@ absl::Status read_csv_rows(
     std::string_view text, const CsvHeader& header,
     const std::function<void(CsvRow&)>& handle_row,
     std::size_t* skipped_count = nullptr,
-    const std::function<void(std::string message)>& handle_invalid_row = {});
+    const std::function<void(const InvalidCsvRow&)>& handle_invalid_row = {});
 
 // Converts numbers with a decimal point or comma, thousands separators, or a
 // minus sign as spreadsheets print it.

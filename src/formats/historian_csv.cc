@@ -438,11 +438,12 @@ class HistorianReader {
     using Kind = PathSegment::Kind;
     std::vector<PathSegment> path;
     for (const std::size_t column : layout_.tags) {
-      if (row.get_cell(column).empty() && is_robot_column(column)) continue;
+      const bool is_robot = is_robot_column(column);
+      if (is_robot && row.get_cell(column).empty()) continue;
       const bool is_location =
           std::ranges::count(layout_.locations, column) > 0;
       path.push_back({std::string(row.get_cell(column)),
-                      is_location ? Kind::kContext : Kind::kName});
+                      is_location ? Kind::kContext : Kind::kName, is_robot});
     }
     if (!layout_.value) path.push_back({tag});
     return SeriesName::from_path(path, SeriesForm::kField);
@@ -618,12 +619,14 @@ absl::Status read_historian_csv(std::string_view text, const CsvHeader& header,
   TWINWARP_RETURN_IF_ERROR(reader.check_declared_columns());
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
       text, header, [&](const CsvRow& row) { reader.inspect_row(row); },
-      /*skipped_count=*/nullptr, [](const std::string& /*message*/) {}));
+      /*skipped_count=*/nullptr, [](const InvalidCsvRow& /*row*/) {}));
   std::size_t skipped_count = 0;
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
       text, header, [&](const CsvRow& row) { reader.read_row(row); },
       &skipped_count,
-      std::bind_front(&ReadingCollector::add_invalid_row, &collector)));
+      [&](const InvalidCsvRow& row) {
+        collector.add_invalid_row(row.message);
+      }));
   collector.add_ignored("title or repeated header", skipped_count);
   return absl::OkStatus();
 }

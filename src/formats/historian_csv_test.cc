@@ -572,5 +572,38 @@ TEST_F(HistorianCsvTest, RobotSeparatesSeriesUnlessItIsEmptyOrIgnored) {
               ElementsAre("a@1000=1", "a@2000=2"));
 }
 
+TEST_F(HistorianCsvTest, SeriesKeepsItsNamesWithoutTheRobot) {
+  const std::string header = "time,station,robot,tag,value\n";
+  EXPECT_THAT(parse_text(header + "$1,weld,R1,b,1"),
+              ElementsAre("weld.b@1000=1"));
+  EXPECT_THAT(parse_text(header + "$1,weld,R1,b,1\n$2,weld,R2,b,2"),
+              ElementsAre(HasSubstr("would merge")));
+  options.tag_map = create_tag_map("S/old,a\nS/new,a\nS/R2/old,weld.b\n*,");
+  EXPECT_THAT(
+      parse_text(header + "$1,S,R1,old,1\n$2,S,R1,new,2\n$3,S,R2,old,3"),
+      ElementsAre("a@1000=1", "a@2000=2", "weld.b@3000=3"));
+}
+
+TEST_F(HistorianCsvTest, StrayQuotationMarkInvalidatesOneInfluxPoint) {
+  std::vector<std::string> errors;
+  options.handle_invalid_row = [&](const std::string& message) {
+    errors.push_back(message);
+  };
+  const std::string text =
+      "_time,_value,_field,_measurement\n$1,1,value,a\n$2,2\",value,a\n"
+      "$3,3,value,a\n$4,4,value,a\n";
+
+  EXPECT_THAT(parse_text(text + "$4,Bad\",Quality,a"),
+              ElementsAre("a@1000=1", "a@3000=3"));
+  EXPECT_THAT(errors, ElementsAre(HasSubstr("row 3: a quotation mark"),
+                                  HasSubstr("row 5"), HasSubstr("row 6")));
+  // The rows that these two describe are unknown.
+  for (const char* const row :
+       {"_value,_time\",_field,_measurement", "$4,\"Bad, off,Quality,a"}) {
+    EXPECT_THAT(parse_text(text + row),
+                ElementsAre(HasSubstr("row 6: a quotation mark")));
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -42,6 +42,23 @@ class InfluxCsvReader {
     }
   }
 
+  // Also the first pass. An invalid quality invalidates the values of its
+  // point. Fails for a header, and for a quality whose point is unknown.
+  absl::Status inspect_invalid_row(const InvalidCsvRow& invalid_row) {
+    const CsvRow& row = invalid_row.unquoted_row;
+    absl::Status error = absl::InvalidArgumentError(invalid_row.message);
+    if (std::ranges::count(row.cells, "_time") > 0) return error;
+    if (std::ranges::none_of(
+            row.cells,
+            std::bind_front(&InfluxCsvReader::is_quality_name, this))) {
+      return absl::OkStatus();
+    }
+    if (row.column_count != names_.size()) return error;
+    if (start_row(row) && is_quality_row())
+      points_[get_point_key(row)].is_good = error;
+    return absl::OkStatus();
+  }
+
   // The second pass.
   void record_value(const CsvRow& row) {
     if (points_.empty() || !start_row(row) || is_quality_row()) return;
@@ -201,14 +218,24 @@ absl::Status read_influx_csv(std::string_view text, const CsvHeader& header,
   // With this header, read_csv_rows passes on every header of the file.
   const CsvHeader start{.row = {.number = header.row.number - 1},
                         .separator = header.separator};
+  absl::Status quoting_status;
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
-      text, start, [&](const CsvRow& row) { reader.collect_quality(row); }));
+      text, start, [&](const CsvRow& row) { reader.collect_quality(row); },
+      /*skipped_count=*/nullptr,
+      [&](const InvalidCsvRow& row) {
+        quoting_status.Update(reader.inspect_invalid_row(row));
+      }));
+  TWINWARP_RETURN_IF_ERROR(quoting_status);
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
-      text, start, [&](const CsvRow& row) { reader.record_value(row); }));
+      text, start, [&](const CsvRow& row) { reader.record_value(row); },
+      /*skipped_count=*/nullptr, [](const InvalidCsvRow& /*row*/) {}));
   std::size_t skipped_count = 0;
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
       text, start, [&](const CsvRow& row) { reader.read_row(row); },
-      &skipped_count));
+      &skipped_count,
+      [&](const InvalidCsvRow& row) {
+        collector.add_invalid_row(row.message);
+      }));
   collector.add_ignored("annotation or header", skipped_count);
   return absl::OkStatus();
 }

@@ -122,7 +122,8 @@ class MemberLister {
     const bool is_group =
         role != FieldRole::kNone && !has_value_ && has_known_child(member);
     const bool holds_robot_series =
-        (member.value.is_object() || member.value.is_array()) &&
+        (member.value.is_object() || member.value.is_array() ||
+         member.value.is_bool()) &&
         contains_name(kRobotFieldNames, canonicalize_name(member.key));
     return is_of_metadata || is_group || holds_robot_series ? FieldRole::kNone
                                                             : role;

@@ -122,8 +122,12 @@ const JsonMember* find_member(const Members& members, FieldRole role) {
 // What an element inherits from the topic and from the objects around it.
 struct Scope {
   SeriesName get_name() const {
-    if (names_sensor) return {.tag = path.back().text};
-    return SeriesName::from_path(path, form);
+    if (!names_sensor) return SeriesName::from_path(path, form);
+    std::vector<PathSegment> segments;
+    std::ranges::copy_if(path, std::back_inserter(segments),
+                         &PathSegment::is_robot);
+    segments.push_back({path.back().text});
+    return SeriesName::from_path(segments, form);
   }
 
   void append_segment(const std::string& segment) {
@@ -136,8 +140,10 @@ struct Scope {
   // Distinguishes series, which keep their short names.
   void insert_segment(const JsonMember& member, SegmentKind kind,
                       bool is_before_last) {
-    path.insert(path.end() - (is_before_last ? 1 : 0),
-                {convert_to_text(member.value), kind});
+    path.insert(
+        path.end() - (is_before_last ? 1 : 0),
+        {convert_to_text(member.value), kind,
+         contains_name(kRobotFieldNames, canonicalize_name(member.key))});
   }
 
   void set_bad_quality() {
@@ -525,7 +531,7 @@ class JsonDecoder {
     scope.names_sensor =
         tag->key == "sensor" &&
         std::ranges::all_of(scope.path, [](const PathSegment& segment) {
-          return segment.kind == SegmentKind::kName;
+          return segment.kind == SegmentKind::kName || segment.is_robot;
         });
   }
 

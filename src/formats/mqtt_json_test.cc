@@ -434,5 +434,24 @@ TEST_F(MqttJsonTest, QualityBesideOeeFiguresIsNoCertainCode) {
               ElementsAre(HasSubstr("no certain meaning")));
 }
 
+TEST_F(MqttJsonTest, SeriesKeepsItsNamesWithoutTheRobot) {
+  EXPECT_THAT(decode_payload("p", R"({"t": 1, "station": "weld",
+      "robot": "R1", "tag": "b", "value": 1})"),
+              ElementsAre("weld.b@1000=1"));
+  decode_payload("p", R"({"t": 1, "robot": "R1", "sensor": "a", "v": 1})");
+  EXPECT_THAT(
+      decode_payload("q", R"({"t": 2, "robot": "R1", "sensor": "a", "v": 2})"),
+      ElementsAre("a@2000=2"));
+  EXPECT_THAT(
+      decode_payload("q", R"({"t": 3, "robot": "R2", "sensor": "a", "v": 3})"),
+      ElementsAre(HasSubstr("would merge")));
+}
+
+TEST_F(MqttJsonTest, BooleanNamesNoRobot) {
+  decode_payload("p/a", R"({"t": 1, "robot": true, "value": 1})");
+  EXPECT_THAT(decode_payload("p/a", R"({"t": 2, "robot": false, "value": 2})"),
+              ElementsAre("a@2000=2"));
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -5,9 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <cmath>
 
+#include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
 #include "formats/field_names.h"
+#include "formats/parse_number.h"
 
 namespace twinwarp {
 namespace {
@@ -29,22 +32,44 @@ constexpr std::uint32_t kOpcUaSeverityMask = 0xC0000000;
 constexpr std::uint32_t kOpcUaInfoFlag = 0x400;
 constexpr std::uint32_t kSparkplugStaleCode = 500;
 
-// Accepts decimal, also as a signed integer or with ".0", and hexadecimal.
+// Accepts a decimal point or comma, an exponent and full-width digits.
+std::optional<double> parse_decimal_code(std::string_view text) {
+  if (const auto number = parse_exact_number<double>(text)) return number;
+  return parse_exact_number<double>(
+      absl::StrReplaceAll(std::string(text), {{",", "."},
+                                              {"\uFF10", "0"},
+                                              {"\uFF11", "1"},
+                                              {"\uFF12", "2"},
+                                              {"\uFF13", "3"},
+                                              {"\uFF14", "4"},
+                                              {"\uFF15", "5"},
+                                              {"\uFF16", "6"},
+                                              {"\uFF17", "7"},
+                                              {"\uFF18", "8"},
+                                              {"\uFF19", "9"}}));
+}
+
+std::optional<double> parse_hexadecimal_code(std::string_view digits) {
+  std::uint32_t code = 0;
+  const char* const end = digits.data() + digits.size();
+  const auto result = std::from_chars(digits.data(), end, code, 16);
+  if (result.ec != std::errc() || result.ptr != end) return std::nullopt;
+  return code;
+}
+
+// Accepts a whole decimal number, also a signed one, and hexadecimal.
 std::optional<std::uint32_t> parse_code(std::string_view text) {
   const bool is_hexadecimal = text.starts_with("0x") || text.starts_with("0X");
-  if (is_hexadecimal) text.remove_prefix(2);
-  if (text.ends_with(".0") || text.ends_with(",0")) text.remove_suffix(2);
-  std::int64_t code = 0;
-  const char* const end = text.data() + text.size();
-  const auto result =
-      std::from_chars(text.data(), end, code, is_hexadecimal ? 16 : 10);
+  const std::optional<double> number =
+      is_hexadecimal ? parse_hexadecimal_code(text.substr(2))
+                     : parse_decimal_code(text);
+  if (!number) return std::nullopt;
+  const double code = *number;
   // Smaller negative numbers are no status of any convention.
   const bool is_in_range =
       code >= 0 ? code <= UINT32_MAX : code >= INT32_MIN && code < INT16_MIN;
-  if (result.ec != std::errc() || result.ptr != end || !is_in_range) {
-    return std::nullopt;
-  }
-  return static_cast<std::uint32_t>(code);
+  if (!is_in_range || code != std::trunc(code)) return std::nullopt;
+  return static_cast<std::uint32_t>(static_cast<std::int64_t>(code));
 }
 
 bool is_good_opc_da_code(std::uint32_t code) {

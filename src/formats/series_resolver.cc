@@ -32,6 +32,23 @@ SeriesResolution create_unknown_resolution(const SeriesName& name,
                                 prefix, sensor)};
 }
 
+void prepend_names_without_robots(std::span<const PathSegment> path,
+                                  SeriesName& name) {
+  std::vector<PathSegment> other_segments;
+  for (const PathSegment& segment : path) {
+    if (segment.is_robot) {
+      name.robots.push_back(segment.text);
+    } else {
+      other_segments.push_back(segment);
+    }
+  }
+  const SeriesName other = SeriesName::from_path(other_segments, name.form);
+  std::vector<std::string>& names = name.short_names;
+  names.insert(names.begin(), other.short_names.begin(),
+               other.short_names.end());
+  names.insert(names.begin(), other.tag);
+}
+
 }  // namespace
 
 SeriesResolution create_conflict_resolution(const SeriesName& name,
@@ -76,6 +93,8 @@ SeriesName SeriesName::from_path(std::span<const PathSegment> path,
       names.push_back(absl::StrJoin(texts.end() - 2, texts.end(), "."));
   }
   if (texts.size() > 1 || !names.empty()) names.emplace_back(texts.back());
+  if (std::ranges::any_of(path, &PathSegment::is_robot))
+    prepend_names_without_robots(path, name);
   return name;
 }
 
@@ -143,6 +162,7 @@ SeriesResolution SeriesResolver::resolve_series(const SeriesName& name) const {
     const std::optional<SensorIndex> sensor = find_sensor(rule->sensor);
     if (!sensor) return create_unknown_resolution(name, rule->sensor);
     if (index <= name.unique_name_count) return {Outcome::kSensor, *sensor};
+    if (index == 1 && !name.robots.empty()) return bind_robots(name, *sensor);
     return bind_series(name, rule->tag, *sensor);
   }
   for (std::size_t index = 0; index < name_count; ++index) {
@@ -158,6 +178,7 @@ SeriesResolution SeriesResolver::resolve_series(const SeriesName& name) const {
     if (tag_map_.contains_sensor(sensor_name)) {
       return create_conflict_resolution(name, sensor_name, /*other_tag=*/"");
     }
+    if (index == 1 && !name.robots.empty()) return bind_robots(name, *sensor);
     return bind_series(name, sensor_name, *sensor);
   }
   return create_unknown_resolution(name, get_name(name, name_count - 1));
@@ -196,6 +217,20 @@ std::optional<SensorIndex> SeriesResolver::find_sensor(
 SeriesResolution SeriesResolver::bind_series(const SeriesName& name,
                                              const std::string& short_name,
                                              SensorIndex sensor) const {
+  const bool is_bare = short_name.find_first_of("./=") == std::string::npos;
+  return bind_tag(
+      name, is_bare || name.device_tag.empty() ? name.tag : name.device_tag,
+      sensor);
+}
+
+SeriesResolution SeriesResolver::bind_robots(const SeriesName& name,
+                                             SensorIndex sensor) const {
+  return bind_tag(name, "robot=" + absl::StrJoin(name.robots, "/"), sensor);
+}
+
+SeriesResolution SeriesResolver::bind_tag(const SeriesName& name,
+                                          const std::string& tag,
+                                          SensorIndex sensor) const {
   const std::string sensor_name = plant::get_sensor_name(plant_, sensor);
   // A name such as "weld.current" was chosen for this plant, unlike one such as
   // "Temperature". So each form may carry it, once.
@@ -203,10 +238,7 @@ SeriesResolution SeriesResolver::bind_series(const SeriesName& name,
   const std::uint64_t scope =
       options_.binding_scope +
       (is_qualified ? static_cast<std::uint64_t>(name.form) : 0);
-  const bool is_bare = short_name.find_first_of("./=") == std::string::npos;
-  SeriesBinding binding{
-      sensor_name, scope,
-      is_bare || name.device_tag.empty() ? name.tag : name.device_tag};
+  SeriesBinding binding{sensor_name, scope, tag};
   if (options_.ignores_case) absl::AsciiStrToLower(&binding.tag);
   binding.tag += options_.binding_suffix;
   const std::string owner = bindings_.bind_series(binding);

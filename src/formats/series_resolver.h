@@ -30,12 +30,15 @@ struct PathSegment {
 
   std::string text;
   Kind kind = Kind::kName;
+  // Whether `text` is the value of one of kRobotFieldNames.
+  bool is_robot = false;
 };
 
 struct SeriesName {
   // Joins `path` with slashes. The short names are its last two segments,
   // joined with a slash or a dot, and its last segment; and the same for the
-  // path without context, and without devices too. Requires: a kName segment.
+  // path without context, and without devices too. The names of the path
+  // without robots precede them. Requires: a kName segment that is no robot.
   static SeriesName from_path(std::span<const PathSegment> path,
                               SeriesForm form);
 
@@ -50,6 +53,9 @@ struct SeriesName {
   // unless a bare name such as "Temperature" is all that leads to the sensor.
   std::string device_tag;
   SeriesForm form = SeriesForm::kField;
+  // The robots in the path. If it has any, the first short name is the tag
+  // without them.
+  std::vector<std::string> robots;
 };
 
 struct SeriesBinding {
@@ -151,6 +157,13 @@ class SeriesResolver {
   SeriesResolution bind_series(const SeriesName& name,
                                const std::string& short_name,
                                SensorIndex sensor) const;
+  // For a series that is found by its full tag without name.robots: only other
+  // robots conflict with it.
+  SeriesResolution bind_robots(const SeriesName& name,
+                               SensorIndex sensor) const;
+  // `tag` identifies the series in its binding.
+  SeriesResolution bind_tag(const SeriesName& name, const std::string& tag,
+                            SensorIndex sensor) const;
 
   const plant::PlantDefinition& plant_;
   const TagMap& tag_map_;

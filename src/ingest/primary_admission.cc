@@ -178,7 +178,7 @@ void PrimaryAdmission::decide_readings(
     // Other values of a granted time may be deferred, and numbered again.
     if (request.origin && admission != Admission::kTooFarAhead &&
         (reading.time <= closed_time_ || reading.time > get_frozen_time())) {
-      sequence_assigner_.record_reading(reading, *request.origin);
+      sequence_assigner_.record_reading(reading, *request.origin, closed_time_);
     }
     if (admission != Admission::kAccepted) continue;
     admitted.insert(reading);

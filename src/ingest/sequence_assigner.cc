@@ -76,6 +76,11 @@ std::vector<Reading> SequenceAssigner::assign_sequences(
     }
     const ReadingRange range =
         find_stored_run(get_stored_readings(first.sensor), first);
+    // Sequence 0 is free for a good value that later bad quality has overtaken.
+    if (run.size() == 1 && first.sequence < range.first->sequence &&
+        std::next(range.first) == range.last && is_superseded(first, origin)) {
+      continue;
+    }
     merge_run(run, {range.first, range.last},
               first.time <= closed_time ? Relation::kCopy
                                         : find_relation(first, origin));
@@ -86,14 +91,30 @@ std::vector<Reading> SequenceAssigner::assign_sequences(
 }
 
 void SequenceAssigner::record_reading(const Reading& reading,
-                                      const Origin& origin) {
+                                      const Origin& origin, Time closed_time) {
   std::vector<Record>& records = records_[reading.sensor];
   if (!records.empty() && records.back().time == reading.time &&
       records.back().origin == origin) {
     return;
   }
-  if (records.size() == kMaxRecordsPerSensor) records.erase(records.begin());
+  if (records.size() == kMaxRecordsPerSensor)
+    evict_record(records, closed_time);
   records.push_back({reading.time, origin});
+}
+
+void SequenceAssigner::evict_record(std::vector<Record>& records,
+                                    Time closed_time) {
+  auto evicted = records.begin();
+  if (evicted->time > closed_time) {
+    for (auto record = evicted + 1; record + 1 != records.end(); ++record) {
+      if (record[-1].origin == record->origin &&
+          record[1].origin == record->origin) {
+        evicted = record;
+        break;
+      }
+    }
+  }
+  records.erase(evicted);
 }
 
 bool SequenceAssigner::is_superseded(const Reading& reading,

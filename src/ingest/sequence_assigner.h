@@ -45,7 +45,8 @@ class SequenceAssigner {
       Time closed_time) const;
 
   // Call this for each reading whose admission is decided.
-  void record_reading(const Reading& reading, const Origin& origin);
+  void record_reading(const Reading& reading, const Origin& origin,
+                      Time closed_time);
 
   // Whether a request of the same source with a later heartbeat has had a
   // reading of this sensor, at this time or later.
@@ -59,6 +60,10 @@ class SequenceAssigner {
   // Of a request to the earlier ones with the same sensor and time.
   enum class Relation : std::uint8_t { kUnknown, kCopy, kDistinct };
 
+  // Erases the oldest record. If its time is after `closed_time`, prefers one
+  // between two of the same request: consecutive requests share only their
+  // first and last times.
+  static void evict_record(std::vector<Record>& records, Time closed_time);
   std::span<const Record> get_records(SensorIndex sensor) const;
   Relation find_relation(const Reading& reading, const Origin& origin) const;
   // Whether `reading` plausibly returns to an earlier value of its time.
