@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/url/pct_string_view.hpp>
+#include <chrono>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -121,6 +122,7 @@ struct ReadingAdmission::Submission {
                                        request.has_ignored_values),
                       .identity = request.identity};
     batch.check_awaited = request.check_awaited;
+    batch.arrival = arrival;
     batch.readings.reserve(slice.size());
     for (const std::uint32_t position : slice)
       batch.readings.push_back(request.readings[position]);
@@ -142,6 +144,7 @@ struct ReadingAdmission::Submission {
   }
 
   IngestRequest request;
+  RequestArrival arrival;
   DerivedWatermark derived_watermark;
   // Empty after an error.
   Callback<IngestOutcome> done;
@@ -221,14 +224,20 @@ void ReadingAdmission::submit_request(IngestRequest request,
                     request.watermark ? "watermark" : "max_disorder")));
   }
   const auto submission = std::make_shared<Submission>();
+  const Duration age =
+      request.header_time
+          ? (std::chrono::steady_clock::now() - *request.header_time) /
+                std::chrono::nanoseconds(1)
+          : 0;
+  submission->arrival = service_.describe_arrival(age);
   if (!request.watermark && request.max_disorder) {
     const absl::StatusOr<Time> now = service_.get_cluster_time();
     if (!now.ok()) return done(now.status());
     DisorderedRequest disordered{*request.max_disorder, request.readings,
                                  request.heartbeat_time};
     if (request.readings.empty() && request.refusals.empty()) {
-      disordered.arrival_time =
-          service_.get_earliest_arrival_time() - request.age;
+      disordered.arrival_time = service_.get_earliest_arrival_time() - age;
+      disordered.estimated_arrival_time = submission->arrival.time;
     }
     submission->derived_watermark =
         derive_watermark(disordered, *now, service_.get_genesis());
@@ -319,7 +328,8 @@ void ReadingAdmission::submit_watermark(
   service_.submit_readings(
       {.source = request.source,
        .watermark = request.watermark,
-       .derived_watermark = submission->derived_watermark},
+       .derived_watermark = submission->derived_watermark,
+       .arrival = submission->arrival},
       submission->on_result([this, submission](const auto& /*result*/) {
         submit_sealed_readings(submission);
       }));

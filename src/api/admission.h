@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -36,8 +37,8 @@ struct IngestRequest {
   std::optional<Duration> max_disorder;
   // The timestamp of a heartbeat, which then replaces the newest reading's.
   std::optional<Time> heartbeat_time;
-  // The time since the request's headers arrived.
-  Duration age = 0;
+  // As in HttpRequest. Empty for a request that the node itself makes.
+  std::optional<std::chrono::steady_clock::time_point> header_time;
   ResendOptions resend_options;
   // As in IngestBatch.
   std::optional<pb::RequestIdentity> identity;

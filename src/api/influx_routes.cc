@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <chrono>
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -32,6 +33,7 @@ struct WriteEndpoint {
 };
 
 struct WriteOptions {
+  std::chrono::steady_clock::time_point header_time;
   std::string source;
   std::optional<Duration> max_disorder;
   bool is_compressed = false;
@@ -178,6 +180,7 @@ absl::StatusOr<ParsedWrite> parse_write_request(
   parsed.request = create_ingest_request(std::move(lines), options);
   parsed.request.identity = std::move(identity);
   parsed.request.plant = plant;
+  parsed.request.header_time = options.header_time;
   parsed.request.has_ignored_values = parsed.ignored.get_total_count() > 0;
   return parsed;
 }
@@ -303,6 +306,7 @@ absl::Status post_write(ApiContext& context,
         create_write_error(options.ok() ? now.status() : options.status()));
     return absl::OkStatus();
   }
+  options->header_time = request.header_time;
   options->format.arrival_time = *now;
   start_write(context, endpoint, *options,
               std::make_shared<std::string>(std::move(request.body)),

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <chrono>
 
 #include "api/readings_parser.h"
 #include "api/routes.h"
@@ -57,8 +56,7 @@ absl::Status post_readings(ApiContext& context, HttpRequest& request,
     }
     if (!parsed.ok()) return responder.send_error(parsed.status());
     parsed->is_holding = is_holding;
-    parsed->age = (std::chrono::steady_clock::now() - header_time) /
-                  std::chrono::nanoseconds(1);
+    parsed->header_time = header_time;
     parsed->plant = plant;
     context.admission.handle_request(*std::move(parsed), responder);
   };

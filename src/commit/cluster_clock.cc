@@ -67,6 +67,10 @@ Time ClusterClock::get_bounded_time() const {
   return std::min(get_time(), bound_ + kMaxExtrapolation);
 }
 
+Time ClusterClock::get_earliest_time() const {
+  return std::max(get_bounded_time(), std::min(get_time(), updated_time_));
+}
+
 bool ClusterClock::is_bound_behind() const {
   return get_time() - kMaxRoundTripTime > bound_;
 }

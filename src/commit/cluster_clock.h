@@ -39,6 +39,12 @@ class ClusterClock {
   // time is at most `max_age` later, which is given only if it is short.
   void set_time(Time time, std::optional<Duration> max_age);
 
+  // On any node: records a get_bounded_time() of the coordinator from between
+  // two waves.
+  void record_update(Time time) { updated_time_ = time; }
+  // Like get_bounded_time(), but it also uses the last update.
+  Time get_earliest_time() const;
+
   // On the coordinator: records a control node's clock, which was requested at
   // the monotonic time `request_time`.
   void record_sample(NodeIndex voter, Time wall_time, Time request_time,
@@ -92,6 +98,7 @@ class ClusterClock {
   Time bound_ = kMinTime;
   // The running time at which bound_ last rose.
   Time bound_update_time_ = 0;
+  Time updated_time_ = kMinTime;
   std::optional<Duration> offset_;
   std::optional<Duration> steady_offset_;
   bool is_synchronized_ = false;

@@ -89,6 +89,7 @@ void CommitDriver::advance_round() {
   reopen_end_time_ = std::min(reopen_end_time_, get_max_reopen_end_time());
   pacing_end_time_ =
       std::min(pacing_end_time_, now + context_.get_settings().lateness());
+  send_clock_update();
   if (advance_bulk_steps()) return;
   const Duration max_backlog =
       kSlowBacklog + context_.get_settings().round_interval();
@@ -113,6 +114,23 @@ void CommitDriver::advance_round() {
   } else if (may_repeat && final_time_ < close_time_) {
     start_wave();
   }
+}
+
+// Heartbeats without a timestamp get at most the time that a node last
+// received, so rare waves would add their interval to the commit lag twice.
+void CommitDriver::send_clock_update() {
+  const Time now = context_.get_running_time();
+  if (context_.get_settings().round_interval() <= kIdleWaveInterval ||
+      now - std::max(wave_start_time_, clock_update_time_) <
+          kIdleWaveInterval ||
+      is_stalled()) {
+    return;
+  }
+  clock_update_time_ = now;
+  pb::ClockUpdate update;
+  update.set_epoch(proposer_.get_ballot());
+  update.set_now(clock_.get_bounded_time());
+  context_.messenger.send_message(context_.get_index(), update);
 }
 
 Duration CommitDriver::get_wave_interval(Time target) const {

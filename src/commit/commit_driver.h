@@ -88,6 +88,7 @@ class CommitDriver {
   // Returns whether bulk steps determine the waves.
   bool advance_bulk_steps();
   void start_wave(std::optional<Time> bulk_split_time = std::nullopt);
+  void send_clock_update();
   void record_grant(const pb::Grant& grant);
   void use_grants(Time target);
   void control_flow(const pb::FlowReport& report);
@@ -117,6 +118,7 @@ class CommitDriver {
   Time wave_start_time_ = kInfinitePast;
   // The same without the waves that only repeat an earlier one.
   Time round_start_time_ = kInfinitePast;
+  Time clock_update_time_ = kInfinitePast;
   Duration mean_wave_duration_ = 0;
   // The answered waves since final_time_ advanced.
   std::uint32_t failed_wave_count_ = 0;

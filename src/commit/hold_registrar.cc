@@ -6,6 +6,7 @@
 #include <memory>
 #include <utility>
 
+#include "cluster/timeouts.h"
 #include "commit/source_table.h"
 
 namespace twinwarp {
@@ -28,21 +29,29 @@ HoldRegistrar::HoldRegistrar(const NodeContext& context, ClusterView& view,
   });
 }
 
-pb::HoldRequest::Entry HoldRegistrar::create_entry(const std::string& source,
-                                                   Time watermark) const {
+RequestArrival HoldRegistrar::describe_arrival(Duration age) const {
+  return {
+      .epoch = view_.configuration.epoch(),
+      .source_version = view_.source_version,
+      .time = clock_.is_synchronized()
+                  ? clock_.get_time() - context_.tasks.get_max_input_age() - age
+                  : kMinTime,
+      .running_time = context_.get_running_time()};
+}
+
+pb::HoldRequest::Entry HoldRegistrar::create_entry(
+    const std::string& source, Time watermark, const RequestArrival& arrival) {
   pb::HoldRequest::Entry entry;
   entry.set_source(source);
   entry.set_watermark(watermark);
-  entry.set_epoch(view_.configuration.epoch());
-  entry.set_source_version(view_.source_version);
-  entry.set_arrival_time(clock_.is_synchronized()
-                             ? clock_.get_time() -
-                                   context_.tasks.get_max_input_age()
-                             : kMinTime);
+  entry.set_epoch(arrival.epoch);
+  entry.set_source_version(arrival.source_version);
+  entry.set_arrival_time(arrival.time);
   return entry;
 }
 
 void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
+                                    const RequestArrival& arrival,
                                     Duration timeout,
                                     Callback<std::uint64_t> done) {
   const std::string& source = entry.source();
@@ -50,8 +59,10 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
     return done(absl::UnavailableError(fmt::format(
         "node {} does not know the cluster's time yet", context_.get_index())));
   }
-  if (!is_current(entry.watermark())) return done(get_source_version());
-  if (is_hold_known(source) &&
+  if (!is_current(entry.watermark(), arrival))
+    return done(get_source_version());
+  // At another source_version, the known hold may have followed a close.
+  if (is_hold_known(source) && arrival.source_version == view_.source_version &&
       !must_store_watermark(source, entry.decided_time())) {
     record_renewal(source);
     return done(get_source_version());
@@ -119,9 +130,14 @@ std::uint64_t HoldRegistrar::get_source_version() const {
   return std::max(view_.source_version, replied_source_version_);
 }
 
-bool HoldRegistrar::is_current(Time watermark) const {
+bool HoldRegistrar::is_current(Time watermark,
+                               const RequestArrival& arrival) const {
   const Time now = clock_.get_time();
-  return watermark >= now - clock_.get_unconfirmed_lead() - kCurrentSourceLag &&
+  // The limit keeps a request from outlasting the record of a close.
+  const Duration wait_duration = std::min(
+      context_.get_running_time() - arrival.running_time, kRequestTimeout);
+  return watermark >= now - wait_duration - clock_.get_unconfirmed_lead() -
+                          kCurrentSourceLag &&
          !is_too_far_ahead(watermark, now, context_.get_settings());
 }
 
@@ -133,7 +149,9 @@ bool HoldRegistrar::must_store_watermark(const std::string& source,
   Time known_time = clock_.get_time();
   if (const auto renewal = renewals_.find(source); renewal != renewals_.end())
     known_time = std::max(known_time, renewal->second.stored_watermark);
-  return is_current(watermark) && watermark > known_time + kMinStoredLead;
+  return watermark > known_time + kMinStoredLead &&
+         !is_too_far_ahead(watermark, clock_.get_time(),
+                           context_.get_settings());
 }
 
 void HoldRegistrar::send_request() {

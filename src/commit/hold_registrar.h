@@ -8,6 +8,7 @@
 #include "cluster/cluster_view.h"
 #include "cluster/node_context.h"
 #include "commit/cluster_clock.h"
+#include "commit/request_arrival.h"
 #include "rpc/reduction.h"
 
 namespace twinwarp {
@@ -20,18 +21,22 @@ class HoldRegistrar {
   HoldRegistrar(const NodeContext& context, ClusterView& view,
                 const ClusterClock& clock);
 
-  // Describes a request of `source` that arrives now.
-  pb::HoldRequest::Entry create_entry(const std::string& source,
-                                      Time watermark) const;
+  // For a request that this node has been receiving or decoding for `age`.
+  RequestArrival describe_arrival(Duration age) const;
+  static pb::HoldRequest::Entry create_entry(const std::string& source,
+                                             Time watermark,
+                                             const RequestArrival& arrival);
   // Calls `done` with the source_version for the request's reports, possibly at
   // once, when the source is in the register, was closed after the request, or
   // has no current watermark. Fails with kUnavailable, within `timeout`, if it
   // should be repeated, and with kAborted if only its client may repeat it.
-  void register_source(const pb::HoldRequest::Entry& entry, Duration timeout,
+  void register_source(const pb::HoldRequest::Entry& entry,
+                       const RequestArrival& arrival, Duration timeout,
                        Callback<std::uint64_t> done);
 
-  // Whether `watermark` is close enough to wall-clock to start a hold.
-  bool is_current(Time watermark) const;
+  // Whether `watermark` was close enough to wall-clock at `arrival` to start a
+  // hold.
+  bool is_current(Time watermark, const RequestArrival& arrival) const;
   // Whether `watermark` must reach the register, as an entry's decided_time,
   // before it is acknowledged. The source may be silent until then, so a new
   // coordinator would not learn it from the source.

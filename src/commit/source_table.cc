@@ -266,7 +266,9 @@ void SourceTable::record_report(const std::string& source,
   const Time reading_time =
       report.reading_time.value_or(report.clock_time.value_or(kMaxTime));
   holder.reading_time = std::min(holder.reading_time, reading_time);
+  holder.has_late_reading |= reading_time <= holder.watermark;
   if (!report.watermark && !report.clock_time) return;
+  const bool has_late_reading = std::exchange(holder.has_late_reading, false);
   const bool may_be_copy =
       report.watermark &&
       !add_recent_watermark(*report.watermark, holder.recent_watermarks) &&
@@ -280,7 +282,7 @@ void SourceTable::record_report(const std::string& source,
     // A source with a larger disorder keeps its earlier watermarks, and stays
     // within the lag that a hold allows.
     const bool is_clock_step =
-        reading_time <= holder.watermark ||
+        has_late_reading ||
         *report.clock_time < holder.watermark - kCurrentSourceLag -
                                  get_max_hold(settings_, source);
     return detect_regression(holder, *report.clock_time, may_be_copy,

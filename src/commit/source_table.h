@@ -169,6 +169,9 @@ class SourceTable {
     Time reading_time = kMaxTime;
     // Whether it has sent old readings since its last advance.
     bool has_sent_backlog = false;
+    // Whether it has sent a new reading at or before `watermark` since its last
+    // watermark, which may have a request of its own.
+    bool has_late_reading = false;
     std::optional<Regression> regression;
     bool has_clock_regressed = false;
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "commit/request_arrival.h"
 #include "flow/request_control.h"
 #include "ingest/series.pb.h"
 #include "kernel/reading.h"
@@ -16,6 +17,9 @@ struct DerivedWatermark {
   std::optional<Time> time;
   // As in SourceReport.
   std::optional<Time> clock_time;
+  // How much lower `time` is because a heartbeat counts from the coordinator's
+  // last message. That does not keep the source from being current.
+  Duration clock_lag = 0;
 };
 
 // Which values the primary stores again; see ResendPlanner.
@@ -58,6 +62,8 @@ struct IngestBatch {
   // If set, it precedes each request to a primary, which is then valid only in
   // the current epoch.
   RequestCheck check_awaited;
+  // Empty if the request arrives with this batch.
+  std::optional<RequestArrival> arrival;
 };
 
 enum class Admission : std::uint8_t {

@@ -18,6 +18,8 @@ struct DisorderedRequest {
   std::optional<Time> heartbeat_time;
   // For a heartbeat without a timestamp: the earliest time of its arrival.
   std::optional<Time> arrival_time;
+  // The same by the node's monotonic clock, which may be wrong.
+  Time estimated_arrival_time = kMinTime;
 };
 
 // `now` is the cluster's time: a node's own clock may be wrong.
@@ -33,8 +35,12 @@ inline DerivedWatermark derive_watermark(const DisorderedRequest& request,
       newest = std::max(newest, {reading.time});
     }
   }
-  if (request.heartbeat_time)
+  if (request.heartbeat_time) {
     newest = derived.clock_time = request.heartbeat_time;
+  } else if (request.arrival_time &&
+             request.estimated_arrival_time > *request.arrival_time) {
+    derived.clock_lag = request.estimated_arrival_time - *request.arrival_time;
+  }
   // A later reading may be exactly max_disorder older than the newest.
   if (newest) derived.time = std::min(*newest, now) - request.max_disorder - 1;
   return derived;

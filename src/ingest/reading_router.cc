@@ -31,10 +31,13 @@ void call_once(Callback<IngestResult>& done,
 void ReadingRouter::submit_readings(IngestBatch batch, RetrySchedule retries,
                                     Callback<IngestResult> done) {
   const std::size_t reading_count = batch.readings.size();
+  const RequestArrival arrival =
+      batch.arrival.value_or(registrar_.describe_arrival(0));
   const auto submission = std::make_shared<Submission>(
       Submission{.batch = std::move(batch),
                  .done = std::move(done),
                  .retries = retries,
+                 .arrival = arrival,
                  .result = {std::vector<Admission>(reading_count)},
                  .undecided_count = reading_count,
                  .is_decided = std::vector<bool>(reading_count)});
@@ -44,8 +47,11 @@ void ReadingRouter::submit_readings(IngestBatch batch, RetrySchedule retries,
   }
   if (const IngestBatch& submitted = submission->batch;
       has_watermark(submitted)) {
-    submission->hold = registrar_.create_entry(
-        submitted.source, submitted.get_watermark().value_or(kMinTime));
+    submission->hold = HoldRegistrar::create_entry(
+        submitted.source,
+        submitted.get_watermark().value_or(kMinTime) +
+            submitted.derived_watermark.clock_lag,
+        arrival);
     submission->hold.set_decided_time(
         find_decided_time(*submission).value_or(kMinTime));
   }
@@ -92,9 +98,9 @@ void ReadingRouter::start_submission(
   if (!has_watermark(submission->batch))
     return start_routing(view_.source_version);
   submission->is_unregistered =
-      !registrar_.is_current(submission->hold.watermark());
-  registrar_.register_source(submission->hold, get_remaining_time(*submission),
-                             start_routing);
+      !registrar_.is_current(submission->hold.watermark(), submission->arrival);
+  registrar_.register_source(submission->hold, submission->arrival,
+                             get_remaining_time(*submission), start_routing);
 }
 
 void ReadingRouter::start_epoch() {
@@ -273,8 +279,10 @@ void ReadingRouter::finish_submission(
         [this, submission] { finish_submission(submission); });
   }
   // The hold may have expired while the request waited for the cluster.
-  if (const Time watermark = submission->hold.watermark();
-      has_watermark(batch) && registrar_.is_current(watermark) &&
+  if (const Time watermark = batch.get_watermark().value_or(kMinTime);
+      has_watermark(batch) &&
+      registrar_.is_current(submission->hold.watermark(),
+                            submission->arrival) &&
       (!view_.holders.contains(batch.source) ||
        registrar_.must_store_watermark(batch.source, watermark)) &&
       !std::exchange(submission->is_registration_repeated, true)) {
@@ -290,7 +298,7 @@ void ReadingRouter::finish_submission(
       .source_version = submission->source_version.value_or(0)};
   if (!batch.source.empty() && (report.watermark || report.clock_time)) {
     relay_.publish_report(batch.source, report);
-  } else if (batch.is_holding) {
+  } else if (!batch.source.empty()) {
     relay_.publish_report(batch.source,
                           {.reading_time = report.reading_time,
                            .source_version = report.source_version});

@@ -49,6 +49,7 @@ class ReadingRouter {
     // Empty once it has been called.
     Callback<IngestResult> done;
     RetrySchedule retries;
+    RequestArrival arrival;
     IngestResult result;
     std::size_t undecided_count = 0;
     std::vector<bool> is_decided;

@@ -73,6 +73,21 @@ TEST_F(HoldFaultTest, LowerWatermarksShowAWrongClockOnlyWithALateReading) {
   }
 }
 
+TEST_F(HoldFaultTest, ALateReadingWithoutAWatermarkShowsAWrongClock) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat();
+  cluster.run_for(200 * kMillisecond);
+  constexpr Duration kStep = 6 * kSecond;
+  const IngestBatch batch{.source = "gateway",
+                          .readings = {{cluster.get_time() - kStep, 1}}};
+  ASSERT_TRUE(write_batch(3, batch).ok());
+  for (int index = 0; index < 10; ++index) {
+    cluster.run_for(200 * kMillisecond);
+    ASSERT_TRUE(send_watermark(2, cluster.get_time() - kStep).ok());
+  }
+  EXPECT_EQ(read_source_state(), "wrong_clock");
+}
+
 TEST_F(HoldFaultTest, SlowRequestsExcuseAGrowingLagOnlyWithABacklog) {
   for (const bool has_backlog : {false, true}) {
     ScriptedCluster& cluster = start_cluster();

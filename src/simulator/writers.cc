@@ -126,6 +126,7 @@ absl::Status HoldingSource::add_derived_watermark(const TwinService& service,
     constexpr Duration kMaxUndetectedDelay = 150 * kMillisecond;
     request.max_disorder += kMaxUndetectedDelay;
     request.arrival_time = service.get_earliest_arrival_time();
+    request.estimated_arrival_time = service.describe_arrival(0).time;
   }
   batch.derived_watermark =
       derive_watermark(request, *now, service.get_genesis());

@@ -32,6 +32,9 @@ class Epoch {
 
   std::uint64_t get_number() const { return recover_.epoch(); }
   NodeIndex get_parent() const { return tree_.get_position().parent; }
+  const std::vector<NodeIndex>& get_children() const {
+    return tree_.get_position().children;
+  }
   bool is_active() const { return active_.has_value(); }
   bool is_connected() const { return monitor_.is_connected(); }
 

@@ -48,7 +48,10 @@ class LiveTwin : public TwinService {
   }
   absl::StatusOr<Time> get_cluster_time() const override;
   Time get_earliest_arrival_time() const override {
-    return state_.clock.get_bounded_time() - get_max_request_age();
+    return state_.clock.get_earliest_time() - get_max_request_age();
+  }
+  RequestArrival describe_arrival(Duration age) const override {
+    return registrar_.describe_arrival(age);
   }
   Duration get_max_request_age() const override {
     return context_.tasks.get_max_input_age();

@@ -68,6 +68,14 @@ void Participant::register_handlers() {
   Messenger& messenger = context_.messenger;
   messenger.register_receiver<pb::Directive>(
       [this](Peer, pb::Directive& directive) { receive_directive(directive); });
+  messenger.register_receiver<pb::ClockUpdate>(
+      [this](Peer, pb::ClockUpdate& update) {
+        const Epoch* epoch = find_epoch(update.epoch());
+        if (epoch == nullptr) return;
+        state_.clock.record_update(update.now());
+        for (const NodeIndex child : epoch->get_children())
+          context_.messenger.send_message(child, update);
+      });
   messenger.register_receiver<pb::Report>(
       [this](Peer peer, pb::Report& report) {
         if (Epoch* epoch = find_epoch(report.epoch())) {

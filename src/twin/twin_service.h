@@ -90,6 +90,8 @@ class TwinService {
   // holds however fast this node's clocks run. Requires: get_cluster_time()
   // succeeds.
   virtual Time get_earliest_arrival_time() const = 0;
+  // For IngestBatch::arrival, if the request's headers are `age` old.
+  virtual RequestArrival describe_arrival(Duration age) const = 0;
 
   // Succeeds once every reading is durable or refused.
   virtual void submit_readings(IngestBatch batch,
