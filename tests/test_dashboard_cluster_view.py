@@ -6,19 +6,19 @@ import pytest
 
 from api_contract import LINE_PLANT, SECOND, ApiClient, create_reading
 from dashboard_support import select_card
-from test_dashboard_edits import KnownDefectError
 
 REFUSALS = select_card("Refused readings")
 GET_OVERFLOW_SCRIPT = """
 const { scrollWidth, clientWidth } = document.querySelector(arguments[0]);
 return scrollWidth - clientWidth;
 """
-# Gives each later status the fields of a node that has no placement yet.
-REMOVE_PLACEMENT_SCRIPT = """
+# Gives each later status the fields of the first argument.
+OVERRIDE_STATUS_SCRIPT = """
+const fields = arguments[0];
 const parseBody = window.Response.prototype.json;
 window.Response.prototype.json = async function () {
   const body = await parseBody.call(this);
-  return body.voters ? { ...body, confirmed: false, nodes: [], epoch: 0 } : body;
+  return body.voters ? { ...body, ...fields } : body;
 };
 """
 
@@ -50,12 +50,12 @@ def test_wide_source_name_leaves_its_counts_visible(api, browser):
 
 def test_node_count_and_epoch_are_unknown_without_a_placement(api, browser):
     browser.open_page(api.cluster.url + "/#cluster")
-    browser.run_script(REMOVE_PLACEMENT_SCRIPT)
+    fields = {"confirmed": False, "nodes": [], "epoch": 0}
+    browser.run_script(OVERRIDE_STATUS_SCRIPT, fields)
     text = browser.wait_for_text(select_card("Cluster"), "Sources unknown")
     assert "Active nodes unknown" in text and "Epoch unknown" in text
 
 
-@pytest.mark.xfail(raises=KnownDefectError, strict=True)
 def test_source_with_a_constant_watermark_is_not_called_silent(start_cluster, browser):
     api = ApiClient(start_cluster(plant=LINE_PLANT, node_count=1))
     watermark = time.time_ns()
@@ -67,5 +67,23 @@ def test_source_with_a_constant_watermark_is_not_called_silent(start_cluster, br
         text = browser.get_text(".banner")
         return '"plc"' in text and "Late" not in text and "Delayed" not in text and text
 
-    if "No data from" in browser.wait_until(get_decided_banner):
-        raise KnownDefectError('source "plc" sends readings, but is called silent')
+    assert "watermark does not advance" in browser.wait_until(get_decided_banner)
+
+
+def test_segment_count_is_unknown_during_recovery(api, browser):
+    browser.open_page(api.cluster.url + "/#cluster")
+    browser.wait_for_text(select_card("Cluster"), "Segments to copy 0")
+    fields = {"counts_known": False, "missing_segment_count": 7}
+    browser.run_script(OVERRIDE_STATUS_SCRIPT, fields)
+    browser.wait_for_text(select_card("Cluster"), "Segments to copy unknown")
+
+
+def test_source_with_a_fast_clock_is_ahead(start_cluster, browser):
+    api = ApiClient(start_cluster(plant=LINE_PLANT, node_count=1))
+    browser.open_page(api.cluster.url + "/#cluster")
+
+    def is_source_ahead():
+        api.post_readings([], source="plc", watermark=time.time_ns() + 30 * SECOND)
+        return "plc ahead" in browser.get_text(select_card("Sources"))
+
+    browser.wait_until(is_source_ahead)

@@ -15,10 +15,6 @@ from dashboard_support import (
 from test_edited_history import advance_commit_point, apply_plant, create_plant
 
 
-class KnownDefectError(Exception):
-    """The one failure that a test marked xfail accepts."""
-
-
 @pytest.fixture
 def node(start_cluster):
     return start_cluster(plant=create_plant(), node_count=1)
@@ -84,6 +80,30 @@ def test_station_out_of_service_is_labeled(node, browser):
     browser.wait_for_text(".object-status", "out of service")
 
 
+def test_station_out_of_service_does_not_stall_its_area(start_cluster, browser):
+    plant = create_plant()
+    plant["objects"][0]["interval"] = "1h"
+    node = start_cluster(plant=plant, node_count=1)
+    commit_changes(ApiClient(node), {"object": "weld", "remove": True})
+    browser.open_page(node.url)
+    browser.wait_for_text(".map-heading", "out of service 1")
+    assert browser.count_elements(f"{PANEL} .status-counts") == 0
+
+
+def test_sensor_out_of_service_is_labeled(node, browser):
+    browser.open_page(node.url + "/#plant/object/weld")
+    assert "out of service" not in browser.wait_for_text(".sensor", "current")
+    commit_changes(ApiClient(node), {"sensor": "current", "remove": True})
+    browser.wait_for_text(".sensor", "out of service")
+
+
+def test_objects_named_like_dot_segments_are_found(node, browser):
+    apply_plant(node, create_renamed_plant({"weld": ".", "belt": ".."}))
+    for name, object_type in ((".", "station"), ("..", "conveyor")):
+        browser.open_page(f"{node.url}/#plant/object/{name}")
+        browser.wait_for_text(PANEL, f"type {object_type}")
+
+
 def test_time_of_a_link_is_used_or_reported_as_invalid(node, browser):
     time_ns = advance_commit_point(node, 2)
     zone = timezone(timedelta(hours=1))
@@ -96,7 +116,6 @@ def test_time_of_a_link_is_used_or_reported_as_invalid(node, browser):
     browser.wait_for_text(PANEL, "is not an RFC 3339 time")
 
 
-@pytest.mark.xfail(raises=KnownDefectError, strict=True)
 def test_reading_keeps_its_unit_after_an_edit(node, browser):
     plant = create_plant()
     plant["sensors"][0]["unit"] = "°C"
@@ -105,5 +124,6 @@ def test_reading_keeps_its_unit_after_an_edit(node, browser):
     plant["sensors"][0]["unit"] = "°F"
     apply_plant(node, plant)
     browser.open_page(node.url + "/#plant/object/weld")
-    if "190 °F" in browser.wait_for_text(".sensor", "190"):
-        raise KnownDefectError("a reading of 190 °C is shown as 190 °F")
+    browser.wait_for_text(".sensor", "190 °C")
+    commit_readings(ApiClient(node), {"current": 374})
+    browser.wait_for_text(".sensor", "374 °F")

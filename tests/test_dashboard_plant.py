@@ -227,7 +227,7 @@ def test_alarm_and_bad_quality_are_shown_with_units_and_limits(api, browser):
 
 def test_silent_gateway_is_named_in_the_plant_view(api, browser):
     api.post_readings([], source=HOSTILE_NAME, watermark=time.time_ns())
-    browser.wait_for_text(".banner", f'No data from source "{HOSTILE_NAME}"')
+    browser.wait_for_text(".banner", f'does not advance for source "{HOSTILE_NAME}"')
     api.send_request("DELETE", "/v1/sources/" + quote(HOSTILE_NAME, safe=""))
     browser.wait_until(lambda: browser.count_elements(".banner") == 0)
 

@@ -9,7 +9,6 @@ import pytest
 from api_contract import SECOND, ApiClient
 from dashboard_support import format_local_time, select_card
 from local_cluster import REPOSITORY, parse_time
-from test_dashboard_edits import KnownDefectError
 from what_if_support import run_scenario
 
 RESULT = select_card("Result")
@@ -61,11 +60,48 @@ def test_typing_error_is_reported(api, browser, change, expected):
     assert expected in submit_form(api, browser, [change])
 
 
-@pytest.mark.xfail(raises=KnownDefectError, strict=True)
 def test_excessive_decrease_for_a_type_is_reported(api, browser):
     change = {"type": "station", "kind": "cycle_time", "value": "-1h"}
-    if not submit_form(api, browser, [change]):
-        raise KnownDefectError("cycle_time=-1h was accepted for type=station")
+    assert "exceeds the current value" in submit_form(api, browser, [change])
+    assert submit_form(api, browser, [{**change, "value": "-1s"}]) == ""
+
+
+def test_excessive_decrease_beside_another_decrease_is_reported(api, browser):
+    changes = [
+        {**CYCLE_FIELDS, "value": value, "alternative": value}
+        for value in ("-2s", "-2m")
+    ]
+    assert "-2m exceeds the current value" in submit_form(api, browser, changes)
+
+
+def test_decrease_is_checked_for_the_fastest_of_many_stations(start_cluster, browser):
+    objects = [{"name": "in", "type": "source", "interval": "1m"}]
+    for index in range(40):
+        station = {"name": f"s{index}", "type": "station"}
+        objects.append({**station, "cycle_time": f"{60 - index}s"})
+    objects.append({"name": "out", "type": "sink"})
+    for entry, successor in zip(objects, objects[1:]):
+        entry["next"] = [successor["name"]]
+    plant = {"format": 1, "objects": [{**entry, "area": "body"} for entry in objects]}
+    api = ApiClient(start_cluster(plant=plant, node_count=1))
+    change = {"target": "body", "kind": "cycle_time", "value": "-22s"}
+    assert '21s of "s39"' in submit_form(api, browser, [change])
+
+
+def test_second_enter_after_the_response_does_not_submit(api, browser):
+    name = f"second Enter in {browser.driver.name}"
+    browser.open_page(api.cluster.url + "/#what-if")
+    browser.click_control("Remove")
+    browser.enter_text("[name=horizon]", "1m")
+    browser.enter_text("[name=name]", name + "\n")
+    browser.wait_for_text(f".scenario-details {STATUS}", "done")
+    browser.run_script("addEventListener('submit', () => { window.submitted = true; })")
+    browser.find_element("[name=name]").send_keys("\n")
+    assert not browser.run_script("return window.submitted")
+    browser.find_element("form.column [type=submit]").send_keys(" ")
+    browser.wait_until(
+        lambda: len(api.get_json("/v1/scenarios", search=name)["scenarios"]) == 2
+    )
 
 
 def test_decrease_may_undo_an_increase(api, browser):
@@ -116,8 +152,15 @@ def test_departure_names_the_end_of_the_extension(api, browser):
     scenario = open_result(api, browser, horizon="1h", extension="1h", changes=changes)
     end_time = format_local_time(parse_time(scenario["result"]["extension"]["to"]))
     text = browser.get_text(RESULT)
-    assert "within the horizon" not in text
+    assert "0 of 2 runs by " in text
     assert f"{end_time}, 60 min after the horizon" in text
+
+
+def test_departure_in_the_extension_is_not_within_the_horizon(api, browser):
+    changes = [{"watch": "P0-70"}, STOP_CHANGE]
+    open_result(api, browser, horizon="10m", extension="12h", changes=changes)
+    text = browser.get_text(RESULT)
+    assert "within the horizon 0 of 2 runs" in text and "2 of 2 runs by " in text
 
 
 def test_stop_before_the_window_is_reported_with_its_time(api, browser):

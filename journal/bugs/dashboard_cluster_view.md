@@ -11,5 +11,8 @@
 
 **Cost:** none.
 
-**Open:** a source with readings and a constant watermark is called silent (expected-failure test). From the status
-itself: "Segments to copy" can be the number of LPs, and a clock that is 30 s fast is `current`.
+A source with readings and a constant watermark was called silent; the status has only the watermark, so the page
+says that it does not advance. "Segments to copy" showed the recovery's placeholder, which `counts_known` now marks
+(the test edits the status in the page). A watermark over 2 s in the future is `ahead` in the page, and still `current` in the API.
+
+**Open:** when the quorum is lost, the first status takes 2 s, so the serving node briefly shows `no answer`. Not attempted.

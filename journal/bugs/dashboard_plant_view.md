@@ -14,5 +14,9 @@
 **Cost:** when the revision changes under a selected object, the page fetches the plant file of each revision
 since the selection; not measured. The layout has no stable index that could replace this.
 
-**Open:** an earlier reading gets an edited unit (expected-failure test). The map and the stalled areas count a station out of
-service as starved, and a sensor out of service has no label.
+An earlier reading got an edited unit; the panel now fetches the sensors of the reading's revision, and shows no unit
+if the names differ there. The map had no notion of a station out of service; `out_of_service_objects` lists them, and
+they do not count toward stalled areas. A sensor out of service has a badge. Browsers removed the names `.` and `..`
+from paths, so the router accepts `$.` and `$..`; those two literal names now need `%24`.
+
+**Open:** `GET /v1/alarms?detail=full` pairs the last value with the current unit (from the code; not reproduced).

@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| "Leaves within the horizon" for a later departure | The probability covers the extension | The label names the extension's end; the API has no count for the horizon alone |
+| "Leaves within the horizon" for a later departure | The probability covers the extension | Both counts, from the API's `within_horizon` |
 | `1h; 4h;` doubled the cost | The empty entry became a common change | A message |
 | A stop before the window ranked best | Its start was not shown | `EarlyChangeNotice` |
 | Rank and target seemed to be an area's | No label | "whole plant", the target and its interval |
@@ -15,5 +15,8 @@
 
 **Cost:** one more read for each decrease of a duration; not measured.
 
-**Open:** an excessive decrease for an area or a type is still clamped (expected-failure test), which only the server can
-check for all objects. A second Enter after the first response submits again.
+An excessive decrease was clamped for an area or a type, or beside another decrease; the form now checks those too.
+A second Enter or click after the first response submitted again; it is ignored while the URL is unchanged.
+
+**Open:** of over 32 objects, only the 32 with the shortest duration in the plant file are checked. The form does not
+add up several changes of one duration. The API still clamps.

@@ -3,6 +3,7 @@
 
 #include "api/routes.h"
 #include "base/record_codec.h"
+#include "plant/model/state.h"
 
 namespace twinwarp {
 namespace {
@@ -13,6 +14,8 @@ struct ObjectStatus {
   ObjectIndex object = 0;
   // A character of GET /v1/map.
   std::uint32_t letter = 0;
+  // Only with detail=full.
+  std::uint32_t is_out_of_service = 0;
 };
 
 absl::StatusOr<std::string> parse_map_query(const HttpRequest& request) {
@@ -47,7 +50,14 @@ std::string list_statuses(const PlantVersion& plant, const Snapshot& snapshot,
     const std::string_view name = plant.get_status_name(state.bytes);
     // "starved" has the initial of "setup".
     const unsigned char letter = name == "setup" ? 'u' : name.front();
-    append_record(statuses, ObjectStatus{state.object, letter});
+    // The states of model version 1 have another layout.
+    const bool is_out_of_service = !argument.empty() && plant.has_gates() &&
+                                   name != "failed" &&
+                                   plant::StateView(state.bytes)
+                                       .get_core()
+                                       .has_condition(plant::kIsRemoved);
+    append_record(statuses,
+                  ObjectStatus{state.object, letter, is_out_of_service});
   }
   return encode_record(std::uint64_t{statuses.size() / sizeof(ObjectStatus)}) +
          statuses + serialize_json(inserted_objects);
@@ -57,11 +67,14 @@ json reduce_map(const PlantAnswer& answer) {
   const plant::PlantDefinition& plant = answer.plant->get_definition();
   std::string letters(plant.objects.size(), ' ');
   std::vector<json> inserted_objects;
+  std::vector<std::string> out_of_service_names;
   for (std::string_view bytes : answer.results) {
     for (auto count = consume_record<std::uint64_t>(bytes); count > 0;
          --count) {
       const auto status = consume_record<ObjectStatus>(bytes);
       letters.at(status.object) = static_cast<char>(status.letter);
+      if (status.is_out_of_service != 0)
+        out_of_service_names.emplace_back(plant.objects[status.object].name);
     }
     for (json& object : json::parse(bytes))
       inserted_objects.push_back(std::move(object));
@@ -73,6 +86,9 @@ json reduce_map(const PlantAnswer& answer) {
     return left["name"] < right["name"];
   });
   if (!inserted_objects.empty()) body["inserted_objects"] = inserted_objects;
+  std::ranges::sort(out_of_service_names);
+  if (!out_of_service_names.empty())
+    body["out_of_service_objects"] = out_of_service_names;
   return body;
 }
 

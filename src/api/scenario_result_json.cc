@@ -265,6 +265,7 @@ class ResultDescriber {
     // A body that does not leave counts as infinitely late.
     std::vector<double> delays(runs.size(), INFINITY);
     std::uint32_t count = 0;
+    std::uint32_t within_horizon_count = 0;
     std::map<ObjectIndex, std::uint32_t> exit_counts;
     for (const pb::RunOutcome& run : runs) {
       const auto departure = std::find_if(
@@ -272,6 +273,7 @@ class ResultDescriber {
           [&id](const pb::Departure& entry) { return entry.id() == id; });
       if (departure == run.departures().end()) continue;
       ++exit_counts[departure->object()];
+      if (departure->time() <= window_.end) ++within_horizon_count;
       delays[count] =
           static_cast<double>(departure->time() - request_.fork_time());
       delay.add_sample(delays[count++]);
@@ -286,6 +288,10 @@ class ResultDescriber {
     const auto exit = std::ranges::max_element(
         exit_counts, {}, [](const auto& entry) { return entry.second; });
     json description = describe_probability(count, runs);
+    if (within_horizon_count < count) {
+      description["within_horizon"] =
+          describe_probability(within_horizon_count, runs);
+    }
     description["object"] =
         count > 0 ? json(plant_.objects[exit->first].name) : json();
     description["time"] = {

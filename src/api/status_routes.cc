@@ -94,6 +94,8 @@ json describe_cluster(const pb::ClusterStatus& status) {
           {"voters", status.voters()},
           {"awaited_nodes", status.awaited_nodes()},
           {"lost_nodes", status.lost_nodes()},
+          // The coordinator sets flow_limit once it has a report of the epoch.
+          {"counts_known", status.has_flow_limit()},
           {"missing_segment_count", status.missing_segment_count()},
           {"lost_segment_count", status.lost_segment_count()},
           {"committed_event_count", status.committed_event_count()},

@@ -46,6 +46,9 @@ const Route* Router::find_route(HttpRequest& request) const {
       best_parameter = *parameter;
     }
   }
+  // Clients remove the path segments "." and "..", also if percent-encoded.
+  if (best_parameter == "$." || best_parameter == "$..")
+    best_parameter.remove_prefix(1);
   const auto encoded = boost::urls::make_pct_string_view(best_parameter);
   if (!encoded) return nullptr;
   request.path_parameter = encoded->decode();

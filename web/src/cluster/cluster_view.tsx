@@ -45,7 +45,12 @@ function ClusterSummary({ status, isStale }: StatusProps): VNode {
           ],
           ["Sources", formatConfirmed(status.sources.length)],
           ["Epoch", hasPlacement ? formatNumber(status.epoch) : UNKNOWN],
-          ["Segments to copy", formatConfirmed(status.missing_segment_count)],
+          [
+            "Segments to copy",
+            status.counts_known
+              ? formatConfirmed(status.missing_segment_count)
+              : UNKNOWN,
+          ],
         ]}
       />
       <p>

@@ -8,7 +8,7 @@ import type { Resource } from "../data/use_resource";
 const MAX_NODE_LINK_COUNT = 4;
 const CONTROL_QUORUM = 3;
 const SOURCE_PROBLEMS = {
-  silent: "No data from",
+  stalled: "The watermark does not advance for",
   late: "Late data from",
   expired: "Late or no data from",
   behind: "Delayed data from",

@@ -7,6 +7,8 @@ export const STATUSES = [
   { letter: "u", name: "setup", color: "#2166ac" },
   { letter: "o", name: "off_shift", color: "#b8bec7" },
   { letter: "f", name: "failed", color: "#1a1a1a" },
+  // The map lists these objects by name instead.
+  { letter: "x", name: "out_of_service", color: "#8c6d5a" },
 ] as const;
 
 export function getStatusColor(name: string): string {

@@ -74,10 +74,16 @@ export function formatQuery(parameters: QueryParameters): string {
   return fields.length > 0 ? `?${fields.join("&")}` : "";
 }
 
+/** The prefix "$" keeps the browser from removing the segments "." and "..". */
+function encodePathSegment(value: string | number): string {
+  const segment = encodeURIComponent(value);
+  return segment === "." || segment === ".." ? `$${segment}` : segment;
+}
+
 /** Percent-encodes the values that a template literal inserts into a path. */
 export function encodePath(
   literals: TemplateStringsArray,
   ...values: (string | number)[]
 ): string {
-  return String.raw(literals, ...values.map(encodeURIComponent));
+  return String.raw(literals, ...values.map(encodePathSegment));
 }

@@ -35,6 +35,8 @@ export interface ClusterStatus {
   committed_event_count: number;
   rolled_back_count: number;
   missing_segment_count: number;
+  counts_known: boolean;
+  versions: { after: string | null; revision?: number }[];
   nodes: {
     index: number;
     url: string;
@@ -68,7 +70,7 @@ export interface Layout {
 }
 
 export interface PlantFile {
-  objects: { name: string; renamed_from?: string }[];
+  objects: { name: string; renamed_from?: string; [field: string]: unknown }[];
 }
 
 export interface Answer {
@@ -89,6 +91,7 @@ export interface MapAnswer extends Answer {
   statuses: string;
   revision?: number;
   inserted_objects?: InsertedObject[];
+  out_of_service_objects?: string[];
 }
 
 export interface PartLocation {
@@ -249,6 +252,8 @@ export interface Departure extends Probability {
   id: string;
   time: Interval<string | null> | null;
   status?: "in_plant" | "not_started" | "left" | "unknown";
+  /** Present if the body leaves during the extension in some run. */
+  within_horizon?: Probability;
   left_at?: string;
   fate?: string;
 }

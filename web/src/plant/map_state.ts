@@ -46,7 +46,7 @@ function isStalled({ stationCounts }: StalledArea): boolean {
 
 export function createMapState(
   geometry: PlantGeometry,
-  { statuses, inserted_objects = [] }: MapAnswer,
+  { statuses, inserted_objects = [], out_of_service_objects }: MapAnswer,
 ): MapState {
   const letters =
     statuses +
@@ -63,13 +63,16 @@ export function createMapState(
     area,
     stationCounts: STATUSES.map(() => 0),
   }));
+  const outOfServiceNames = new Set(out_of_service_objects);
   geometry.objects.forEach((object, index) => {
     const { area } = object;
-    const status = ALL_LETTERS.indexOf(letters[index]);
+    const isInService = !outOfServiceNames.has(object.name);
+    const letter = isInService ? letters[index] : "x";
+    const status = ALL_LETTERS.indexOf(letter);
     state.statusIndexes[index] = status;
     ++state.areaCounts[area][status];
-    if (isStation(object)) ++areas[area].stationCounts[status];
-    if (!DOWN_LETTERS.includes(letters[index])) return;
+    if (isInService && isStation(object)) ++areas[area].stationCounts[status];
+    if (!DOWN_LETTERS.includes(letter)) return;
     state.downIndexes.push(index);
     ++state.areaDownCounts[area];
   });

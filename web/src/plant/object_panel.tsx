@@ -4,7 +4,12 @@ import { formatDateTime, formatIdentifier } from "../common/format";
 import { PlantLink } from "../common/links";
 import { ResourceCard, ResourceView } from "../common/resource_card";
 import { encodePath } from "../data/api";
-import type { ObjectAnswer, ObjectState, Sensor } from "../data/types";
+import type {
+  ClusterStatus,
+  ObjectAnswer,
+  ObjectState,
+  Sensor,
+} from "../data/types";
 import { useResource } from "../data/use_resource";
 import { BodyFlags } from "./body_panel";
 import { SensorList } from "./sensor_list";
@@ -58,14 +63,27 @@ function BodyList({ state }: { state: ObjectState }): VNode {
 export function ObjectPanel(props: {
   name: string;
   revision: number;
+  versions: ClusterStatus["versions"];
   selection: TimeSelection;
 }): VNode {
   const { name, selection } = props;
   const path = encodePath`v1/objects/${name}`;
   const object = useInstant<ObjectAnswer>(path, selection, POLL_INTERVAL_MS);
+  const formatCatalogPath = (revision: number): string =>
+    `${path}/sensors?revision=${revision}`;
   const catalog = useResource<{ sensors: Sensor[] }>(
-    `${path}/sensors?revision=${props.revision}`,
+    formatCatalogPath(props.revision),
   );
+  const findFormerCatalogPath = (time: string): string | undefined => {
+    const revision = Math.max(
+      ...props.versions.map(({ after, revision = 0 }) =>
+        after && after < time ? revision : 0,
+      ),
+    );
+    return revision === props.revision
+      ? undefined
+      : formatCatalogPath(revision);
+  };
   return (
     <ResourceCard
       title={name}
@@ -85,7 +103,11 @@ export function ObjectPanel(props: {
           <h3>Sensors</h3>
           <ResourceView resource={catalog}>
             {({ sensors }) => (
-              <SensorList state={state} declaredSensors={sensors} />
+              <SensorList
+                state={state}
+                declaredSensors={sensors}
+                findFormerCatalogPath={findFormerCatalogPath}
+              />
             )}
           </ResourceView>
           <h3>Bodies</h3>

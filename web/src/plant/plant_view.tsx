@@ -175,6 +175,7 @@ export function PlantView(props: {
             <ObjectPanel
               name={name}
               revision={geometry.revision}
+              versions={status.versions}
               selection={selection}
             />
             <StatusHistory name={name} selection={selection} />

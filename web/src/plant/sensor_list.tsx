@@ -6,6 +6,7 @@ import {
   formatNumber,
 } from "../common/format";
 import type { Gate, ObjectState, Sensor, SensorValue } from "../data/types";
+import { useResource } from "../data/use_resource";
 
 const SIGNIFICANT_DIGITS = 6;
 
@@ -52,12 +53,27 @@ function GateNotes({ gate }: { gate: Gate }): VNode {
   );
 }
 
-function SensorReading(props: { sensor: Sensor; state: ObjectState }): VNode {
+interface ReadingProps {
+  state: ObjectState;
+  /** Returns the path of the sensors at `time`, if an edit has followed it. */
+  findFormerCatalogPath: (time: string) => string | undefined;
+}
+
+function SensorReading(props: ReadingProps & { sensor: Sensor }): VNode {
   const { sensor, state } = props;
   const reading = state.sensors[sensor.name];
   const alarm = state.alarms?.find((entry) => entry.sensor === sensor.name);
   const gate = state.gates?.find((entry) => entry.sensor === sensor.name);
   const goodValue = reading?.value ?? undefined;
+  const hasSameName = ({ name }: Sensor): boolean => name === sensor.name;
+  const formerCatalogPath =
+    goodValue === undefined
+      ? undefined
+      : props.findFormerCatalogPath(reading.time);
+  const formerCatalog = useResource<{ sensors: Sensor[] }>(formerCatalogPath);
+  const unit = formerCatalogPath
+    ? formerCatalog.data?.sensors.find(hasSameName)?.unit
+    : sensor.unit;
   return (
     <div class="sensor" data-sensor={sensor.name}>
       <p class="row spread">
@@ -65,13 +81,18 @@ function SensorReading(props: { sensor: Sensor; state: ObjectState }): VNode {
         <b class={alarm && "error"}>
           {goodValue === undefined
             ? "no value"
-            : formatValue(roundValue(goodValue, sensor), sensor.unit)}
+            : formatValue(roundValue(goodValue, sensor), unit)}
         </b>
       </p>
       <p class="row spread note">
         <span>{formatLimits(sensor)}</span>
         {goodValue !== undefined && formatDateTime(reading.time)}
       </p>
+      {state.structure && !state.structure.sensors.some(hasSameName) && (
+        <p class="note">
+          <b class="badge warning">out of service</b>
+        </p>
+      )}
       {alarm && (
         <p class="note">
           <b class="badge alarm">alarm</b>since {formatDateTime(alarm.since)}
@@ -89,10 +110,11 @@ function SensorReading(props: { sensor: Sensor; state: ObjectState }): VNode {
 }
 
 /** Lists every sensor of an object, also those that have never reported. */
-export function SensorList(props: {
-  state: ObjectState;
-  declaredSensors: Sensor[];
-}): VNode {
+export function SensorList(
+  props: ReadingProps & {
+    declaredSensors: Sensor[];
+  },
+): VNode {
   const { state, declaredSensors } = props;
   const sensors = new Map<string, Sensor>();
   for (const sensor of [
@@ -105,7 +127,7 @@ export function SensorList(props: {
   return (
     <Table
       rows={[...sensors.values()].map((sensor) => [
-        <SensorReading sensor={sensor} state={state} />,
+        <SensorReading {...props} sensor={sensor} />,
       ])}
     />
   );

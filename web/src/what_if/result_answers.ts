@@ -57,7 +57,7 @@ function describeJobRange(label: string, jobs: Interval): Tile {
   return [label, `${p10} to ${p90}`, `P10 to P90; P50 ${p50}`];
 }
 
-/** The probability of `departure` covers the horizon and the extension. */
+/** The value covers the horizon, and the note also the extension. */
 export function describeDeparture(
   departure: Departure,
   { replication_count: runCount, to, extension }: ScenarioResult,
@@ -72,7 +72,14 @@ export function describeDeparture(
   if (status === "unknown") {
     return [id, "is unknown", "no body or order has this ID"];
   }
-  const notes = [formatProbabilityInterval(departure)];
+  const withinHorizon = departure.within_horizon ?? departure;
+  const notes = [formatProbabilityInterval(withinHorizon)];
+  if (extension) {
+    const seconds = (Date.parse(extension.to) - Date.parse(to)) / 1000;
+    notes.push(
+      `${formatRunCount(probability, runCount)} by ${formatDateTime(extension.to)}, ${formatDuration(seconds)} after the horizon`,
+    );
+  }
   if (time?.mean) {
     const range =
       time.low && time.high
@@ -80,12 +87,9 @@ export function describeDeparture(
         : "";
     notes.push(`in those runs at about ${formatDateTime(time.mean)}${range}`);
   }
-  const period = extension
-    ? `by ${formatDateTime(extension.to)}, ${formatDuration((Date.parse(extension.to) - Date.parse(to)) / 1000)} after the horizon`
-    : "within the horizon";
   return [
-    `${id} ${status === "not_started" ? "has not started yet, and " : ""}leaves ${period}`,
-    formatRunCount(probability, runCount),
+    `${id} ${status === "not_started" ? "has not started yet, and " : ""}leaves within the horizon`,
+    formatRunCount(withinHorizon.probability, runCount),
     notes.join("; "),
   ];
 }

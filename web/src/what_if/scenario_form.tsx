@@ -10,6 +10,7 @@ import {
 } from "../common/controls";
 import {
   deriveLocation,
+  formatLocation,
   pushLocation,
   replaceParameters,
   useLocation,
@@ -105,17 +106,31 @@ export function ScenarioForm(props: {
       clearErrors(Object.keys(update).map((key) => `${index}.${key}`));
     else setErrors({});
   };
+  // The URL, and so the fields, after the last accepted submission.
+  const acceptedUrl = useRef("");
+  const recordAcceptance = (): void => {
+    acceptedUrl.current = formatLocation(deriveLocation({}));
+  };
+  const preventResubmission = (event: Event): void => {
+    const canSubmit = (event.target as HTMLInputElement).type !== "button";
+    if (canSubmit && acceptedUrl.current === formatLocation(deriveLocation({})))
+      event.preventDefault();
+  };
   const submitForm = async (): Promise<void> => {
     const builder = new RequestBuilder(props.names);
     const request = builder.buildRequest(readFields());
     const fieldErrors = {
       ...(await resolveWatchedBodies(builder.formIndexes)),
-      ...(await validateDecreases(builder.formIndexes)),
+      ...(await validateDecreases(
+        builder.formIndexes,
+        props.geometry,
+        readFields().parameters !== "modeled",
+      )),
       ...builder.errors,
     };
     if (Object.keys(fieldErrors).length > 0) return rejectForm(fieldErrors);
     setErrors({});
-    await submitRequest(request).catch((error) => {
+    await submitRequest(request).then(recordAcceptance, (error) => {
       const isInvalid = error instanceof ApiError && error.status === 400;
       const located = isInvalid && builder.locateServerError(error.message);
       if (!located) throw error;
@@ -128,6 +143,10 @@ export function ScenarioForm(props: {
       <form
         ref={form}
         class="column"
+        onKeyDown={(event) =>
+          event.key === "Enter" && preventResubmission(event)
+        }
+        onClick={(event) => event.detail > 1 && preventResubmission(event)}
         onSubmit={(event) => {
           event.preventDefault();
           submission.runTask(submitForm);
