@@ -10,6 +10,6 @@
 - **Test:** `SettingsTest.ANearlyFullDisk...` (two) and `SettingsTest.TheEndOfABackupStaysForOneRetentionAfterItsRun`.
 - **Cost:** an epoch for each such step, and for a backup whose end trails by 1% of the retention; one route and four fields. Not measured.
 - **Remaining:** with a backup that does not run, the disks still fill. The history exceeds them, so the only alternative deletes
-  what the backup lacks. Before a cluster's first backup, a nearly full disk deletes history that is older than `retention`.
+  what the backup lacks. In a new cluster that has never had a backup, a nearly full disk deletes history that is older than `retention`.
 - **Not chosen:** deleting only the downtime's history, which may hold the gateways' backlog. Counting every lag as downtime,
   with which a source of constant lag would stop all expiry.

@@ -144,8 +144,8 @@ void Coordinator::record_backup(Time time, Callback<pb::Settings> reply) {
 void Coordinator::free_disk_space() {
   if (proposer_.get_state().has_requested_settings()) return;
   const std::optional<pb::Settings> settings =
-      raise_retention_floor(context_.get_settings(), proposer_.get_state(),
-                            driver_->get_commit_time());
+      raise_retention_floor(context_.get_settings(), context_.genesis,
+                            proposer_.get_state(), driver_->get_commit_time());
   if (!settings) return;
   spdlog::warn("a disk is nearly full, so the history before {} expires",
                format_time(settings->retention_floor()));

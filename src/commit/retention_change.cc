@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/version_history.h"
 #include "commit/settings_change.h"
 
 namespace twinwarp {
@@ -23,10 +24,18 @@ std::optional<pb::Settings> add_backup_lag(pb::Settings settings,
 }
 
 std::optional<pb::Settings> raise_retention_floor(pb::Settings settings,
+                                                  const pb::Genesis& genesis,
                                                   const pb::ControlState& state,
                                                   Time commit_time) {
   if (settings.retention() == 0) return std::nullopt;
   const Time floor = get_retention_floor(settings, commit_time);
+  // Earlier releases recorded no backup_time, so their last backup may end at
+  // any retained time before the upgrade.
+  if (!state.has_backup_time() &&
+      get_model_version(genesis, find_version(genesis, floor)) !=
+          get_newest_model_version(genesis)) {
+    return std::nullopt;
+  }
   Time next_floor = commit_time - settings.retention();
   // A backup that ends before the floor has a gap in any case.
   if (state.has_backup_time() && state.backup_time() >= floor)

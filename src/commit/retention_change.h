@@ -18,6 +18,7 @@ std::optional<pb::Settings> add_backup_lag(pb::Settings settings,
 // For a nearly full disk. The result expires the history that is older than the
 // retention with downtime included, unless the last backup has yet to copy it.
 std::optional<pb::Settings> raise_retention_floor(pb::Settings settings,
+                                                  const pb::Genesis& genesis,
                                                   const pb::ControlState& state,
                                                   Time commit_time);
 

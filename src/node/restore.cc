@@ -307,6 +307,7 @@ absl::Status restore_node(const BackupArchive& archive,
       create_restored_genesis(archive, time, options.label, config, settings);
   pb::ControlState state = create_control_state(config, archive);
   *state.mutable_switches() = genesis.switches();
+  state.set_backup_time(time);
   WriteBatch batch;
   write_genesis(genesis, node, batch);
   if (node < get_voter_count(genesis.node_count())) {

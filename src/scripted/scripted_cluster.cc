@@ -162,16 +162,17 @@ void ScriptedCluster::start_nodes(const std::vector<NodeIndex>& nodes) {
   for (const NodeIndex node : nodes) {
     Machine& machine = machines_[node];
     machine.twin = std::make_unique<TwinNode>(
-        TwinNodeOptions{
-            .index = node,
-            .node_count = options_.node_count,
-            .incarnation = last_incarnation_ += kIncarnationStep,
-            .address = machine.port.address,
-            .memory_budget_bytes = options_.memory_budget_bytes,
-            .model_loader = {std::bind_front(load_revision, model_)},
-            .on_service_created = register_history_functions,
-            .on_declared_lost =
-                [&machine] { machine.is_declared_lost = true; }},
+        TwinNodeOptions{.index = node,
+                        .node_count = options_.node_count,
+                        .incarnation = last_incarnation_ += kIncarnationStep,
+                        .address = machine.port.address,
+                        .memory_budget_bytes = options_.memory_budget_bytes,
+                        .model_loader = {.load_model = std::bind_front(
+                                             load_revision, model_),
+                                         .version = model_.version},
+                        .on_service_created = register_history_functions,
+                        .on_declared_lost =
+                            [&machine] { machine.is_declared_lost = true; }},
         machine, machine.port, machine.disk);
     network_.attach_node(node, *machine.twin);
     TWINWARP_CHECK(machine.twin->start().ok());

@@ -28,11 +28,12 @@ class SettingsTest : public SourceFixture {
     start_cluster(options).run_for(5 * kSecond);
     return read_commit_point(0).value();
   }
-  void catch_up_with_nearly_full_disk() {
+  void catch_up_with_nearly_full_disk(bool is_upgrade = false) {
     ScriptedCluster& cluster = get_cluster();
     cluster.stop_nodes(cluster.list_nodes());
     cluster.run_for(40 * kSecond);
-    cluster.get_disk(3).free_bytes /= 20;
+    if (is_upgrade) cluster.upgrade_model();
+    cluster.get_disk(3).free_bytes = cluster.get_disk(0).free_bytes / 20;
     cluster.start_nodes(cluster.list_nodes());
     ASSERT_TRUE(wait_for_commit(0));
     cluster.run_for(3 * kSecond);
@@ -188,6 +189,24 @@ TEST_F(SettingsTest, ANearlyFullDiskKeepsWhatTheLastBackupLacks) {
     EXPECT_TRUE(query_instant(time).ok());
     EXPECT_TRUE(absl::IsOutOfRange(query_instant(time - 1)));
   }
+}
+
+TEST_F(SettingsTest, ANearlyFullDiskKeepsWhatAnEarlierReleasesBackupMayLack) {
+  const Time stop_time = start_with_retention();
+  catch_up_with_nearly_full_disk(true);
+  EXPECT_TRUE(query_instant(stop_time - 3 * kSecond).ok());
+  record_backup(stop_time + 10 * kSecond);
+  get_cluster().run_for(kSecond);
+  EXPECT_TRUE(absl::IsOutOfRange(query_instant(stop_time + 9 * kSecond)));
+}
+
+TEST_F(SettingsTest, ANearlyFullDiskIgnoresAnUpgradeThatHasExpired) {
+  start_with_retention();
+  catch_up_with_nearly_full_disk(true);
+  get_cluster().run_for(25 * kSecond);
+  const Time stop_time = read_commit_point(0).value();
+  catch_up_with_nearly_full_disk();
+  EXPECT_TRUE(absl::IsOutOfRange(query_instant(stop_time + 15 * kSecond)));
 }
 
 TEST_F(SettingsTest, TheEndOfABackupStaysForOneRetentionAfterItsRun) {
