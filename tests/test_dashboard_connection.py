@@ -16,14 +16,12 @@ from dashboard_support import (
 from pausable_proxy import start_proxy
 
 SERVING_NODE = 2
-# Records the page once no status has arrived for 2 s. The page's own timers
-# measure that time, so a busy machine delays both alike.
+# Records the page once no status and no probe has been answered for 2 s. The
+# page's own timers measure that time, so a busy machine delays both alike.
 WATCH_SILENCE_SCRIPT = """
-const parseJson = Response.prototype.json;
 let timer;
-Response.prototype.json = async function () {
-  const body = await parseJson.call(this);
-  if (!this.url.endsWith("/v1/status")) return body;
+let silenceMs = 2000;
+function restartTimer() {
   window.silentPage = null;
   clearTimeout(timer);
   timer = setTimeout(() => setTimeout(() => {
@@ -31,9 +29,28 @@ Response.prototype.json = async function () {
       health: document.querySelector(".health .badge").textContent,
       isMapStale: document.querySelector(".map.stale") !== null,
     };
-  }), body.confirmed ? 2000 : 5000);
+  }), silenceMs);
+}
+const sendRequest = window.fetch;
+window.fetch = async (path, options) => {
+  const response = await sendRequest(path, options);
+  if (path === "healthz") restartTimer();
+  return response;
+};
+const parseJson = Response.prototype.json;
+Response.prototype.json = async function () {
+  const body = await parseJson.call(this);
+  if (!this.url.endsWith("/v1/status")) return body;
+  silenceMs = body.confirmed ? 2000 : 5000;
+  restartTimer();
   return body;
 };
+"""
+# Leaves each later status request pending, like a node without a coordinator.
+BLOCK_STATUS_SCRIPT = """
+const sendRequest = window.fetch;
+window.fetch = (path, options) =>
+  path === "v1/status" ? new Promise(() => {}) : sendRequest(path, options);
 """
 # Returns the widest gap in the chart's line, as a share of the line's extent.
 MEASURE_GAP_SCRIPT = (
@@ -83,6 +100,16 @@ def test_paused_or_killed_node_shows_within_two_seconds(cluster, browser):
     cluster.kill_node(SERVING_NODE)
     check_silent_page()
     wait_for_age(browser, select_card("Whole plant"))
+
+
+def test_running_node_with_a_late_status_is_not_called_silent(start_cluster, browser):
+    cluster = start_cluster(plant=LINE_PLANT, node_count=1)
+    open_view(browser, cluster.url, "cluster")
+    browser.wait_for_text(select_card("Nodes"), "0 active")
+    browser.run_script(BLOCK_STATUS_SCRIPT)
+    browser.wait_for_text(HEALTH, "status delayed")
+    browser.wait_for_text(".banner", "The figures are stale. The node runs")
+    browser.wait_for_text(select_card("Nodes"), "0 unknown")
 
 
 def test_lost_connection_leaves_a_gap_in_the_charts(cluster, browser):

@@ -127,3 +127,16 @@ def test_reading_keeps_its_unit_after_an_edit(node, browser):
     browser.wait_for_text(".sensor", "190 °C")
     commit_readings(ApiClient(node), {"current": 374})
     browser.wait_for_text(".sensor", "374 °F")
+
+
+def test_alarm_keeps_its_unit_after_an_edit(node, browser):
+    plant = create_plant()
+    plant["sensors"][0].update(unit="°C", max=100)
+    apply_plant(node, plant)
+    commit_readings(ApiClient(node), {"current": 190})
+    plant["sensors"][0]["unit"] = "°F"
+    apply_plant(node, plant)
+    browser.open_page(node.url)
+    browser.wait_for_text(select_card("Alarms"), "190 °C")
+    commit_readings(ApiClient(node), {"current": 374})
+    browser.wait_for_text(select_card("Alarms"), "374 °F")

@@ -15,4 +15,6 @@ A source with readings and a constant watermark was called silent; the status ha
 says that it does not advance. "Segments to copy" showed the recovery's placeholder, which `counts_known` now marks
 (the test edits the status in the page). A watermark over 2 s in the future is `ahead` in the page, and still `current` in the API.
 
-**Open:** when the quorum is lost, the first status takes 2 s, so the serving node briefly shows `no answer`. Not attempted.
+When the quorum was lost, the first status took 2 s, so the serving node briefly showed `no answer`. While a status is
+pending, the page now requests `/healthz` every 0.6 s, and shows `status delayed` if that answers
+(`test_running_node_with_a_late_status_is_not_called_silent`). A longer timeout would have hidden a paused node for longer.

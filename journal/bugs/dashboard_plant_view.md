@@ -19,4 +19,5 @@ if the names differ there. The map had no notion of a station out of service; `o
 they do not count toward stalled areas. A sensor out of service has a badge. Browsers removed the names `.` and `..`
 from paths, so the router accepts `$.` and `$..`; those two literal names now need `%24`.
 
-**Open:** `GET /v1/alarms?detail=full` pairs the last value with the current unit (from the code; not reproduced).
+The list of alarms had the same fault with units. `GET /v1/alarms?detail=full` now has `value_time`, with which the page
+finds the unit in the same way (`test_alarm_keeps_its_unit_after_an_edit`). The API's `unit` stays that of the queried revision.

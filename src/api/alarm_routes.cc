@@ -34,8 +34,12 @@ void add_alarm_details(const plant::PlantDefinition& plant,
                        json& alarm) {
   const auto name = alarm["sensor"].get<std::string>();
   if (object.is_device()) alarm["station"] = plant.objects[object.station].name;
-  if (state["sensors"].contains(name))
+  if (state["sensors"].contains(name)) {
     alarm["value"] = state["sensors"][name]["value"];
+    // Only an edit can have changed the unit since then.
+    if (plant.revision > 0)
+      alarm["value_time"] = state["sensors"][name]["time"];
+  }
   for (const SensorIndex index : object.sensors) {
     const plant::SensorDefinition& sensor = plant.sensors[index];
     if (sensor.name == name && !sensor.unit.empty())

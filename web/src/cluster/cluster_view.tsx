@@ -64,10 +64,11 @@ function ClusterSummary({ status, isStale }: StatusProps): VNode {
   );
 }
 
-function NodeTable({ status, isStale }: StatusProps): VNode {
+function NodeTable(props: StatusProps & { isNodeAlive?: boolean }): VNode {
+  const { status, isStale, isNodeAlive } = props;
   const getState = ({ index, state }: ClusterStatus["nodes"][0]): string => {
     if (!isStale) return state;
-    return index === status.node ? "no answer" : UNKNOWN;
+    return index === status.node && !isNodeAlive ? "no answer" : UNKNOWN;
   };
   return (
     <Table
@@ -126,7 +127,13 @@ export function ClusterView(props: {
       </ResourceCard>
       <StatusCharts samples={samples} staleSince={status.staleSince} />
       <ResourceCard title="Nodes" resource={status}>
-        {(data) => <NodeTable status={data} isStale={isStale} />}
+        {(data) => (
+          <NodeTable
+            status={data}
+            isStale={isStale}
+            isNodeAlive={status.isNodeAlive}
+          />
+        )}
       </ResourceCard>
       <ResourceCard title="Sources" resource={status}>
         {(data) => <SourceTable status={data} />}

@@ -16,12 +16,13 @@ const SOURCE_PROBLEMS = {
 };
 
 export function HealthLine(props: { status: Resource<ClusterStatus> }): VNode {
-  const { data, error, staleSince } = props.status;
+  const { data, error, staleSince, isNodeAlive } = props.status;
   if (!data || staleSince !== undefined) {
     const hasFailed = data || error;
+    const problem = isNodeAlive ? "status delayed" : "no answer";
     return (
       <p class="health">
-        {hasFailed ? <b class="badge alarm">no answer</b> : "Connecting…"}
+        {hasFailed ? <b class="badge alarm">{problem}</b> : "Connecting…"}
       </p>
     );
   }
@@ -95,7 +96,7 @@ function listProblems(status: ClusterStatus): string[] {
 export function HealthBanner(props: {
   status: Resource<ClusterStatus>;
 }): VNode | null {
-  const { data, error, staleSince } = props.status;
+  const { data, error, staleSince, isNodeAlive } = props.status;
   if (!data) return null;
   if (staleSince !== undefined) {
     return (
@@ -103,6 +104,7 @@ export function HealthBanner(props: {
         <span>
           No status from node {data.node} for <Age time={staleSince} />
           {error?.status ? `: ${error.message}` : ""}. The figures are stale.
+          {isNodeAlive && " The node runs, but may find no coordinator."}
         </span>
         <NodeLinks status={data} />
       </p>

@@ -6,6 +6,9 @@ const RETRY_INTERVAL_MS = 2000;
 const MAX_BACKOFF_MS = 5000;
 const DEFAULT_OVERDUE_MS = 3000;
 const HEARTBEAT_TIMEOUT_MS = 5000;
+// While a heartbeat is pending, probes check whether the node still runs.
+const PROBE_INTERVAL_MS = 600;
+const PROBE_TIMEOUT_MS = 1000;
 // The heartbeat reports a silent node. Cancelling a slow read early would only
 // repeat its work.
 const READ_TIMEOUT_MS = 120_000;
@@ -41,6 +44,8 @@ export interface PollState<T> {
   isPolled?: boolean;
   /** Whether the response after `data` is late or has failed. */
   isOverdue?: boolean;
+  /** Whether the node has answered the last probe of a pending heartbeat. */
+  isNodeAlive?: boolean;
   /** Set if the last request failed. */
   error?: ApiError;
 }
@@ -66,7 +71,7 @@ export class Poller<T> {
     const { signal } = this.controller;
     try {
       const data = await (this.options.isHeartbeat
-        ? this.sendTimedRequest(signal, HEARTBEAT_TIMEOUT_MS)
+        ? this.sendHeartbeat(signal)
         : connections.runTask(() =>
             this.sendTimedRequest(signal, READ_TIMEOUT_MS),
           ));
@@ -90,6 +95,31 @@ export class Poller<T> {
     this.controller.abort();
     clearTimeout(this.pollTimer);
     clearTimeout(this.overdueTimer);
+  }
+
+  private async sendHeartbeat(stopSignal: AbortSignal): Promise<T> {
+    const probes = new AbortController();
+    this.scheduleLivenessProbe(probes.signal);
+    try {
+      return await this.sendTimedRequest(stopSignal, HEARTBEAT_TIMEOUT_MS);
+    } finally {
+      probes.abort();
+    }
+  }
+
+  /** A node that finds no coordinator delays its status, but not the probes. */
+  private scheduleLivenessProbe(stopSignal: AbortSignal): void {
+    setTimeout(async () => {
+      if (stopSignal.aborted) return;
+      const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
+      const isNodeAlive = await sendRequest("healthz", { signal }).then(
+        () => true,
+        () => false,
+      );
+      if (stopSignal.aborted) return;
+      this.store.setValue({ ...this.store.value, isNodeAlive });
+      this.scheduleLivenessProbe(stopSignal);
+    }, PROBE_INTERVAL_MS);
   }
 
   private async sendTimedRequest(
@@ -137,7 +167,12 @@ export class Poller<T> {
     const { pollIntervalMs } = this.options;
     clearTimeout(this.overdueTimer);
     if (error.isTransient) {
-      this.store.setValue({ ...this.store.value, error, isOverdue: true });
+      this.store.setValue({
+        ...this.store.value,
+        error,
+        isOverdue: true,
+        isNodeAlive: false,
+      });
       const backoffMs = this.options.isHeartbeat
         ? 0
         : Math.min(this.lastDurationMs, MAX_BACKOFF_MS);

@@ -195,6 +195,7 @@ export interface Alarm {
   sensor: string;
   since: string;
   value?: SensorValue | null;
+  value_time?: string;
   unit?: string;
 }
 

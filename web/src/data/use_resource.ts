@@ -22,6 +22,8 @@ export interface Resource<T> {
    * since the Unix epoch.
    */
   staleSince?: number;
+  /** Only for the status: its node runs, although the response is late. */
+  isNodeAlive?: boolean;
 }
 
 export interface ResourceOptions<T> extends PollOptions<T> {
@@ -80,15 +82,13 @@ export function useResource<T>(
 
 /** Polls the status, which is also the heartbeat of all resources. */
 export function useStatus(): Resource<ClusterStatus> {
-  const { data, error, receivedAt, isOverdue } = usePoller<ClusterStatus>(
-    "v1/status",
-    {
-      pollIntervalMs: STATUS_POLL_INTERVAL_MS,
-      isHeartbeat: true,
-      getOverdueMs: ({ confirmed }) =>
-        confirmed ? STATUS_OVERDUE_MS : UNCONFIRMED_STATUS_OVERDUE_MS,
-    },
-  );
+  const state = usePoller<ClusterStatus>("v1/status", {
+    pollIntervalMs: STATUS_POLL_INTERVAL_MS,
+    isHeartbeat: true,
+    getOverdueMs: ({ confirmed }) =>
+      confirmed ? STATUS_OVERDUE_MS : UNCONFIRMED_STATUS_OVERDUE_MS,
+  });
+  const { data, error, receivedAt, isOverdue, isNodeAlive } = state;
   useLayoutEffect(() => {
     isNodeSilentStore.setValue(Boolean(isOverdue));
     const lagSeconds = data && !data.healthy ? data.commit_lag_seconds : 0;
@@ -98,5 +98,6 @@ export function useStatus(): Resource<ClusterStatus> {
         : undefined,
     );
   }, [data, isOverdue]);
-  return { data, error, staleSince: isOverdue ? receivedAt : undefined };
+  const staleSince = isOverdue ? receivedAt : undefined;
+  return { data, error, staleSince, isNodeAlive };
 }

@@ -4,20 +4,23 @@ import { formatDateTime, formatNumber } from "../common/format";
 import { PageLink, PlantLink } from "../common/links";
 import { ResourceCard } from "../common/resource_card";
 import type { Alarm, Alarms } from "../data/types";
+import { type RevisionHistory, useReadingUnit } from "./reading_unit";
 import { formatValue } from "./sensor_list";
 import { type TimeSelection, useInstant } from "./time_selection";
 
 // The request reads the whole plant.
 const POLL_INTERVAL_MS = 5000;
 
-function AlarmRow({
-  object,
-  station = object,
-  sensor,
-  since,
-  value,
-  unit,
-}: Alarm): VNode {
+function AlarmRow(props: { alarm: Alarm; history: RevisionHistory }): VNode {
+  const { alarm, history } = props;
+  const { object, station = object, sensor, since, value } = alarm;
+  // Sensors without a unit, such as fault bits, often have old values.
+  const unit = useReadingUnit(
+    history,
+    object,
+    { name: sensor, unit: alarm.unit },
+    alarm.unit && alarm.value_time,
+  );
   return (
     <>
       <p class="row spread">
@@ -35,9 +38,10 @@ function AlarmRow({
 /** Lists the alarms in `area`, or in the whole plant. */
 export function AlarmCard(props: {
   area?: string;
+  history: RevisionHistory;
   selection: TimeSelection;
 }): VNode {
-  const { area, selection } = props;
+  const { area, history, selection } = props;
   const resource = useInstant<Alarms>(
     "v1/alarms",
     selection,
@@ -52,7 +56,11 @@ export function AlarmCard(props: {
     >
       {({ alarms, alarm_count }) => (
         <>
-          <Table rows={alarms.map((alarm) => [<AlarmRow {...alarm} />])} />
+          <Table
+            rows={alarms.map((alarm) => [
+              <AlarmRow alarm={alarm} history={history} />,
+            ])}
+          />
           {alarm_count > alarms.length && (
             <p class="error">
               Older alarms that are no longer kept in this list:{" "}

@@ -4,14 +4,10 @@ import { formatDateTime, formatIdentifier } from "../common/format";
 import { PlantLink } from "../common/links";
 import { ResourceCard, ResourceView } from "../common/resource_card";
 import { encodePath } from "../data/api";
-import type {
-  ClusterStatus,
-  ObjectAnswer,
-  ObjectState,
-  Sensor,
-} from "../data/types";
+import type { ObjectAnswer, ObjectState, Sensor } from "../data/types";
 import { useResource } from "../data/use_resource";
 import { BodyFlags } from "./body_panel";
+import { formatCatalogPath, type RevisionHistory } from "./reading_unit";
 import { SensorList } from "./sensor_list";
 import { type TimeSelection, useInstant } from "./time_selection";
 
@@ -62,28 +58,15 @@ function BodyList({ state }: { state: ObjectState }): VNode {
 
 export function ObjectPanel(props: {
   name: string;
-  revision: number;
-  versions: ClusterStatus["versions"];
+  history: RevisionHistory;
   selection: TimeSelection;
 }): VNode {
   const { name, selection } = props;
   const path = encodePath`v1/objects/${name}`;
   const object = useInstant<ObjectAnswer>(path, selection, POLL_INTERVAL_MS);
-  const formatCatalogPath = (revision: number): string =>
-    `${path}/sensors?revision=${revision}`;
   const catalog = useResource<{ sensors: Sensor[] }>(
-    formatCatalogPath(props.revision),
+    formatCatalogPath(name, props.history.revision),
   );
-  const findFormerCatalogPath = (time: string): string | undefined => {
-    const revision = Math.max(
-      ...props.versions.map(({ after, revision = 0 }) =>
-        after && after < time ? revision : 0,
-      ),
-    );
-    return revision === props.revision
-      ? undefined
-      : formatCatalogPath(revision);
-  };
   return (
     <ResourceCard
       title={name}
@@ -106,7 +89,8 @@ export function ObjectPanel(props: {
               <SensorList
                 state={state}
                 declaredSensors={sensors}
-                findFormerCatalogPath={findFormerCatalogPath}
+                object={name}
+                history={props.history}
               />
             )}
           </ResourceView>

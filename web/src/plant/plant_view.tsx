@@ -132,6 +132,7 @@ export function PlantView(props: {
     geometry.objects[geometry.objectIndexes.get(objectName ?? "") ?? -1];
   const areaName = kind === "area" ? name : undefined;
   const area = geometry.areas.find((entry) => entry.name === areaName);
+  const history = { revision: geometry.revision, versions: status.versions };
   const mapClass = map.staleSince ? "stale" : "";
 
   return (
@@ -172,12 +173,7 @@ export function PlantView(props: {
               name={name}
               revision={map.data && geometry.revision}
             />
-            <ObjectPanel
-              name={name}
-              revision={geometry.revision}
-              versions={status.versions}
-              selection={selection}
-            />
+            <ObjectPanel name={name} history={history} selection={selection} />
             <StatusHistory name={name} selection={selection} />
           </>
         ) : kind === "body" ? (
@@ -199,7 +195,11 @@ export function PlantView(props: {
             >
               {(data) => <StalledAreas state={data} area={area} />}
             </ResourceCard>
-            <AlarmCard area={area?.name} selection={selection} />
+            <AlarmCard
+              area={area?.name}
+              history={history}
+              selection={selection}
+            />
             <KpiPanel area={areaName} selection={selection} />
             {!areaName && <DiagnosticsCard selection={selection} />}
           </>

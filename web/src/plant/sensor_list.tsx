@@ -6,7 +6,7 @@ import {
   formatNumber,
 } from "../common/format";
 import type { Gate, ObjectState, Sensor, SensorValue } from "../data/types";
-import { useResource } from "../data/use_resource";
+import { type RevisionHistory, useReadingUnit } from "./reading_unit";
 
 const SIGNIFICANT_DIGITS = 6;
 
@@ -55,8 +55,8 @@ function GateNotes({ gate }: { gate: Gate }): VNode {
 
 interface ReadingProps {
   state: ObjectState;
-  /** Returns the path of the sensors at `time`, if an edit has followed it. */
-  findFormerCatalogPath: (time: string) => string | undefined;
+  object: string;
+  history: RevisionHistory;
 }
 
 function SensorReading(props: ReadingProps & { sensor: Sensor }): VNode {
@@ -66,14 +66,8 @@ function SensorReading(props: ReadingProps & { sensor: Sensor }): VNode {
   const gate = state.gates?.find((entry) => entry.sensor === sensor.name);
   const goodValue = reading?.value ?? undefined;
   const hasSameName = ({ name }: Sensor): boolean => name === sensor.name;
-  const formerCatalogPath =
-    goodValue === undefined
-      ? undefined
-      : props.findFormerCatalogPath(reading.time);
-  const formerCatalog = useResource<{ sensors: Sensor[] }>(formerCatalogPath);
-  const unit = formerCatalogPath
-    ? formerCatalog.data?.sensors.find(hasSameName)?.unit
-    : sensor.unit;
+  const readingTime = goodValue === undefined ? undefined : reading.time;
+  const unit = useReadingUnit(props.history, props.object, sensor, readingTime);
   return (
     <div class="sensor" data-sensor={sensor.name}>
       <p class="row spread">

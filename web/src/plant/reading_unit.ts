@@ -1,0 +1,38 @@
+import { encodePath } from "../data/api";
+import type { ClusterStatus, Sensor } from "../data/types";
+import { useResource } from "../data/use_resource";
+
+/** The revision that the page shows, and the times of all revisions. */
+export interface RevisionHistory {
+  revision: number;
+  versions: ClusterStatus["versions"];
+}
+
+export function formatCatalogPath(object: string, revision: number): string {
+  return encodePath`v1/objects/${object}/sensors?revision=${revision}`;
+}
+
+/**
+ * Returns the unit that `sensor` of `object` had at `readingTime`, or undefined
+ * while that is unknown. `sensor.unit` is that of `history.revision`.
+ */
+export function useReadingUnit(
+  history: RevisionHistory,
+  object: string,
+  sensor: Pick<Sensor, "name" | "unit">,
+  readingTime: string | undefined,
+): string | undefined {
+  const revision = readingTime
+    ? Math.max(
+        ...history.versions.map(({ after, revision = 0 }) =>
+          after && after < readingTime ? revision : 0,
+        ),
+      )
+    : history.revision;
+  const isCurrent = revision === history.revision;
+  const catalog = useResource<{ sensors: Sensor[] }>(
+    isCurrent ? undefined : formatCatalogPath(object, revision),
+  );
+  if (isCurrent) return sensor.unit;
+  return catalog.data?.sensors.find(({ name }) => name === sensor.name)?.unit;
+}
