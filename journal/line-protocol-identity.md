@@ -22,6 +22,7 @@ Only the last was built.
 The longest start of the request's values that repeats the end of the stored ones is a duplicate, and the rest follow.
 That needs no memory. It makes each retry of the last request a duplicate, also a longer one, and the last value is always the
 sender's last. The request's first line, heartbeats and hash overrule it where they show a copy or a new request.
+So do [the sensor's other stored times](bugs/regrouped_retry.md); the rows below have only its newest time.
 
 ## Inputs that cannot be told apart
 
@@ -34,7 +35,7 @@ A network may delay any request, so arrival times do not separate them. No rule 
 | Good, bad, good, bad; the same | The device failed twice | The second bad line is a delayed copy | The first |
 | `0 1`, then `0 1`; the same first line and heartbeat | Two pulses | A retry | The second |
 | `0 1`, then `0`, after the time is closed | The value returned late | An old retry | The second, unless `max_disorder` and a current watermark show the order |
-| `0 1`, then `0 1`; another first line or heartbeat | Two pulses | Overlapping exports | The first |
+| `0 1`, then `0 1`; another first line or heartbeat | Two pulses | Overlapping exports, or a regrouped retry | The first at a whole second, else the second |
 
 The first two choices need no fault, while their alternatives need a request that outlives its timeout and is overtaken.
 The last write also wins in InfluxDB. A retry is promised to be a duplicate, which decides the next two. The last is the

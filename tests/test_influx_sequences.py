@@ -70,7 +70,8 @@ def export_symbols(cluster, value_time):
 
 def test_each_value_is_stored_once(start_cluster):
     cluster = start_cluster(plant=create_case_plant())
-    value_time = get_future_time(10 * SECOND)
+    # As with precision=s; equal pulses with a finer timestamp are one pulse.
+    value_time = get_future_time(11 * SECOND) // SECOND * SECOND
     statuses = {
         write_request(cluster, sensor, query, symbols, value_time)
         for sensor, (_, query, requests, _) in CASES.items()

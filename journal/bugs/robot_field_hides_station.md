@@ -12,4 +12,4 @@ Found by the model-run review of those fixes.
 
 **Cost**, not measured: more name lookups for a series with a robot.
 
-**Left.** Four requests with several timestamps each still evict a record.
+**Left.** Four requests with several timestamps each still evict a record; see [regrouped_retry](regrouped_retry.md).

@@ -140,7 +140,7 @@ void PrimaryAdmission::decide_readings(
   std::vector<Reading> numbered_readings;
   if (request.origin) {
     numbered_readings = sequence_assigner_.assign_sequences(
-        request.readings, *request.origin,
+        request.readings, *request.origin, request.overlap,
         [this](SensorIndex sensor) -> const ReadingSet& {
           return get_tail(sensor).readings;
         },
@@ -493,7 +493,7 @@ void PrimaryAdmission::decide_lookups(Request& request,
   std::ranges::transform(lookups, readings.begin(), &Lookup::reading);
   if (request.origin) {
     readings = sequence_assigner_.assign_sequences(
-        std::move(readings), *request.origin,
+        std::move(readings), *request.origin, request.overlap,
         [&](SensorIndex) -> const ReadingSet& { return stored; }, closed_time_);
   }
   for (std::size_t index = 0; index < lookups.size(); ++index) {

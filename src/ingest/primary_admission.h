@@ -88,6 +88,7 @@ class PrimaryAdmission {
     std::uint32_t revision = 0;
     // Set if `readings` do not have the sequences under which they are stored.
     std::optional<SequenceAssigner::Origin> origin;
+    std::optional<SequenceAssigner::Overlap> overlap;
   };
   struct Lookup {
     std::size_t position = 0;

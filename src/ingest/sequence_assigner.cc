@@ -4,12 +4,17 @@
 #include <map>
 #include <utility>
 
+#include "absl/container/flat_hash_set.h"
+
 namespace twinwarp {
 namespace {
 
 constexpr std::size_t kMaxRecordsPerSensor = 8;
 // The first value of a run has sequence 0, or 1 if its quality is bad.
 constexpr std::uint32_t kMaxFirstSequence = 1;
+
+// The readings of a request whose time and sensor have stored readings.
+using RunGroups = std::map<std::pair<Time, SensorIndex>, std::vector<Reading*>>;
 
 // Returns the readings with the sensor and time of `key`, without resends.
 ReadingRange find_stored_run(const ReadingSet& stored, const Reading& key) {
@@ -34,6 +39,65 @@ bool is_quality_recovery(std::span<const Reading> run, const Value& value) {
          run[run.size() - 2].value == value;
 }
 
+// Only a timestamp that is rounded to seconds has room for one run of changes
+// twice. A change of quality keeps the timestamp of the last value.
+bool may_recur(std::span<const Reading> run) {
+  return run.size() == 1 || run.front().time % kSecond == 0 ||
+         std::ranges::count(run, Value::from_bad_quality(), &Reading::value) >
+             0;
+}
+
+// Returns the newest stored time of each sensor of `groups`, without resends.
+absl::flat_hash_map<SensorIndex, Time> find_newest_stored_times(
+    const RunGroups& groups,
+    SequenceAssigner::StoredReadingsGetter get_stored_readings) {
+  absl::flat_hash_map<const ReadingSet*, absl::flat_hash_set<SensorIndex>>
+      sensors_by_set;
+  for (const auto& [key, group] : groups)
+    sensors_by_set[&get_stored_readings(key.second)].insert(key.second);
+  absl::flat_hash_map<SensorIndex, Time> times;
+  for (auto& entry : sensors_by_set) {
+    absl::flat_hash_set<SensorIndex>& pending = entry.second;
+    entry.first->search_backward(
+        kMaxTime, [&](SensorIndex sensor) { return pending.contains(sensor); },
+        [&](const Reading& reading) {
+          if (reading.sequence < kFirstResendSequence) {
+            times.emplace(reading.sensor, reading.time);
+            pending.erase(reading.sensor);
+          }
+          return !pending.empty();
+        });
+  }
+  return times;
+}
+
+// A sender proceeds in time order, so a new request shares at most one time of
+// a sensor with the stored readings: its own first, which is their newest.
+SequenceAssigner::Overlap find_overlap(
+    std::span<const Reading> readings, const RunGroups& groups,
+    SequenceAssigner::StoredReadingsGetter get_stored_readings) {
+  auto newest_times = find_newest_stored_times(groups, get_stored_readings);
+  SequenceAssigner::Overlap overlap;
+  for (const auto& [key, group] : groups) {
+    const auto& [time, sensor] = key;
+    if (time < newest_times[sensor])
+      overlap.copy_start_times.try_emplace(sensor, time);
+  }
+  // The stored readings of these sensors have passed the whole request.
+  absl::flat_hash_set<SensorIndex> overtaken;
+  for (const auto& [sensor, time] : overlap.copy_start_times)
+    overtaken.insert(sensor);
+  for (const Reading& reading : readings) {
+    if (overtaken.contains(reading.sensor) &&
+        reading.time >= newest_times[reading.sensor]) {
+      overtaken.erase(reading.sensor);
+    }
+  }
+  for (const SensorIndex sensor : overtaken)
+    overlap.copy_start_times[sensor] = kMinTime;
+  return overlap;
+}
+
 }  // namespace
 
 SequenceAssigner::Origin SequenceAssigner::Origin::from_request(
@@ -51,16 +115,16 @@ SequenceAssigner::Origin SequenceAssigner::Origin::from_request(
 
 std::vector<Reading> SequenceAssigner::assign_sequences(
     std::vector<Reading> readings, const Origin& origin,
-    absl::FunctionRef<const ReadingSet&(SensorIndex)> get_stored_readings,
+    std::optional<Overlap>& overlap, StoredReadingsGetter get_stored_readings,
     Time closed_time) const {
-  // Of the sensors and times that have stored readings.
-  std::map<std::pair<Time, SensorIndex>, std::vector<Reading*>> groups;
+  RunGroups groups;
   for (Reading& reading : readings) {
     const ReadingRange range =
         find_stored_run(get_stored_readings(reading.sensor), reading);
     if (range.first != range.last && range.first->sequence <= kMaxFirstSequence)
       groups[{reading.time, reading.sensor}].push_back(&reading);
   }
+  if (!overlap) overlap = find_overlap(readings, groups, get_stored_readings);
   for (const auto& [key, group] : groups) {
     const Reading first = *group.front();
     // It continues a run that is too long for one batch.
@@ -82,8 +146,9 @@ std::vector<Reading> SequenceAssigner::assign_sequences(
       continue;
     }
     merge_run(run, {range.first, range.last},
-              first.time <= closed_time ? Relation::kCopy
-                                        : find_relation(first, origin));
+              first.time <= closed_time || !may_recur(run)
+                  ? Relation::kCopy
+                  : find_relation(first, origin, *overlap));
     for (Reading* const reading : group)
       reading->sequence = run[indexes_by_sequence[reading->sequence]].sequence;
   }
@@ -136,11 +201,16 @@ std::span<const SequenceAssigner::Record> SequenceAssigner::get_records(
 }
 
 SequenceAssigner::Relation SequenceAssigner::find_relation(
-    const Reading& reading, const Origin& origin) const {
+    const Reading& reading, const Origin& origin,
+    const Overlap& overlap) const {
   if (origin.is_resubmitted || is_superseded(reading, origin))
     return Relation::kCopy;
+  if (const auto entry = overlap.copy_start_times.find(reading.sensor);
+      entry != overlap.copy_start_times.end() && reading.time > entry->second) {
+    return Relation::kCopy;
+  }
   bool has_record = false;
-  bool may_be_retry = false;
+  bool may_be_retry = !overlap.copy_start_times.empty();
   for (const auto& [time, earlier] : get_records(reading.sensor)) {
     if (time != reading.time) continue;
     // Redundant sources send the same values.

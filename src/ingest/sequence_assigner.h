@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,13 +36,24 @@ class SequenceAssigner {
     bool is_resubmitted = false;
   };
 
+  // What a request shares with the readings that were stored before it.
+  struct Overlap {
+    // The request's values of a sensor after this time are copies if they are
+    // stored. Has the sensors for which it repeats another time than the
+    // newest.
+    absl::flat_hash_map<SensorIndex, Time> copy_start_times;
+  };
+  using StoredReadingsGetter =
+      absl::FunctionRef<const ReadingSet&(SensorIndex)>;
+
   explicit SequenceAssigner(const PartitionedModel& model) : model_(model) {}
 
   // Returns `readings` with the sequences under which each is, or is to be,
-  // stored. Nothing can be added at or before `closed_time`.
+  // stored. Nothing can be added at or before `closed_time`. The first call for
+  // a request sets `overlap`, since later ones find its own readings stored.
   std::vector<Reading> assign_sequences(
       std::vector<Reading> readings, const Origin& origin,
-      absl::FunctionRef<const ReadingSet&(SensorIndex)> get_stored_readings,
+      std::optional<Overlap>& overlap, StoredReadingsGetter get_stored_readings,
       Time closed_time) const;
 
   // Call this for each reading whose admission is decided.
@@ -65,7 +77,8 @@ class SequenceAssigner {
   // first and last times.
   static void evict_record(std::vector<Record>& records, Time closed_time);
   std::span<const Record> get_records(SensorIndex sensor) const;
-  Relation find_relation(const Reading& reading, const Origin& origin) const;
+  Relation find_relation(const Reading& reading, const Origin& origin,
+                         const Overlap& overlap) const;
   // Whether `reading` plausibly returns to an earlier value of its time.
   bool may_return(const Reading& reading) const;
   // Sets the sequences of `run`, the values of one sensor and time, for which
