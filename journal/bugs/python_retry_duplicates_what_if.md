@@ -4,7 +4,7 @@
 - **Symptom.** After a lost response, one call created two what-ifs.
 - **Cause.** The client repeated the request, and each node drew a new ID.
 - **Fix.** The client sends a random `request_id`, whose hash is the second half of the ID. The scheduler answers with a stored what-if whose ID ends so.
-  The command line and the dashboard do not repeat a submission.
+  The command line [does the same](command_failures.md); the dashboard does not repeat a submission.
 - **Tests.** `tests/test_what_if_retries.py` and `ScenarioRequestTest.ARepeatedRequestIdReturnsTheSameScenario`.
 - **Cost.** Each submission scans up to 10,000 IDs; not measured.
 - **Remaining.** A scheduler that is cut off while it stores the first attempt may be the only node with that record. Its successor then accepts the

@@ -6,6 +6,7 @@
 #include "cli/client_options.h"
 #include "cli/json_file.h"
 #include "cli/live_input.h"
+#include "cli/request_retry.h"
 
 namespace twinwarp {
 namespace {
@@ -24,14 +25,14 @@ struct ChangeOptions {
 void check_applied(HttpClient& client, const Json& change, Time time) {
   const std::string name = change.value("object", "");
   if (name.empty() || change.contains("after")) return;
-  const ClientResponse response = get_or_throw(client.send_request(
-      "GET",
-      fmt::format("/v1/objects/{}?at={}", encode_url_component(name), time)));
+  const absl::StatusOr<Json> object = request_until_decided(
+      client, "GET",
+      fmt::format("/v1/objects/{}?at={}", encode_url_component(name), time));
   // The name is that of an area.
-  if (response.status == 404) return;
-  throw_if_error(convert_to_status(response));
-  const Json last = Json::parse(response.body)["state"].value(
-      "last_discrepancy", Json::object());
+  if (absl::IsNotFound(object.status())) return;
+  check_input_report(object.status(), time);
+  const Json last =
+      object->at("state").value("last_discrepancy", Json::object());
   if (last.value("kind", "") == "rejected_change" &&
       get_time_field(last, "time") == time) {
     throw CommandError(

@@ -2,8 +2,8 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "base/files.h"
 #include "cli/command.h"
+#include "cli/output_file.h"
 #include "plant/generator/generator.h"
 
 namespace twinwarp {
@@ -31,7 +31,7 @@ void run_generate(GenerateArguments arguments) {
     std::cout << text;
     return;
   }
-  throw_if_error(write_file_durably(arguments.output_path, text));
+  write_output_file(arguments.output_path, text);
   if (arguments.prints_json) {
     std::cout << nlohmann::json{{"output", arguments.output_path},
                                 {"object_count", options.object_count},

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "base/files.h"
+#include "cli/output_file.h"
 #include "cli/plant_tables.h"
 
 namespace twinwarp {
@@ -27,7 +27,7 @@ void run_import(const ImportArguments& arguments) {
     return fmt::print("{}", result.plant_text);
   }
   if (result.errors.empty()) {
-    throw_if_error(write_file_durably(output_path, result.plant_text));
+    write_output_file(output_path, result.plant_text);
     fmt::print(stderr, "Wrote {}\n", output_path);
   }
   report_plant_errors(convert_to_json(result.errors), arguments.prints_json);

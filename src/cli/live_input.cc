@@ -7,6 +7,7 @@
 
 #include "absl/strings/match.h"
 #include "cli/json_file.h"
+#include "cli/request_retry.h"
 #include "formats/order_csv.h"
 
 namespace twinwarp {
@@ -15,11 +16,27 @@ Time get_time_field(const nlohmann::json& response, const char* field) {
   return get_or_throw(parse_time(response.value(field, "")));
 }
 
+void check_input_report(const absl::Status& status, Time time) {
+  if (status.ok()) return;
+  throw CommandError(
+      fmt::format("the request is accepted for time={}, so do not repeat it, "
+                  "but this node cannot report its commit: {}",
+                  format_time(time), std::string(status.message())));
+}
+
 Time commit_live_input(HttpClient& client, const std::string& path,
                        const nlohmann::json& request) {
   constexpr auto kCommitPollInterval = std::chrono::milliseconds(100);
-  const ClientResponse response =
-      get_or_throw(client.send_request("POST", path, request.dump()));
+  // Fails at once for a wrong URL.
+  get_or_throw(client.send_request("GET", "/healthz"));
+  const auto result = client.send_request("POST", path, request.dump());
+  if (absl::IsUnavailable(result.status())) {
+    throw CommandError(
+        fmt::format("{}; the outcome is unknown, and `twinwarp query "
+                    "--readings --from TIME` lists what has been committed",
+                    std::string(result.status().message())));
+  }
+  const ClientResponse response = get_or_throw(result);
   if (response.status == 422) {
     const auto outcome = nlohmann::json::parse(response.body);
     throw CommandError(fmt::format("{} values were refused and {} accepted: {}",
@@ -30,11 +47,12 @@ Time commit_live_input(HttpClient& client, const std::string& path,
   throw_if_error(convert_to_status(response));
   const Time time =
       get_time_field(nlohmann::json::parse(response.body), "time");
-  while (get_time_field(get_or_throw(client.request_json("GET", "/v1/commit")),
-                        "commit_point") < time) {
+  while (true) {
+    const auto commit = request_until_decided(client, "GET", "/v1/commit");
+    check_input_report(commit.status(), time);
+    if (get_time_field(*commit, "commit_point") >= time) return time;
     std::this_thread::sleep_for(kCommitPollInterval);
   }
-  return time;
 }
 
 nlohmann::json read_orders_file(const std::string& path) {

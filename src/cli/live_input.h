@@ -10,6 +10,10 @@ namespace twinwarp {
 
 Time get_time_field(const nlohmann::json& response, const char* field);
 
+// Throws unless `status`, of a query about the input that was accepted for
+// `time`, is OK.
+void check_input_report(const absl::Status& status, Time time);
+
 // Posts changes or orders, and returns their time once it is committed.
 Time commit_live_input(HttpClient& client, const std::string& path,
                        const nlohmann::json& request);

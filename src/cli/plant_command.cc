@@ -5,7 +5,7 @@
 
 #include "cli/client_options.h"
 #include "cli/plant_tables.h"
-#include "client/blocking_retry.h"
+#include "cli/request_retry.h"
 #include "model/revision/difference.h"
 
 namespace twinwarp {
@@ -13,9 +13,6 @@ namespace {
 
 // Longer than a node waits for the others to load the plant.
 constexpr Duration kApplyResponseTimeout = 5 * kMinute;
-// For a node or a coordinator that is unavailable.
-constexpr Duration kApplyRetryTimeout = 20 * kSecond;
-constexpr RetryPolicy kApplyRetryPolicy{100 * kMillisecond, 200 * kMillisecond};
 constexpr std::size_t kMaxPrintedDifferenceCount = 200;
 
 struct ApplyOptions {
@@ -44,18 +41,6 @@ void print_differences(const nlohmann::json& outcome) {
   std::fflush(stdout);
 }
 
-// Repeating any of these requests is harmless.
-absl::StatusOr<nlohmann::json> request_until_decided(
-    HttpClient& client, std::string_view method, const std::string& target,
-    std::string_view body = {}) {
-  absl::StatusOr<nlohmann::json> response;
-  retry_until_done(kApplyRetryPolicy, kApplyRetryTimeout, [&] {
-    response = client.request_json(method, target, body);
-    return !absl::IsUnavailable(response.status());
-  });
-  return response;
-}
-
 // Whether an earlier request has made the revision of `outcome`, which may not
 // be committed yet.
 bool is_switch_pending(HttpClient& client, const nlohmann::json& outcome) {
@@ -76,7 +61,7 @@ absl::StatusOr<std::uint64_t> await_switch(HttpClient& client,
                                  fmt::format("/v1/summary?at={}", time));
   };
   absl::StatusOr<nlohmann::json> after;
-  retry_until_done(kApplyRetryPolicy, std::nullopt, [&] {
+  retry_until_done(kCommandRetryPolicy, std::nullopt, [&] {
     after = read_summary(switch_time + 1);
     return !absl::IsFailedPrecondition(after.status());
   });

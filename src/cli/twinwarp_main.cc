@@ -1,6 +1,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <cstdio>
 #include <exception>
 #include <iostream>
 
@@ -33,6 +34,9 @@ int main(int argc, char** argv) {
     twinwarp::add_credentials_command(app);
     twinwarp::add_backup_commands(app);
     CLI11_PARSE(app, argc, argv);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+      throw twinwarp::CommandError("cannot write to standard output");
+    }
     return 0;
   } catch (const std::exception& error) {
     std::cerr << "twinwarp: " << error.what() << '\n';

@@ -10,8 +10,12 @@
 #include "cli/client_options.h"
 #include "cli/json_file.h"
 #include "cli/live_input.h"
+#include "cli/output_file.h"
 #include "cli/plant_tables.h"
+#include "cli/request_retry.h"
 #include "cli/what_if_report.h"
+#include "node/backup_copier.h"
+#include "node/secrets.h"
 
 namespace twinwarp {
 namespace {
@@ -197,21 +201,25 @@ json wait_for_scenario(HttpClient& client, const std::string& target) {
   }
 }
 
-void export_csv(HttpClient& client, const std::string& target,
-                const std::string& path) {
-  const ClientResponse response =
-      get_or_throw(client.send_request("GET", target));
-  throw_if_error(convert_to_status(response));
-  throw_if_error(write_file_durably(path, response.body));
+void export_csv(const WhatIfOptions& options, const std::string& target) {
+  RetryingClient client(options.client, kCommandRetryTimeout);
+  write_output_file(options.csv_file, get_or_throw(client.fetch_body(target)));
 }
 
 void run_what_if(WhatIfOptions options) {
   HttpClient client(options.client);
+  const auto send_request = [&](std::string_view method,
+                                const std::string& target,
+                                std::string_view body = {}) {
+    // Fails at once for a wrong URL.
+    get_or_throw(client.send_request("GET", "/healthz"));
+    return get_or_throw(request_until_decided(client, method, target, body));
+  };
   if (options.lists) {
-    const json list = get_or_throw(client.request_json(
+    const json list = send_request(
         "GET", fmt::format("/v1/scenarios?search={}&before={}",
                            encode_url_component(options.search_text),
-                           encode_url_component(options.before_id))));
+                           encode_url_component(options.before_id)));
     return fmt::print("{}", options.prints_json ? list.dump() + '\n'
                                                 : format_what_if_list(list));
   }
@@ -223,8 +231,8 @@ void run_what_if(WhatIfOptions options) {
           read_plant_text(options.plant_paths, options.tables));
       body.insert(1, fmt::format(R"("plant":{},)", plant.dump()));
     }
-    options.id =
-        get_or_throw(client.request_json("POST", "/v1/scenarios", body))["id"];
+    options.id = send_request(
+        "POST", "/v1/scenarios?request_id=" + generate_token(), body)["id"];
     fmt::print(stderr, "submitted scenario {}\n", options.id);
   }
   const std::string path = "/v1/scenarios/" + encode_url_component(options.id);
@@ -232,15 +240,14 @@ void run_what_if(WhatIfOptions options) {
       options.area.empty()
           ? path
           : path + "?area=" + encode_url_component(options.area);
-  if (options.cancels)
-    throw_if_error(client.request_json("DELETE", path).status());
-  const json scenario = options.skips_wait
-                            ? get_or_throw(client.request_json("GET", target))
-                            : wait_for_scenario(client, target);
+  if (options.cancels) send_request("DELETE", path);
+  const json scenario =
+      options.skips_wait
+          ? get_or_throw(request_until_decided(client, "GET", target))
+          : wait_for_scenario(client, target);
   fmt::print("{}", options.prints_json ? scenario.dump() + '\n'
                                        : format_what_if(scenario));
-  if (!options.csv_file.empty())
-    export_csv(client, path + "/csv", options.csv_file);
+  if (!options.csv_file.empty()) export_csv(options, path + "/csv");
   if (is_finished(scenario) && scenario["status"] != "done" &&
       !options.cancels) {
     throw CommandError(

@@ -35,7 +35,8 @@ constexpr int kValidDays = 3650;
 constexpr std::string_view kAuthorityNamePrefix = "twinwarp authority ";
 
 absl::Status get_openssl_error(std::string_view operation) {
-  const char* reason = ERR_reason_error_string(ERR_get_error());
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  ERR_clear_error();
   return absl::InvalidArgumentError(
       fmt::format("cannot {}: {}", operation,
                   reason != nullptr ? reason : "unknown cause"));
@@ -78,7 +79,8 @@ absl::StatusOr<std::string> sign_certificate(X509* certificate,
                         nullptr) ||
       !X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0,
                         nullptr) ||
-      !X509_sign(certificate, issuer_key, EVP_sha256()) ||
+      // The key's default digest is SHA-256, or none for Ed25519.
+      !X509_sign(certificate, issuer_key, nullptr) ||
       !PEM_write_bio_X509(text.get(), certificate)) {
     return get_openssl_error("sign a certificate");
   }
@@ -113,7 +115,10 @@ absl::StatusOr<CertifiedKey> create_certified_key(const std::string& name,
   X509V3_CTX context{};
   X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
   extensions.emplace_back(NID_subject_key_identifier, "hash");
-  extensions.emplace_back(NID_authority_key_identifier, "keyid:always");
+  // A supplied authority may have no key identifier.
+  if (issuer == certificate || X509_get0_subject_key_id(issuer) != nullptr) {
+    extensions.emplace_back(NID_authority_key_identifier, "keyid:always");
+  }
   for (const auto& [identifier, value] : extensions) {
     const Extension extension(
         X509V3_EXT_conf_nid(nullptr, &context, identifier, value.c_str()));

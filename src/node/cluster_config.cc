@@ -151,6 +151,11 @@ std::string get_default_listen_host(const std::string& host) {
   return host.find(':') == std::string::npos ? "0.0.0.0" : "::";
 }
 
+bool is_loopback_node(const NodeConfig& node) {
+  return is_loopback_host(node.listen_host) &&
+         is_loopback_host(node.http_listen_host);
+}
+
 NodeConfig read_node(FieldReader reader, const std::string& data_directory,
                      bool has_credentials) {
   NodeConfig node;
@@ -171,8 +176,7 @@ NodeConfig read_node(FieldReader reader, const std::string& data_directory,
       listen_host.value_or(get_default_listen_host(node.address.host));
   node.http_listen_host =
       listen_host.value_or(get_default_listen_host(node.http_address.host));
-  if (!has_credentials && !(is_loopback_host(node.listen_host) &&
-                            is_loopback_host(node.http_listen_host))) {
+  if (!has_credentials && !is_loopback_node(node)) {
     reader.reject_field(
         listen_host                          ? "listen"
         : is_loopback_host(node.listen_host) ? "url"
@@ -211,9 +215,7 @@ void read_fault_switches(FieldReader& reader, ClusterConfig& config) {
   config.slow_lp.event_time =
       reader.read_duration("slow_event_time", 0, 0, kSecond);
   config.has_unbounded_optimism = reader.read_flag("unbounded_optimism");
-  if (std::ranges::all_of(config.nodes, is_loopback_host,
-                          &NodeConfig::listen_host))
-    return;
+  if (std::ranges::all_of(config.nodes, is_loopback_node)) return;
   const char* const reason =
       "this field is for fault tests, and requires every node to listen on "
       "loopback";

@@ -105,13 +105,12 @@ absl::Status create_missing_authority(const fs::path& directory) {
   return write_certified_key(authority, directory / kAuthorityFile);
 }
 
-// An absent key is valid, because it may have been moved to its node.
 bool are_node_files_valid(const TlsFiles& files, const CertifiedKey& authority,
                           const std::string& host) {
   const std::string certificate = read_file(files.certificate).value_or("");
-  const absl::StatusOr<std::string> key = read_file(files.private_key);
+  const std::string key = read_file(files.private_key).value_or("");
   return is_certificate_valid_for(certificate, authority.certificate, host) &&
-         (!key.ok() || has_matching_key({certificate, *key}));
+         has_matching_key({certificate, key});
 }
 
 absl::Status issue_node_certificates(const ClusterConfig& config,

@@ -108,7 +108,9 @@ class NodeProcess {
         is_stopping_ = true;
         return io_context_.stop();
       }
-      spdlog::info("reloading the token hashes: {}", load_tokens().ToString());
+      const absl::Status status = load_tokens();
+      spdlog::log(status.ok() ? spdlog::level::info : spdlog::level::err,
+                  "reloading the token hashes: {}", status.ToString());
       await_signal();
     });
   }
