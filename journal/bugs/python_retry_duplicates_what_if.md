@@ -7,6 +7,5 @@
   The command line [does the same](command_failures.md); the dashboard does not repeat a submission.
 - **Tests.** `tests/test_what_if_retries.py` and `ScenarioRequestTest.ARepeatedRequestIdReturnsTheSameScenario`.
 - **Cost.** Each submission scans up to 10,000 IDs; not measured.
-- **Remaining.** A scheduler that is cut off while it stores the first attempt may be the only node with that record. Its successor then accepts the
-  second, and runs both once the link returns.
+- **Follow-up.** [A scheduler that was cut off](repeated_what_if_runs_twice.md) could still leave a second record.
 - **Rejected on paper.** An ID that the client chooses: two attempts can differ in their fork time, and runs are recovered by ID, so one result could mix both.

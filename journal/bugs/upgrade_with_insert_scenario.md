@@ -19,4 +19,4 @@ From 8 adoptions on, scenarios run one at a time, so that the others survive.
 `test_watch_with_a_sink_that_only_the_edited_plant_has`.
 
 **Cost.** One more executor task for each run with changes. A new scheduler rewrites each unfinished record, at about 2
-MiB/s. A valid what-if that meets 32 unrelated faults without progress fails. Speed: not measured.
+MiB/s. A valid what-if that meets 32 unrelated [restarts](partitions_fail_what_if.md) without progress fails. Speed: not measured.

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -81,6 +82,8 @@ struct ScenarioContext {
   // Starts at a random value.
   std::uint64_t last_id = 0;
   std::map<std::string, ForecastFunction> forecast_functions;
+  // The unfinished scenarios that a scheduler of this process has had.
+  std::set<std::string> scheduled_ids;
   ForkRelayTree fork_relays;
   RunCostModel run_costs{twin.get_model().object_lps,
                          twin.get_model().lp_count};

@@ -150,6 +150,7 @@ void ScenarioService::submit_scenario(pb::ScenarioRequest request,
   request.set_id(format_scenario_id(
       order_time,
       request_id.empty() ? context.generate_id() : hash_bytes(request_id, 0)));
+  request.set_is_repeatable(!request_id.empty());
   apply_request_defaults(*context.definition, context.twin.get_genesis().seed(),
                          request);
   request.set_selected_object_count(request.selected_objects_size());

@@ -28,13 +28,6 @@ class ScenarioFaultTest : public ScenarioFixture {
         .value();
   }
 
-  SimulatedNetwork::FaultId isolate_node(NodeIndex node) {
-    return cluster_.get_network().add_fault(
-        {[node](NodeIndex sender, NodeIndex receiver) {
-          return (sender == node) != (receiver == node);
-        }});
-  }
-
   void restart_node(NodeIndex node) {
     cluster_.get_machine(node).begin_outage(Machine::StopMode::kKill);
     cluster_.get_machine(node).end_outage();
@@ -138,6 +131,20 @@ TEST_F(ScenarioFaultTest, OnlyTheScenarioThatKeepsLosingSchedulersFails) {
   EXPECT_EQ(record.state(), pb::ScenarioRecord::FAILED);
   EXPECT_EQ(record.failure_cause(), pb::NODES_LOST);
   EXPECT_EQ(wait_until_finished(second_id).state(), pb::ScenarioRecord::DONE);
+}
+
+TEST_F(ScenarioFaultTest, SchedulersThatAreOnlyCutOffFailNoScenario) {
+  set_task_intervals(10 * kSecond);
+  const std::string id = submit_scenario(create_paired_request(1));
+  for (int count = 0; count < 40; ++count) {
+    const auto fault = isolate_node(find_scheduler_node());
+    environment_.run_for(6 * kSecond);
+    cluster_.get_network().remove_fault(fault);
+    environment_.run_for(6 * kSecond);
+  }
+  set_task_intervals(0);
+
+  EXPECT_EQ(wait_until_finished(id).state(), pb::ScenarioRecord::DONE);
 }
 
 TEST_F(ScenarioFaultTest, RunThatKeepsLosingANodeFailsItsScenario) {

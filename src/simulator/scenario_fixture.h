@@ -133,6 +133,13 @@ class ScenarioFixture : public testing::Test {
         .begin_outage(Machine::StopMode::kKill);
   }
 
+  SimulatedNetwork::FaultId isolate_node(NodeIndex node) {
+    return cluster_.get_network().add_fault(
+        {[node](NodeIndex sender, NodeIndex receiver) {
+          return (sender == node) != (receiver == node);
+        }});
+  }
+
   Environment environment_{0};
   const Parameters parameters_;
   const TestModel model_ =

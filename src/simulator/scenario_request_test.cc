@@ -27,7 +27,7 @@ class ScenarioRequestTest : public ScenarioFixture {
         .wait_for_result<pb::ScenarioRecords>(
             kMinute,
             [this](TwinService& twin, Callback<pb::ScenarioRecords> done) {
-              get_scenarios(twin).list_scenarios(10, "", std::move(done));
+              get_scenarios(twin).list_scenarios(100, "", std::move(done));
             })
         .value()
         .records_size();
@@ -43,6 +43,37 @@ TEST_F(ScenarioRequestTest, ARepeatedRequestIdReturnsTheSameScenario) {
   EXPECT_EQ(submit_with_request_id("first"), id);
   EXPECT_NE(submit_with_request_id("second"), id);
   EXPECT_EQ(count_scenarios(), 2);
+}
+
+// Each round cuts off the scheduler at a later step of the first attempt.
+TEST_F(ScenarioRequestTest, AnAttemptOfASchedulerThatIsCutOffDoesNotRunTwice) {
+  constexpr int kRoundCount = 16;
+  for (int round = 0; round < kRoundCount; ++round) {
+    const std::string request_id = std::to_string(round);
+    const NodeIndex scheduler = find_scheduler_node();
+    const auto is_abandoned = std::make_shared<bool>(false);
+    cluster_.send_request<pb::ScenarioRecord>(
+        scheduler,
+        [=, this](TwinService& twin, Callback<pb::ScenarioRecord> done) {
+          get_scenarios(twin).submit_scenario(
+              create_request(), std::move(done), request_id, [is_abandoned] {
+                return *is_abandoned ? absl::UnavailableError("abandoned")
+                                     : absl::OkStatus();
+              });
+        },
+        [](const auto&) {});
+    environment_.run_for(round * round * 100 * kMicrosecond);
+    const auto fault = isolate_node(scheduler);
+    environment_.run_for(5 * kSecond);
+    *is_abandoned = true;
+    const std::string id = submit_with_request_id(request_id);
+    cluster_.get_network().remove_fault(fault);
+    environment_.run_for(20 * kSecond);
+
+    ASSERT_EQ(submit_with_request_id(request_id), id);
+    wait_until_done(id);
+    ASSERT_EQ(count_scenarios(), round + 1);
+  }
 }
 
 TEST_F(ScenarioRequestTest, ASubmissionThatArrivesInALaterEpochIsRefused) {

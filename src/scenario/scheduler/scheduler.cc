@@ -53,6 +53,7 @@ void Scheduler::tick() {
   for (auto next = entries_.begin(); next != entries_.end();) {
     auto& [id, entry] = *next++;
     dispatcher_.suspect_nodes(entry.job->tick());
+    if (entry.is_tentative) continue;
     save_progress(entry);
     if (entry.job->is_finished()) write_final_record(id, entry);
   }
@@ -118,18 +119,45 @@ void Scheduler::submit_scenario(const pb::ScenarioRequest& request,
                                 Callback<pb::ScenarioRecord> done) {
   pb::ScenarioRecord record;
   *record.mutable_request() = request;
-  if (!entries_.contains(request.id()) &&
-      !store_.contains_record(request.id())) {
+  if (!entries_.contains(request.id()) && !store_.is_accepted(request.id())) {
     if (const absl::Status status = check_capacity(request); !status.ok()) {
       return done(status);
     }
-    add_entry(record);
+    add_entry(record).is_tentative = request.is_repeatable();
+  }
+  if (const auto entry = entries_.find(request.id());
+      entry != entries_.end() && entry->second.is_tentative) {
+    return propose_submission(request, std::move(done));
   }
   store_.write_record(
       record, [record, done = std::move(done)](const absl::Status& status) {
         if (!status.ok()) return done(status);
         done(record);
       });
+}
+
+// The attempts of a repeatable request have different ids, and a scheduler that
+// is cut off may leave its attempt on a minority. So one of them is chosen as
+// in Paxos: it is accepted only once a majority has it as a tentative record,
+// and a later scheduler continues with the tentative record of the highest
+// epoch.
+void Scheduler::propose_submission(const pb::ScenarioRequest& request,
+                                   Callback<pb::ScenarioRecord> done) {
+  pb::ScenarioRecord record;
+  *record.mutable_request() = request;
+  record.set_tentative_epoch(finalizer_.get_epoch());
+  const auto handle_write_result =
+      [this, request, done = std::move(done)](const absl::Status& status) {
+        const auto entry = entries_.find(request.id());
+        if (entry != entries_.end() &&
+            std::exchange(entry->second.is_tentative, false) && !status.ok()) {
+          dispatcher_.remove_job(request.id());
+          entries_.erase(entry);
+        }
+        if (!status.ok()) return done(status);
+        submit_scenario(request, done);
+      };
+  store_.write_record(record, lifetime_.guard_callback(handle_write_result));
 }
 
 void Scheduler::repeat_submission(const std::string& id,
@@ -286,6 +314,10 @@ void Scheduler::adopt_stored_scenarios() {
   }
   next_adoption_time_ = context_.get_monotonic_time() + kAdoptionInterval;
   adopted_bytes_ = 0;
+  std::erase_if(context_.scheduled_ids, [this](const std::string& id) {
+    return !entries_.contains(id) &&
+           (store_.is_finished(id) || !store_.is_accepted(id));
+  });
   pb::ScenarioRead read;
   read.set_detail(pb::ScenarioRead::AREA_SERIES);
   for (const std::string& id : store_.list_unfinished_ids()) {
@@ -314,8 +346,12 @@ void Scheduler::adopt_record(pb::ScenarioRecord record) {
        }))) {
     return;
   }
+  const bool has_survived_scenario =
+      context_.scheduled_ids.contains(record.request().id());
   Entry& entry = add_entry(record);
   entry.is_suspected = is_suspected;
+  // As when the role returns to this process after a partition.
+  if (has_survived_scenario) return;
   if (record.adoption_count() >= kMaxLostProcessCount) {
     return entry.job->fail_job(
         pb::NODES_LOST, fmt::format("the scenario lost its scheduler more than "
@@ -332,6 +368,7 @@ Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRecord& record) {
   if (entries_.contains(request.id())) return entries_.at(request.id());
   const BaselineMode mode = dispatcher_.choose_mode(request);
   ensemble_.record_demand(request, mode == BaselineMode::kRecorded);
+  context_.scheduled_ids.insert(request.id());
   Entry& entry = entries_[request.id()];
   entry.job =
       std::make_unique<ScenarioJob>(context_, baselines_, request, mode);

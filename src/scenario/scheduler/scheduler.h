@@ -55,6 +55,8 @@ class Scheduler {
   struct Entry {
     std::unique_ptr<ScenarioJob> job;
     bool is_writing = false;
+    // Until propose_submission has succeeded. Its job runs, but stores nothing.
+    bool is_tentative = false;
     // Whether it may be why its earlier schedulers were lost.
     bool is_suspected = false;
     Time next_write_time = 0;
@@ -65,6 +67,8 @@ class Scheduler {
 
   void submit_scenario(const pb::ScenarioRequest& request,
                        Callback<pb::ScenarioRecord> done);
+  void propose_submission(const pb::ScenarioRequest& request,
+                          Callback<pb::ScenarioRecord> done);
   // Replies with the scenario `id` once it is durable.
   void repeat_submission(const std::string& id,
                          Callback<pb::ScenarioRecord> done);

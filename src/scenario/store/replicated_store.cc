@@ -229,28 +229,46 @@ void ReplicatedStore::fetch_indexes(bool is_complete, Callback<Indexes> done) {
   }
 }
 
+std::optional<RecordVersion> ReplicatedStore::find_version(
+    const std::string& id) const {
+  std::optional<RecordVersion> version;
+  if (const auto entry = store_.get_index().find(id);
+      entry != store_.get_index().end())
+    version = get_record_version(entry->second);
+  const auto missing = missing_records_.find(id);
+  if (missing == missing_records_.end()) return version;
+  return std::max(version, std::optional(missing->second.version));
+}
+
+bool ReplicatedStore::is_accepted(const std::string& id) const {
+  const std::optional<RecordVersion> version = find_version(id);
+  return version && version->is_accepted();
+}
+
 std::optional<std::string> ReplicatedStore::find_id_with_suffix(
     const std::string& suffix) const {
-  for (const auto& [id, entry] : store_.get_index()) {
-    if (id.ends_with(suffix)) return id;
-  }
-  for (const auto& [id, missing] : missing_records_) {
-    if (id.ends_with(suffix)) return id;
-  }
-  return std::nullopt;
+  std::optional<std::string> best_id;
+  const auto compare_ids = [&](const auto& records) {
+    for (const auto& [id, entry] : records) {
+      if (id.ends_with(suffix) &&
+          (!best_id || find_version(id) > find_version(*best_id)))
+        best_id = id;
+    }
+  };
+  compare_ids(store_.get_index());
+  compare_ids(missing_records_);
+  return best_id;
 }
 
 bool ReplicatedStore::is_finished(const std::string& id) const {
-  const auto missing = missing_records_.find(id);
-  return store_.contains_record(id, {pb::ScenarioRecord::FAILED, 0}) ||
-         (missing != missing_records_.end() &&
-          missing->second.version.is_final());
+  const std::optional<RecordVersion> version = find_version(id);
+  return version && version->is_final();
 }
 
 std::vector<std::string> ReplicatedStore::list_unfinished_ids() const {
   std::vector<std::string> ids;
   for (const auto& [id, entry] : store_.get_index()) {
-    if (entry.state() == pb::ScenarioRecord::UNFINISHED &&
+    if (get_record_version(entry).is_runnable() &&
         !missing_records_.contains(id)) {
       ids.push_back(id);
     }
@@ -264,9 +282,11 @@ std::vector<std::string> ReplicatedStore::list_ids(
   const auto add_ids = [&](const auto& records) {
     auto entry =
         before_id.empty() ? records.end() : records.lower_bound(before_id);
-    for (std::size_t count = 0; count < limit && entry != records.begin();
-         ++count)
-      ids.insert((--entry)->first);
+    for (std::size_t count = 0; count < limit && entry != records.begin();) {
+      if (!is_accepted((--entry)->first)) continue;
+      ids.insert(entry->first);
+      ++count;
+    }
   };
   add_ids(store_.get_index());
   add_ids(missing_records_);
@@ -295,7 +315,9 @@ void ReplicatedStore::merge_index(NodeIndex peer,
   for (const pb::ScenarioIndex::Entry& entry : index.entries()) {
     const RecordVersion version = get_record_version(entry);
     if (store_.contains_record(entry.id(), version)) continue;
-    MissingRecord& missing = missing_records_[entry.id()];
+    MissingRecord& missing =
+        missing_records_.try_emplace(entry.id(), MissingRecord{version})
+            .first->second;
     if (version >= missing.version) missing = {version, peer};
   }
 }

@@ -48,17 +48,21 @@ class ReplicatedStore {
     return store_.get_index().contains(id) || missing_records_.contains(id);
   }
 
+  // Whether any known record of the scenario is not tentative.
+  bool is_accepted(const std::string& id) const;
+
+  // Of several ids, returns the one with the highest version.
   std::optional<std::string> find_id_with_suffix(
       const std::string& suffix) const;
 
   // Whether any known record of the scenario has a final state.
   bool is_finished(const std::string& id) const;
 
-  // Returns the scenarios that no known record shows as finished.
+  // Returns the accepted scenarios that no known record shows as finished.
   std::vector<std::string> list_unfinished_ids() const;
 
-  // Returns the highest known ids, in decreasing order. Unless `before_id` is
-  // empty, they are below it.
+  // Returns the highest ids of accepted scenarios, in decreasing order. Unless
+  // `before_id` is empty, they are below it.
   std::vector<std::string> list_ids(std::size_t limit,
                                     const std::string& before_id) const;
 
@@ -71,6 +75,8 @@ class ReplicatedStore {
 
   using Indexes = std::map<NodeIndex, pb::ScenarioIndex>;
 
+  // Returns the highest known one.
+  std::optional<RecordVersion> find_version(const std::string& id) const;
   void register_calls();
   absl::Status check_epoch(const pb::ScenarioRecord& record) const;
   // Unless `is_complete`, an index that equals the local one has no entries.

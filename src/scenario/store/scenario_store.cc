@@ -21,7 +21,7 @@ std::uint64_t hash_entry(const pb::ScenarioIndex::Entry& entry) {
       entry.id().data(), entry.id().size(),
       entry.state() + (std::uint64_t{entry.saved_replication_count()} << 8) +
           (std::uint64_t{entry.adoption_count()} << 16) +
-          (entry.scheduler_epoch() << 24));
+          (entry.scheduler_epoch() << 24) + (entry.tentative_epoch() << 44));
 }
 
 void erase_record(const std::string& id, WriteBatch& batch) {
@@ -85,6 +85,7 @@ void ScenarioStore::write_record(pb::ScenarioRecord record,
   entry.set_saved_replication_count(record.saved_replication_count());
   entry.set_scheduler_epoch(record.scheduler_epoch());
   entry.set_adoption_count(record.adoption_count());
+  entry.set_tentative_epoch(record.tentative_epoch());
   entry.set_size_bytes(record.request().ByteSizeLong() +
                        record.result().size() + record.area_series().size());
   WriteBatch batch;
@@ -154,7 +155,7 @@ void ScenarioStore::enforce_retention() {
   while (entry != index_.end() &&
          (index_.size() > retention_.max_record_count ||
           size_bytes_ > retention_.max_size_bytes)) {
-    if (entry->second.state() == pb::ScenarioRecord::UNFINISHED ||
+    if (get_record_version(entry->second).is_runnable() ||
         pending_versions_.contains(entry->first)) {
       ++entry;
       continue;

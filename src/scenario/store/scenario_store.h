@@ -15,7 +15,8 @@
 
 namespace twinwarp {
 
-// Beyond either limit the finished scenarios with the lowest ids are deleted.
+// Beyond either limit the finished and tentative records with the lowest ids
+// are deleted.
 struct ScenarioRetention {
   std::size_t max_record_count = 10'000;
   std::uint64_t max_size_bytes = std::uint64_t{2} << 30;
@@ -24,13 +25,16 @@ struct ScenarioRetention {
 // Orders the records of one scenario.
 struct RecordVersion {
   bool is_final() const { return state != pb::ScenarioRecord::UNFINISHED; }
+  bool is_accepted() const { return tentative_epoch == 0; }
+  bool is_runnable() const { return is_accepted() && !is_final(); }
 
   bool operator==(const RecordVersion&) const = default;
   std::strong_ordering operator<=>(const RecordVersion& other) const {
-    return std::tie(scheduler_epoch, state, saved_replication_count,
-                    adoption_count) <=>
-           std::tie(other.scheduler_epoch, other.state,
-                    other.saved_replication_count, other.adoption_count);
+    return std::tuple(is_accepted(), tentative_epoch, scheduler_epoch, state,
+                      saved_replication_count, adoption_count) <=>
+           std::tuple(other.is_accepted(), other.tentative_epoch,
+                      other.scheduler_epoch, other.state,
+                      other.saved_replication_count, other.adoption_count);
   }
 
   pb::ScenarioRecord::State state = pb::ScenarioRecord::UNFINISHED;
@@ -38,12 +42,14 @@ struct RecordVersion {
   // 0 in an unfinished record, and before format version 4.
   std::uint64_t scheduler_epoch = 0;
   std::uint32_t adoption_count = 0;
+  std::uint64_t tentative_epoch = 0;
 };
 
 // Takes a record or an entry of an index.
 RecordVersion get_record_version(const auto& record) {
   return {record.state(), record.saved_replication_count(),
-          record.scheduler_epoch(), record.adoption_count()};
+          record.scheduler_epoch(), record.adoption_count(),
+          record.tentative_epoch()};
 }
 
 // The scenario records on this node's disk. A record is replaced only by one
