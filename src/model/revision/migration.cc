@@ -18,6 +18,7 @@
 #include "plant/model/loans.h"
 #include "plant/model/parameters.h"
 #include "plant/model/removal.h"
+#include "plant/model/transfer_time.h"
 #include "plant/model/transit_time.h"
 
 namespace twinwarp::plant {
@@ -79,6 +80,7 @@ class ObjectRevision {
   void revise_object() {
     revise_exit_capacity();
     revise_removal();
+    revise_transfer_times(step_, former_plant_);
     revise_overrides();
     if (former_plant_.pools != plant_.pools) revise_carriers();
     revise_loans();

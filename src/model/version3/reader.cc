@@ -15,8 +15,11 @@ nlohmann::json Reader::describe_state(ObjectIndex object,
     description["parameters"]["capacity"] = description["target_capacity"];
     description.erase("target_capacity");
   }
-  // A device had the default calendar.
   const plant::PlantDefinition& plant = get_definition();
+  if (plant.objects[object].type == plant::ObjectType::kTransfer &&
+      description.contains("parameters"))
+    description["parameters"].erase("travel_time");
+  // A device had the default calendar.
   if (plant.objects[object].has_station_calendar &&
       description.contains("/parameters/calendar"_json_pointer) &&
       !plant::StateView(std::string(state))

@@ -160,6 +160,24 @@ TEST(EstimatesTest, ChangeOfAWhatIfAppliesToTheModeledIdealTime) {
   }
 }
 
+TEST(EstimatesTest, CycleTimeThatIsSetOutOfServiceIsTheIdealOneAfterwards) {
+  const auto live = create_slow_line();
+  live->run_until(kShift);
+  for (const auto& [value, ideal_time, interval] :
+       {std::tuple("60s", 60, 60.0), {"+30s", 80, 90.0}}) {
+    TestPlant fork(*live, 2);
+    fork.add_changes(fmt::format(
+        R"({{"object":"weld","after":"1m","remove":true}},
+           {{"object":"weld","after":"2m","set":{{"cycle_time":"{}"}}}},
+           {{"object":"weld","after":"3m","remove":false}})",
+        value));
+    EXPECT_NEAR(
+        *fork.run_until(kShift + kHour).measure_until(2 * kShift).plant.oee,
+        (ideal_time + 25) / (2 * interval), 0.005)
+        << value;
+  }
+}
+
 TEST(EstimatesTest, PaceOfACountedBottleneckIsNoCycleTime) {
   TestPlant live(format_series(
       {create_station("cut", kMinute), create_buffer("queue", 6),

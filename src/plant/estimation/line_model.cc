@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "absl/container/flat_hash_set.h"
 #include "plant/model/failure_times.h"
@@ -237,6 +238,10 @@ LineModel simulate_line(const Step& step, const LineRecord& line) {
     stage.values = record != nullptr ? *record : get_declared_values(object);
     if (const Link* const input = find_only_input(object))
       stage.delay = static_cast<double>(input->delay);
+    // A transfer reports its travel time in place of its process time of 0.
+    if (Duration& mean = stage.values.process_time.mean;
+        object.type == ObjectType::kTransfer && mean > 0)
+      stage.delay = static_cast<double>(std::exchange(mean, 0));
     if (stage.values.capacity > 0) stages_with_slots.push_back(&stage);
     if (!is_station(object.type)) continue;
     const Distribution& time = stage.values.process_time;

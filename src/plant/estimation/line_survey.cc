@@ -112,7 +112,9 @@ bool has_known_stoppage(const Step& step, ObjectIndex counter) {
 
 void send_line_status(Step& step, ObjectIndex counter, bool is_disturbed,
                       MessageKind kind = MessageKind::kLineStatus) {
-  const Distribution time = step.get_process_time();
+  Distribution time = step.get_process_time();
+  if (kind == MessageKind::kLineStatus && step.has_type(ObjectType::kTransfer))
+    time.mean = step.get_input_links()[0].delay;
   step.send_message(
       counter, 0,
       LineStatusMessage{
@@ -165,7 +167,9 @@ LineSurvey describe_object(const Step& step, const SurveyMessage& message) {
 
 void answer_survey(Step& step, ObjectIndex counter,
                    const SurveyMessage& message) {
-  if (step.has_condition(kHasOverrides | kIsRemoved))
+  if (step.has_condition(kHasOverrides | kIsRemoved) ||
+      step.get_view().find_record<TransferTimeRecord>(step.get_index()) !=
+          nullptr)
     send_line_status(step, counter, false);
   if (!can_fail(step.get_object().type)) return;
   // The end of this event reports a disturbance again.

@@ -17,6 +17,7 @@
 #include "plant/model/retired_changes.h"
 #include "plant/model/sensors.h"
 #include "plant/model/specialized_step.h"
+#include "plant/model/transfer_time.h"
 #include "plant/model/transit_time.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/corrections.h"
@@ -121,6 +122,10 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kTransit:
       return record_expected_arrival(
           step, event.payload.decode<TransitMessage>().arrival_time);
+    case MessageKind::kTransferTime:
+      return set_transfer_time(
+          step, event.sender,
+          event.payload.decode<TransferTimeMessage>().travel_time);
     case MessageKind::kExitCapacity:
       return set_exit_capacity(step, message.number);
     case MessageKind::kRequestMode:

@@ -67,11 +67,13 @@ Json convert_parameter(const PlantDefinition& plant,
 Json list_parameters(const PlantDefinition& plant,
                      const ObjectDefinition& object, const StateView& state) {
   Json result = Json::object();
+  Parameters parameters = get_current_parameters(object, state);
+  if (object.type == ObjectType::kTransfer)
+    parameters.process_time.mean = object.inputs[0].delay;
   for (std::size_t index = 0; index < kParameterNames.size(); ++index) {
     const auto parameter = static_cast<Parameter>(index);
     if (!has_parameter(object, parameter)) continue;
-    Json value = convert_parameter(plant, get_current_parameters(object, state),
-                                   parameter);
+    Json value = convert_parameter(plant, parameters, parameter);
     if (!value.is_null()) result[std::string(kParameterNames[index])] = value;
   }
   return result;

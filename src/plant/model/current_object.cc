@@ -40,7 +40,7 @@ std::optional<double> convert_bound(double bound) {
 void CurrentObject::revise_definition(const StateView& state) {
   revision_ = std::make_unique<Revision>(Revision{*definition_});
   ObjectDefinition& object = revision_->definition;
-  definition_ = &object;
+  const ObjectDefinition* const entry = std::exchange(definition_, &object);
   if (const auto* const insertion = state.find_record<InsertionRecord>();
       insertion != nullptr && insertion->is_attached) {
     apply_insertion(*insertion, object);
@@ -52,6 +52,13 @@ void CurrentObject::revise_definition(const StateView& state) {
   state.visit_records<InputRecord>(
       [&](std::uint32_t input, const InputRecord& record) {
         object.inputs[input] = record.link;
+      });
+  state.visit_records<TransferTimeRecord>(
+      [&](ObjectIndex transfer, const TransferTimeRecord& record) {
+        const bool is_own = &plant_->objects[transfer] == entry;
+        for (Link& link : is_own ? object.inputs : object.outputs) {
+          if (is_own || link.peer == transfer) link.delay = record.travel_time;
+        }
       });
   if (const auto* const record = state.find_record<ExitCapacityRecord>();
       record != nullptr && object.has_default_reservation) {

@@ -156,8 +156,8 @@ bool apply_rate_changes(const PlantDefinition& plant,
     const Parameters former = get_effective_parameters(object, current);
     if (const auto* const removal = std::get_if<RemovalChange>(&*result)) {
       current.is_removed = removal->is_removed;
-    } else {
-      current.parameters = std::get<Parameters>(*result);
+    } else if (const auto* const changed = std::get_if<Parameters>(&*result)) {
+      current.parameters = *changed;
     }
     const Parameters& next = get_effective_parameters(object, current);
     is_faster |= get_own_part_rate(next) > get_own_part_rate(former) ||

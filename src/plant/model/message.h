@@ -97,6 +97,8 @@ enum class MessageKind : std::uint8_t {
   kRequestMode,
   // See TransitMessage.
   kTransit,
+  // See TransferTimeMessage.
+  kTransferTime,
 
   // See plant/model/orders.cc.
   kOrder = 63,

@@ -12,6 +12,7 @@
 #include "plant/model/removal.h"
 #include "plant/model/retired_changes.h"
 #include "plant/model/tracking_hooks.h"
+#include "plant/model/transfer_time.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -79,7 +80,8 @@ void apply_change(Step& step, const OrderChange& change) {
 // that of `parameters`. It changes the ideal one as it would without estimates.
 void change_estimated_cycle_time(Step& step, const Parameters& parameters,
                                  const Value& value) {
-  Parameters modeled = step.get_parameters();
+  // A station that is out of service may have the parameters of its bypass.
+  Parameters modeled = step.get_view().copy_record<OverrideRecord>().parameters;
   modeled.process_time.mean =
       std::llround(static_cast<double>(modeled.process_time.mean) *
                    step.get_view().copy_record<EstimatedRecord>().ideal_share);
@@ -104,10 +106,13 @@ void apply_parameter_reading(Step& step, const Reading& reading) {
     if (!selected) return;
     parameter = *selected;
   }
-  // The change is for the object in service, and not for its bypass.
+  // The change is for the object in service, and not for its bypass. A transfer
+  // has none.
   const ObjectDefinition& entry = step.get_plant().objects[step.get_index()];
   const ObjectDefinition& object =
-      entry.is_declared() ? entry : step.get_object();
+      entry.is_declared() && entry.type != ObjectType::kTransfer
+          ? entry
+          : step.get_object();
   if (!has_parameter(object, parameter)) {
     return record_discrepancy(step, Discrepancy::kRejectedChange);
   }
@@ -120,7 +125,7 @@ void apply_parameter_reading(Step& step, const Reading& reading) {
   if (auto* const order = std::get_if<OrderChange>(&*change)) {
     order->sequence = reading.sequence;
   }
-  if (parameter == Parameter::kCycleTime && !step.has_condition(kIsRemoved) &&
+  if (parameter == Parameter::kCycleTime &&
       step.get_view().find_record<EstimatedRecord>() != nullptr) {
     return change_estimated_cycle_time(step, std::get<Parameters>(*change),
                                        reading.value);

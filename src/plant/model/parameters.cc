@@ -229,7 +229,7 @@ bool has_parameter(const ObjectDefinition& object, Parameter parameter) {
       return type == ObjectType::kSource;
     case Parameter::kTravelTime:
       return is_spare || type == ObjectType::kConveyor ||
-             type == ObjectType::kAgv;
+             type == ObjectType::kTransfer || type == ObjectType::kAgv;
     case Parameter::kDwellTime:
       return is_spare || type == ObjectType::kOven;
     case Parameter::kMtbf:
@@ -259,6 +259,12 @@ absl::StatusOr<ParameterChange> interpret_change(const PlantDefinition& plant,
                                                  Parameters current,
                                                  Parameter parameter,
                                                  const Value& value) {
+  if (parameter == Parameter::kTravelTime &&
+      object.type == ObjectType::kTransfer) {
+    Distribution time = {.mean = object.inputs[0].delay};
+    TWINWARP_RETURN_IF_ERROR(update_distribution(time, value));
+    return TransferTimeChange{time.mean};
+  }
   const std::string_view text = get_value_text(value);
   switch (parameter) {
     case Parameter::kStopFor: {
@@ -309,7 +315,8 @@ Parameters merge_overrides(const ObjectDefinition& former,
   if (is_shared(kCapacity) && next.type != ObjectType::kBuffer)
     merged.capacity = std::max(merged.capacity, 1U);
   if (is_shared(kBatchSize)) merge_fields(&Parameters::batch_size);
-  if (std::ranges::any_of(
+  if (next.type != ObjectType::kTransfer &&
+      std::ranges::any_of(
           std::array{kCycleTime, kInterval, kTravelTime, kDwellTime},
           is_shared))
     merge_fields(&Parameters::process_time);

@@ -111,13 +111,18 @@ struct SensorRemovalChange {
   SensorIndex sensor = 0;
   bool is_removed = true;
 };
+// The travel time of a transfer, which is not in Parameters.
+struct TransferTimeChange {
+  Duration travel_time = 0;
+};
 // The new parameters, or a change to something else. A PartId is to be watched.
 using ParameterChange =
     std::variant<Parameters, StopChange, WeightChange, PartId, RemovalChange,
-                 SensorRemovalChange, OrderChange>;
+                 SensorRemovalChange, OrderChange, TransferTimeChange>;
 
-// Interprets `value`, which may be relative to `current`. Whether it fails does
-// not depend on `current`. Requires: has_parameter(object, parameter).
+// Interprets `value`, which may be relative to `current`, or to the input link
+// of a transfer. Whether it fails depends on neither. Requires:
+// has_parameter(object, parameter).
 absl::StatusOr<ParameterChange> interpret_change(const PlantDefinition& plant,
                                                  const ObjectDefinition& object,
                                                  Parameters current,

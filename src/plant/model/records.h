@@ -154,6 +154,13 @@ struct InputRecord {
   Link link;
 };
 
+// See plant/model/transfer_time.h. The key is the transfer.
+struct TransferTimeRecord {
+  static constexpr std::uint16_t kKind = 131;
+
+  Duration travel_time = 0;
+};
+
 // Marks the output whose index is the key: its receiver has been removed.
 struct ClosedOutputRecord {
   static constexpr std::uint16_t kKind = 24;

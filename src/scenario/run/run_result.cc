@@ -25,13 +25,17 @@ void merge_outcome(const pb::RunOutcome& part, pb::RunOutcome& merged) {
   merged.mutable_departures()->MergeFrom(part.departures());
 }
 
-void merge_intervals(const auto& part, auto& merged) {
-  for (int index = 0; index < part.size(); ++index) {
-    auto& longest = *merged[index].mutable_area_bottlenecks();
-    for (const auto& entry : part[index].area_bottlenecks()) {
-      update_longest_active(entry.second, longest[entry.first]);
-    }
+void merge_interval(const pb::RunResult::Interval& part,
+                    pb::RunResult::Interval& merged) {
+  auto& longest = *merged.mutable_area_bottlenecks();
+  for (const auto& entry : part.area_bottlenecks()) {
+    update_longest_active(entry.second, longest[entry.first]);
   }
+}
+
+void merge_intervals(const auto& part, auto& merged) {
+  for (int index = 0; index < part.size(); ++index)
+    merge_interval(part[index], merged[index]);
 }
 
 void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
@@ -48,6 +52,9 @@ void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
   merge_intervals(part.intervals(), *merged.mutable_intervals());
   merge_intervals(part.cumulative_intervals(),
                   *merged.mutable_cumulative_intervals());
+  if (part.has_extension_interval())
+    merge_interval(part.extension_interval(),
+                   *merged.mutable_extension_interval());
 }
 
 }  // namespace
@@ -57,7 +64,9 @@ KpiRecorder::KpiRecorder(SharedDefinition definition,
     : definition_(std::move(definition)),
       fork_time_(request.fork_time()),
       window_start_time_(request.window_start()),
-      end_time_(request.fork_time() + request.horizon()) {}
+      end_time_(request.fork_time() + request.horizon()),
+      window_end_time_(end_time_ - std::max(request.extension(),
+                                            request.recorded_extension())) {}
 
 void KpiRecorder::record_sample(const Snapshot& snapshot) {
   record_totals(plant::count_kpis(*definition_, snapshot));
@@ -75,6 +84,12 @@ void KpiRecorder::record_totals(plant::KpiTotals totals) {
     record_bottlenecks(previous_stations_, stations, *result_.add_intervals());
     record_bottlenecks(first_stations_, stations,
                        *result_.add_cumulative_intervals());
+  }
+  if (window_end_time_ < end_time_) {
+    if (totals.time == window_end_time_) window_end_stations_ = stations;
+    if (totals.time == end_time_)
+      record_bottlenecks(window_end_stations_, stations,
+                         *result_.mutable_extension_interval());
   }
   result_.add_samples(plant::encode_kpi_totals(totals));
   previous_stations_ = std::move(stations);

@@ -46,9 +46,11 @@ class KpiRecorder : public RunRecorder {
   Time fork_time_;
   Time window_start_time_;
   Time end_time_;
+  Time window_end_time_;
   // Sorted by object.
   std::vector<plant::ActiveTime> first_stations_;
   std::vector<plant::ActiveTime> previous_stations_;
+  std::vector<plant::ActiveTime> window_end_stations_;
   pb::RunResult result_;
 };
 

@@ -94,8 +94,9 @@ std::vector<NodeIndex> BaselineDirectory::tick() {
       if (std::exchange(recorded_horizon_, horizon) != horizon)
         stragglers_ = {};
       stragglers_.record_duration(run.get_age());
-      entry->results[horizon] =
-          std::make_shared<const std::string>(run.take_result());
+      entry->results[horizon] = {
+          entry->recording_extension,
+          std::make_shared<const std::string>(run.take_result())};
       ++entry->completed_recording_count;
     } else if (run.get_status().has_failure()) {
       update_copies(run);
@@ -285,7 +286,8 @@ void BaselineDirectory::reset_demand() {
 }
 
 std::unique_ptr<RunMonitor> BaselineDirectory::start_run(
-    const pb::BaselineUse& use, Duration horizon, NodeIndex node) {
+    const pb::BaselineUse& use, Duration horizon, NodeIndex node,
+    Duration extension) {
   pb::RunSpecification specification;
   pb::ScenarioRequest& request = *specification.mutable_request();
   request.set_id("baseline");
@@ -293,6 +295,7 @@ std::unique_ptr<RunMonitor> BaselineDirectory::start_run(
   request.set_seed(use.id().seed());
   request.set_sample_interval(use.id().sample_interval());
   request.set_horizon(horizon);
+  request.set_recorded_extension(extension);
   specification.set_is_background(true);
   *specification.mutable_baseline_use() = use;
   context_.run_costs.assign_workers({node}, context_.get_monotonic_time(),
@@ -302,12 +305,13 @@ std::unique_ptr<RunMonitor> BaselineDirectory::start_run(
 }
 
 std::optional<NodeIndex> BaselineDirectory::start_recording(
-    BaselineEntry& entry, Duration horizon,
+    BaselineEntry& entry, Duration horizon, Duration extension,
     const std::vector<NodeIndex>& idle_nodes) {
   TWINWARP_CHECK(entry.recording == nullptr);
   std::optional<NodeIndex> node = entry.find_copy(idle_nodes);
   if (!node) node = choose_node(entry, horizon, idle_nodes);
   if (!node) return std::nullopt;
+  entry.recording_extension = extension;
   entry.recording = start_recording_run(entry, horizon, *node);
   return node;
 }
@@ -316,7 +320,7 @@ std::unique_ptr<RunMonitor> BaselineDirectory::start_recording_run(
     const BaselineEntry& entry, Duration horizon, NodeIndex node) {
   pb::BaselineUse use = entry.specify_use(node);
   use.set_is_recorded(true);
-  return start_run(use, horizon, node);
+  return start_run(use, horizon, node, entry.recording_extension);
 }
 
 std::map<NodeIndex, BaselineDirectory::CacheLoad>

@@ -26,6 +26,11 @@ struct BaselineEntry {
     std::size_t size_bytes = 0;
     std::uint64_t incarnation = 0;
   };
+  struct Result {
+    // See pb::ScenarioRequest::recorded_extension.
+    Duration extension = 0;
+    SharedResult bytes;
+  };
 
   // Returns the horizon of the longest copy, or 0.
   Duration get_cached_horizon() const;
@@ -39,8 +44,9 @@ struct BaselineEntry {
   pb::BaselineId id;
   std::map<NodeIndex, Copy> copies;
   // By recorded horizon.
-  std::map<Duration, SharedResult> results;
+  std::map<Duration, Result> results;
   std::unique_ptr<RunMonitor> recording;
+  Duration recording_extension = 0;
   // Requires `recording`.
   std::unique_ptr<RunMonitor> backup_recording;
   bool has_had_backup = false;
@@ -93,7 +99,7 @@ class BaselineDirectory {
   // Records or extends `entry` on a node of `idle_nodes`, which it returns.
   // Starts nothing if that would evict a baseline for which a run waits.
   std::optional<NodeIndex> start_recording(
-      BaselineEntry& entry, Duration horizon,
+      BaselineEntry& entry, Duration horizon, Duration extension,
       const std::vector<NodeIndex>& idle_nodes);
 
   // Copies the baselines with the longest waits to nodes that have no awaited
@@ -140,7 +146,8 @@ class BaselineDirectory {
       const BaselineEntry& entry, Duration horizon,
       const std::vector<NodeIndex>& nodes) const;
   std::unique_ptr<RunMonitor> start_run(const pb::BaselineUse& use,
-                                        Duration horizon, NodeIndex node);
+                                        Duration horizon, NodeIndex node,
+                                        Duration extension = 0);
   std::unique_ptr<RunMonitor> start_recording_run(const BaselineEntry& entry,
                                                   Duration horizon,
                                                   NodeIndex node);

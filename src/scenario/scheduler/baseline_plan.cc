@@ -97,6 +97,7 @@ BaselinePlan::BaselinePlan(BaselineDirectory& directory,
     : directory_(directory),
       mode_(mode),
       horizon_(request.horizon()),
+      extension_(request.extension()),
       sample_interval_(request.sample_interval()),
       runs_per_replication_(count_runs_per_replication(request)),
       has_changes_(has_changes(request)),
@@ -121,7 +122,10 @@ SharedResult BaselinePlan::find_result(std::uint32_t run_index) const {
   if (!is_computed_by_recording(run_index)) return nullptr;
   const auto& results = entries_[run_index / runs_per_replication_]->results;
   const auto result = results.find(horizon_);
-  return result == results.end() ? nullptr : result->second;
+  return result != results.end() &&
+                 (extension_ == 0 || extension_ == result->second.extension)
+             ? result->second.bytes
+             : nullptr;
 }
 
 bool BaselinePlan::needs_recording(const BaselineReference& entry) const {
@@ -153,7 +157,7 @@ BaselinePlan::Step BaselinePlan::take_step(
     }
     if (needs_recording(entry)) {
       const auto node =
-          directory_.start_recording(*entry, horizon_, idle_nodes);
+          directory_.start_recording(*entry, horizon_, extension_, idle_nodes);
       return node ? Step{Kind::kRecording, *node} : Step{Kind::kWait};
     }
     if (cached_horizon < horizon_ / 2) return {Kind::kIndependent};

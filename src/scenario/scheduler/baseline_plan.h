@@ -81,6 +81,7 @@ class BaselinePlan {
   BaselineDirectory& directory_;
   const BaselineMode mode_;
   const Duration horizon_;
+  const Duration extension_;
   const Duration sample_interval_;
   const std::uint32_t runs_per_replication_;
   const bool has_changes_;

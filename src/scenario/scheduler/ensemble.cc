@@ -6,6 +6,7 @@
 #include "scenario/request.h"
 #include "scenario/scheduler/baseline_plan.h"
 #include "scenario/scheduler/live_inputs.h"
+#include "scenario/window.h"
 
 namespace twinwarp {
 namespace {
@@ -56,6 +57,7 @@ void Ensemble::record_demand(const pb::ScenarioRequest& request,
       std::min(start_time + kDemandDuration, now + kMaxDemandDuration);
   demand_.set_seed(request.seed());
   demand_.set_horizon(request.horizon());
+  demand_.set_extension(has_regular_samples(request) ? request.extension() : 0);
   demand_.set_sample_interval(request.sample_interval());
   demand_.set_replication_count(request.replication_count());
   if (!is_recorded) return;
@@ -119,6 +121,7 @@ void Ensemble::replace_entries(std::size_t thread_count) {
   next_refresh_time_ =
       last_refresh_time_ + get_refresh_period() - (commit_point - fork_time);
   horizon_ = demand_.horizon();
+  extension_ = demand_.extension();
   Duration run_duration = directory_.get_recording_duration(horizon_);
   if (run_duration == 0)
     run_duration = estimate_run_duration(context_, horizon_) + 1;
@@ -151,7 +154,8 @@ void Ensemble::start_runs(NodePool& pool) {
             divide_rounding_up(pool.count_threads(), kPeakThreadDivisor)) {
       return;
     }
-    const auto node = directory_.start_recording(*entry, horizon_, idle_nodes);
+    const auto node =
+        directory_.start_recording(*entry, horizon_, extension_, idle_nodes);
     if (!node) return;
     pool.add_run({*node}, /*is_long=*/false);
   }

@@ -39,6 +39,7 @@ class Ensemble {
   Time last_refresh_time_ = 0;
   Time next_refresh_time_ = 0;
   Duration horizon_ = 0;
+  Duration extension_ = 0;
   std::vector<BaselineReference> entries_;
 };
 

@@ -216,8 +216,10 @@ void ResultAggregator::count_bottlenecks(const pb::RunResult& run,
     count_bottleneck(0, longest);
   };
   count_interval(kWindowPeriod, run.cumulative_intervals(last_sample_ - 1));
-  if (period_count_ > 1)
+  if (period_count_ > 1) {
+    count_interval(kBeyondPeriod, run.extension_interval());
     count_interval(kOverallPeriod, *run.cumulative_intervals().rbegin());
+  }
   int sample = first_sample_;
   for (auto interval = period_count_; interval < interval_count_; ++interval)
     count_interval(interval, run.intervals(sample++));
