@@ -5,6 +5,7 @@ import http.server
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import threading
@@ -104,6 +105,21 @@ def test_interrupted_local_restore_can_be_repeated(start_cluster, tmp_path, clea
 
     cluster = cleanup.enter_context(LocalCluster(directory, None, "--backup", backup))
     run_twinwarp("verify", "--url", cluster.url)
+
+
+def test_local_restore_replaces_a_config_without_data(start_cluster, tmp_path, cleanup):
+    backup, directory = tmp_path / "backup", tmp_path / "restored"
+    original = start_cluster(plant=PLANT, node_count=1)
+    run_twinwarp("backup", "--url", original.url, "--output", backup)
+    # The state after an interruption just before the restored data is renamed.
+    (directory / "pending-data").mkdir(parents=True)
+    shutil.copy(original.directory / "node-config.json", directory)
+
+    cluster = LocalCluster(directory, None, "--backup", backup, node_count=1)
+    run_twinwarp("verify", "--url", cleanup.enter_context(cluster).url)
+    cluster.stop()
+    command = ("cluster", "up", "--backup", backup, "--data-dir", directory)
+    assert "has a cluster" in run_twinwarp(*command, check=False).stderr
 
 
 def start_proxy(cleanup, cluster, edit_body):

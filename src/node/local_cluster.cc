@@ -59,14 +59,19 @@ absl::Status restore_cluster(LocalNodes& nodes,
   TWINWARP_RETURN_IF_ERROR(
       write_file_durably(nodes.get_directory() / kPlantHashFile,
                          "unknown, because it came from a backup"));
+  TWINWARP_RETURN_IF_ERROR(nodes.write_config());
   return rename_durably(temporary, data_directory);
+}
+
+bool has_node_files(const fs::path& directory) {
+  return fs::exists(directory / "data") ||
+         fs::exists(directory / "cluster.json");
 }
 
 absl::Status prepare_new_cluster(LocalNodes& nodes,
                                  const LocalClusterOptions& options) {
   const fs::path& directory = nodes.get_directory();
-  if (fs::exists(directory / "data") ||
-      fs::exists(directory / "cluster.json")) {
+  if (has_node_files(directory)) {
     return absl::FailedPreconditionError(
         fmt::format("--data-dir=\"{}\" has node data or a cluster.json, but no "
                     "node-config.json",
@@ -226,9 +231,12 @@ absl::Status start_and_join(LocalNodes& nodes, NodeIndex node,
 absl::Status start_local_cluster(LocalNodes& nodes,
                                  const LocalClusterOptions& options,
                                  Duration timeout) {
-  TWINWARP_RETURN_IF_ERROR(nodes.has_config()
-                               ? prepare_restart(nodes, options)
-                               : prepare_new_cluster(nodes, options));
+  // An interrupted restore may have left only its configuration.
+  const bool is_restart =
+      nodes.has_config() && (options.backup_directory.empty() ||
+                             has_node_files(nodes.get_directory()));
+  TWINWARP_RETURN_IF_ERROR(is_restart ? prepare_restart(nodes, options)
+                                      : prepare_new_cluster(nodes, options));
   TWINWARP_RETURN_IF_ERROR(renew_token_if_stopped(nodes));
   const std::vector<NodeIndex> indexes = nodes.list_nodes();
   TWINWARP_RETURN_IF_ERROR(nodes.start_nodes(indexes, timeout));

@@ -66,6 +66,10 @@ absl::Status LocalNodes::set_config(json document, std::size_t node_count) {
   return absl::OkStatus();
 }
 
+absl::Status LocalNodes::write_config() const {
+  return write_file_durably(get_config_file(), document_.dump(2) + "\n");
+}
+
 absl::Status LocalNodes::assign_ports(json& document, NodeIndex node) {
   const std::string scheme =
       document.contains("credentials") ? "https://" : "http://";
@@ -115,8 +119,7 @@ absl::Status LocalNodes::launch_stopped_nodes(
     stopped.push_back(node);
   }
   if (stopped.empty()) return absl::OkStatus();
-  TWINWARP_RETURN_IF_ERROR(
-      write_file_durably(get_config_file(), document_.dump(2) + "\n"));
+  TWINWARP_RETURN_IF_ERROR(write_config());
   if (config_.credentials_directory) {
     TWINWARP_RETURN_IF_ERROR(create_credentials(config_));
   }

@@ -29,6 +29,7 @@ class LocalNodes {
   // Validates `document` after extending its "nodes" to `node_count` entries
   // with free ports. start_nodes stores it.
   absl::Status set_config(nlohmann::json document, std::size_t node_count);
+  absl::Status write_config() const;
 
   std::vector<NodeIndex> list_nodes() const;
   bool is_running(NodeIndex node) const;
