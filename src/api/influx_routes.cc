@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <chrono>
@@ -28,6 +29,7 @@ struct WriteEndpoint {
   const TagMap& tag_map;
   // Those that the cluster has confirmed.
   SeriesBindings bindings;
+  ContextMonitor context_monitor;
   // Only for the protocol thread.
   IgnoredCounts ignored;
 };
@@ -171,6 +173,8 @@ absl::StatusOr<ParsedWrite> parse_write_request(
        .is_same_series = is_same_influx_series});
   TWINWARP_ASSIGN_OR_RETURN(
       DecodedLines lines, decode_line_protocol(body, resolver, options.format));
+  for (const std::string& warning : endpoint.context_monitor.take_warnings())
+    spdlog::warn("line protocol: {}", warning);
   ParsedWrite parsed{.ignored = lines.batch.ignored,
                      .unconfirmed_bindings = bindings.list_own_bindings()};
   std::erase_if(parsed.unconfirmed_bindings, [](const SeriesBinding& binding) {
@@ -307,6 +311,7 @@ absl::Status post_write(ApiContext& context,
     return absl::OkStatus();
   }
   options->header_time = request.header_time;
+  options->format.context_monitor = &endpoint->context_monitor;
   options->format.arrival_time = *now;
   start_write(context, endpoint, *options,
               std::make_shared<std::string>(std::move(request.body)),
@@ -333,6 +338,11 @@ void add_influx_routes(ApiContext& context, const TagMap& tag_map) {
          return post_write(context, endpoint, request, responder);
        }});
   context.metric_sources.emplace_back([endpoint](MetricWriter& writer) {
+    writer.add_gauge(
+        "varying_tags",
+        "Tags of line protocol that have differed between the values of one "
+        "sensor; the node's log names them.",
+        static_cast<double>(endpoint->context_monitor.get_warning_count()));
     for (const auto& [rule, count] : endpoint->ignored.get_counts_by_rule()) {
       writer.add_counter(
           "ignored_fields_total",

@@ -79,6 +79,8 @@ std::vector<Reading> load_valid_readings(
                path, unused_count, readings.size(), format_time(end_time),
                format_time(readings.back().time));
   }
+  for (const std::string& warning : file.warnings)
+    fmt::print(stderr, "simulate: warning: {}: {}\n", path, warning);
   for (const auto& [rule, count] : file.ignored.get_counts_by_rule()) {
     fmt::print(stderr, "simulate: {}: ignored {}: {}\n", path, count, rule);
   }

@@ -371,6 +371,8 @@ class MqttBridge {
                   bool blocks_acknowledgement) {
     for (const SeriesBinding& binding : result.bindings)
       claimer_.add_binding(binding);
+    for (const std::string& warning : result.warnings)
+      fmt::print(stderr, "mqtt-bridge: warning: {}\n", warning);
     const ReadingBatch& batch = result.batch;
     statistics_.sent_count += batch.refusals.size();
     statistics_.ignored.add_counts(batch.ignored);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "formats/context_monitor.h"
 #include "formats/ignored_counts.h"
 #include "formats/raw_value.h"
 #include "formats/series_resolver.h"
@@ -101,6 +102,14 @@ class BatchBuilder {
     batch_.ignored.add_count(rule, count);
   }
 
+  // Call this for each value of `sensor`; see ContextMonitor.
+  void record_context(SensorIndex sensor, const ContextFields& fields) {
+    context_monitor_.record_context(get_plant(), sensor, fields);
+  }
+  std::vector<std::string> take_warnings() {
+    return context_monitor_.take_warnings();
+  }
+
   // While false, a value without a sequence gets 0, and no history changes.
   void set_assigns_sequences(bool assigns_sequences) {
     assigns_sequences_ = assigns_sequences;
@@ -122,6 +131,7 @@ class BatchBuilder {
   SeriesResolver& resolver_;
   Options options_;
   ReadingBatch batch_;
+  ContextMonitor context_monitor_;
   absl::flat_hash_map<SensorIndex, SensorHistory> histories_;
   // The unit of the first value of each sensor that had one.
   absl::flat_hash_map<SensorIndex, std::string> units_;

@@ -77,6 +77,7 @@ class HistorianReader {
     if (!layout_.value) release_sensor_columns();
     classify_columns();
     find_repeated_time_columns();
+    find_context_columns();
   }
 
   absl::Status check_declared_columns() const {
@@ -259,6 +260,33 @@ class HistorianReader {
     }
     classify_tag_columns(tag_columns);
     if (!layout_.value) assign_repeated_qualities(tag_columns);
+  }
+
+  // The skipped columns of a wide table are tags, times or comments.
+  void find_context_columns() {
+    context_columns_ = layout_.locations;
+    if (!layout_.value) return;
+    for (const SkippedColumn& skipped : skipped_columns_) {
+      const std::size_t column = skipped.column;
+      const std::string_view name = get_name_without_unit(header_, column);
+      const FieldRole role = fields_.find_role(name);
+      // AVEVA's and WinCC's exports repeat the value, quality and time.
+      const bool describes_value =
+          role == FieldRole::kTime || role == FieldRole::kValue ||
+          role == FieldRole::kQuality || column == layout_.text_value ||
+          canonicalize_name(name) == "qualitydetail";
+      if (!describes_value && !is_unused_in_wide_table(column)) {
+        context_columns_.push_back(column);
+      }
+    }
+  }
+
+  void record_context(const CsvRow& row, SensorIndex sensor) {
+    if (context_columns_.empty()) return;
+    ContextFields context;
+    for (const std::size_t column : context_columns_)
+      context.emplace_back(header_.row.cells[column], row.get_cell(column));
+    collector_.record_context(sensor, context);
   }
 
   // Each of several quality columns with one name belongs to the tag before it.
@@ -597,6 +625,7 @@ class HistorianReader {
                canonicalize_name(cell) == "none") {
       sample.value = Value::from_boolean(false);
     }
+    record_context(row, sensor);
     collector_.add_sample(column, sensor, sample);
   }
 
@@ -607,6 +636,8 @@ class HistorianReader {
   std::size_t time_column_;
   std::vector<ValueColumn> value_columns_;
   std::vector<SkippedColumn> skipped_columns_;
+  // Those that may name a device; see ContextMonitor.
+  std::vector<std::size_t> context_columns_;
   // An unused column, and the time column whose name it repeats.
   std::vector<std::pair<std::size_t, std::size_t>> repeated_times_;
 };

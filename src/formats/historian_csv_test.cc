@@ -27,6 +27,7 @@ class HistorianCsvTest : public testing::Test {
     const auto file = parse_plant_readings(text, get_test_plant(), options);
     if (!file.ok()) return {std::string(file.status().message())};
     ignored_counts = file->ignored.get_counts_by_rule();
+    warnings = file->warnings;
     std::vector<std::string> lines;
     for (const Reading& reading : file->readings) {
       lines.push_back(format_reading(reading, kOrigin));
@@ -36,6 +37,7 @@ class HistorianCsvTest : public testing::Test {
 
   ReadingsFileOptions options;
   IgnoredCounts::CountsByRule ignored_counts;
+  std::vector<std::string> warnings;
 };
 
 TEST_F(HistorianCsvTest, ReadsEachLayoutAlike) {
@@ -603,6 +605,28 @@ TEST_F(HistorianCsvTest, StrayQuotationMarkInvalidatesOneInfluxPoint) {
     EXPECT_THAT(parse_text(text + row),
                 ElementsAre(HasSubstr("row 6: a quotation mark")));
   }
+}
+
+TEST_F(HistorianCsvTest, WarnsOnceOfAColumnThatVariesForOneSensor) {
+  for (const char* const text :
+       {"time,gun,unit,tag,value\n$1,G1,A,a,1\n$1,G1,V,weld.b,1\n"
+        "$2,G2,A,a,2\n$3,G3,A,a,3",
+        "_time,_value,_field,_measurement,gun\n$1,1,value,a,G1\n"
+        "$2,2,b,weld,G1\n$3,3,b,weld,G2"}) {
+    options.fields.ignored = {};
+    parse_text(text);
+    EXPECT_THAT(warnings,
+                ElementsAre(HasSubstr(R"(gun="G1" and with gun="G2")")));
+    options.fields.ignored = {"gun"};
+    EXPECT_THAT(parse_text(text), testing::Contains("a@1000=1"));
+    EXPECT_THAT(warnings, ElementsAre());
+  }
+  parse_text(
+      "DateTime,TagName,Value,vValue,Quality,QualityDetail,OPCQuality\n"
+      "$1,a,1,1,0,192,192\n$2,a,2,2,1,24,24");
+  EXPECT_THAT(warnings, ElementsAre());
+  parse_text("time,line,weld.b\n$1,L1,1\n$2,L2,2");
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("line=\"L2\"")));
 }
 
 }  // namespace

@@ -85,7 +85,11 @@ class InfluxCsvReader {
                fields_.find_declared_role(field_) == FieldRole::kIgnored) {
       return collector_.add_ignored("unused field " + field_);
     }
-    const auto sensor = collector_.accept_series(value_column_, get_name());
+    const SeriesName name = get_name();
+    const auto sensor = collector_.accept_series(value_column_, name);
+    if (sensor &&
+        !collector_.get_resolver().is_mapped_series({.tag = name.tag}))
+      collector_.record_context(*sensor, list_context_tags(series_));
     const auto time = sensor ? collector_.accept_time(
                                    time_column_, row.get_cell(time_column_))
                              : std::nullopt;

@@ -92,6 +92,12 @@ bool is_context_tag(std::string_view key) {
          role != FieldRole::kLocation;
 }
 
+ContextFields list_context_tags(const InfluxSeries& series) {
+  ContextFields tags = series.tags;
+  std::erase_if(tags, [](const auto& tag) { return tag.first == "sensor"; });
+  return tags;
+}
+
 InfluxFieldNamer::InfluxFieldNamer(const InfluxSeries& series, bool has_tag_map)
     : key_(series.measurement), device_key_(key_), prefix_(key_) {
   for (const auto& [name, value] : series.tags) {

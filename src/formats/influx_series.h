@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "formats/context_monitor.h"
 #include "formats/series_resolver.h"
 
 namespace twinwarp {
@@ -27,6 +28,9 @@ struct InfluxSeries {
   // Sorted by key.
   std::vector<std::pair<std::string, std::string>> tags;
 };
+
+// Returns the tags of `series` except "sensor", which is a name.
+ContextFields list_context_tags(const InfluxSeries& series);
 
 // Names the fields of one series; see docs/ingest.md.
 class InfluxFieldNamer {

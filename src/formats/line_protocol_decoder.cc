@@ -87,10 +87,11 @@ void truncate_last_message(ReadingBatch& batch) {
 // Converts the fields of one line.
 class PointDecoder {
  public:
-  PointDecoder(InfluxPoint& point, const FieldOptions& options,
+  PointDecoder(InfluxPoint& point, const LineProtocolOptions& options,
                BatchBuilder& builder, LastPoints& last_points)
       : point_(point),
-        options_(options),
+        options_(options.fields),
+        context_monitor_(options.context_monitor),
         builder_(builder),
         last_points_(last_points) {}
 
@@ -208,11 +209,17 @@ class PointDecoder {
     if (sample.ok()) {
       // A tag that has two values at one instant is no context.
       auto& [time, tag] = last_points_[*sensor];
-      if (time == sample->time && !tag.empty() && tag != name.tag &&
-          !builder_.get_resolver().is_mapped_series({.tag = name.tag})) {
+      const bool has_other_context =
+          tag != name.tag &&
+          !builder_.get_resolver().is_mapped_series({.tag = name.tag});
+      if (time == sample->time && !tag.empty() && has_other_context) {
         builder_.accept_resolution(create_conflict_resolution(
             name, plant::get_sensor_name(builder_.get_plant(), *sensor), tag));
         return;
+      }
+      if (has_other_context && context_monitor_ != nullptr) {
+        context_monitor_->record_context(builder_.get_plant(), *sensor,
+                                         list_context_tags(point_.series));
       }
       time = sample->time;
       tag = name.tag;
@@ -222,6 +229,7 @@ class PointDecoder {
 
   InfluxPoint& point_;
   const FieldOptions& options_;
+  ContextMonitor* context_monitor_;
   BatchBuilder& builder_;
   LastPoints& last_points_;
   std::vector<const Field*> values_;
@@ -294,7 +302,7 @@ absl::StatusOr<DecodedLines> decode_line_protocol(
       if (!first_heartbeat_time) first_heartbeat_time = sample->time;
     } else {
       if (sample.ok()) resolver.select_time(sample->time);
-      PointDecoder(**line, options.fields, builder, last_points)
+      PointDecoder(**line, options, builder, last_points)
           .decode_point(sample, options.max_item_count);
     }
     if (exceeds_item_count(batch, options.max_item_count)) {

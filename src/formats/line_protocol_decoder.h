@@ -19,6 +19,8 @@ struct LineProtocolOptions {
   FieldOptions fields;
   // Limits the number of readings and refusals.
   std::size_t max_item_count = SIZE_MAX;
+  // If set, compares the tags of each sensor across requests.
+  ContextMonitor* context_monitor = nullptr;
 };
 
 struct DecodedLines {

@@ -174,5 +174,17 @@ TEST_F(LineProtocolTest, RobotIsADevice) {
       is_same_influx_series("weld current", "weld,Robot_ID=R1 current"));
 }
 
+TEST_F(LineProtocolTest, WarnsOfATagThatVariesForOneSensorAcrossRequests) {
+  ContextMonitor monitor;
+  options.context_monitor = &monitor;
+  tag_map = create_tag_map("\"m,plc=old I\",a\n\"m,plc=new I\",a");
+  decode_lines("weld,host=h b=1 1\nm,plc=old I=1 1\nweld,host=g current=1 1");
+  decode_lines("m,plc=new I=2 2");
+  EXPECT_THAT(monitor.take_warnings(), ElementsAre());
+  decode_lines("weld,gun=G2,host=h b=2 2");
+  EXPECT_THAT(monitor.take_warnings(),
+              ElementsAre(HasSubstr(R"(gun="" and with gun="G2")")));
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -170,7 +170,7 @@ MqttDecoder::Result MqttDecoder::expire_messages(Time deadline, Times times) {
 MqttDecoder::Result MqttDecoder::take_result() {
   std::ranges::copy(unreported_bindings_, std::back_inserter(new_bindings_));
   return {std::exchange(builder_.get_batch(), {}), sparkplug_.take_commands(),
-          std::exchange(unreported_bindings_, {})};
+          std::exchange(unreported_bindings_, {}), builder_.take_warnings()};
 }
 
 }  // namespace twinwarp

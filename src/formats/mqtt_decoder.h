@@ -31,6 +31,8 @@ class MqttDecoder {
     std::vector<MqttMessage> commands;
     // New since the last result. The first has those of import_state.
     std::vector<SeriesBinding> bindings;
+    // To be logged; see ContextMonitor.
+    std::vector<std::string> warnings;
   };
 
   // Both arguments must outlive this object.

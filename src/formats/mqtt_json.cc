@@ -200,7 +200,9 @@ class JsonDecoder {
     }
     simdjson::dom::array array;
     if (value.is_object()) {
+      const std::size_t outer_count = context_.size();
       decode_object(value.get_object().value_unsafe(), std::move(scope));
+      context_.resize(outer_count);
     } else if (value.get(array) != simdjson::SUCCESS ||
                (array.size() > 1 && std::ranges::all_of(array, is_scalar))) {
       // The scalars of an array have no times of their own, so it is refused.
@@ -227,10 +229,16 @@ class JsonDecoder {
     } else if (sample.ok() && value.ok()) {
       sample->value = *value;
     }
-    builder_.add_sample(*sensor, sample);
+    if (builder_.add_sample(*sensor, sample))
+      builder_.record_context(*sensor, context_);
   }
 
  private:
+  void add_context(const JsonMember& member) {
+    if (is_scalar(member.value))
+      context_.emplace_back(member.key, convert_to_text(member.value));
+  }
+
   // Two IDs for one sensor and time are series, not IDs of the message. Refuses
   // the value of the second.
   bool accept_unused_id(SensorIndex sensor, const Scope& scope) {
@@ -360,6 +368,7 @@ class JsonDecoder {
                                  : is_one_value && member.value.is_array() &&
                                        !is_container_key(member.key);
       if (member.is_metadata || is_unused) {
+        add_context(member);
         builder_.add_ignored("unused field " + member.key);
       } else {
         content.series.push_back(&member);
@@ -518,8 +527,10 @@ class JsonDecoder {
         scope.insert_segment(member, SegmentKind::kDevice, is_before_last);
       } else if (member.role == FieldRole::kLocation) {
         scope.insert_segment(member, SegmentKind::kContext, is_before_last);
+        add_context(member);
       } else if (tag != nullptr && member.role == FieldRole::kTag &&
                  &member != tag) {
+        add_context(member);
         builder_.add_ignored("unused field " + member.key);
       }
     }
@@ -540,6 +551,7 @@ class JsonDecoder {
   void apply_unused_tag(const JsonMember& tag, bool is_one_value,
                         Scope& scope) {
     const bool is_id = canonicalize_name(tag.key) == "id";
+    if (is_id) add_context(tag);
     if (is_one_value) builder_.add_ignored("unused field " + tag.key);
     if (is_one_value && is_id) {
       scope.unused_id = convert_to_text(tag.value);
@@ -554,6 +566,8 @@ class JsonDecoder {
   const FieldOptions& fields_;
   BatchBuilder& builder_;
   absl::flat_hash_map<std::pair<SensorIndex, Time>, std::string> first_ids_;
+  // Of the objects around the current element.
+  ContextFields context_;
 };
 
 }  // namespace

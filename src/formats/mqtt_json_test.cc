@@ -453,5 +453,29 @@ TEST_F(MqttJsonTest, BooleanNamesNoRobot) {
               ElementsAre("a@2000=2"));
 }
 
+TEST_F(MqttJsonTest, WarnsOnceOfAFieldThatVariesForOneSensor) {
+  const auto list_warnings = [this](const std::string& payload) {
+    return decoder.decode_message({"p/weld/b", payload}, kTimes).warnings;
+  };
+  options.fields.ignored = {"shift"};
+  EXPECT_THAT(list_warnings(R"({"t": 1, "id": 1, "gun": 1, "line": 1,
+      "meta": {"tool": 1}, "shift": 1, "unit": "A", "value": 1})"),
+              IsEmpty());
+  const std::string second = R"({"t": 2, "id": 2, "gun": 2, "line": 2,
+      "meta": {"tool": 2}, "shift": 2, "unit": "A", "value": 2})";
+  EXPECT_THAT(list_warnings(second),
+              testing::UnorderedElementsAre(
+                  HasSubstr("id=\"2\""), HasSubstr("gun=\"2\""),
+                  HasSubstr("line=\"2\""), HasSubstr("tool=\"2\"")));
+  EXPECT_THAT(list_warnings(second), IsEmpty());
+}
+
+TEST_F(MqttJsonTest, ContextOfOneEntryDoesNotApplyToTheNext) {
+  const std::string entry = R"({"t": 1, "sensor": "a", "v": 1})";
+  decode_payload("p", R"([{"t": 1, "sensor": "weld.b", "v": 1, "gun": 1}, )" +
+                          entry + "]");
+  EXPECT_THAT(decoder.decode_message({"p", entry}, kTimes).warnings, IsEmpty());
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -129,7 +129,8 @@ absl::StatusOr<ReadingsFile> ReadingCollector::take_result() {
   if (!std::ranges::is_sorted(entries, ReadingOrder(), &Entry::reading)) {
     std::ranges::stable_sort(entries, ReadingOrder(), &Entry::reading);
   }
-  ReadingsFile file{.ignored = builder_.get_batch().ignored};
+  ReadingsFile file{.ignored = builder_.get_batch().ignored,
+                    .warnings = builder_.take_warnings()};
   file.readings.reserve(entries.size());
   const Entry* previous = nullptr;
   for (const Entry& entry : entries) {

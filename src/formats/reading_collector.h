@@ -51,6 +51,9 @@ class ReadingCollector {
   void add_ignored(std::string_view rule, std::size_t count = 1) {
     builder_.add_ignored(rule, count);
   }
+  void record_context(SensorIndex sensor, const ContextFields& fields) {
+    builder_.record_context(sensor, fields);
+  }
   // Fails the whole file, even with options.handle_invalid_row.
   void add_fatal_error(std::size_t column, const absl::Status& error);
 

@@ -24,7 +24,7 @@ struct ReadingsFileOptions : FormatOptions {
   std::function<void(const std::string& message)> handle_invalid_row;
 };
 
-// Each value of a file is in exactly one of these fields.
+// Each value of a file is in exactly one of the first four fields.
 struct ReadingsFile {
   // In ReadingOrder.
   std::vector<Reading> readings;
@@ -32,6 +32,8 @@ struct ReadingsFile {
   std::uint64_t invalid_count = 0;
   // Also counts the rows and cells that hold no value.
   IgnoredCounts ignored;
+  // See ContextMonitor.
+  std::vector<std::string> warnings;
 };
 
 // Parses JSON Lines or a historian's CSV export, and checks its values against

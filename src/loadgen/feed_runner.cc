@@ -290,6 +290,9 @@ class Feed {
     TWINWARP_ASSIGN_OR_RETURN(
         ReadingsFile file,
         load_plant_readings(options_.replay_path, *definition_, format));
+    for (const std::string& warning : file.warnings)
+      fmt::print(stderr, "feed: warning: {}: {}\n", options_.replay_path,
+                 warning);
     invalid_row_count_ = std::max(file.invalid_count, error_count);
     ignored_ = file.ignored;
     ignored_.add_count("repeated reading", file.duplicate_count);

@@ -1,0 +1,21 @@
+# Two devices fed one sensor unnoticed
+
+- **Found by** the model-run test of the connectors. **The merge is still open**; only the silence is fixed.
+- **Symptom.** Gun G1 reported a fault and G2 none, beside the same tag. The fault was cleared, in CSV, JSON and line protocol, without a warning.
+- **Cause.** A field without a role is context, which is documented to change.
+- **Why no refusal is right.** Renaming `gun=G1`, `gun=G2` gives `shift=early`, `shift=late`, which the released docs promise to be one series. Options:
+
+  | Refuse if | Flaw |
+  |---|---|
+  | The field is not in a list of context names | Breaks each documented sender with a tag of its own, such as `lot` |
+  | The field is in a longer list of device names | Never complete, and adding `robot` [caused regressions](robot_field_hides_station.md) |
+  | A value returns (G1, G2, G1) | So do a shift, a variant and an operator; the first switch is already wrong |
+  | Two values have one instant | Done within a request and for IDs in a message. In files, a row number or a comment differs in each row |
+
+- **Change.** `ContextMonitor` compares each value's unused fields, tags, locations and JSON `id` with those of the sensor's first value. It warns once for each
+  field that differs, with both values and both remedies: on stderr of `simulate`, `feed` and the bridge, and in a node's log and the metric `varying_tags`.
+- **Tests.** `tests/test_context_warnings.py`, and the `Warns...` tests of the three formats.
+- **Cost**, not measured: a copy of these fields and a lock for each value (line protocol: for each sensor in a request), and the first copy of each
+  sensor outside `memory_budget`, at most 32 fields of 200 bytes. Real context, such as a message ID, gets one warning until it is ignored.
+- **Left.** Each process compares only what it has received since its start, so two senders that never use the same node get no warning.
+  Nor does a field that is read as a series and ignored by the tag map.
