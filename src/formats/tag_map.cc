@@ -1,11 +1,8 @@
 #include "formats/tag_map.h"
 
 #include <fmt/format.h>
-#include <utf8proc.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <memory>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
@@ -13,21 +10,15 @@
 #include "base/files.h"
 #include "base/status.h"
 #include "formats/csv_table.h"
+#include "formats/unicode_text.h"
 
 namespace twinwarp {
 namespace {
 
 // Editors differ in how they encode accents and spaces. Returns `tag` in NFC.
 std::string normalize_tag(std::string_view tag) {
-  std::string text(tag);
-  if (std::ranges::all_of(tag, absl::ascii_isascii)) return text;
-  utf8proc_uint8_t* bytes = nullptr;
-  const utf8proc_ssize_t size =
-      utf8proc_map(reinterpret_cast<const utf8proc_uint8_t*>(tag.data()),
-                   std::ssize(tag), &bytes, UTF8PROC_COMPOSE);
-  const std::unique_ptr<void, void (*)(void*)> owner(bytes, std::free);
-  if (size >= 0) text.assign(bytes, bytes + size);
-  return absl::StrReplaceAll(text, {{"\u00A0", " "}});
+  if (std::ranges::all_of(tag, absl::ascii_isascii)) return std::string(tag);
+  return absl::StrReplaceAll(compose_unicode(tag), {{"\u00A0", " "}});
 }
 
 }  // namespace

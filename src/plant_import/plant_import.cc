@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "absl/container/flat_hash_map.h"
+#include "formats/unicode_text.h"
 #include "plant/file/plant_file.h"
 
 namespace twinwarp {
@@ -268,9 +269,25 @@ class PlantBuilder {
     }
   }
 
+  // An area or a calendar exists by being named, so another spelling in `field`
+  // would split it in two.
+  void check_spelling(const Row& row, const char* field) {
+    const std::string name = get_text(row, field);
+    std::string key = fold_unicode(name);
+    if (key.ends_with('.')) key.pop_back();
+    const std::string& first =
+        first_spellings_.try_emplace({field, key}, name).first->second;
+    if (first == name) return;
+    table_->add_error(row.number, field,
+                      fmt::format("\"{}\" is another spelling of \"{}\"; use "
+                                  "one spelling, or a different name",
+                                  name, first));
+  }
+
   void add_row(Row& row) {
     const TableKind kind = table_->get_kind();
     if (kind == TableKind::kObjects) {
+      check_spelling(row, "area");
       object_indexes_.emplace(get_text(row, "name"),
                               sections_["objects"].size());
       return add_entry("objects", row);
@@ -340,6 +357,7 @@ class PlantBuilder {
 
   void add_shift(const Row& row) {
     const std::string name = get_text(row, "calendar");
+    check_spelling(row, "calendar");
     // A blank cell continues the calendar of the row above, as merged cells do.
     if (!name.empty() && name != calendar_name_) {
       calendar_name_ = name;
@@ -477,6 +495,8 @@ class PlantBuilder {
   // "calendars", "objects" and "sensors".
   std::map<std::string, std::vector<Entry>> sections_;
   absl::flat_hash_map<std::string, std::size_t> object_indexes_;
+  // By field and folded name.
+  std::map<std::pair<std::string, std::string>, std::string> first_spellings_;
   std::string calendar_name_ = "default";
   // The last cells that are not empty in the current table and calendar.
   std::optional<Json> days_above_;

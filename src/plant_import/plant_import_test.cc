@@ -227,5 +227,27 @@ TEST(PlantImportTest, DurationsMayHaveAThousandsSeparator) {
   }
 }
 
+TEST(PlantImportTest, ReportsASecondSpellingOfAnAreaOrACalendar) {
+  const auto list_area_errors = [](const std::string& area) {
+    return list_errors({{"o",
+                         "name,type,next,cycle_time,area\nin,source,weld\n"
+                         "weld,station,out,9s,T\u00FCr\nout,sink,,," +
+                             area}});
+  };
+  for (const char* const area :
+       {"T\u00DCR", "Tu\u0308r", "\uFF34\u00FCr", "T\u00FCr."}) {
+    EXPECT_THAT(list_area_errors(area),
+                ElementsAre(HasSubstr("another spelling of \"T\u00FCr\"")));
+  }
+  EXPECT_THAT(list_area_errors("T\u00FCr"), IsEmpty());
+  EXPECT_THAT(list_area_errors("Tur"), IsEmpty());
+  EXPECT_THAT(
+      list_errors({{"o", kObjects},
+                   {"s",
+                    "calendar,start,end,time_zone\nweek,06:00,14:00,UTC\n"
+                    "Week,14:00,22:00,UTC"}}),
+      ElementsAre(HasSubstr("another spelling of \"week\"")));
+}
+
 }  // namespace
 }  // namespace twinwarp
