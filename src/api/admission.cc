@@ -12,6 +12,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "client/reading_json.h"
+#include "flow/admission_queue.h"
 #include "flow/overload_error.h"
 #include "http/limits.h"
 #include "http/request_parsing.h"
@@ -32,6 +33,20 @@ constexpr std::size_t kMaxInlineRefusalCount = 128;
 bool is_refusal(Admission admission) {
   return admission != Admission::kAccepted &&
          admission != Admission::kDuplicate;
+}
+
+bool is_holding_request(const IngestRequest& request) {
+  return request.is_holding || request.watermark || request.max_disorder;
+}
+
+// Returns kMaxTime if no reading is after `commit_point`.
+Time find_oldest_open_time(const IngestRequest& request, Time commit_point) {
+  Time oldest_time = kMaxTime;
+  for (const Reading& reading : request.readings) {
+    if (reading.time > commit_point)
+      oldest_time = std::min(oldest_time, reading.time);
+  }
+  return oldest_time;
 }
 
 }  // namespace
@@ -114,8 +129,8 @@ struct ReadingAdmission::Submission {
   IngestBatch create_batch(const ReadingSlice& slice) {
     IngestBatch batch{.source = request.source,
                       .resend_options = resend_options,
-                      .is_holding = request.is_holding || request.watermark ||
-                                    request.max_disorder,
+                      .is_holding = is_holding_request(request),
+                      .request_oldest_time = oldest_time,
                       .revision = request.plant->revision,
                       .has_refusals = !std::exchange(has_started, true) &&
                                       (!request.refusals.empty() ||
@@ -145,6 +160,8 @@ struct ReadingAdmission::Submission {
 
   IngestRequest request;
   RequestArrival arrival;
+  // See IngestBatch::request_oldest_time.
+  Time oldest_time = kMaxTime;
   DerivedWatermark derived_watermark;
   // Empty after an error.
   Callback<IngestOutcome> done;
@@ -167,7 +184,11 @@ ReadingAdmission::ReadingAdmission(TwinService& service, const Clock& clock,
       clock_(clock),
       workers_(workers),
       start_time_(service.get_genesis().start_time()),
-      max_ahead_(service.get_genesis().settings().max_ahead()) {}
+      max_ahead_(service.get_genesis().settings().max_ahead()),
+      urgent_readings_(
+          std::min(kMaxPendingReadingCount,
+                   service.get_memory_account().get_budget_bytes() / 4 /
+                       kBytesPerWaitingReading)) {}
 
 void add_named_reading(const plant::PlantDefinition& plant,
                        IngestRequest& request, std::uint32_t index,
@@ -196,9 +217,16 @@ void add_named_reading(const plant::PlantDefinition& plant,
 }
 
 absl::StatusOr<Quota::Reservation> ReadingAdmission::reserve_readings(
-    std::size_t count) {
+    const std::string& source, Time oldest_time, std::size_t count) {
+  if (service_.is_urgent_request(source, oldest_time)) {
+    if (auto reservation = urgent_readings_.reserve_amount(count))
+      return reservation;
+  } else if (oldest_time != kMaxTime) {
+    // Its body would wait in the quota that an urgent request needs.
+    TWINWARP_RETURN_IF_ERROR(service_.check_flow(source, oldest_time));
+  }
   const std::size_t pending_count = pending_readings_.get_used_amount();
-  if (count > 0 && pending_count > 0 &&
+  if (pending_count > 0 &&
       !service_.get_memory_account().has_room((pending_count + count) *
                                               kBytesPerPendingReading)) {
     return create_overload_error(
@@ -243,13 +271,19 @@ void ReadingAdmission::submit_request(IngestRequest request,
         derive_watermark(disordered, *now, service_.get_genesis());
   }
   const std::size_t count = request.readings.size() + request.refusals.size();
-  const absl::StatusOr<Quota::Reservation> reservation =
-      reserve_readings(count > kSliceReadingCount ? count : 0);
-  if (!reservation.ok()) {
-    if (!request.source.empty()) service_.report_refusal(request.source);
-    return done(reservation.status());
+  if (count > kSliceReadingCount) {
+    if (is_holding_request(request)) {
+      submission->oldest_time = find_oldest_open_time(
+          request, service_.get_statistics().commit_point);
+    }
+    const absl::StatusOr<Quota::Reservation> reservation =
+        reserve_readings(request.source, submission->oldest_time, count);
+    if (!reservation.ok()) {
+      if (!request.source.empty()) service_.report_refusal(request.source);
+      return done(reservation.status());
+    }
+    submission->reservation = *reservation;
   }
-  submission->reservation = *reservation;
   submission->result.admissions.resize(request.readings.size());
   submission->result.commit_point = start_time_;
   auto [recent, sealed] = partition_readings(service_, request.readings);

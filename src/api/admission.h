@@ -108,7 +108,10 @@ class ReadingAdmission {
   struct Submission;
   using Step = void (ReadingAdmission::*)(const std::shared_ptr<Submission>&);
 
-  absl::StatusOr<Quota::Reservation> reserve_readings(std::size_t count);
+  // For a large request. `oldest_time` is as in TwinService::is_urgent_request.
+  absl::StatusOr<Quota::Reservation> reserve_readings(const std::string& source,
+                                                      Time oldest_time,
+                                                      std::size_t count);
 
   // Submits `sequences` concurrently, and calls `next_step` once all are
   // decided.
@@ -137,6 +140,9 @@ class ReadingAdmission {
   const Time start_time_;
   const Duration max_ahead_;
   Quota pending_readings_{kMaxPendingReadingCount};
+  // For the requests that the commit point waits for. The others would fill a
+  // common quota while they wait for the commit point.
+  Quota urgent_readings_;
   RefusalLog refusal_log_;
   std::uint64_t accepted_count_ = 0;
   std::uint64_t duplicate_count_ = 0;

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "api/readings_parser.h"
 #include "api/request_guard.h"
 #include "api/request_metrics.h"
 #include "api/routes.h"
@@ -170,14 +171,22 @@ class ApiServer::Implementation : public RequestDispatcher {
     return *std::move(refusal);
   }
 
-  void record_overload_refusal(const HttpRequest& request) override {
+  bool record_overload_refusal(const HttpRequest& request,
+                               std::string_view body_fragment) override {
     const auto headers = parse_flow_headers(request).value_or(std::nullopt);
-    const std::string source =
+    std::string source =
         headers ? headers->source
                 : std::string(request.find_query("source").value_or(""));
+    if (source.empty() && request.path == "/v1/readings" &&
+        request.find_header("content-encoding").value_or("identity") ==
+            "identity") {
+      source = find_source_name(body_fragment);
+      if (source.empty()) return false;
+    }
     if (attachment && validate_source_name(source).ok()) {
       attachment->context.service.report_refusal(source);
     }
+    return true;
   }
 
   void dispatch_request(HttpRequest& request,

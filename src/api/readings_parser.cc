@@ -251,4 +251,24 @@ absl::StatusOr<IngestRequest> parse_readings_request(
       "field \"readings\" is missing; a heartbeat has an empty array");
 }
 
+std::string find_source_name(std::string_view body_fragment) {
+  // A reading has no such field, and a string has only escaped quotation marks.
+  constexpr std::string_view kKey = R"("source")";
+  const std::size_t size = body_fragment.size();
+  for (std::size_t key = body_fragment.find(kKey); key < size;
+       key = body_fragment.find(kKey, key + 1)) {
+    const std::size_t colon =
+        body_fragment.find_first_not_of(" \t\r\n", key + kKey.size());
+    if (colon >= size || body_fragment[colon] != ':') continue;
+    std::size_t end = std::min(body_fragment.find('"', colon), size) + 1;
+    while (end < size && body_fragment[end] != '"')
+      end += body_fragment[end] == '\\' ? 2 : 1;
+    const auto name =
+        nlohmann::json::parse(body_fragment.substr(colon + 1, end - colon),
+                              nullptr, /*allow_exceptions=*/false);
+    return name.is_string() ? name.get<std::string>() : "";
+  }
+  return "";
+}
+
 }  // namespace twinwarp

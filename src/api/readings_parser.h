@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "api/admission.h"
 #include "plant/model/definition.h"
@@ -14,5 +15,9 @@ namespace twinwarp {
 absl::StatusOr<IngestRequest> parse_readings_request(
     const std::string& body, const plant::PlantDefinition& plant,
     std::size_t max_message_bytes = SIZE_MAX);
+
+// Returns the field `source` from a short fragment of such a body, or an empty
+// string if the fragment lacks it.
+std::string find_source_name(std::string_view body_fragment);
 
 }  // namespace twinwarp

@@ -22,6 +22,15 @@ absl::StatusOr<IngestRequest> parse_body(const std::string& body) {
   return parse_readings_request(body, get_test_plant());
 }
 
+TEST(ReadingsParserTest, FindsTheSourceInAFragment) {
+  EXPECT_EQ(find_source_name(R"({"source":"a","readings":[{"sen)"), "a");
+  EXPECT_EQ(find_source_name(R"(ue":"source"}], "source" : "\u0061\"b"})"),
+            "a\"b");
+  EXPECT_EQ(find_source_name(R"({"value":"\"source\":\"a\""})"), "");
+  EXPECT_EQ(find_source_name(R"({"source":"\x"})"), "");
+  EXPECT_EQ(find_source_name(R"({"source":")" + std::string(2048, 'a')), "");
+}
+
 TEST(ReadingsParserTest, ParsesAllFields) {
   const auto request = parse_body(R"({
     "source": "gateway", "watermark": "1970-01-01T01:00:01+01:00",

@@ -50,7 +50,8 @@ TEST(AdmissionQueueTest, AdmitsADelayedRequestAtItsReleaseOrBeforeItIsLate) {
   int admitted_count = 0;
   for (const Time reading_time : {100, 200}) {
     queue.add_request({.oldest_time = reading_time,
-                       .holder = "gateway",
+                       .source = "gateway",
+                       .is_holding = true,
                        .decide =
                            [&](pb::FlowLimit::Reason reason) {
                              admitted_count +=

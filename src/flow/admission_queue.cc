@@ -10,15 +10,11 @@ namespace {
 
 // A request that only the load delays for this long shows overload.
 constexpr Duration kOverloadDelay = 200 * kMillisecond;
-// While memory is short, only readings this close to the closed time get any.
-constexpr Duration kUrgentWindow = 5 * kSecond;
 // One admission in this many prefers a writer without a hold, such as a live
 // change, whose readings are newer than any backlog.
 constexpr std::uint64_t kNonHolderInterval = 4;
 // How long such a writer has for its next request after a delayed one.
 constexpr Duration kContinuationDuration = kSecond;
-// The copies of a reading in the request's handler, its router and this queue.
-constexpr std::size_t kBytesPerQueuedReading = 160;
 // Requests count as at least this many readings, which bounds their number.
 constexpr std::size_t kMinRequestWeight = 64;
 
@@ -39,7 +35,7 @@ void AdmissionQueue::add_request(Request request, Time now) {
   const Time key =
       request.oldest_time == kMaxTime ? kMinTime : request.oldest_time;
   requests_.emplace(key, std::move(request));
-  while (requests_.size() > 1 && queued_count_ * kBytesPerQueuedReading >
+  while (requests_.size() > 1 && queued_count_ * kBytesPerWaitingReading >
                                      memory_.get_budget_bytes() / 8) {
     refuse_request(take_request(std::prev(requests_.end())), now);
   }
@@ -54,7 +50,7 @@ bool AdmissionQueue::admit_next_request(Time now) {
   if (undurable_count_ >= kMaxUndurableReadingCount) return false;
   const auto find_request = [this, now](bool accepts_holder) {
     return std::ranges::find_if(requests_, [&](const auto& entry) {
-      return (accepts_holder || entry.second.holder.empty()) &&
+      return (accepts_holder || !entry.second.is_holding) &&
              entry.second.release_time <= now &&
              find_restriction(entry.second) == pb::FlowLimit::NONE;
     });
@@ -95,7 +91,7 @@ pb::FlowReport AdmissionQueue::create_report(Time now) const {
   Time delayed_time =
       reserved_times_.empty() ? kMaxTime : reserved_times_.begin()->first;
   for (const auto& [key, request] : requests_) {
-    if (request.holder.empty()) {
+    if (!request.is_holding) {
       delayed_time = std::min(delayed_time, request.oldest_time);
     }
     if (undurable_count_ >= kMaxUndurableReadingCount / 2 &&
@@ -112,20 +108,22 @@ pb::FlowReport AdmissionQueue::create_report(Time now) const {
 
 pb::FlowLimit::Reason AdmissionQueue::find_restriction(
     const Request& request) const {
-  const bool is_holder = !request.holder.empty();
   // Memory is freed only as the commit point advances, so the readings for
-  // which it waits are admitted at any cost.
+  // which it waits are admitted at any cost, also if their watermark follows in
+  // another request.
   if (request.oldest_time == kMaxTime ||
       request.oldest_time <= closed_time_ + 1 ||
-      (is_holder && request.holder == limiting_source_)) {
+      (!request.source.empty() && request.source == limiting_source_)) {
     return pb::FlowLimit::NONE;
   }
-  if (is_holder && directive_ &&
-      request.oldest_time > directive_->admission_horizon()) {
+  const Time oldest_time =
+      std::min(request.oldest_time, request.request_oldest_time);
+  if (request.is_holding && directive_ &&
+      oldest_time > directive_->admission_horizon()) {
     return directive_->limit().reason();
   }
-  const bool is_urgent = request.oldest_time <= closed_time_ + kUrgentWindow &&
-                         (is_holder || !memory_.is_exhausted());
+  const bool is_urgent = oldest_time <= closed_time_ + kUrgentWindow &&
+                         (request.is_holding || !memory_.is_exhausted());
   return is_urgent || memory_.has_room() ? pb::FlowLimit::NONE
                                          : pb::FlowLimit::MEMORY;
 }
@@ -139,7 +137,7 @@ AdmissionQueue::Request AdmissionQueue::take_request(Requests::iterator entry) {
 void AdmissionQueue::admit_request(const Request& request, Time now) {
   ++admission_count_;
   undurable_count_ += request.reading_count;
-  if (request.holder.empty() && request.oldest_time != kMaxTime) {
+  if (!request.is_holding && request.oldest_time != kMaxTime) {
     // A continuation that was not delayed reserves no further one. A writer
     // whose times advance slowly would otherwise limit the commit point for
     // good.
@@ -153,7 +151,7 @@ void AdmissionQueue::admit_request(const Request& request, Time now) {
 }
 
 void AdmissionQueue::refuse_request(const Request& request, Time now) {
-  if (request.holder.empty() && request.oldest_time != kMaxTime) {
+  if (!request.is_holding && request.oldest_time != kMaxTime) {
     reserved_times_[request.oldest_time] = {now + retry_duration_, true};
   }
   const pb::FlowLimit::Reason reason = find_restriction(request);
@@ -164,7 +162,7 @@ void AdmissionQueue::refuse_request(const Request& request, Time now) {
 void AdmissionQueue::set_queued_count(std::size_t reading_count) {
   queued_count_ = reading_count;
   memory_.set_usage(MemoryConsumer::kAdmissionQueue,
-                    reading_count * kBytesPerQueuedReading);
+                    reading_count * kBytesPerWaitingReading);
 }
 
 }  // namespace twinwarp

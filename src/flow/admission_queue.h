@@ -17,6 +17,10 @@ namespace twinwarp {
 // bounds what liveness and commit messages wait behind on it and its replicas.
 inline constexpr std::size_t kMaxUndurableReadingCount = 16384;
 inline constexpr Duration kMaxQueueDuration = 2 * kSecond;
+// While memory is short, only readings this close to the closed time get any.
+inline constexpr Duration kUrgentWindow = 5 * kSecond;
+// The copies of a reading in the request's handler, its router and this queue.
+inline constexpr std::size_t kBytesPerWaitingReading = 160;
 
 // Orders the requests that a primary cannot admit at once, oldest readings
 // first. Performs no I/O; `now` is a running time.
@@ -27,8 +31,12 @@ class AdmissionQueue {
     Time oldest_time = kMaxTime;
     Time newest_time = kMinTime;
     std::size_t reading_count = 0;
-    // Empty unless the writer holds the commit point.
-    std::string holder;
+    // Empty for an anonymous writer.
+    std::string source;
+    // The request shows that `source` holds the commit point.
+    bool is_holding = false;
+    // As in IngestBatch.
+    Time request_oldest_time = kMaxTime;
     // Called once, with the reason for a refusal or with NONE to admit. After
     // an admission, release_readings must follow.
     std::function<void(pb::FlowLimit::Reason)> decide;

@@ -34,6 +34,9 @@ using beast::error_code;
 constexpr std::size_t kReadBufferBytes = 16 << 10;
 // Bodies up to this size are exempt from the quotas.
 constexpr std::size_t kUncountedBodyBytes = 16 << 10;
+// See RequestDispatcher::record_overload_refusal.
+constexpr std::size_t kBodyFragmentBytes = 2 << 10;
+static_assert(kBodyFragmentBytes <= kUncountedBodyBytes);
 // How long the rest of a refused request is discarded. Closing earlier would
 // reset the connection before the client has read the response.
 constexpr Duration kLingerTimeout = 5 * kSecond;
@@ -131,6 +134,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void read_header() {
     discarded_bytes_ = 0;
+    is_body_refused_ = false;
     parser_.emplace();
     parser_->header_limit(kMaxHeaderBytes);
     parser_->body_limit(std::numeric_limits<std::uint64_t>::max());
@@ -201,14 +205,31 @@ class Connection : public std::enable_shared_from_this<Connection> {
         create_too_large_response("body", policy_.max_body_bytes, 413));
   }
 
+  // Returns whether the dispatcher has recorded the refusal. That is always so
+  // at the end of the body.
+  bool discard_refused_body(std::string& body) {
+    RequestDispatcher& dispatcher = *group_->dispatcher;
+    if (!std::exchange(is_body_refused_, true) &&
+        dispatcher.record_overload_refusal(
+            request_, std::string_view(body).substr(0, kBodyFragmentBytes))) {
+      return true;
+    }
+    const std::size_t excess_bytes = body.size() - kBodyFragmentBytes;
+    discarded_bytes_ += excess_bytes;
+    body.substr(excess_bytes).swap(body);
+    if (!parser_->is_done()) return false;
+    dispatcher.record_overload_refusal(request_, body);
+    return true;
+  }
+
   void read_body() {
     std::string& body = parser_->get().body();
     if (discarded_bytes_ + body.size() > policy_.max_body_bytes)
       return refuse_large_body();
     if (request_.method == "GET")
       discarded_bytes_ += std::exchange(body, {}).size();
-    if (!reserve_body(get_quotas().request_bytes, body)) {
-      group_->dispatcher->record_overload_refusal(request_);
+    if ((is_body_refused_ || !reserve_body(get_quotas().request_bytes, body)) &&
+        discard_refused_body(body)) {
       return send_response(create_overload_response(
           "request", get_quotas().request_bytes.get_limit()));
     }
@@ -340,8 +361,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<http::request_parser<http::string_body>> parser_;
   HttpRequest request_;
   RequestPolicy policy_;
-  // Of the body of a GET request, which no handler reads.
+  // Of a body that no handler reads: a refused one, or that of a GET request.
   std::size_t discarded_bytes_ = 0;
+  bool is_body_refused_ = false;
   // For the body of the request, and then for that of the response.
   Quota::Reservation reservation_;
 

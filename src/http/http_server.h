@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <variant>
 
 #include "http/http.h"
@@ -32,7 +33,12 @@ class RequestDispatcher {
       HttpRequest& request) = 0;
 
   // The server has no memory for the body of the validated `request`.
-  virtual void record_overload_refusal(const HttpRequest& /*request*/) {}
+  // `body_fragment` is its start. If this returns false, the server discards
+  // the body, and calls it again with the end before it answers.
+  virtual bool record_overload_refusal(const HttpRequest& /*request*/,
+                                       std::string_view /*body_fragment*/) {
+    return true;
+  }
 
   // `deliver` must be called once.
   virtual void dispatch_request(HttpRequest& request,

@@ -49,6 +49,9 @@ struct IngestBatch {
   ResendOptions resend_options;
   // The source sends watermarks, although this batch may have none.
   bool is_holding = false;
+  // Of the uncommitted readings of a holder's request of several batches. Flow
+  // control uses it for each, because the watermark follows the last one.
+  Time request_oldest_time = kMaxTime;
   // The newest revision that was known when the readings were validated. If it
   // has ended before one of them, the batch fails with kUnavailable.
   std::uint32_t revision = 0;

@@ -64,7 +64,10 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
   }
   AdmissionQueue::Request queued{
       .reading_count = request.readings.size(),
-      .holder = message.is_holding() ? message.source() : ""};
+      .source = message.source(),
+      .is_holding = message.is_holding() && !message.source().empty()};
+  if (message.has_request_oldest_time())
+    queued.request_oldest_time = message.request_oldest_time();
   const Time latest_time =
       clock_.get_time() + context_.get_settings().max_ahead();
   for (const Reading& reading : request.readings) {
@@ -75,7 +78,7 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
   if (const Time now = context_.get_running_time();
       message.is_holding() && !view_.flow) {
     queued.release_time =
-        now + pacer_.record_request(queued.holder, queued.reading_count, now,
+        now + pacer_.record_request(queued.source, queued.reading_count, now,
                                     clock_.get_time());
   }
   queued.decide = [this, request = std::move(request)](

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <utility>
 
+#include "flow/admission_queue.h"
 #include "flow/flow_controller.h"
 #include "flow/overload_error.h"
 #include "history/codec.h"
@@ -66,6 +67,14 @@ absl::Status ReadingRouter::check_flow(const std::string& source,
     return absl::OkStatus();
   }
   return create_overload_error(describe_flow_limit(view_.flow->limit()));
+}
+
+bool ReadingRouter::is_urgent_request(const std::string& source,
+                                      Time oldest_time) const {
+  return (!source.empty() && source == view_.limiting_source) ||
+         (view_.flow &&
+          oldest_time <= std::min(view_.flow->admission_horizon(),
+                                  view_.commit_point.time() + kUrgentWindow));
 }
 
 void ReadingRouter::report_refusal(const std::string& source) {
@@ -188,6 +197,8 @@ void ReadingRouter::send_part(Part part) {
   request.set_is_holding(part.submission->batch.is_holding ||
                          has_watermark(part.submission->batch));
   const IngestBatch& batch = part.submission->batch;
+  if (batch.request_oldest_time != kMaxTime)
+    request.set_request_oldest_time(batch.request_oldest_time);
   if (has_watermark(batch)) {
     request.set_watermark(batch.get_watermark().value_or(kMinTime));
     request.set_source_version(part.submission->source_version.value_or(0));

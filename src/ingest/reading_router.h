@@ -37,6 +37,7 @@ class ReadingRouter {
 
   // See TwinService.
   absl::Status check_flow(const std::string& source, Time oldest_time) const;
+  bool is_urgent_request(const std::string& source, Time oldest_time) const;
   void report_refusal(const std::string& source);
 
   // Resends what waits for a primary that the new epoch no longer has.

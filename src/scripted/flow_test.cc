@@ -38,6 +38,35 @@ TEST_F(FlowTest, TheSourceThatLimitsTheCommitPointIsAlwaysAdmitted) {
   EXPECT_EQ(result.value().admissions.at(0), Admission::kAccepted);
 }
 
+TEST_F(FlowTest, TheLimitingSourceIsAdmittedWithoutAWatermarkOrAHeader) {
+  ScriptedCluster& cluster = start_without_memory();
+  send_heartbeat();
+  cluster.run_for(7 * kSecond);
+  const auto result = write_batch(
+      0, {.source = "gateway", .readings = {{cluster.get_time(), 0}}});
+  ASSERT_TRUE(result.ok()) << result.status();
+  EXPECT_EQ(result->admissions.at(0), Admission::kAccepted);
+}
+
+TEST_F(FlowTest, ABatchOfALargeRequestIsAsUrgentAsItsOldestReading) {
+  ScriptedCluster& cluster = start_without_memory();
+  send_heartbeat("silent");
+  const Time watermark = send_heartbeat();
+  cluster.run_for(7 * kSecond);
+  const TwinService& service = cluster.get_service(4);
+  EXPECT_TRUE(service.is_urgent_request("silent", kMaxTime));
+  EXPECT_TRUE(service.is_urgent_request("gateway", watermark + 1));
+  EXPECT_FALSE(service.is_urgent_request("gateway", cluster.get_time()));
+  EXPECT_FALSE(service.is_urgent_request("", kMaxTime));
+
+  IngestBatch batch{.source = "gateway",
+                    .readings = {{cluster.get_time(), 0}},
+                    .is_holding = true};
+  EXPECT_TRUE(is_overload_error(write_batch(4, batch).status()));
+  batch.request_oldest_time = watermark + 1;
+  EXPECT_TRUE(write_batch(4, batch).ok());
+}
+
 TEST_F(FlowTest, TheReadingsOfAStalledLimitingSourceAreSpilled) {
   ScriptedCluster& cluster = start_cluster({.memory_budget_bytes = 24 << 20});
   send_heartbeat();

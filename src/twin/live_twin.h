@@ -61,6 +61,10 @@ class LiveTwin : public TwinService {
                           Time oldest_time) const override {
     return router_.check_flow(source, oldest_time);
   }
+  bool is_urgent_request(const std::string& source,
+                         Time oldest_time) const override {
+    return router_.is_urgent_request(source, oldest_time);
+  }
   void report_refusal(const std::string& source) override {
     router_.report_refusal(source);
   }

@@ -100,6 +100,10 @@ class TwinService {
   // reading before `oldest_time`, would only wait and be refused.
   virtual absl::Status check_flow(const std::string& source,
                                   Time oldest_time) const = 0;
+  // Whether the commit point waits for a request of `source`, so that a lack of
+  // memory must not delay it. `oldest_time` is kMaxTime unless `source` holds.
+  virtual bool is_urgent_request(const std::string& source,
+                                 Time oldest_time) const = 0;
   // Keeps the hold of `source` while it repeats a request that this node could
   // not take.
   virtual void report_refusal(const std::string& source) = 0;

@@ -6,7 +6,7 @@ MUTATIONS = [
     Mutation(
         "restrict_limiting_source",
         "flow/admission_queue.cc",
-        "request.holder == limiting_source_",
+        "request.source == limiting_source_",
         "ORIGINAL && !MUTANT",
     ),
     Mutation(
