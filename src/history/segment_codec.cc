@@ -163,9 +163,11 @@ bool SegmentEncoder::encode_part(const Segment& segment) {
   if (frame.empty()) return false;
   // A reallocation would copy all earlier parts in one step.
   if (part_count_++ == 0) {
-    encoded_.reserve(kReservedBytesPerReading *
+    encoded_.reserve(
+        std::min(max_reserved_bytes_,
+                 kReservedBytesPerReading *
                      segment.readings.count_before(
-                         find_reading_after(segment.readings, end_time_)));
+                         find_reading_after(segment.readings, end_time_))));
   }
   encoded_ += frame;
   return true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -34,10 +35,13 @@ class SegmentEncoder {
 
   Time get_end_time() const { return end_time_; }
   ReadingRange get_remaining_readings(const Segment& segment) const;
+  // For a caller that takes the frames before they reach about `bytes`.
+  void limit_reservation(std::size_t bytes) { max_reserved_bytes_ = bytes; }
   void omit_changes_and_events() { entry_end_time_ = kMinTime; }
 
   // Returns false, and does nothing, if less than a full part remains.
   bool encode_part(const Segment& segment);
+  std::string_view get_frames() const { return encoded_; }
   // Returns the frames so far, which finish_encoding then omits.
   std::string take_frames() { return std::exchange(encoded_, {}); }
   // Must be the last call.
@@ -55,6 +59,7 @@ class SegmentEncoder {
   Time entry_end_time_ = end_time_;
   int compression_level_;
   std::string encoded_;
+  std::size_t max_reserved_bytes_ = std::numeric_limits<std::size_t>::max();
   std::size_t part_count_ = 0;
   std::vector<Time> reading_part_end_times_;
   std::optional<Reading> last_encoded_reading_;

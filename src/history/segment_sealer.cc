@@ -9,6 +9,8 @@
 namespace twinwarp {
 namespace {
 
+constexpr std::size_t kSpilledPieceBytes = 1 << 20;
+
 // The checksums of the log and the network protect a span.
 Snapshot decode_end_snapshot(const pb::Span& span) {
   pb::Snapshot packed;
@@ -32,10 +34,19 @@ SegmentSealer::SegmentSealer(Segment& tail, Time end_time,
   unpack_remainder(tail);
 }
 
-bool SegmentSealer::seal_part(const Segment& tail) {
+bool SegmentSealer::seal_part(const Segment& tail, Storage* spill_storage) {
+  if (spill_storage != nullptr)
+    encoder_.limit_reservation(2 * kSpilledPieceBytes);
   const auto first = encoder_.get_remaining_readings(tail).first;
   if (!encoder_.encode_part(tail)) return false;
   apply_readings({first, encoder_.get_remaining_readings(tail).first});
+  if (spill_storage != nullptr &&
+      encoder_.get_frames().size() >= kSpilledPieceBytes) {
+    if (auto piece = spill_storage->spill_bytes(encoder_.get_frames())) {
+      prefix_.push_back(std::move(piece));
+      encoder_.take_frames();
+    }
+  }
   return true;
 }
 
@@ -63,7 +74,8 @@ SegmentSealer::Result SegmentSealer::finish_sealing(Segment& tail,
   tail.events.erase_through(end_time);
   if (span != nullptr) tail.packed_history = span->remainder();
   if (!tail.changes.empty() || !tail.events.empty()) unpack_remainder(tail);
-  return {std::move(encoded), tail.readings.erase_prefix(remaining.last)};
+  return {std::move(prefix_), std::move(encoded),
+          tail.readings.erase_prefix(remaining.last)};
 }
 
 void SegmentSealer::apply_readings(ReadingRange readings) {

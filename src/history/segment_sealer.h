@@ -6,6 +6,7 @@
 
 #include "history/segment.h"
 #include "history/segment_codec.h"
+#include "storage/storage.h"
 
 namespace twinwarp {
 
@@ -25,9 +26,12 @@ class SegmentSealer {
                 const pb::Span* span = nullptr);
 
   // Returns false, and does nothing, if only finish_sealing remains.
-  bool seal_part(const Segment& tail);
+  // The frames of a large segment move to `spill_storage`, unless it is null.
+  bool seal_part(const Segment& tail, Storage* spill_storage = nullptr);
 
   struct Result {
+    // Precedes `encoded`.
+    SpilledPrefix prefix;
     std::string encoded;
     // See ReadingSet::erase_prefix.
     std::vector<ReadingChunk> erased_chunks;
@@ -40,6 +44,7 @@ class SegmentSealer {
   void apply_readings(ReadingRange readings);
 
   SegmentEncoder encoder_;
+  SpilledPrefix prefix_;
   // Both include the readings that are encoded so far.
   std::uint64_t reading_digest_;
   std::vector<Reading> last_readings_;

@@ -60,26 +60,32 @@ void SegmentStore::store_segment(SegmentId id, std::string encoded,
 }
 
 void SegmentStore::store_span(SegmentId first, SegmentIndex last_index,
-                              std::string encoded) {
+                              std::string encoded, SpilledPrefix prefix) {
   std::map<SegmentIndex, std::string> segments;
   for (SegmentIndex index = first.index; index < last_index; ++index) {
     segments.emplace_hint(segments.end(), index,
                           encode_segment_link(last_index));
   }
   segments[last_index] = std::move(encoded);
-  store_segments(first.lp, std::move(segments), {});
+  store_segments(first.lp, std::move(segments), {}, std::move(prefix));
 }
 
 void SegmentStore::store_segments(LpIndex lp,
                                   std::map<SegmentIndex, std::string> segments,
-                                  std::function<void()> on_durable) {
+                                  std::function<void()> on_durable,
+                                  SpilledPrefix prefix) {
   WriteBatch batch;
   std::vector<SegmentId> ids;
   for (auto& [index, encoded] : segments) {
     const SegmentId id = ids.emplace_back(SegmentId{lp, index});
-    unsynced_[id] = std::make_shared<const std::string>(std::move(encoded));
-    batch.put(get_segment_key(id), unsynced_[id]);
+    unsynced_[id] = {
+        .rest = std::make_shared<const std::string>(std::move(encoded))};
+    batch.put(get_segment_key(id), unsynced_[id].rest);
     indexes_[lp].add(index);
+  }
+  if (!prefix.empty()) {
+    batch.spilled_prefixes[get_segment_key(ids.back())] = prefix;
+    unsynced_[ids.back()].prefix = std::move(prefix);
   }
   write_indexes(lp, batch);
   storage_.write(std::move(batch), [this, ids = std::move(ids),
@@ -138,7 +144,7 @@ void SegmentStore::read_encoded_segments(SegmentId first, SegmentIndex end,
 std::optional<std::string> SegmentStore::reconcile_read(
     SegmentId id, std::optional<std::string> encoded) {
   if (const auto found = unsynced_.find(id); found != unsynced_.end()) {
-    return *found->second;
+    return join_segment(found->second.prefix, *found->second.rest);
   }
   if (!encoded) {
     mark_damaged(id.lp, {id.index});

@@ -29,9 +29,9 @@ class SegmentStore {
   void store_segment(SegmentId id, std::string encoded,
                      std::function<void()> on_durable);
   // The same for the segments of first.lp from first.index through
-  // `last_index`.
-  void store_span(SegmentId first, SegmentIndex last_index,
-                  std::string encoded);
+  // `last_index`. `prefix` precedes `encoded`.
+  void store_span(SegmentId first, SegmentIndex last_index, std::string encoded,
+                  SpilledPrefix prefix = {});
 
   // The same for segments that this node's log cannot recreate.
   void store_copies(LpIndex lp, std::map<SegmentIndex, std::string> segments,
@@ -96,6 +96,11 @@ class SegmentStore {
     std::size_t encoded_size = 0;
   };
 
+  struct UnsyncedSegment {
+    SpilledPrefix prefix;
+    std::shared_ptr<const std::string> rest;
+  };
+
   // Corrects the list by what Storage has returned, and that by unsynced_.
   std::optional<std::string> reconcile_read(SegmentId id,
                                             std::optional<std::string> encoded);
@@ -104,8 +109,10 @@ class SegmentStore {
   // Returns null for a damaged segment.
   std::shared_ptr<const Segment> decode_stored(SegmentId id,
                                                const std::string& encoded);
+  // `prefix` belongs to the last segment.
   void store_segments(LpIndex lp, std::map<SegmentIndex, std::string> segments,
-                      std::function<void()> on_durable);
+                      std::function<void()> on_durable,
+                      SpilledPrefix prefix = {});
   void mark_damaged(LpIndex lp, const std::vector<SegmentIndex>& indexes);
   void write_indexes(LpIndex lp, WriteBatch& batch);
 
@@ -115,7 +122,7 @@ class SegmentStore {
   // The argument of the last expire_segments for each LP.
   std::map<LpIndex, SegmentIndex> expired_ends_;
   // Segments that Storage::read may not observe yet.
-  std::map<SegmentId, std::shared_ptr<const std::string>> unsynced_;
+  std::map<SegmentId, UnsyncedSegment> unsynced_;
   // Most recently used first.
   std::list<CacheEntry> cache_;
   std::size_t cached_size_ = 0;

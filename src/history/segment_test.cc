@@ -12,6 +12,8 @@
 #include "history/codec.h"
 #include "history/segment_layout.h"
 #include "history/segment_sealer.h"
+#include "history/segment_store.h"
+#include "storage/memory_storage.h"
 
 namespace twinwarp {
 namespace {
@@ -327,6 +329,33 @@ TEST(SegmentTest, SealingInStepsKeepsEveryStateWhileTheTailChanges) {
   for (const Time time : {kSealTime, kCommitTime}) {
     expect_equal_states(restore_lp(tail, time), restore_lp(original, time));
   }
+}
+
+TEST(SegmentTest, SealingALargeSegmentKeepsOnlyItsLastPieceInMemory) {
+  std::mt19937_64 random(1);
+  Segment tail;
+  for (std::uint32_t index = 0; index < 600'000; ++index) {
+    tail.readings.insert(
+        {.time = index + 1,
+         .value = Value::from_number(static_cast<double>(random()))});
+  }
+  constexpr Time kSealTime = 599'000;
+  const std::string expected = encode_segment(tail, kSealTime);
+  MemoryStorage storage;
+  SegmentStore segments(storage);
+
+  SegmentSealer sealer(tail, kSealTime);
+  while (sealer.seal_part(tail, &storage)) {
+  }
+  SegmentSealer::Result result = sealer.finish_sealing(tail);
+  EXPECT_GT(expected.size(), 3 << 20);
+  EXPECT_LT(result.encoded.size(), 3 << 19);
+  segments.store_span({0, 0}, 1, std::move(result.encoded),
+                      std::move(result.prefix));
+
+  EXPECT_TRUE(segments.read_encoded_segment({0, 1}) == expected);
+  storage.sync_writes();
+  EXPECT_TRUE(segments.read_encoded_segment({0, 1}) == expected);
 }
 
 TEST(SegmentTest, FindsReadingsInEveryPart) {

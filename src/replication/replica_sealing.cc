@@ -82,7 +82,9 @@ bool ReplicaStore::advance_sealing(LpIndex lp, const pb::CommitPoint& commit) {
               : kDefaultCompressionLevel,
           find_first_span(replica));
     }
-    if (!replica.sealer->seal_part(replica.tail)) store_first_segment(replica);
+    if (!replica.sealer->seal_part(replica.tail,
+                                   tail_memory_.find_spill_storage()))
+      store_first_segment(replica);
     return true;
   }
   if (has_sealing_step(lp, commit)) log_tail(lp);
@@ -126,14 +128,16 @@ void ReplicaStore::store_first_segment(Replica& replica) {
   Segment& tail = replica.tail;
   const std::size_t initial_count = tail.readings.size();
   const pb::Span* const span = find_first_span(replica);
-  auto [encoded, erased_chunks] = replica.sealer->finish_sealing(tail, span);
+  auto [prefix, encoded, erased_chunks] =
+      replica.sealer->finish_sealing(tail, span);
   const SegmentId first = replica.id;
   if (span != nullptr) {
     replica.id = context_.get_layout().find_segment(first.lp, span->end_time());
     replica.sealed_reading_count += span->ByteSizeLong() / kSpanBytesPerReading;
     replica.spans.erase(replica.spans.begin());
   }
-  segments_.store_span(first, replica.id.index, std::move(encoded));
+  segments_.store_span(first, replica.id.index, std::move(encoded),
+                       std::move(prefix));
   free_in_steps(std::move(erased_chunks), context_.tasks);
   replica.sealer.reset();
   ++replica.id.index;

@@ -170,7 +170,14 @@ absl::Status DiskStorage::write_segments(
       if (!key.starts_with(kSegmentPrefix)) continue;
       if (type == WriteBatch::Operation::Type::kPut) {
         const std::uint64_t index = decode_key(key, 1);
-        puts[{decode_key(key), index / kSegmentsPerFile}][index] = *argument;
+        const auto prefix = batch.spilled_prefixes.find(key);
+        if (prefix == batch.spilled_prefixes.end()) {
+          puts[{decode_key(key), index / kSegmentsPerFile}][index] = *argument;
+          continue;
+        }
+        TWINWARP_RETURN_IF_ERROR(write_puts());
+        TWINWARP_RETURN_IF_ERROR(segments_.write_segments(
+            decode_key(key), {{index, *argument}}, prefix->second));
         continue;
       }
       TWINWARP_CHECK(type == WriteBatch::Operation::Type::kEraseRange);

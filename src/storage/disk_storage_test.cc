@@ -51,6 +51,47 @@ TEST_F(DiskStorageTest, SpilledBytesKeepTheirFilesOnlyWhileInUse) {
   EXPECT_FALSE(storage->get_failure().ok());
 }
 
+TEST_F(DiskStorageTest, SegmentWithASpilledPrefixIsWrittenAndVerifiedInPieces) {
+  ASSERT_TRUE(reopen_storage().ok());
+  const std::string key = get_segment_key(1, 7);
+  WriteBatch batch;
+  std::string expected;
+  for (const char letter : {'a', 'b', 'c'}) {
+    const std::string piece(1'100'001, letter);
+    expected += piece;
+    if (!batch.spilled_prefixes[key].emplace_back(storage->spill_bytes(piece)))
+      GTEST_SKIP() << "the file system lacks O_TMPFILE";
+  }
+  expected += "rest";
+  batch.put(get_segment_key(1, 6), "link");
+  batch.put(key, "rest");
+  batch.put(get_segment_key(1, 8), "next");
+  const auto list_unreadable_indexes = [this] {
+    std::optional<VerifyResult> result;
+    storage->verify_segments(
+        {.lp = 1, .indexes = {6, 7, 8}},
+        [&](VerifyResult verified) { result = std::move(verified); });
+    EXPECT_TRUE(run_until([&] { return result.has_value(); }));
+    return result.value().unreadable_indexes;
+  };
+  const fs::path file = directory / "segments/1/0";
+
+  ASSERT_TRUE(write_and_wait(batch));
+  EXPECT_TRUE(storage->read(key) == expected);
+  EXPECT_THAT(list_unreadable_indexes(), testing::IsEmpty());
+  const std::uintmax_t file_size = fs::file_size(file);
+  ASSERT_TRUE(write_and_wait(batch));
+  EXPECT_EQ(fs::file_size(file), file_size);
+
+  flip_bit(file, file_size - 1000);
+  EXPECT_THAT(list_unreadable_indexes(), testing::ElementsAre(7));
+  ASSERT_TRUE(write_and_wait(std::move(batch)));
+  ASSERT_TRUE(reopen_storage().ok());
+  EXPECT_TRUE(storage->read(key) == expected);
+  EXPECT_EQ(storage->read(get_segment_key(1, 6)), "link");
+  EXPECT_EQ(storage->read(get_segment_key(1, 8)), "next");
+}
+
 TEST_F(DiskStorageTest, MatchesAnOrderedMapAcrossRestarts) {
   std::mt19937 random(1);
   const auto draw_key = [&] {

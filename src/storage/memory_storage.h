@@ -57,7 +57,10 @@ class MemoryStorage : public Storage {
   void apply_batch(const WriteBatch& batch) {
     for (const auto& [type, key, argument] : batch.operations) {
       if (type == WriteBatch::Operation::Type::kPut) {
-        entries[key] = *argument;
+        const auto prefix = batch.spilled_prefixes.find(key);
+        entries[key] = prefix == batch.spilled_prefixes.end()
+                           ? *argument
+                           : join_segment(prefix->second, *argument);
       } else if (type == WriteBatch::Operation::Type::kErase) {
         entries.erase(key);
       } else {

@@ -9,6 +9,8 @@
 #include <limits>
 #include <utility>
 
+#include "base/check.h"
+
 namespace twinwarp {
 namespace {
 
@@ -43,7 +45,9 @@ absl::Status SegmentDirectory::write_segment(std::string_view key,
 }
 
 absl::Status SegmentDirectory::write_segments(std::uint64_t lp,
-                                              SegmentViews segments) {
+                                              SegmentViews segments,
+                                              const SpilledPrefix& prefix) {
+  TWINWARP_CHECK(prefix.empty() || segments.size() == 1);
   const std::uint64_t index = segments.begin()->first;
   const fs::path path = get_file_path(lp, index);
   const std::lock_guard lock(mutex_);
@@ -66,11 +70,15 @@ absl::Status SegmentDirectory::write_segments(std::uint64_t lp,
     TWINWARP_ASSIGN_OR_RETURN(
         const SegmentFile on_device,
         open_segment_file(lp, index, BlockReader::Source::kDevice));
-    std::erase_if(segments, [&](const auto& entry) {
-      return on_device.read_segment(entry.first) == entry.second;
-    });
+    for (const auto& [stored_index, segment] : SegmentViews(segments)) {
+      TWINWARP_ASSIGN_OR_RETURN(
+          const bool is_stored,
+          on_device.has_equal_segment(stored_index, prefix, segment));
+      if (is_stored) segments.erase(stored_index);
+    }
   }
-  return segments.empty() ? absl::OkStatus() : file.append_segments(segments);
+  return segments.empty() ? absl::OkStatus()
+                          : file.append_segments(segments, prefix);
 }
 
 absl::Status SegmentDirectory::sync_segments() {
@@ -191,9 +199,9 @@ absl::StatusOr<VerifyResult> SegmentDirectory::verify_segments(
   for (const std::uint64_t index : request.indexes) {
     bool is_readable = file.has_segment(index);
     if (request.reads_contents) {
-      const std::optional<std::string> segment = file.read_segment(index);
-      is_readable = segment.has_value();
-      result.read_bytes += segment ? segment->size() : 0;
+      const std::optional<SegmentDigest> digest = file.verify_segment(index);
+      is_readable = digest.has_value();
+      result.read_bytes += digest ? digest->size : 0;
     }
     if (!is_readable) result.unreadable_indexes.push_back(index);
   }

@@ -21,9 +21,11 @@ class SegmentDirectory {
   explicit SegmentDirectory(std::filesystem::path root)
       : root_(std::move(root)) {}
 
-  // Only one thread may call these four. Keys are segment keys.
+  // Only one thread may call these four. Keys are segment keys. A `prefix`
+  // requires a single segment.
   absl::Status write_segment(std::string_view key, std::string_view segment);
-  absl::Status write_segments(std::uint64_t lp, SegmentViews segments);
+  absl::Status write_segments(std::uint64_t lp, SegmentViews segments,
+                              const SpilledPrefix& prefix = {});
   absl::Status erase_segments(std::string_view begin, std::string_view end);
   // Makes the earlier write_segment calls durable.
   absl::Status sync_segments();

@@ -20,6 +20,33 @@ struct RecordHeader {
   boost::endian::little_uint64_t checksum;
 };
 
+// Computes hash_bytes of a sequence of pieces.
+class DigestBuilder {
+ public:
+  explicit DigestBuilder(std::uint64_t seed) {
+    XXH3_64bits_reset_withSeed(&state_, seed);
+  }
+  void add_piece(std::string_view bytes) {
+    XXH3_64bits_update(&state_, bytes.data(), bytes.size());
+    size_ += bytes.size();
+  }
+  SegmentDigest get_digest() const {
+    return {size_, XXH3_64bits_digest(&state_)};
+  }
+
+ private:
+  XXH3_state_t state_{};
+  std::uint64_t size_ = 0;
+};
+
+// The whole header is compared, because rebuild_table depends on it.
+bool is_valid_header(const RecordHeader& header, std::uint64_t index,
+                     SegmentDigest digest) {
+  return view_bytes(header.magic) == kMagic && header.index == index &&
+         header.segment_size == digest.size &&
+         header.checksum == digest.checksum;
+}
+
 }  // namespace
 
 absl::StatusOr<SegmentFile> SegmentFile::open(std::filesystem::path path,
@@ -41,13 +68,24 @@ SegmentFile::SegmentFile(std::filesystem::path path, std::uint64_t lp,
       reader_(std::move(reader)) {}
 
 // The seed exposes a block or a file that was written to the wrong address.
-std::uint64_t SegmentFile::compute_checksum(std::uint64_t index,
-                                            std::string_view bytes) const {
-  return hash_bytes(bytes, (lp_ << 40) + index);
+std::uint64_t SegmentFile::get_seed(std::uint64_t index) const {
+  return (lp_ << 40) + index;
+}
+
+absl::StatusOr<SegmentDigest> SegmentFile::compute_digest(
+    std::uint64_t index, const SpilledPrefix& prefix,
+    std::string_view rest) const {
+  DigestBuilder builder(get_seed(index));
+  for (const auto& piece : prefix) {
+    TWINWARP_ASSIGN_OR_RETURN(const std::string bytes, piece->try_read_bytes());
+    builder.add_piece(bytes);
+  }
+  builder.add_piece(rest);
+  return builder.get_digest();
 }
 
 std::uint64_t SegmentFile::compute_table_checksum() const {
-  return compute_checksum(first_index_, view_bytes(table_.slots));
+  return hash_bytes(view_bytes(table_.slots), get_seed(first_index_));
 }
 
 absl::Status SegmentFile::read_table() {
@@ -78,7 +116,8 @@ void SegmentFile::rebuild_table() {
       const Slot slot = {begin + position,
                          sizeof(header) + header.segment_size};
       if (header.index - first_index_ < kSegmentsPerFile &&
-          header.segment_size < file_size_ && read_record(header.index, slot)) {
+          header.segment_size < file_size_ &&
+          verify_record(header.index, slot)) {
         get_slot(header.index) = slot;
       }
     }
@@ -96,18 +135,22 @@ std::string SegmentFile::read_slot(Slot slot) const {
   return buffer_.substr(slot.offset - buffer_offset_, slot.size);
 }
 
-std::optional<std::string> SegmentFile::read_record(std::uint64_t index,
-                                                    Slot slot) const {
-  std::string bytes = read_slot(slot);
+std::optional<SegmentDigest> SegmentFile::verify_record(std::uint64_t index,
+                                                        Slot slot) const {
+  const std::string bytes =
+      read_slot({slot.offset, std::min<std::uint64_t>(slot.size, kScanSize)});
   const auto header = load_structure<RecordHeader>(bytes);
-  bytes.erase(0, sizeof(header));
-  // The whole header is compared, because rebuild_table depends on it.
-  if (view_bytes(header.magic) != kMagic || header.index != index ||
-      header.segment_size != bytes.size() ||
-      header.checksum != compute_checksum(index, bytes)) {
-    return std::nullopt;
+  DigestBuilder builder(get_seed(index));
+  builder.add_piece(std::string_view(bytes).substr(sizeof(header)));
+  for (std::uint64_t offset = kScanSize; offset < slot.size;
+       offset += kScanSize) {
+    builder.add_piece(reader_.read_range(
+        slot.offset + offset,
+        std::min<std::uint64_t>(slot.size - offset, kScanSize)));
   }
-  return bytes;
+  const SegmentDigest digest = builder.get_digest();
+  if (!is_valid_header(header, index, digest)) return std::nullopt;
+  return digest;
 }
 
 bool SegmentFile::is_empty() const {
@@ -118,25 +161,59 @@ bool SegmentFile::is_empty() const {
 std::optional<std::string> SegmentFile::read_segment(
     std::uint64_t index) const {
   if (!has_segment(index)) return std::nullopt;
-  return read_record(index, get_slot(index));
+  std::string bytes = read_slot(get_slot(index));
+  const auto header = load_structure<RecordHeader>(bytes);
+  bytes.erase(0, sizeof(header));
+  if (!is_valid_header(header, index,
+                       {bytes.size(), hash_bytes(bytes, get_seed(index))})) {
+    return std::nullopt;
+  }
+  return bytes;
 }
 
-absl::Status SegmentFile::append_segments(const SegmentViews& segments) {
+std::optional<SegmentDigest> SegmentFile::verify_segment(
+    std::uint64_t index) const {
+  if (!has_segment(index)) return std::nullopt;
+  return verify_record(index, get_slot(index));
+}
+
+absl::StatusOr<bool> SegmentFile::has_equal_segment(
+    std::uint64_t index, const SpilledPrefix& prefix,
+    std::string_view rest) const {
+  TWINWARP_ASSIGN_OR_RETURN(const SegmentDigest digest,
+                            compute_digest(index, prefix, rest));
+  return verify_segment(index) == digest;
+}
+
+absl::Status SegmentFile::append_segments(const SegmentViews& segments,
+                                          const SpilledPrefix& prefix) {
   std::string records;
+  std::map<std::uint64_t, std::uint64_t> sizes;
   for (const auto& [index, segment] : segments) {
+    const bool is_last = index == segments.rbegin()->first;
+    TWINWARP_ASSIGN_OR_RETURN(
+        const SegmentDigest digest,
+        compute_digest(index, is_last ? prefix : SpilledPrefix(), segment));
     const RecordHeader header = {
         load_structure<decltype(RecordHeader::magic)>(kMagic), index,
-        segment.size(), compute_checksum(index, segment)};
+        digest.size, digest.checksum};
     records.append(view_bytes(header));
+    sizes[index] = digest.size;
     // A segment that is too large to copy is alone or last.
-    if (index != segments.rbegin()->first) records.append(segment);
+    if (!is_last) records.append(segment);
   }
   TWINWARP_ASSIGN_OR_RETURN(const FileDescriptor file,
                             open_file(path_, O_WRONLY | O_CREAT));
-  const auto write_records = [&](std::uint64_t offset) {
+  const auto write_records = [&](std::uint64_t offset) -> absl::Status {
     TWINWARP_RETURN_IF_ERROR(write_range(file, path_, offset, records));
-    return write_in_pieces(file, path_, offset + records.size(),
-                           segments.rbegin()->second);
+    offset += records.size();
+    for (const auto& piece : prefix) {
+      TWINWARP_ASSIGN_OR_RETURN(const std::string bytes,
+                                piece->try_read_bytes());
+      TWINWARP_RETURN_IF_ERROR(write_in_pieces(file, path_, offset, bytes));
+      offset += bytes.size();
+    }
+    return write_in_pieces(file, path_, offset, segments.rbegin()->second);
   };
   std::uint64_t offset = std::max(kBlockSize, file_size_);
   if (!write_records(offset).ok()) {
@@ -144,8 +221,8 @@ absl::Status SegmentFile::append_segments(const SegmentViews& segments) {
     offset = round_up_to_block(offset);
     TWINWARP_RETURN_IF_ERROR(write_records(offset));
   }
-  for (const auto& [index, segment] : segments) {
-    get_slot(index) = {offset, sizeof(RecordHeader) + segment.size()};
+  for (const auto& [index, size] : sizes) {
+    get_slot(index) = {offset, sizeof(RecordHeader) + size};
     offset += get_slot(index).size;
   }
   return write_table();

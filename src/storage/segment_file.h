@@ -10,12 +10,20 @@
 #include <string_view>
 
 #include "storage/file_io.h"
+#include "storage/storage.h"
 #include "storage/storage_key.h"
 
 namespace twinwarp {
 
 // Encoded segments of one file, by index.
 using SegmentViews = std::map<std::uint64_t, std::string_view>;
+
+struct SegmentDigest {
+  bool operator==(const SegmentDigest&) const = default;
+
+  std::uint64_t size = 0;
+  std::uint64_t checksum = 0;
+};
 
 // Up to kSegmentsPerFile consecutive segments of one LP: a table of their
 // positions, and self-describing records from which a damaged table is rebuilt.
@@ -38,8 +46,16 @@ class SegmentFile {
   }
   // Returns nothing if the segment is absent or damaged.
   std::optional<std::string> read_segment(std::uint64_t index) const;
+  // The same, but it reads in pieces and keeps none.
+  std::optional<SegmentDigest> verify_segment(std::uint64_t index) const;
+  // Whether the segment is intact, and consists of `prefix` and `rest`.
+  absl::StatusOr<bool> has_equal_segment(std::uint64_t index,
+                                         const SpilledPrefix& prefix,
+                                         std::string_view rest) const;
 
-  absl::Status append_segments(const SegmentViews& segments);
+  // `prefix` belongs to the last segment.
+  absl::Status append_segments(const SegmentViews& segments,
+                               const SpilledPrefix& prefix);
   // Unlists [begin, end) and frees the blocks before the first listed record.
   absl::Status erase_segments(std::uint64_t begin, std::uint64_t end);
   // Writes an invalid table if the rebuild has met a read error, so that it is
@@ -66,10 +82,13 @@ class SegmentFile {
   Slot& get_slot(std::uint64_t index) {
     return table_.slots[index % kSegmentsPerFile];
   }
-  std::uint64_t compute_checksum(std::uint64_t index,
-                                 std::string_view bytes) const;
+  std::uint64_t get_seed(std::uint64_t index) const;
+  absl::StatusOr<SegmentDigest> compute_digest(std::uint64_t index,
+                                               const SpilledPrefix& prefix,
+                                               std::string_view rest) const;
   std::uint64_t compute_table_checksum() const;
-  std::optional<std::string> read_record(std::uint64_t index, Slot slot) const;
+  std::optional<SegmentDigest> verify_record(std::uint64_t index,
+                                             Slot slot) const;
   std::string read_slot(Slot slot) const;
   absl::Status read_table();
   void rebuild_table();

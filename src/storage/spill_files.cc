@@ -27,12 +27,18 @@ class SpillFiles::Range : public SpilledBytes {
         checksum_(hash_bytes(bytes)) {}
 
   std::string read_bytes() const override {
+    absl::StatusOr<std::string> bytes = try_read_bytes();
+    if (!bytes.ok()) owner_.fail_read_(bytes.status());
+    return *std::move(bytes);
+  }
+
+  absl::StatusOr<std::string> try_read_bytes() const override {
     std::string bytes(size_, '\0');
     if (pread(file_->get(), bytes.data(), size_, offset_) < 0 ||
         hash_bytes(bytes) != checksum_) {
-      owner_.fail_read_(absl::UnavailableError(
+      return absl::UnavailableError(
           fmt::format("a temporary file in {} is unreadable at offset={}",
-                      owner_.directory_.string(), offset_)));
+                      owner_.directory_.string(), offset_));
     }
     return bytes;
   }

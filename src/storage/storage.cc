@@ -6,6 +6,13 @@
 
 namespace twinwarp {
 
+std::string join_segment(const SpilledPrefix& prefix, std::string_view rest) {
+  std::string segment;
+  for (const auto& piece : prefix) segment += piece->read_bytes();
+  segment += rest;
+  return segment;
+}
+
 bool WriteBatch::changes_segments() const {
   return std::ranges::any_of(operations, [](const Operation& operation) {
     return operation.key.starts_with(kSegmentPrefix);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stdexcept>
@@ -11,8 +12,28 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "absl/status/statusor.h"
 
 namespace twinwarp {
+
+// Bytes that were moved out of memory, until this object is destroyed.
+class SpilledBytes {
+ public:
+  virtual ~SpilledBytes() = default;
+
+  // Fails like Storage::read. Both require that the Storage still exists.
+  virtual std::string read_bytes() const = 0;
+  // Returns the error instead, so any thread may call it.
+  virtual absl::StatusOr<std::string> try_read_bytes() const {
+    return read_bytes();
+  }
+};
+
+// The beginning of a segment that is too large to hold in memory.
+using SpilledPrefix = std::vector<std::shared_ptr<const SpilledBytes>>;
+
+// Returns the whole segment. Fails like Storage::read.
+std::string join_segment(const SpilledPrefix& prefix, std::string_view rest);
 
 // Operations that take effect atomically and in order.
 struct WriteBatch {
@@ -47,6 +68,9 @@ struct WriteBatch {
   }
 
   std::vector<Operation> operations;
+  // By the key of a segment that the batch puts: the bytes before the argument.
+  // They must be from spill_bytes of the same Storage.
+  std::map<std::string, SpilledPrefix> spilled_prefixes;
   // For a batch on the commit path that depends on no unsynced segment. It may
   // become durable before earlier batches that change segments or are empty.
   bool may_overtake_segments = false;
@@ -69,15 +93,6 @@ struct VerifyRequest {
 struct VerifyResult {
   std::vector<std::uint64_t> unreadable_indexes;
   std::uint64_t read_bytes = 0;
-};
-
-// Bytes that were moved out of memory, until this object is destroyed.
-class SpilledBytes {
- public:
-  virtual ~SpilledBytes() = default;
-
-  // Fails like Storage::read. Requires: the Storage still exists.
-  virtual std::string read_bytes() const = 0;
 };
 
 // A node's ordered key-value store. All calls and callbacks are on the protocol

@@ -43,7 +43,7 @@ MUTATIONS = [
     Mutation(
         "skip_fsync_of_sealed_segments",
         "history/segment_store.cc",
-        "batch.put(get_segment_key(id), unsynced_[id]);",
+        "batch.put(get_segment_key(id), unsynced_[id].rest);",
         "if (!MUTANT || on_durable) ORIGINAL",
     ),
     Mutation(
