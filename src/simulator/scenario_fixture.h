@@ -125,7 +125,7 @@ class ScenarioFixture : public testing::Test {
 
   NodeIndex find_scheduler_node() {
     return find_scheduler(cluster_.find_newest_configuration(),
-                          cluster_.get_node_count());
+                          get_voter_count(cluster_.get_node_count()));
   }
 
   void kill_scheduler() {
