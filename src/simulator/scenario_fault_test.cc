@@ -120,6 +120,32 @@ TEST_F(ScenarioFaultTest, CancellingAfterAFailoverKeepsTheReportedResult) {
   EXPECT_GE(count_replications(record), reported_count);
 }
 
+TEST_F(ScenarioFaultTest, ScenarioWithSavedReplicationsFinishesAfterAnUpgrade) {
+  constexpr int kReplicationCount = 60;
+  const pb::ScenarioRequest request = create_paired_request(kReplicationCount);
+  const pb::ScenarioRecord expected = run_scenario(request);
+  set_task_intervals(100 * kMillisecond);
+  pb::ScenarioRequest repeated = request;
+  repeated.set_engine(pb::ScenarioRequest::SEQUENTIAL);
+  const std::string id = submit_scenario(repeated);
+  ASSERT_LT(
+      count_replications(wait_for_record(
+          id,
+          [](const auto& record) { return count_replications(record) >= 10; })),
+      kReplicationCount);
+
+  cluster_.install_next_version();
+  for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node)
+    cluster_.get_machine(node).begin_outage(Machine::StopMode::kPowerLoss);
+  for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node)
+    cluster_.get_machine(node).end_outage();
+  set_task_intervals(0);
+
+  EXPECT_TRUE(wait_until_done(id).result() == expected.result());
+  EXPECT_EQ(
+      cluster_.get_machine(0).get_service()->get_genesis().switches_size(), 1);
+}
+
 TEST_F(ScenarioFaultTest, OnlyTheScenarioThatKeepsLosingSchedulersFails) {
   set_task_intervals(10 * kSecond);
   const std::string first_id = submit_scenario(create_paired_request(1));

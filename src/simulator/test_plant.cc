@@ -117,6 +117,20 @@ std::vector<PartitionedModel> create_revisions(const nlohmann::json& file,
   return revisions;
 }
 
+// Only this release's handler exists, so the later versions have the same one.
+// They take what-ifs and their saved replications across a version switch.
+std::vector<PartitionedModel> create_upgrades(PartitionedModel model) {
+  constexpr std::size_t kUpgradeCount = 3;
+  model.migrate_to_next_version = [](ModelVersion, Snapshot&) {};
+  std::vector<PartitionedModel> upgrades;
+  while (upgrades.size() < kUpgradeCount) {
+    ++model.version;
+    model.plant_versions.push_back(model.plant_versions.back());
+    upgrades.push_back(model);
+  }
+  return upgrades;
+}
+
 Value draw_sensor_value(plant::SensorKind kind, Random& random) {
   if (random.draw_one_in(20)) return Value::from_bad_quality();
   switch (kind) {
@@ -154,8 +168,11 @@ TestModel create_plant_model(LpIndex lp_count, Random& random,
                            .seed = random.draw_bits()};
   TestModel model{.name = "plant",
                   .partitioned = load_live_plant(source).value()};
-  if (has_revisions)
+  if (has_revisions) {
     model.revisions = create_revisions(file, source, model.partitioned);
+  } else {
+    model.upgrades = create_upgrades(model.partitioned);
+  }
   const auto definition =
       model.get_last_revision().get_plant().share_definition();
   for (SensorIndex sensor = 0; sensor < definition->sensors.size(); ++sensor) {
