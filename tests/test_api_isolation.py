@@ -15,7 +15,7 @@ from local_cluster import parse_time, wait_until
 from test_api_limits import (
     MAX_CONNECTION_COUNT,
     MEBIBYTE,
-    get_peak_memory_bytes,
+    check_peak_memory,
     open_connection,
 )
 
@@ -114,7 +114,7 @@ def test_line_with_many_fields_takes_bounded_memory(node, field_count, status):
         headers={"Content-Encoding": "gzip"},
     )
     assert response.status == status
-    assert get_peak_memory_bytes(node) < 256 * MEBIBYTE
+    check_peak_memory(node, 256 * MEBIBYTE)
 
 
 @pytest.mark.parametrize(
@@ -129,7 +129,7 @@ def test_line_with_many_fields_takes_bounded_memory(node, field_count, status):
 def test_plant_with_many_errors_takes_bounded_memory(node, template):
     body = template % b",".join([b"{}"] * 1_000_000)
     response = node.send_until_decided("POST", "/v1/plant", body)
-    assert get_peak_memory_bytes(node) < 256 * MEBIBYTE
+    check_peak_memory(node, 256 * MEBIBYTE)
     check_error(response, 400, "invalid", "at least 980 more errors")
 
 
@@ -147,7 +147,7 @@ def test_history_of_large_states_is_truncated_by_size(start_cluster):
     cluster.wait_for_commit(end_time)
     path = f"/v1/objects/store/history?to={end_time}&from="
     first = cluster.get_json(path + str(end_time - 5 * 3600 * SECOND))
-    assert get_peak_memory_bytes(cluster) < 256 * MEBIBYTE
+    check_peak_memory(cluster, 256 * MEBIBYTE)
     assert first["truncated"]
     second = cluster.get_json(f"{path}{first['to']}&limit=1")
     assert second["states"][0]["state"] == first["states"][-1]["state"]
@@ -212,4 +212,4 @@ def test_large_bodies_with_a_malformed_number_take_bounded_memory(node):
 
     with concurrent.futures.ThreadPoolExecutor(2) as pool:
         assert list(pool.map(post_body, range(2))) == [400, 400]
-    assert get_peak_memory_bytes(node) < 256 * MEBIBYTE
+    check_peak_memory(node, 256 * MEBIBYTE)

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import os
 import re
 import resource
 import socket
@@ -30,6 +31,12 @@ def node(start_module_cluster):
 def get_peak_memory_bytes(cluster):
     status = Path(f"/proc/{cluster.nodes[0]['process_group']}/status").read_text()
     return 1024 * int(re.search(r"VmHWM:\s*(\d+)", status)[1])
+
+
+def check_peak_memory(cluster, limit_bytes):
+    """A sanitizer's own memory exceeds any limit, so it has none."""
+    if "TWINWARP_IS_SANITIZED" not in os.environ:
+        assert get_peak_memory_bytes(cluster) < limit_bytes
 
 
 def open_connection(cluster):

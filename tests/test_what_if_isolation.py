@@ -11,6 +11,7 @@ import pytest
 
 from api_contract import SECOND, ApiClient
 from local_cluster import parse_time, wait_until
+from test_api_limits import MEBIBYTE, check_peak_memory, get_peak_memory_bytes
 from what_if_support import run_scenario, submit_scenario, wait_for_scenario
 
 CAR_PLANT = Path(__file__).parents[1] / "examples" / "car-plant.json"
@@ -257,16 +258,11 @@ def test_changeovers_of_an_edited_plant_take_little_memory(start_api):
         entry["changeover"] = {"by": "variant", "time": "1s"}
     for entry in plant["objects"]:
         entry["area"] = "line-0"
-    status_path = Path(f"/proc/{api.cluster.nodes[0]['process_group']}/status")
-
-    def read_peak_mib():
-        return int(status_path.read_text().split("VmHWM:")[1].split()[0]) // 1024
-
-    initial_mib = read_peak_mib()
+    initial_bytes = get_peak_memory_bytes(api.cluster)
     run_scenario(api, horizon="1m", plant=plant)
 
     # A full matrix for each station would take 460 MiB.
-    assert read_peak_mib() - initial_mib < 400
+    check_peak_memory(api.cluster, initial_bytes + 400 * MEBIBYTE)
 
 
 def test_distributed_runs_leave_memory_for_the_forecast(start_cluster):

@@ -21,8 +21,6 @@ constexpr Duration kMaxHistoryLength = 8 * kHour;
 constexpr std::uint64_t kDefaultChangeCount = 1000;
 constexpr std::uint64_t kMaxChangeCount = 10'000;
 constexpr std::size_t kMaxHistoryBytes = 16 << 20;
-// A smaller history is never refused for its memory.
-constexpr std::size_t kUnreservedHistoryBytes = 64 << 10;
 // The protocol thread copies the result for one segment in one step.
 constexpr std::size_t kMaxSegmentChangeBytes = 1 << 20;
 
@@ -249,12 +247,7 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
   bool reserve_memory(const std::vector<std::string>& segments) {
     std::size_t bytes = states.capacity();
     for (const std::string& segment : segments) bytes += segment.size();
-    reservation.reset();
-    if (bytes <= kUnreservedHistoryBytes) return true;
-    responder.on_result<Quota::Reservation>([this](Quota::Reservation granted) {
-      reservation = std::move(granted);
-    })(context.service.get_query_service().reserve_point_memory(bytes));
-    return reservation != nullptr;
+    return reserve_read_memory(context, responder, bytes, reservation);
   }
 
   // Returns whether a limit has been reached.

@@ -42,16 +42,17 @@ json describe_order(const plant::PlantDefinition& plant,
   return result;
 }
 
-json reduce_orders(const PlantAnswer& answer) {
+HttpResponse render_orders(const PlantAnswer& answer) {
   auto entries = decode_records<SourceOrder>(answer.results);
   std::ranges::sort(entries, {}, [](const SourceOrder& entry) {
     return std::pair(entry.source, entry.order.get_rank());
   });
-  json orders = json::array();
+  JsonListWriter orders;
   for (const SourceOrder& entry : entries) {
-    orders.push_back(describe_order(answer.plant->get_definition(), entry));
+    orders.append_entry(describe_order(answer.plant->get_definition(), entry));
   }
-  return {{"orders", std::move(orders)}};
+  return std::move(orders).create_response("orders",
+                                           describe_consistency(answer));
 }
 
 struct ConvertedOrders {
@@ -103,7 +104,7 @@ absl::Status post_orders(ApiContext& context, HttpRequest& request,
 }  // namespace
 
 void add_order_routes(ApiContext& context) {
-  add_reduction_route(context, "orders", collect_orders, reduce_orders);
+  add_whole_plant_route(context, "orders", collect_orders, render_orders);
   context.router.add_route({.method = "POST",
                             .pattern = "/v1/orders",
                             .role = Role::kIngest,

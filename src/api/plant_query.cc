@@ -19,6 +19,8 @@ constexpr Duration kMaxRetentionMargin = kMinute;
 constexpr Duration kReservationRetryInterval = 200 * kMillisecond;
 // The results of a query take at most about this much memory for each object.
 constexpr std::size_t kResultBytesPerObject = 16;
+// A smaller read is never refused for its memory.
+constexpr std::size_t kUnreservedReadBytes = 64 << 10;
 // The committed answers of earlier model versions take the state 1 ns after a
 // switch for the migrated one.
 constexpr ModelVersion kFirstExactSwitchModelVersion = 4;
@@ -64,6 +66,24 @@ void query_speculative(ApiContext& context,
     return done(absl::UnavailableError("this node has no forecast"));
   }
   context.query_forecast(time, query, std::move(done));
+}
+
+// Results such as orders are not bounded by the number of objects. Replaces the
+// reservation of `answer` with one for its size if that is far larger.
+absl::Status reserve_answer_memory(ApiContext& context, PlantAnswer& answer) {
+  constexpr std::size_t kMinExcessBytes = 256 << 10;
+  // The results, their decoded copy, and the text of the response.
+  constexpr std::size_t kBytesPerResultByte = 4;
+  std::size_t bytes = 0;
+  for (const std::string& result : answer.results) bytes += result.size();
+  if (bytes < kMinExcessBytes + answer.plant->get_definition().objects.size() *
+                                    kResultBytesPerObject)
+    return absl::OkStatus();
+  answer.reservation.reset();
+  TWINWARP_ASSIGN_OR_RETURN(answer.reservation,
+                            context.service.get_query_service().reserve_memory(
+                                bytes * kBytesPerResultByte));
+  return absl::OkStatus();
 }
 
 absl::Status create_unknown_area_error(std::string_view name) {
@@ -221,6 +241,16 @@ void reserve_query_memory(ApiContext& context, std::size_t bytes,
                       std::move(done), timeout - kReservationRetryInterval));
 }
 
+bool reserve_read_memory(ApiContext& context, const Responder& responder,
+                         std::size_t bytes, Quota::Reservation& reservation) {
+  reservation.reset();
+  if (bytes <= kUnreservedReadBytes) return true;
+  responder.on_result<Quota::Reservation>([&](Quota::Reservation granted) {
+    reservation = std::move(granted);
+  })(context.service.get_query_service().reserve_point_memory(bytes));
+  return reservation != nullptr;
+}
+
 void write_query_metrics(ApiContext& context, MetricWriter& writer) {
   QueryService& queries = context.service.get_query_service();
   for (const auto& [name, scheduler] :
@@ -243,9 +273,23 @@ void add_reduction_route(
     const SnapshotFunction& function,
     const std::function<nlohmann::json(const PlantAnswer& answer)>& reduce,
     ReductionParameters parameters, const SnapshotOptions& options) {
+  const auto render = [reduce](const PlantAnswer& answer) {
+    nlohmann::json body = reduce(answer);
+    body.update(describe_consistency(answer));
+    return create_json_response(body);
+  };
+  add_whole_plant_route(context, name, function, render, std::move(parameters),
+                        options);
+}
+
+void add_whole_plant_route(
+    ApiContext& context, const std::string& name,
+    const SnapshotFunction& function,
+    const std::function<HttpResponse(const PlantAnswer& answer)>& render,
+    ReductionParameters parameters, const SnapshotOptions& options) {
   parameters.names.insert(parameters.names.begin(), {"at", "consistency"});
   register_snapshot_function(context, name, function, options);
-  const auto send_answer = [&context, reduce](
+  const auto send_answer = [&context, render](
                                const Responder& responder,
                                std::optional<plant::AreaIndex> area,
                                PlantAnswer answer) {
@@ -255,12 +299,12 @@ void add_reduction_route(
       return responder.send_error(
           create_unknown_area_error(context.get_plant()->areas[*area]));
     }
+    if (const absl::Status status = reserve_answer_memory(context, answer);
+        !status.ok())
+      return responder.send_error(status);
     context.query_worker.respond_from_worker(
-        responder, [answer = std::move(answer), reduce] {
-          nlohmann::json body = reduce(answer);
-          body.update(describe_consistency(answer));
-          return create_json_response(body);
-        });
+        responder,
+        [answer = std::move(answer), render] { return render(answer); });
   };
   context.router.add_route(
       {.method = "GET",

@@ -113,6 +113,11 @@ void reserve_query_memory(ApiContext& context, std::size_t bytes,
                           Callback<Quota::Reservation> done,
                           Duration timeout = 2 * kSecond);
 
+// Replaces `reservation` with one for `bytes` that have been read of one object
+// or of stored what-ifs. Returns false after it has sent a refusal.
+bool reserve_read_memory(ApiContext& context, const Responder& responder,
+                         std::size_t bytes, Quota::Reservation& reservation);
+
 void write_query_metrics(ApiContext& context, MetricWriter& writer);
 
 // The further query parameters of a reduction route.
@@ -124,7 +129,14 @@ struct ReductionParameters {
 };
 
 // Adds GET /v1/NAME, which evaluates `function` on all LPs and answers with
-// describe_consistency and the fields that `reduce` returns on a worker thread.
+// what `render` returns on a worker thread.
+void add_whole_plant_route(
+    ApiContext& context, const std::string& name,
+    const SnapshotFunction& function,
+    const std::function<HttpResponse(const PlantAnswer& answer)>& render,
+    ReductionParameters parameters = {}, const SnapshotOptions& options = {});
+
+// Likewise, with describe_consistency and the fields that `reduce` returns.
 void add_reduction_route(
     ApiContext& context, const std::string& name,
     const SnapshotFunction& function,

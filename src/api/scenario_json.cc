@@ -142,6 +142,25 @@ std::string extract_plant_file(std::string& body) {
   return std::string(text);
 }
 
+// Stops at a syntax error, which parse_plant_file reports.
+std::size_t count_plant_entries(const std::string& file) {
+  const simdjson::padded_string padded(file);
+  simdjson::ondemand::parser parser;
+  auto document = parser.iterate(padded);
+  std::size_t count = 0;
+  for (auto field : document.get_object()) {
+    std::string_view key;
+    if (field.unescaped_key().get(key) != simdjson::SUCCESS) break;
+    if (key != "objects" && key != "sensors") continue;
+    std::size_t entry_count = 0;
+    auto value = field.value();
+    const auto error = value.count_elements().get(entry_count);
+    if (error != simdjson::SUCCESS && error != simdjson::INCORRECT_TYPE) break;
+    count += entry_count;
+  }
+  return count;
+}
+
 absl::StatusOr<PlantEdit> parse_plant_file(const plant::PlantDefinition& plant,
                                            const ModelSource& source,
                                            const std::string& file,
@@ -183,6 +202,8 @@ absl::StatusOr<ScenarioBody> split_scenario_body(std::string body) {
                     kMaxRequestBytes));
   }
   TWINWARP_ASSIGN_OR_RETURN(const json object, parse_json_object(body));
+  if (!parts.plant_file.empty())
+    parts.plant_entry_count = count_plant_entries(parts.plant_file);
   if (const json at = object.value("at", json());
       !at.is_null() && at != "now") {
     TWINWARP_ASSIGN_OR_RETURN(parts.fork_time, parse_json_time(at, "at"));

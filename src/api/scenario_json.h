@@ -17,6 +17,8 @@ struct ScenarioBody {
   std::string request;
   // Empty if there is none.
   std::string plant_file;
+  // The objects and sensors of a plant file that the request contains.
+  std::size_t plant_entry_count = 0;
   // Absent for the commit point.
   std::optional<Time> fork_time;
   // The ID of the scenario whose plant file is to be used, or empty.

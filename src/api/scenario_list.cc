@@ -16,20 +16,22 @@ namespace {
 using nlohmann::json;
 
 constexpr std::uint64_t kDefaultListLength = 50;
-// Also bounds the records that the scheduler reads in one step.
 constexpr std::uint64_t kMaxListLength = 200;
+// Bounds the records that are read before their memory can be reserved.
+constexpr std::uint64_t kMaxPageLength = kDefaultListLength + 1;
 
 // Reads the store one page at a time, until enough scenarios match.
 struct ScenarioSearch : std::enable_shared_from_this<ScenarioSearch> {
-  ScenarioSearch(WorkerPool& pool, ScenarioService& service,
+  ScenarioSearch(ApiContext& api_context, ScenarioService& service,
                  Responder request_responder)
-      : workers(pool),
+      : context(api_context),
         scenarios(service),
         responder(std::move(request_responder)) {}
 
   // One record beyond `limit` tells whether the list is truncated.
   std::uint32_t get_page_length() const {
-    return 1 + (lowercase_text.empty() ? limit : kMaxListLength);
+    return lowercase_text.empty() ? std::min(limit + 1, kMaxPageLength)
+                                  : kMaxPageLength;
   }
 
   void read_page() {
@@ -37,13 +39,24 @@ struct ScenarioSearch : std::enable_shared_from_this<ScenarioSearch> {
         get_page_length(), before_id,
         responder.on_result<pb::ScenarioRecords>([self = shared_from_this()](
                                                      pb::ScenarioRecords page) {
-          self->workers.run_task(
+          if (!self->reserve_memory(page)) return;
+          self->context.scenario_workers.run_task(
               [self, page = std::move(page)] { return self->add_page(page); },
               [self](std::optional<HttpResponse> response) {
                 if (!response) return self->read_page();
                 self->responder.send_response(*std::move(response));
               });
         }));
+  }
+
+  // Replaces the reservation. Returns false after it has sent a refusal.
+  bool reserve_memory(const pb::ScenarioRecords& page) {
+    // The page itself, and its text.
+    constexpr std::size_t kBytesPerPageByte = 3;
+    return reserve_read_memory(
+        context, responder,
+        matches.get_size_bytes() + kBytesPerPageByte * page.ByteSizeLong(),
+        reservation);
   }
 
   bool matches_request(const pb::ScenarioRequest& request,
@@ -65,8 +78,10 @@ struct ScenarioSearch : std::enable_shared_from_this<ScenarioSearch> {
       json text = describe_request_text(record.request());
       if (!matches_request(record.request(), text["title"].get<std::string>()))
         continue;
-      if (matches.size() == limit) return create_response(true);
-      matches.emplace_back(describe_scenario(record))["text"] = std::move(text);
+      if (matches.get_entry_count() == limit) return create_response(true);
+      json description = describe_scenario(record);
+      description["text"] = std::move(text);
+      matches.append_entry(description);
     }
     if (std::cmp_less(page.records_size(), get_page_length())) {
       return create_response(false);
@@ -74,30 +89,31 @@ struct ScenarioSearch : std::enable_shared_from_this<ScenarioSearch> {
     return std::nullopt;
   }
 
-  HttpResponse create_response(bool is_truncated) const {
-    return create_json_response(
-        {{"scenarios", matches}, {"truncated", is_truncated}});
+  HttpResponse create_response(bool is_truncated) {
+    return std::move(matches).create_response("scenarios",
+                                              {{"truncated", is_truncated}});
   }
 
-  WorkerPool& workers;
+  ApiContext& context;
   ScenarioService& scenarios;
   const Responder responder;
   std::uint64_t limit = 0;
   std::string lowercase_text;
   std::string before_id;
-  json matches = json::array();
+  JsonListWriter matches;
+  Quota::Reservation reservation;
 };
 
 }  // namespace
 
-absl::Status send_scenario_list(WorkerPool& workers, ScenarioService& scenarios,
+absl::Status send_scenario_list(ApiContext& context, ScenarioService& scenarios,
                                 const HttpRequest& request,
                                 const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(
       const auto limit,
       parse_integer_parameter(request, "limit", 1, kMaxListLength));
   const auto search =
-      std::make_shared<ScenarioSearch>(workers, scenarios, responder);
+      std::make_shared<ScenarioSearch>(context, scenarios, responder);
   search->limit = limit.value_or(kDefaultListLength);
   search->lowercase_text = absl::AsciiStrToLower(
       std::string(request.find_query("search").value_or("")));

@@ -29,6 +29,9 @@ struct ScenarioApi {
   ScenarioService& scenarios;
   std::shared_ptr<Quota> pending_bytes =
       std::make_shared<Quota>(kMaxBufferedBodyBytes);
+  // For what the edited plants that are being validated add to the live one.
+  std::shared_ptr<Quota> edit_bytes = std::make_shared<Quota>(
+      context.service.get_memory_account().get_budget_bytes() / 2);
 };
 
 pb::ScenarioRead::Detail get_detail(const AreaName& area) {
@@ -65,6 +68,10 @@ Callback<pb::ScenarioRecord> render_record(const ScenarioApi& api,
             !status.ok()) {
           return responder.send_error(status);
         }
+        Quota::Reservation reservation;
+        if (!reserve_read_memory(api.context, responder, record->ByteSizeLong(),
+                                 reservation))
+          return;
         const auto respond = [=](const SharedModel& model) {
           OptionalArea area_index;
           if (area) {
@@ -77,10 +84,11 @@ Callback<pb::ScenarioRecord> render_record(const ScenarioApi& api,
                       quote_text(*area))));
             }
           }
-          api.context.scenario_workers.respond_from_worker(responder, [=] {
-            return render(model->get_plant().get_definition(), *record,
-                          area_index);
-          });
+          api.context.scenario_workers.respond_from_worker(
+              responder, [=, held = reservation] {
+                return render(model->get_plant().get_definition(), *record,
+                              area_index);
+              });
         };
         const TwinService& twin = api.context.service;
         // A scenario may have failed because its edit does not apply.
@@ -127,12 +135,41 @@ void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
                         });
 }
 
+absl::Status create_pending_bytes_error() {
+  return create_overload_error("this node is reading other plant files");
+}
+
+// Reserves the memory in which the edited plant of `body` exceeds `plant`.
+absl::StatusOr<Quota::Reservation> reserve_edit_memory(
+    const ScenarioApi& api, const plant::PlantDefinition& plant,
+    const ScenarioBody& body) {
+  // Measured for an object, as the peak of create_plant_edit.
+  constexpr std::size_t kBytesPerEntry = 2000;
+  const std::size_t added_count =
+      body.plant_entry_count -
+      std::min(body.plant_entry_count,
+               plant.objects.size() + plant.sensors.size());
+  const std::size_t bytes = added_count * kBytesPerEntry;
+  if (bytes > api.edit_bytes->get_limit()) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "plant adds {} objects and sensors, which need {} MiB, and the memory "
+        "budget allows {} MiB; add fewer, or raise the budget",
+        added_count, bytes >> 20, api.edit_bytes->get_limit() >> 20));
+  }
+  if (auto reservation = api.edit_bytes->reserve_amount(bytes))
+    return reservation;
+  return create_pending_bytes_error();
+}
+
 // Parses `body` for the revision of the plant at `fork_time`.
 void parse_scenario(const ScenarioApi& api, const Responder& responder,
                     const std::shared_ptr<const ScenarioBody>& body,
                     Time fork_time) {
   const auto parse_body = [=](const SharedPlantVersion& version,
                               const std::vector<ScheduleOverride>& overrides) {
+    const auto reservation =
+        reserve_edit_memory(api, version->get_definition(), *body);
+    if (!reservation.ok()) return responder.send_error(reservation.status());
     const auto submit =
         responder.on_result<pb::ScenarioRequest>(std::bind_front(
             submit_scenario_request, api, responder, body->request_id));
@@ -143,7 +180,7 @@ void parse_scenario(const ScenarioApi& api, const Responder& responder,
       source.deltas.resize(version->get_definition().revision);
     }
     api.context.scenario_workers.run_task(
-        [=, source = std::move(source)] {
+        [=, source = std::move(source), held = *reservation] {
           return parse_scenario_request(version->get_definition(), source,
                                         fork_time, overrides, *body);
         },
@@ -192,10 +229,6 @@ void read_scenario_plant_file(const ScenarioApi& api, const std::string& id,
       });
 }
 
-absl::Status create_pending_bytes_error() {
-  return create_overload_error("this node is reading other plant files");
-}
-
 absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
                            const Responder& responder) {
   const Quota::Reservation reservation =
@@ -237,8 +270,7 @@ absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
 
 absl::Status list_scenarios(const ScenarioApi& api, HttpRequest& request,
                             const Responder& responder) {
-  return send_scenario_list(api.context.scenario_workers, api.scenarios,
-                            request, responder);
+  return send_scenario_list(api.context, api.scenarios, request, responder);
 }
 
 absl::Status get_scenario(const ScenarioApi& api, HttpRequest& request,

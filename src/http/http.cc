@@ -56,6 +56,21 @@ HttpResponse create_json_response(const nlohmann::json& body, int status) {
   return {.status = status, .body = serialize_json(body) + '\n'};
 }
 
+void JsonListWriter::append_entry(const nlohmann::json& entry) {
+  if (entry_count_++ > 0) text_ += ',';
+  text_ += serialize_json(entry);
+}
+
+HttpResponse JsonListWriter::create_response(const char* name,
+                                             nlohmann::json fields) && {
+  fields[name] = nlohmann::json::array();
+  HttpResponse response = create_json_response(fields);
+  const std::size_t offset = response.body.find("[]") + 1;
+  text_.insert(0, response.body, 0, offset).append(response.body, offset);
+  response.body = std::move(text_);
+  return response;
+}
+
 HttpResponse create_error_response(int status, std::string_view code,
                                    std::string_view message) {
   return create_json_response(

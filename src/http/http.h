@@ -61,6 +61,22 @@ std::string serialize_json(const nlohmann::json& value);
 
 HttpResponse create_json_response(const nlohmann::json& body, int status = 200);
 
+// Collects the entries of a long JSON array as text, which takes a fraction of
+// the memory of their trees.
+class JsonListWriter {
+ public:
+  void append_entry(const nlohmann::json& entry);
+  std::size_t get_entry_count() const { return entry_count_; }
+  std::size_t get_size_bytes() const { return text_.size(); }
+
+  // Returns `fields` with the array as `name`. Requires: `fields` has no "[]".
+  HttpResponse create_response(const char* name, nlohmann::json fields) &&;
+
+ private:
+  std::string text_;
+  std::size_t entry_count_ = 0;
+};
+
 // Returns {"error": {"code", "message"}}.
 HttpResponse create_error_response(int status, std::string_view code,
                                    std::string_view message);

@@ -85,7 +85,7 @@ absl::StatusOr<Quota::Reservation> QueryService::reserve_point_memory(
       return reservation;
   }
   return create_overload_error(fmt::format(
-      "node {} has no memory for a history of {} bytes beside the {} bytes of "
+      "node {} has no memory for a read of {} bytes beside the {} bytes of "
       "those in progress",
       context_.node.get_index(), bytes, used_bytes));
 }

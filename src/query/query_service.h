@@ -41,7 +41,8 @@ class QueryService {
 
   // Reserves memory for the results of queries. Fails with an overload error.
   absl::StatusOr<Quota::Reservation> reserve_memory(std::size_t bytes);
-  // Likewise for a query of one object, from a quota that no other query uses.
+  // Likewise for a read of one object or of stored what-ifs, from a quota that
+  // no other query uses.
   absl::StatusOr<Quota::Reservation> reserve_point_memory(std::size_t bytes);
 
   const ReplicaStore& get_replicas() const { return context_.replicas; }

@@ -17,8 +17,9 @@ namespace {
 
 // Less than the time for which a node keeps an unused baseline.
 constexpr Duration kUnusedEntryRetention = 2 * kMinute;
-// Bounds the memory of the results.
 constexpr std::size_t kMaxUnusedEntryCount = 256;
+// Their results get one in this many bytes of the budget for a result.
+constexpr std::size_t kUnusedResultMemoryDivisor = 4;
 // From the choice of a request's fork time to its submission.
 constexpr Duration kReservationDuration = kSecond;
 constexpr Duration kRecordingStallTimeout = 30 * kSecond;
@@ -153,6 +154,17 @@ void BaselineDirectory::remove_unused_entries() {
     unused_count -= is_removed ? 1 : 0;
     return is_removed;
   });
+  // The latest fork times are the most likely to be shared.
+  std::size_t result_bytes = 0;
+  for (auto item = entries_.rbegin(); item != entries_.rend(); ++item) {
+    if (item->second.use_count() > 1) continue;
+    for (auto& [horizon, result] : item->second->results) {
+      if (result.bytes != nullptr) result_bytes += result.bytes->size();
+      if (result_bytes >
+          context_.get_result_budget_bytes() / kUnusedResultMemoryDivisor)
+        result.bytes.reset();
+    }
+  }
 }
 
 void BaselineDirectory::remove_lost_copies() {

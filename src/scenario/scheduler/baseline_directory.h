@@ -29,6 +29,7 @@ struct BaselineEntry {
   struct Result {
     // See pb::ScenarioRequest::recorded_extension.
     Duration extension = 0;
+    // Null once it has been evicted.
     SharedResult bytes;
   };
 

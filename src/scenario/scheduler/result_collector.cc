@@ -3,6 +3,17 @@
 #include "rpc/message_codec.h"
 
 namespace twinwarp {
+namespace {
+
+std::vector<pb::RunResult> parse_run_results(
+    const ResultCollector::RunResults& results) {
+  std::vector<pb::RunResult> runs;
+  for (const auto& result : results)
+    runs.push_back(parse_message<pb::RunResult>(*result));
+  return runs;
+}
+
+}  // namespace
 
 ResultCollector::Update ResultCollector::add_replications(
     const SharedDefinition& definition, const Replications& replications,
@@ -15,14 +26,12 @@ ResultCollector::Update ResultCollector::add_replications(
   Update update;
   pb::ScenarioExecution& counters = *update.record.mutable_execution();
   for (const auto& [replication, results] : replications) {
-    std::vector<pb::RunResult> runs;
-    for (const auto& result : results) {
-      const pb::RunResult& run =
-          runs.emplace_back(parse_message<pb::RunResult>(*result));
+    const std::vector<pb::RunResult> runs = parse_run_results(results);
+    for (const pb::RunResult& run : runs) {
       add_run_counters(run, run.profile().round_count(), counters);
       update.profiles.push_back(run.profile());
     }
-    add_replication(replication, std::move(runs));
+    add_replication(replication, results, runs);
   }
   (provisional_ ? provisional_ : ordered_)
       ->encode_result(update.record, /*includes_state=*/false);
@@ -37,15 +46,21 @@ ResultCollector::Update ResultCollector::add_replications(
 }
 
 void ResultCollector::add_replication(std::uint32_t replication,
-                                      std::vector<pb::RunResult> runs) {
+                                      const RunResults& results,
+                                      const std::vector<pb::RunResult>& runs) {
   TWINWARP_CHECK(replication >= ordered_count_ &&
                  !early_replications_.contains(replication));
   if (provisional_ == nullptr && replication > ordered_count_)
     provisional_ = std::make_unique<ResultAggregator>(*ordered_);
   if (provisional_ != nullptr) provisional_->add_replication(replication, runs);
-  early_replications_[replication] = std::move(runs);
+  if (replication == ordered_count_) {
+    ordered_->add_replication(ordered_count_++, runs);
+  } else {
+    early_replications_[replication] = results;
+  }
   while (const auto next = early_replications_.extract(ordered_count_))
-    ordered_->add_replication(ordered_count_++, next.mapped());
+    ordered_->add_replication(ordered_count_++,
+                              parse_run_results(next.mapped()));
   if (early_replications_.empty()) provisional_.reset();
 }
 

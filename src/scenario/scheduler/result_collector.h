@@ -29,8 +29,8 @@ void add_run_counters(const auto& source, std::uint64_t round_count,
 class ResultCollector {
  public:
   // The serialized pb::RunResult messages of each replication.
-  using Replications =
-      std::map<std::uint32_t, std::vector<std::shared_ptr<const std::string>>>;
+  using RunResults = std::vector<std::shared_ptr<const std::string>>;
+  using Replications = std::map<std::uint32_t, RunResults>;
 
   struct Update {
     // Has the result, the area series, and the counters of the added runs.
@@ -51,15 +51,17 @@ class ResultCollector {
                           bool saves_progress);
 
  private:
-  void add_replication(std::uint32_t replication,
-                       std::vector<pb::RunResult> runs);
+  // `runs` are the parsed `results`.
+  void add_replication(std::uint32_t replication, const RunResults& results,
+                       const std::vector<pb::RunResult>& runs);
 
   pb::ScenarioRecord initial_record_;
   // Has the first ordered_count_ replications. Null until the first update.
   std::unique_ptr<ResultAggregator> ordered_;
   std::uint32_t ordered_count_;
   std::uint32_t saved_count_;
-  std::map<std::uint32_t, std::vector<pb::RunResult>> early_replications_;
+  // Parsed, they would take several times the memory.
+  Replications early_replications_;
   // Also has early_replications_; null while there are none.
   std::unique_ptr<ResultAggregator> provisional_;
 };

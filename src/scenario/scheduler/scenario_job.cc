@@ -27,8 +27,10 @@ constexpr Duration kRunStartDuration = kSecond;
 // which bounds its share of the control node's CPU time.
 constexpr Duration kAggregationPauseFactor = 8;
 constexpr Duration kMaxAggregationPause = 2 * kSecond;
-// Bounds the results that wait in memory for an earlier replication.
-constexpr std::uint32_t kMaxUnaggregatedRunCount = 128;
+// These bound the results that wait in memory for an earlier replication: to a
+// count, and to one in this many bytes of the budget for a result.
+constexpr std::size_t kMaxUnaggregatedRunCount = 128;
+constexpr std::size_t kUnaggregatedMemoryDivisor = 4;
 constexpr std::size_t kMaxResultFetchCount = 2;
 // For how long a cancelled job fetches and repeats the runs that an earlier
 // scheduler may have reported.
@@ -163,7 +165,17 @@ std::vector<NodeIndex> ScenarioJob::tick() {
 }
 
 bool ScenarioJob::is_in_window(std::uint32_t run_index) const {
-  return run_index < aggregated_run_count_ + kMaxUnaggregatedRunCount;
+  return run_index < aggregated_run_count_ +
+                         std::clamp<std::size_t>(
+                             context_.get_result_budget_bytes() /
+                                 kUnaggregatedMemoryDivisor / max_result_bytes_,
+                             count_runs_per_replication(get_request()),
+                             kMaxUnaggregatedRunCount);
+}
+
+void ScenarioJob::add_result(std::uint32_t run_index, SharedResult result) {
+  max_result_bytes_ = std::max(max_result_bytes_, result->size());
+  results_[run_index] = std::move(result);
 }
 
 bool ScenarioJob::can_start_run() const {
@@ -377,7 +389,7 @@ void ScenarioJob::take_shared_results() {
   std::erase_if(pending_runs_, [&](std::uint32_t run_index) {
     SharedResult result = baseline_plan_.find_result(run_index);
     if (result == nullptr || !is_in_window(run_index)) return false;
-    results_[run_index] = std::move(result);
+    add_result(run_index, std::move(result));
     execution.set_sequential_run_count(execution.sequential_run_count() + 1);
     execution.set_shared_run_count(execution.shared_run_count() + 1);
     return true;
@@ -386,7 +398,8 @@ void ScenarioJob::take_shared_results() {
 
 void ScenarioJob::complete_run(std::uint32_t run_index,
                                std::unique_ptr<RunMonitor> run) {
-  results_[run_index] = std::make_shared<const std::string>(run->take_result());
+  add_result(run_index,
+             std::make_shared<const std::string>(run->take_result()));
   pb::ScenarioExecution& execution = *record_.mutable_execution();
   if (run->get_status().is_differential()) {
     stragglers_.record_duration(run->get_age());
@@ -481,8 +494,12 @@ ResultCollector::Replications ScenarioJob::take_complete_replications() {
 
 void ScenarioJob::submit_aggregation() {
   const Time now = context_.get_monotonic_time();
+  // Only an aggregation advances the window.
+  const bool is_window_exhausted = runs_.empty() && !pending_runs_.empty() &&
+                                   !is_in_window(*pending_runs_.begin());
   if (is_aggregating_ ||
-      (now < next_aggregation_time_ && count_incomplete_runs() > 0)) {
+      (now < next_aggregation_time_ && count_incomplete_runs() > 0 &&
+       !is_window_exhausted)) {
     return;
   }
   ResultCollector::Replications replications = take_complete_replications();

@@ -108,6 +108,7 @@ class ScenarioJob {
   std::string get_result_key(std::uint32_t run_index) const;
   void fetch_cached_results();
   void take_shared_results();
+  void add_result(std::uint32_t run_index, SharedResult result);
   void complete_run(std::uint32_t run_index, std::unique_ptr<RunMonitor> run);
   void retry_run(std::uint32_t run_index, const pb::RunFailure& failure);
   ResultCollector::Replications take_complete_replications();
@@ -155,6 +156,8 @@ class ScenarioJob {
   std::map<std::uint32_t, std::size_t> raised_worker_counts_;
   Time retry_time_ = 0;
   Duration stall_timeout_;
+  // Of the largest result of a run so far.
+  std::size_t max_result_bytes_ = 1;
   // The collector has the runs before this index, and early_replications_.
   std::uint32_t aggregated_run_count_ = 0;
   std::set<std::uint32_t> early_replications_;
