@@ -320,6 +320,37 @@ def test_rejects_failed_audit_step(tmp_path, name, note, check):
     assert list_failed_checks(tmp_path, run, history) == {check}
 
 
+@pytest.mark.parametrize(
+    "is_stored, is_shown", [(True, True), (True, False), (False, True)]
+)
+def test_compares_bad_quality_with_history(tmp_path, is_stored, is_shown):
+    run, history = create_valid_run()
+    del run["feed"]
+    if is_stored:
+        history.insert(1, create_reading(12, None, 0))
+        run["verify"].response["reading_count"] = len(history)
+    for name in ("object", "same_node", "other_node") if is_shown else ():
+        run[name].response["state"]["sensors"]["s"]["bad_quality_at"] = format_time(12)
+    expected = set() if is_stored == is_shown else {"P3 last readings"}
+    assert list_failed_checks(tmp_path, run, history) == expected
+
+
+def test_rejects_lost_bad_quality(tmp_path):
+    run, history = create_valid_run()
+    run["bad"] = create_write(18, create_reading(18, None), "accepted")
+    assert list_failed_checks(tmp_path, run, history) == {"P2 outcomes"}
+
+
+@pytest.mark.parametrize("retention, checks", [(60, set()), (59, {"P2 settings"})])
+def test_rejects_undone_settings_change(tmp_path, retention, checks):
+    run, history = create_valid_run()
+    request = {"retention": "60s"}
+    run["change"] = create_exchange(21, "/v1/settings", {}, request=request)
+    run["change"].method = "PATCH"
+    run["status23"].response["retention"] = f"{retention}s"
+    assert list_failed_checks(tmp_path, run, history) == checks
+
+
 def test_rejects_export_that_differs_from_verify(tmp_path):
     run, history = create_valid_run()
     assert list_failed_checks(tmp_path, run, history[:-1]) == {"P3 replay"}

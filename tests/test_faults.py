@@ -5,21 +5,23 @@ import subprocess
 import sys
 
 from checker.workload import ACTIVITIES
-from harness.faults import DEVICE_FAULTS, PROCESS_FAULTS
+from harness.faults import DEVICE_FAULTS, LANE_FAULTS, PROCESS_FAULTS
 from harness.markers import requires_virtual_devices
 from local_cluster import REPOSITORY
 
 
-def run_checker(directory, faults, *options):
-    command = [sys.executable, "-m", "checker", "--output", str(directory), *options]
-    command += ["--duration=0", "--rate=300", "--ignore-lag", "--faults", *faults]
+def run_checker(directory, faults, *options, checks_lag=False):
+    command = [sys.executable, "-m", "checker", "--output", str(directory)]
+    command += ["--duration=0", "--rate=300", *options]
+    command += [] if checks_lag else ["--ignore-lag"]
+    command += ["--faults", *faults]
     result = subprocess.run(command, cwd=REPOSITORY / "tests", stdout=subprocess.PIPE)
     assert result.stdout, f"the checker exited with {result.returncode}"
     return json.loads(result.stdout)
 
 
-def assert_guarantees_hold(directory, faults, *options):
-    report = run_checker(directory, faults, *options)
+def assert_guarantees_hold(directory, faults, *options, checks_lag=False):
+    report = run_checker(directory, faults, *options, checks_lag=checks_lag)
     assert report["violations"] == {}
     coverage = report["coverage"]
     assert set(coverage["faults"]) == set(faults)
@@ -49,6 +51,23 @@ def test_guarantees_hold_under_network_and_disk_faults(tmp_path):
 def test_guarantees_hold_under_combined_faults(tmp_path):
     options = ("--seed=3", "--cluster-options=--segment-duration=3s --grace-period=1s")
     assert_guarantees_hold(tmp_path, ["cold-start", "replacements"], *options)
+
+
+@requires_virtual_devices
+def test_guarantees_hold_under_lane_faults_and_changing_cuts(tmp_path):
+    options = ("--seed=5", "--activities", "settings", "orders", "bad-quality")
+    assert_guarantees_hold(tmp_path, [*LANE_FAULTS, "changing-cuts"], *options)
+
+
+@requires_virtual_devices
+def test_guarantees_hold_after_downtime_and_live_damage(tmp_path):
+    options = ("--seed=6", "--cluster-options=--segment-duration=3s --grace-period=1s")
+    assert_guarantees_hold(tmp_path, ["downtime", "live-damage"], *options)
+
+
+def test_healthy_lag_stays_low_with_what_ifs_and_queries(tmp_path):
+    options = ("--seed=7", "--duration=15", "--feed-rate=1000")
+    assert_guarantees_hold(tmp_path, [], *options, checks_lag=True)
 
 
 @requires_virtual_devices

@@ -262,7 +262,7 @@ void InvariantChecker::verify_history(std::vector<Reading> readings,
                       format_reading(reading));
     }
   }
-  resends_.verify_history(history);
+  resends_.verify_history(history, switches_);
   verify_outcomes(history);
   verify_reading_answers(history, end_time);
   verify_summary_answers(history, end_time);

@@ -32,21 +32,10 @@ void ResendChecker::record_result(const IngestBatch& batch,
   // A batch has at most one resend for each sensor, of its newest late reading.
   for (std::size_t index = 0; index < batch.readings.size(); ++index) {
     const Reading& reading = batch.readings[index];
-    // A resend's time may lie in any later revision.
-    if (!std::ranges::all_of(model_.revisions, [&](const auto& revision) {
-          return revision.model->has_sensor(reading.sensor);
-        })) {
-      continue;
-    }
-    const Value::Type type = reading.value.get_type();
-    const bool is_state =
-        type == Value::Type::kBadQuality ||
-        (type != Value::Type::kString &&
-         model_.get_last_revision().model->is_state_sensor(reading.sensor));
-    if (is_state && result.admissions[index] == Admission::kTooLate &&
+    if (result.admissions[index] == Admission::kTooLate &&
         std::ranges::count(batch.readings, reading.sensor, &Reading::sensor) ==
             1) {
-      late_states_.push_back(reading);
+      late_readings_.push_back(reading);
     }
   }
 }
@@ -58,7 +47,26 @@ Time ResendChecker::stop_recording() {
              : std::ranges::max(reported_resends_, {}, &Reading::time).time;
 }
 
-void ResendChecker::verify_history(const ReadingSet& history) const {
+bool ResendChecker::requires_resend(const Reading& reading,
+                                    const VersionSwitches& switches) const {
+  // A resend's time may lie in any later revision.
+  if (!model_.has_sensor(switches, reading)) return false;
+  std::uint32_t revision = 0;
+  for (const pb::VersionSwitch& entry : switches) {
+    revision = entry.revision();
+    if (entry.time() >= reading.time &&
+        !model_.get_revision(revision).model->has_sensor(reading.sensor)) {
+      return false;
+    }
+  }
+  const Value::Type type = reading.value.get_type();
+  return type == Value::Type::kBadQuality ||
+         (type != Value::Type::kString &&
+          model_.get_revision(revision).model->is_state_sensor(reading.sensor));
+}
+
+void ResendChecker::verify_history(const ReadingSet& history,
+                                   const VersionSwitches& switches) const {
   for (const Reading& reading : history) {
     if (reading.value.is_resent()) verify_origin(reading);
   }
@@ -70,7 +78,8 @@ void ResendChecker::verify_history(const ReadingSet& history) const {
     }
   }
   const std::map<SensorIndex, Time> newest_times = verify_order(history);
-  for (const Reading& reading : late_states_) {
+  for (const Reading& reading : late_readings_) {
+    if (!requires_resend(reading, switches)) continue;
     if (const auto newest = newest_times.find(reading.sensor);
         newest == newest_times.end() || newest->second < reading.time) {
       throw Violation("P2: the late state {} was neither resent nor superseded",
@@ -89,7 +98,8 @@ std::map<SensorIndex, Time> ResendChecker::verify_order(
     Time& newest_time =
         newest_times.try_emplace(reading.sensor, kMinTime).first->second;
     // No correction can repeat an event, so states ignore such a resend.
-    if (reading.is_outdated_by(newest_time) &&
+    if (reading.value.get_type() == Value::Type::kBadQuality &&
+        reading.get_original_time() < newest_time &&
         !model_.partitioned.model->is_state_sensor(reading.sensor)) {
       continue;
     }

@@ -23,20 +23,24 @@ class ResendChecker {
   Time stop_recording();
 
   // `history` reaches the result of stop_recording. Throws Violation.
-  void verify_history(const ReadingSet& history) const;
+  void verify_history(const ReadingSet& history,
+                      const VersionSwitches& switches) const;
 
  private:
   // Returns the latest original time of each sensor.
   std::map<SensorIndex, Time> verify_order(const ReadingSet& history) const;
   void verify_origin(const Reading& resend) const;
+  // Whether the late `reading` is a state or bad quality of a lasting sensor.
+  bool requires_resend(const Reading& reading,
+                       const VersionSwitches& switches) const;
 
   const TestModel& model_;
   bool is_recording_ = true;
   bool has_requested_resends_ = false;
   std::map<std::pair<SensorIndex, Time>, std::vector<Value>> submitted_values_;
   std::vector<Reading> reported_resends_;
-  // The refused states and bad qualities for which a resend was requested.
-  std::vector<Reading> late_states_;
+  // The refused readings for which a resend was requested.
+  std::vector<Reading> late_readings_;
 };
 
 }  // namespace twinwarp::simulator

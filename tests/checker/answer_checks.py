@@ -58,7 +58,10 @@ def list_queried_sensors(record: Record) -> set[str]:
 def check_last_readings(
     record: Record, history: History, revisions: Revisions
 ) -> Iterator[str]:
-    """An object's state at T must show each sensor's last reading through T."""
+    """An object's state at T must show each sensor's last good reading through T.
+
+    It must also show the last bad quality that follows that reading.
+    """
     for name, time, exchange in list_object_answers(record):
         addition_times = revisions.find_sensors(name, time)
         if addition_times is None:
@@ -72,11 +75,27 @@ def check_last_readings(
             if expected and expected[0] <= addition_time:
                 expected = None
             shown = exchange.response["state"]["sensors"].get(sensor)
+            first_time = max(history.start_time, addition_time)
             actual = (parse_time(shown["time"]), shown["value"]) if shown else None
-            if actual and actual[0] <= max(history.start_time, addition_time):
+            if actual and (actual[0] <= first_time or actual[1] is None):
                 actual = None
             if actual != expected:
                 yield f"{exchange} shows {sensor}={actual}, expected {expected}"
+            last_good = series[index - 1][:2] if index else (0, 0)
+            bad_time = _find_bad_quality_time(history, sensor, last_good, time)
+            shown_text = (shown or {}).get("bad_quality_at")
+            shown_time = parse_time(shown_text) if shown_text else 0
+            if max(shown_time, first_time) != max(bad_time, first_time):
+                yield f"{exchange} shows {sensor}={shown}, with bad quality {bad_time}"
+
+
+def _find_bad_quality_time(
+    history: History, sensor: str, last_good: tuple[int, int], time: int
+) -> int:
+    """Returns 0 unless bad quality follows the time and sequence `last_good`."""
+    series = history.bad_series.get(get_base_name(sensor), [])
+    index = bisect.bisect_right(series, time, key=lambda entry: entry[0])
+    return series[index - 1][0] if index and series[index - 1] > last_good else 0
 
 
 def _map_summaries(record: Record) -> dict[int, Any]:

@@ -27,12 +27,15 @@ class History:
         self.replayed_count = 0
         # (time, sequence, value) for each of `watched_sensors`, sorted.
         self.series: dict[str, list[tuple[int, int, Any]]] = defaultdict(list)
+        # (time, sequence) of their readings with bad quality, sorted.
+        self.bad_series: dict[str, list[tuple[int, int]]] = defaultdict(list)
         self.errors: list[str] = []
         # The value and the original time of each resend, by its sensor's base name.
         self.resends: dict[Identity, tuple[Any, int]] = {}
         # The resends that end an instant with an older value than the sensor had.
         self.superseding_resends: dict[tuple[str, int], Identity] = {}
         newest_times: dict[str, int] = defaultdict(int)
+        good_times: dict[str, int] = defaultdict(int)
 
         expects_lost_holds = bool(record.get_notes("lapsing_source"))
         previous_time = self.start_time + 1
@@ -49,12 +52,18 @@ class History:
             self.reading_count += 1
             self.replayed_count += time > self.replay_start_time
             sensor = get_base_name(sensor)
-            # After bad quality, a query shows the last good value.
+            measured_time = time if original_time is None else original_time
+            # A resend of bad quality has no effect after a newer good value.
+            is_ignored = value is None and measured_time < good_times[sensor]
+            if value is not None:
+                good_times[sensor] = measured_time
             if sensor in watched_sensors and value is not None:
                 self.series[sensor].append((time, sequence, value))
-            measured_time = time if original_time is None else original_time
+            elif sensor in watched_sensors and not is_ignored:
+                self.bad_series[sensor].append((time, sequence))
             if original_time is not None and original_time < newest_times[sensor]:
-                self.superseding_resends[sensor, time] = identity
+                if not is_ignored:
+                    self.superseding_resends[sensor, time] = identity
             elif sequence != _LOST_HOLD_SEQUENCE:
                 newest_times[sensor] = measured_time
                 self.superseding_resends.pop((sensor, time), None)
@@ -68,6 +77,8 @@ class History:
                 self.values[identity] = value
         for series in self.series.values():
             series.sort(key=lambda entry: entry[:2])
+        for bad_series in self.bad_series.values():
+            bad_series.sort()
         # The readings of the whole plant through `replay_start_time`.
         self.unreplayed_count: int = interval.get(
             "unreplayed_count", self.reading_count - self.replayed_count

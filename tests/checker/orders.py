@@ -6,6 +6,7 @@ from harness.client import Client
 from local_cluster import parse_time
 
 _MAX_CHECKED_REQUEST_COUNT = 40
+_MAX_SOURCE_COUNT = 6
 
 
 class OrderWriter:
@@ -13,7 +14,8 @@ class OrderWriter:
         self._client = client
         self._generator = generator
         objects = client.get_json("/v1/plant")["objects"]
-        self.source = next(x["name"] for x in objects if x["type"] == "source")
+        sources = [x["name"] for x in objects if x["type"] == "source"]
+        self.sources = sources[:_MAX_SOURCE_COUNT]
         self._order_count = 0
         # The time and the IDs of each acknowledged request.
         self._requests: list[tuple[int, list[str]]] = []
@@ -22,9 +24,10 @@ class OrderWriter:
         sequences = range(self._order_count, self._order_count + 3)
         self._order_count = sequences.stop
         ids = [f"ORDER{sequence}" for sequence in sequences]
+        sources = self._generator.choices(self.sources, k=len(ids))
         orders = [
-            {"id": order_id, "sequence": sequence, "source": self.source}
-            for order_id, sequence in zip(ids, sequences)
+            {"id": order_id, "sequence": sequence, "source": source}
+            for order_id, sequence, source in zip(ids, sequences, sources)
         ]
         self._client.select_next_node()
         reply = self._client.send_request("POST", "/v1/orders", {"orders": orders})

@@ -13,6 +13,7 @@ from checker.commit_reports import (
 from checker.history import History
 from checker.record import Record
 from checker.revisions import Revisions
+from checker.settings_changes import check_settings_order
 
 _MAX_EXAMPLE_COUNT = 3
 
@@ -35,6 +36,7 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
         "P2 resends": reading_checks.check_resends(record, writes, history),
         "P2 sensors": reading_checks.check_sensor_revisions(writes, revisions, reports),
         "P2 orders": (f"order={x} is lost" for x in record.get_notes("missing_order")),
+        "P2 settings": check_settings_order(record),
         "P3 nodes agree": answer_checks.check_nodes_agree(record),
         "P3 last readings": answer_checks.check_last_readings(
             record, history, revisions

@@ -7,6 +7,7 @@ from checker.record import PLANT_QUERY_PATHS, RecordingClient
 from harness.client import MILLISECOND, SECOND
 from local_cluster import parse_time
 
+# Of most queries, so that long ones do not dominate a run with a downtime.
 _MAX_INTERVAL = 600 * SECOND
 
 
@@ -60,7 +61,10 @@ class Reader:
         name = quote(generator.choice(self._objects), safe="")
         resource = f"/v1/objects/{name}"
         interval_start = max(self._earliest_time, time - 50 * MILLISECOND)
-        interval = f"from={past_time}&to={min(commit_point, past_time + _MAX_INTERVAL)}"
+        interval_end = min(commit_point, past_time + _MAX_INTERVAL)
+        if generator.random() < 0.1:
+            interval_end = commit_point
+        interval = f"from={past_time}&to={interval_end}"
         weighted_paths = [
             (4, resource),
             (8, f"{resource}?at={time}"),

@@ -13,6 +13,8 @@ from local_cluster import parse_time
 
 ACKNOWLEDGED = "acknowledged"
 UNKNOWN = "unknown"
+# Differs from each value that is sent; None is bad quality.
+_ABSENT = "<absent>"
 
 
 @dataclass
@@ -53,16 +55,16 @@ def count_outcomes(writes: Writes) -> Counter[str]:
 def check_outcomes(writes: Writes, history: History) -> Iterator[str]:
     """Each acknowledgement and each refusal must agree with the history."""
     for identity, attempts in writes.items():
-        stored = history.values.get(identity)
+        stored = history.values.get(identity, _ABSENT)
         for attempt in attempts:
             is_consistent = {
                 UNKNOWN: True,
                 # See check_sensor_revisions.
                 "unknown_sensor": True,
                 ACKNOWLEDGED: stored == attempt.value,
-                "conflict": stored not in (None, attempt.value),
-                "too_late": stored is None,
-                "too_far_ahead": stored is None
+                "conflict": stored not in (_ABSENT, attempt.value),
+                "too_late": stored == _ABSENT,
+                "too_far_ahead": stored == _ABSENT
                 and identity[1] > attempt.exchange.start,
             }.get(attempt.outcome, False)
             if not is_consistent:

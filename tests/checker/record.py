@@ -107,6 +107,8 @@ def _decode_response(path: str, reply: Reply) -> Any:
     response = reply.json
     if reply.status == 200 and path == "/v1/status":
         summary = {x: response[x] for x in ("epoch", "confirmed", "holding_commit")}
+        # The first two releases have no `settings`.
+        summary["retention"] = response.get("settings", {}).get("retention")
         states = {x["state"] for x in response["sources"] if x["holding"]}
         return summary | {"has_lagging_source": "behind" in states}
     if path.startswith("/v1/scenarios/") and response.get("result"):

@@ -12,6 +12,7 @@ from checker.orders import OrderWriter
 from checker.plant_edits import RENAME_SUFFIX, PlantEditor
 from checker.readers import Reader, submit_scenario_pair
 from checker.record import HOLDING_PREFIX, Recorder, RecordingClient
+from checker.settings_changes import SettingsWriter
 from checker.writers import (
     BacklogWriter,
     HoldingWriter,
@@ -27,7 +28,16 @@ from harness.deployment import Deployment
 from harness.feed import run_feed
 from harness.workers import Workers
 
-ACTIVITIES = ("gateways", "lost-holds", "backlog", "plant-edits", "orders", "backup")
+ACTIVITIES = (
+    "gateways",
+    "lost-holds",
+    "backlog",
+    "bad-quality",
+    "plant-edits",
+    "orders",
+    "settings",
+    "backup",
+)
 
 _HOLDING_WRITER_COUNT = 3
 _MAX_READER_COUNT = 8
@@ -58,6 +68,8 @@ class Workload:
             sensors = [x for x in sensors if x["object"] in self._sampled_objects]
         self.recorder.add_note("sensors", {x["name"]: x["object"] for x in sensors})
         self.factory = ReadingFactory(sensors, self._fork_generator())
+        if "bad-quality" in activities:
+            self.factory.bad_quality_share = 0.1
         self._objects = sorted({x["object"] for x in self.factory.hot_sensors})
         self._earliest_time = self._client.get_commit_point()
         self._asked_paths: list[str] = []
@@ -129,7 +141,11 @@ class Workload:
         if "orders" in self._activities:
             self._order_writer = OrderWriter(Client(endpoints), self._fork_generator())
             workers.start_periodic(self._order_writer.submit_orders, 0.5)
-            fixed_objects.add(self._order_writer.source)
+            fixed_objects.update(self._order_writer.sources)
+        if "settings" in self._activities:
+            client = self.create_client("settings")
+            settings_writer = SettingsWriter(client, self._fork_generator())
+            workers.start_periodic(settings_writer.raise_retention, 1.3)
         if "plant-edits" in self._activities:
             sensors = self.factory.hot_sensors[::2]
             sensors = [x for x in sensors if x["object"] not in fixed_objects]

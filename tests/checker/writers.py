@@ -23,6 +23,7 @@ class ReadingFactory:
         self._sensors_by_name = {sensor["name"]: sensor for sensor in sensors}
         self.hot_sensors = generator.sample(self._sensors, min(30, len(self._sensors)))
         self.created_readings: list[Reading] = []
+        self.bad_quality_share = 0.0
         self._sequences = itertools.count(FIRST_SEQUENCE)
 
     def add_renamed_sensors(self, sensors: list[Any]) -> None:
@@ -60,12 +61,13 @@ class ReadingFactory:
             times = [generator.randint(*boundaries), generator.choice(boundaries)]
             sensors = generator.choice([self._sensors, self.hot_sensors])
             sensor = generator.choice(sensors)
+            is_bad = generator.random() < self.bad_quality_share
             readings.append(
                 {
                     "sensor": sensor["name"],
                     "time": times[generator.random() < 0.2],
                     "sequence": next(self._sequences),
-                    "value": _draw_value(sensor, generator),
+                    "value": None if is_bad else _draw_value(sensor, generator),
                 }
             )
         return readings

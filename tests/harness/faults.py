@@ -207,6 +207,20 @@ def cut_one_link(cluster: FaultyCluster, nodes: list[int]) -> Injection:
     return cluster.network.drop_packets(links + [(b, a) for a, b in links])
 
 
+def drop_large_packets(cluster: FaultyCluster, nodes: list[int]) -> Injection:
+    links = list_outbound_links(cluster, nodes)
+    return cluster.network.drop_large_packets(links + [(b, a) for a, b in links])
+
+
+@contextlib.contextmanager
+def block_connections(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
+    """Restarts the nodes behind a firewall that lets them only accept connections."""
+    cluster.kill_nodes(nodes)
+    with cluster.network.drop_connection_requests(list_outbound_links(cluster, nodes)):
+        cluster.start_nodes(nodes)
+        yield
+
+
 PROCESS_FAULTS: dict[str, Fault] = {
     "kill": kill_nodes,
     "pause": pause_nodes,
@@ -229,7 +243,12 @@ DEVICE_FAULTS: dict[str, Fault] = {
     "frozen-disk": freeze_disks,
     "power-cut": cut_power,
 }
-FAULTS = PROCESS_FAULTS | DEVICE_FAULTS
+# These also require it, and affect only some lanes of a link.
+LANE_FAULTS: dict[str, Fault] = {
+    "mtu": drop_large_packets,
+    "firewall": block_connections,
+}
+FAULTS = PROCESS_FAULTS | DEVICE_FAULTS | LANE_FAULTS
 WHOLE_CLUSTER_FAULTS = {"kill-all", "all-disks-full", "power-cut"}
 
 

@@ -134,8 +134,10 @@ class FaultyCluster(LocalCluster):
     ) -> None:
         """Waits until no node counts as faulty; a node that exited is an error.
 
-        Without `awaits_catch_up`, status need not be healthy in a long catch-up.
+        Without `awaits_catch_up`, status need not be healthy in the catch-up of a long
+        `--initial-downtime`.
         """
+        has_downtime = any("--initial-downtime" in str(x) for x in self.options)
 
         def is_repaired() -> bool:
             for node in self.nodes:
@@ -145,6 +147,7 @@ class FaultyCluster(LocalCluster):
             status = self.get_status()
             is_catching_up = (
                 not awaits_catch_up
+                and has_downtime
                 and status["confirmed"]
                 and status["commit_lag_seconds"] > _MIN_CATCH_UP_LAG_SECONDS
             )
