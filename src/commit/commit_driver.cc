@@ -156,7 +156,12 @@ Duration CommitDriver::get_wave_interval(Time target) const {
   // Spreads kMaxWaveCount waves over the time that a slow one takes.
   const Duration backoff =
       waves_.empty() ? 0 : (round_start_time_ - waves_.front().start_time) / 3;
-  return std::max({interval, backoff, settings.round_interval()});
+  // A request may wait for two broadcasts.
+  const Duration min_interval =
+      broadcast_waiters_.empty()
+          ? settings.round_interval()
+          : std::min(settings.round_interval(), kIdleWaveInterval);
+  return std::max({interval, backoff, min_interval});
 }
 
 void CommitDriver::handle_report(const pb::Report& report) {

@@ -31,12 +31,12 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
         coordinator_->get_sequencer().issue_time(std::move(reply));
       });
   register_coordinator_service<pb::CommandFenceRequest, pb::CommandFence>(
-      [this](const auto&, const auto& reply) {
-        reply(coordinator_->get_fences().issue_fence());
-      });
-  register_command<pb::CloseSourceRequest, pb::Empty>(
       [this](const auto& request, auto reply) {
-        coordinator_->close_source(request.source(), std::move(reply));
+        coordinator_->issue_fence(request, std::move(reply));
+      });
+  register_coordinator_service<pb::CloseSourceRequest, pb::Empty>(
+      [this](const auto& request, auto reply) {
+        coordinator_->close_source(request, std::move(reply));
       });
   register_command<pb::SettingsChange, pb::Settings>(
       [this](const auto& request, auto reply) {

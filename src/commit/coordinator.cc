@@ -101,10 +101,27 @@ void Coordinator::hold_sources(const pb::HoldRequest& request,
   holds_.hold_sources(request, driver_->get_commit_time(), std::move(reply));
 }
 
-void Coordinator::close_source(const std::string& source,
+void Coordinator::issue_fence(const pb::CommandFenceRequest& request,
+                              Callback<pb::CommandFence> reply) {
+  const pb::CommandFence fence = fences_.issue_fence();
+  if (!request.has_closed_source()) return reply(fence);
+  holds_.announce_close(request.closed_source());
+  driver_->notify_after_broadcast(
+      [fence, reply = std::move(reply)] { reply(fence); });
+}
+
+void Coordinator::close_source(const pb::CloseSourceRequest& request,
                                Callback<pb::Empty> reply) {
+  // Such a close precedes a watermark that would start the hold again.
+  if (request.fence().epoch() == proposer_.get_ballot() &&
+      holds_.is_superseded(request)) {
+    return reply(pb::Empty());
+  }
+  const absl::Status status =
+      fences_.admit_command(request.fence(), describe_command_subject(request));
+  if (!status.ok()) return reply(status);
   // The reply waits until no node believes any longer that the source holds.
-  holds_.close_source(source, [this, reply = std::move(reply)] {
+  holds_.close_source(request.source(), [this, reply = std::move(reply)] {
     driver_->notify_after_broadcast([reply] { reply(pb::Empty()); });
   });
 }

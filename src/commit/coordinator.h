@@ -53,7 +53,10 @@ class Coordinator {
   InputSequencer& get_sequencer() { return sequencer_; }
   void hold_sources(const pb::HoldRequest& request,
                     Callback<pb::HoldReply> reply);
-  void close_source(const std::string& source, Callback<pb::Empty> reply);
+  void issue_fence(const pb::CommandFenceRequest& request,
+                   Callback<pb::CommandFence> reply);
+  void close_source(const pb::CloseSourceRequest& request,
+                    Callback<pb::Empty> reply);
   void change_settings(const pb::SettingsChange& change,
                        Callback<pb::Settings> reply);
   absl::StatusOr<pb::SwitchReply> request_switch(

@@ -9,6 +9,18 @@
 
 namespace twinwarp {
 
+template <typename Request>
+pb::CommandFenceRequest create_fence_request(const Request& /*request*/) {
+  return {};
+}
+
+inline pb::CommandFenceRequest create_fence_request(
+    const pb::CloseSourceRequest& request) {
+  pb::CommandFenceRequest fence_request;
+  fence_request.set_closed_source(request.source());
+  return fence_request;
+}
+
 // Gets a fence, calls `check_awaited`, and then sends `request` with the fence.
 // Whatever the client does after it has abandoned the request therefore follows
 // the fence, which FenceTable then refuses. All three steps are repeated after
@@ -35,9 +47,10 @@ void send_fenced_request(TaskQueue& tasks, const RetrySchedule& retries,
   };
   run_with_retries<Reply>(
       tasks, retries,
-      [call_decider, send_request](Duration timeout, int,
-                                   Callback<Reply> finish_attempt) {
-        call_decider(pb::CommandFenceRequest(), timeout,
+      [call_decider, send_request,
+       fence_request = create_fence_request(request)](
+          Duration timeout, int, Callback<Reply> finish_attempt) {
+        call_decider(fence_request, timeout,
                      Callback<pb::CommandFence>(std::bind_front(
                          send_request, std::move(finish_attempt))));
       },

@@ -92,14 +92,25 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
   const Time now = context_.get_running_time();
   std::vector<std::string> added_sources;
   bool has_future_watermark = false;
-  for (const pb::HoldRequest::Entry& entry : request.entries()) {
+  for (pb::HoldRequest::Entry entry : request.entries()) {
     const std::string& source = entry.source();
-    if (std::binary_search(holders.begin(), holders.end(), source)) {
-      // The watermark may belong to an earlier hold.
-      if (may_precede_close(entry)) {
-        result.add_aborted_sources(source);
-        continue;
-      }
+    // The node may not have known of that close yet.
+    if (announcements_.follows_admitted_close(entry))
+      entry.set_source_version(result.source_version());
+    const bool is_holder =
+        std::binary_search(holders.begin(), holders.end(), source);
+    // The watermark may belong to an earlier hold.
+    if (is_holder && may_precede_close(entry)) {
+      result.add_aborted_sources(source);
+      continue;
+    }
+    if (!is_holder && refuse_closed_source(entry, result)) continue;
+    order_with_closes(entry);
+    if (is_closing(source)) {
+      result.add_deferred_sources(source);
+      continue;
+    }
+    if (is_holder) {
       // The hold must not expire before the request's report arrives.
       SourceReport report{.wait_duration = kUndecidedWaitDuration,
                           .source_version = result.source_version()};
@@ -110,7 +121,6 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
       sources_.record_report(source, report, now);
       continue;
     }
-    if (refuse_closed_source(entry, result)) continue;
     if (holders.size() + std::ssize(added_sources) >= kMaxHolderCount) {
       result.add_refused_sources(source);
       continue;
@@ -124,7 +134,15 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
       added_sources.push_back(source);
     }
   }
-  const auto done = [reply = std::move(reply), result] { reply(result); };
+  const auto done = [this, request, reply = std::move(reply),
+                     result]() mutable {
+    // This reply would undo the wave of an announcement that it follows.
+    for (const pb::HoldRequest::Entry& entry : request.entries()) {
+      if (announcements_.find_announced_time(entry.source()))
+        result.add_deferred_sources(entry.source());
+    }
+    reply(result);
+  };
   if (added_sources.empty() && !has_future_watermark)
     return proposer_.confirm_leadership(done);
   write_sources(
@@ -155,6 +173,7 @@ bool HoldManager::refuse_closed_source(const pb::HoldRequest::Entry& entry,
 }
 
 bool HoldManager::may_precede_close(const pb::HoldRequest::Entry& entry) const {
+  if (announcements_.follows_admitted_close(entry)) return false;
   return std::ranges::any_of(proposer_.get_state().source_closes(),
                              [&entry](const pb::SourceClose& close) {
                                return entry.arrival_time() < close.time() &&
@@ -162,8 +181,30 @@ bool HoldManager::may_precede_close(const pb::HoldRequest::Entry& entry) const {
                              });
 }
 
+// A close and a new hold equal no close only if the watermark advances.
+void HoldManager::order_with_closes(const pb::HoldRequest::Entry& entry) {
+  const auto time = announcements_.find_announced_time(entry.source());
+  if (time && entry.arrival_time() > *time &&
+      entry.watermark() > sources_.get_watermark(entry.source())) {
+    announcements_.supersede_closes(entry.source());
+  }
+}
+
+bool HoldManager::is_closing(const std::string& source) const {
+  return announcements_.find_announced_time(source) ||
+         std::ranges::any_of(pending_closes_, [&source](const auto& close) {
+           return close.first == source;
+         });
+}
+
+void HoldManager::announce_close(const std::string& source) {
+  announcements_.announce_close(source, clock_.get_time());
+  sources_.add_released_source(source);
+}
+
 void HoldManager::close_source(const std::string& source,
                                std::function<void()> done) {
+  announcements_.end_announcement(source);
   pending_closes_.emplace_back(source, std::move(done));
   apply_pending_closes();
 }
@@ -230,6 +271,7 @@ void HoldManager::store_lags() {
 void HoldManager::supervise_sources(bool is_commit_stalled) {
   proposer_.set_lowest_watermark(
       std::min(sources_.find_lowest_watermark(), clock_.get_bounded_time()));
+  announcements_.erase_expired_entries();
   apply_pending_closes();
   store_lags();
   if (const auto stepped = clock_.get_stepped_time();

@@ -8,6 +8,7 @@
 #include "absl/functional/function_ref.h"
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
+#include "commit/close_announcements.h"
 #include "commit/cluster_clock.h"
 #include "commit/source_table.h"
 #include "consensus/proposer.h"
@@ -31,6 +32,12 @@ class HoldManager {
   // that is in the future is durable before `reply`.
   void hold_sources(const pb::HoldRequest& request, Time commit_time,
                     Callback<pb::HoldReply> reply);
+  // From the next wave on, nodes register each current watermark of `source`.
+  void announce_close(const std::string& source);
+  // Whether a watermark has followed the fence of `request`.
+  bool is_superseded(const pb::CloseSourceRequest& request) const {
+    return announcements_.is_superseded(request);
+  }
   // Calls `done` once the register does not list `source`.
   void close_source(const std::string& source, std::function<void()> done);
 
@@ -48,6 +55,9 @@ class HoldManager {
   bool refuse_closed_source(const pb::HoldRequest::Entry& entry,
                             pb::HoldReply& reply) const;
   bool may_precede_close(const pb::HoldRequest::Entry& entry) const;
+  // Supersedes the announced closes of its source if `entry` follows them.
+  void order_with_closes(const pb::HoldRequest::Entry& entry);
+  bool is_closing(const std::string& source) const;
   void apply_pending_closes();
   void store_lags();
   void write_sources(absl::FunctionRef<void(pb::ControlState&)> update_holders,
@@ -57,6 +67,7 @@ class HoldManager {
   Proposer& proposer_;
   ClusterClock& clock_;
   SourceTable& sources_;
+  CloseAnnouncements announcements_{context_.clock};
   std::vector<std::pair<std::string, std::function<void()>>> pending_closes_;
   Time next_close_time_ = kMinTime;
   Time next_lag_check_time_ = kMinTime;

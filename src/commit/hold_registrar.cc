@@ -89,6 +89,10 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
     // No later hold may use the watermark of this request.
     if (std::ranges::count(reply->closed_sources(), source) > 0)
       return done(std::uint64_t{0});
+    if (std::ranges::count(reply->deferred_sources(), source) > 0) {
+      return done(absl::UnavailableError(
+          fmt::format("source \"{}\" is being closed", source)));
+    }
     replied_source_version_ =
         std::max(replied_source_version_, reply->source_version());
     if (reply->source_version() >= view_.source_version) {

@@ -91,6 +91,10 @@ class SourceTable {
   // that did. `epoch` is the current one.
   bool precedes_close(const pb::HoldRequest::Entry& request,
                       std::uint64_t epoch) const;
+  // Makes the nodes forget that `source` holds, although it still may.
+  void add_released_source(const std::string& source) {
+    released_sources_.push_back(source);
+  }
   // Returns the sources that have stopped holding since the last call.
   std::vector<std::string> take_released_sources() {
     return std::exchange(released_sources_, {});
@@ -121,6 +125,11 @@ class SourceTable {
   // Oldest loss first.
   const std::vector<pb::SourceStatus>& get_lost_sources() const {
     return lost_sources_;
+  }
+  // kMinTime unless `source` holds.
+  Time get_watermark(const std::string& source) const {
+    const auto holder = holders_.find(source);
+    return holder == holders_.end() ? kMinTime : holder->second.watermark;
   }
   // The holder with the lowest watermark.
   std::optional<Limit> get_limit() const;

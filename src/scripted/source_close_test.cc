@@ -1,0 +1,112 @@
+// Tests of a source's close that is concurrent with its watermarks.
+
+#include "scripted/source_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+class SourceCloseTest : public SourceFixture {
+ protected:
+  ScriptedCluster& start_cluster_without_evictions() {
+    ClusterOptions options;
+    options.settings.set_failure_timeout(5 * kSecond);
+    return start_cluster(options);
+  }
+
+  // Returns once node 3 has its fence. Its close waits until the links heal.
+  Future<bool> start_delayed_close() {
+    ScriptedCluster& cluster = get_cluster();
+    const auto check_count = std::make_shared<int>(0);
+    const auto check_awaited = [&cluster, check_count] {
+      if (++*check_count > 1) return absl::UnavailableError("abandoned");
+      cluster.get_network().cut_lane(3, 0, Lane::kLive);
+      return absl::OkStatus();
+    };
+    auto is_closed = start_future<bool>([&](const Callback<bool>& done) {
+      cluster.get_service(3).close_source(
+          "gateway", [done](const absl::Status& status) { done(status.ok()); },
+          check_awaited);
+    });
+    EXPECT_TRUE(cluster.run_until(kSecond, [&] { return *check_count > 0; }));
+    cluster.run_for(100 * kMillisecond);
+    return is_closed;
+  }
+};
+
+TEST_F(SourceCloseTest, AnAbandonedCloseDoesNotEndTheHoldOfALaterWatermark) {
+  for (const bool was_holding : {false, true}) {
+    ScriptedCluster& cluster = start_cluster_without_evictions();
+    if (was_holding) send_heartbeat();
+    start_delayed_close();
+    const Time watermark = send_heartbeat();
+    cluster.get_network().heal_links();
+    cluster.run_for(4 * kSecond);
+    EXPECT_EQ(read_commit_point(2).value(), watermark);
+  }
+}
+
+TEST_F(SourceCloseTest, AWatermarkHoldsIfAnAbandonedCloseOvertakesIt) {
+  for (int delay_ms = 0; delay_ms < 6; ++delay_ms) {
+    SCOPED_TRACE(delay_ms);
+    ScriptedCluster& cluster = start_cluster_without_evictions();
+    send_heartbeat();
+    start_delayed_close();
+    cluster.get_network().heal_links();
+    cluster.run_for(delay_ms * kMillisecond);
+    const Time watermark = send_heartbeat();
+    cluster.run_for(2 * kSecond);
+    EXPECT_EQ(read_commit_point(2).value(), watermark);
+  }
+}
+
+TEST_F(SourceCloseTest, ARepeatedWatermarkDoesNotSupersedeAClose) {
+  ScriptedCluster& cluster = start_cluster_without_evictions();
+  const Time watermark = send_heartbeat();
+  const auto is_closed = start_delayed_close();
+  const auto repeat =
+      submit_batch(2, {.source = "gateway", .watermark = watermark});
+  cluster.run_for(100 * kMillisecond);
+  cluster.get_network().heal_links();
+  EXPECT_TRUE(cluster.wait_for_result(is_closed).value());
+  EXPECT_TRUE(cluster.wait_for_result(repeat).ok());
+  EXPECT_EQ(read_source_state(), "");
+}
+
+TEST_F(SourceCloseTest, ALowerWatermarkHoldsOnceAnAbandonedCloseHasExpired) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time watermark = send_heartbeat();
+  ASSERT_FALSE(run_command([&](StatusCallback done) {
+                 cluster.get_service(3).close_source(
+                     "gateway", std::move(done),
+                     [] { return absl::UnavailableError("abandoned"); });
+               }).ok());
+  cluster.run_for(kSecond);
+  EXPECT_TRUE(
+      write_batch(2, {.source = "gateway", .watermark = watermark - 1}).ok());
+  EXPECT_NE(read_source_state(), "");
+}
+
+TEST_F(SourceCloseTest, ASourceThatKeepsSendingDoesNotDelayItsClose) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat();
+  std::optional<absl::Status> result;
+  cluster.get_service(3).close_source(
+      "gateway", [&result](const absl::Status& status) { result = status; });
+  ASSERT_TRUE(cluster.run_until(500 * kMillisecond, [&] {
+    submit_batch(2, {.source = "gateway", .watermark = cluster.get_time()});
+    return result.has_value();
+  }));
+  EXPECT_EQ(result, absl::OkStatus());
+}
+
+TEST_F(SourceCloseTest, ALongRoundIntervalDoesNotDelayAClose) {
+  ClusterOptions options;
+  options.settings.set_round_interval(3 * kSecond);
+  start_cluster(options);
+  send_heartbeat();
+  EXPECT_TRUE(close_source().ok());
+  EXPECT_EQ(read_source_state(), "");
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
