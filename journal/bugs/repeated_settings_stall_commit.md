@@ -1,7 +1,10 @@
-# Consecutive changes of the settings stop commit
+# Consecutive changes of the settings or the plant stopped commit
 
-- **Found by** the model-run test of the core.
-- **Symptom.** With one `PATCH /v1/settings` after another, the lag was 13 s after 12 s. Consecutive edits halve the speed of commit. 37eeff9 has it too.
-- **Cause.** `Coordinator::change_settings` ends an epoch before its first commit, and `RevisionSwitcher` queues switches faster than their epochs pass.
-- **Open.** No fix was attempted. An untested design: Defer the next change for up to 2 s while commit trails its target.
-- **Test.** `tests/known_issues/identity/repeated_settings_stall_commit.py`, an expected failure.
+- **Found by** the model-run test that checks a record of requests against the promises.
+- **Symptom.** After 12 s of `PATCH /v1/settings` without a pause, the lag was 13 s. With edits, commit ran at half of real time.
+- **Cause.** Each change needs an epoch, and an epoch does not catch up in its first 200 ms. Only drains and joins waited for that.
+- **Fix.** While commit trails by over 400 ms, a change waits until 2 s after the last one. A switch stalls commit only later, so switches are also
+  400 ms apart once three are pending. The script's lag is 1.1 s after 406 changes, and 1.4 s after 23 edits (one run each).
+- **Tests.** `ChangePacingTest`.
+- **Cost.** Changes are slower, down to one in 2 s during a catch-up or an overload. Concurrent changes of the settings can then get 503.
+- **Limit.** A change does not wait longer, so that it fits its request. The lag can still grow if a recovery and its catch-up take over 2 s.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "cluster/timeouts.h"
 #include "kernel/gvt.h"
 #include "membership/placement.h"
 
@@ -28,6 +29,11 @@ constexpr Duration kBulkWaveInterval = 10 * kMillisecond;
 constexpr Duration kBlockedDuration = 5 * kIdleWaveInterval;
 constexpr Duration kStallDuration = kSecond;
 constexpr Duration kSlowBacklog = kSecond;
+// While the commit point trails by more than kMaxChangeBacklog, changes are
+// this far apart, which leaves a request time to succeed.
+constexpr Duration kTrailingChangeInterval = 2 * kSecond;
+constexpr Duration kMaxChangeBacklog = 2 * kShortPacingDuration;
+static_assert(kTrailingChangeInterval < kRequestTimeout);
 // Grants that trail by less than this are still faster than a wave.
 constexpr Duration kWaveDuration = 15 * kMillisecond;
 // While grants advance the commit point, waves are this many rounds apart.
@@ -299,6 +305,18 @@ bool CommitDriver::is_stalled() const {
   return !waves_.empty() &&
          context_.get_running_time() - waves_.front().start_time >
              kStallDuration;
+}
+
+Duration CommitDriver::get_min_change_interval() const {
+  const pb::Settings& settings = context_.get_settings();
+  const auto limit = sources_.get_limit();
+  const Time unpaced_target =
+      std::min(clock_.get_bounded_time() - settings.lateness(),
+               limit ? limit->watermark : kMaxTime);
+  return unpaced_target - commit_time_ >
+                 kMaxChangeBacklog + settings.round_interval()
+             ? kTrailingChangeInterval
+             : 0;
 }
 
 std::string CommitDriver::describe_limit() const {

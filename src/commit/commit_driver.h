@@ -69,6 +69,9 @@ class CommitDriver {
     return flow_.get_directive().value_or(pb::FlowDirective()).limit();
   }
   bool is_stalled() const;
+  // How long after the last change of the settings or the plant the next may
+  // start. Each needs an epoch, and so would add to the stalls before it.
+  Duration get_min_change_interval() const;
   // Says in one line what limits the commit point.
   std::string describe_limit() const;
 

@@ -130,6 +130,12 @@ void Coordinator::change_settings(const pb::SettingsChange& change,
                                   Callback<pb::Settings> reply) {
   if (change.has_backup_time())
     return record_backup(change.backup_time(), std::move(reply));
+  const Time now = context_.get_running_time();
+  if (now - state_.change_time < driver_->get_min_change_interval()) {
+    return reply(absl::AbortedError(
+        "the commit point has not caught up since the last change"));
+  }
+  state_.change_time = now;
   request_settings(context_, proposer_, change,
                    [this, reply = std::move(reply)](
                        const absl::StatusOr<pb::Settings>& settings) {
@@ -388,7 +394,8 @@ void Coordinator::activate_epoch() {
     holds_.start_epoch();
     driver_.emplace(context_, proposer_, clock_, state_.sources,
                     state_.reopen_end_time, state_.pacing_end_time);
-    switcher_.emplace(context_, proposer_, clock_, *driver_);
+    switcher_.emplace(context_, proposer_, clock_, *driver_,
+                      state_.change_time);
     driver_->advance_round();
   });
 }

@@ -46,6 +46,8 @@ struct CoordinatorState {
   // See CommitDriver.
   Time reopen_end_time = kInfinitePast;
   Time pacing_end_time = kInfinitePast;
+  // The running time of the last change of the settings or the plant.
+  Time change_time = kInfinitePast;
 };
 
 }  // namespace twinwarp

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/timeouts.h"
 #include "commit/fenced_command.h"
 #include "membership/placement.h"
 #include "rpc/retry.h"
@@ -63,11 +64,12 @@ void apply_revision(const NodeContext& context, CoordinatorClient& coordinator,
 RevisionSwitcher::RevisionSwitcher(const NodeContext& context,
                                    Proposer& proposer,
                                    const ClusterClock& clock,
-                                   CommitDriver& driver)
+                                   CommitDriver& driver, Time& change_time)
     : context_(context),
       proposer_(proposer),
       clock_(clock),
       driver_(driver),
+      change_time_(change_time),
       version_(find_version(context.genesis, driver.get_commit_time() + 1)) {
   TWINWARP_CHECK(context.genesis.switches_size() ==
                  proposer.get_state().switches_size());
@@ -94,6 +96,7 @@ absl::StatusOr<pb::SwitchReply> RevisionSwitcher::request_switch(
         "revision={} was applied meanwhile; review the difference again",
         get_newest_switch(context_.genesis).revision()));
   }
+  if (!may_start_switch()) return reply;
   directive_.set_revision_id(request.revision_id());
   directive_.set_source(sender);
   start_round(Step::kLoading);
@@ -102,6 +105,17 @@ absl::StatusOr<pb::SwitchReply> RevisionSwitcher::request_switch(
 
 Time RevisionSwitcher::get_next_switch_time() const {
   return get_version_end_time(context_.genesis, version_);
+}
+
+// A switch stalls the commit point only when that reaches it, so the backlog
+// shows too late that switches are too frequent.
+bool RevisionSwitcher::may_start_switch() const {
+  constexpr VersionIndex kMaxUnpacedSwitchCount = 3;
+  const bool has_queue =
+      get_newest_version(context_.genesis) - version_ >= kMaxUnpacedSwitchCount;
+  return context_.get_running_time() - change_time_ >=
+         std::max(driver_.get_min_change_interval(),
+                  has_queue ? 2 * kShortPacingDuration : 0);
 }
 
 void RevisionSwitcher::start_round(Step step) {
@@ -200,6 +214,7 @@ void RevisionSwitcher::write_switch() {
   next.set_revision(previous.revision() + 1);
   next.set_revision_id(directive_.revision_id());
   TWINWARP_CHECK(next.time() > driver_.get_close_time());
+  change_time_ = context_.get_running_time();
   spdlog::info("switching to revision={} after {}", next.revision(),
                format_time(next.time()));
   proposer_.write_state(

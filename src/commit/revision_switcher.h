@@ -25,9 +25,11 @@ void apply_revision(const NodeContext& context, CoordinatorClient& coordinator,
 // point from passing a switch, since only a recovery migrates the state.
 class RevisionSwitcher {
  public:
-  // The arguments must be destroyed together with the switcher.
+  // `proposer` and `driver` must be destroyed together with the switcher.
+  // `change_time` is that of CoordinatorState.
   RevisionSwitcher(const NodeContext& context, Proposer& proposer,
-                   const ClusterClock& clock, CommitDriver& driver);
+                   const ClusterClock& clock, CommitDriver& driver,
+                   Time& change_time);
 
   absl::StatusOr<pb::SwitchReply> request_switch(
       NodeIndex sender, const pb::SwitchRequest& request);
@@ -54,6 +56,7 @@ class RevisionSwitcher {
   };
 
   Time get_next_switch_time() const;
+  bool may_start_switch() const;
   void start_round(Step step);
   void handle_report(
       const absl::StatusOr<RoutedReply<pb::SwitchReport>>& report);
@@ -64,6 +67,7 @@ class RevisionSwitcher {
   Proposer& proposer_;
   const ClusterClock& clock_;
   CommitDriver& driver_;
+  Time& change_time_;
   // The version that this epoch runs.
   const VersionIndex version_;
   Step step_ = Step::kIdle;
