@@ -7,4 +7,4 @@
   no write 2.1 s after the declaration withdraws its vote.
 - **Tests.** `IdentityTest.ADeclarationThatTimesOutBeforeAnElectionHasNoEffect` and `AColdStartListsTheNodeThatItHasSkipped`, each with a mutation.
 - **Cost.** After a power cut, `declare-lost` needs three control nodes that complete two syncs and an election in those 2.1 s. The command repeats its request until then.
-- **No fix exists** for a lost response: a write that was sent while the request was pending may be chosen after its timeout. `lost_nodes` then shows it.
+- **No fix exists** for a lost response; see `timed_out_declaration_is_chosen`.

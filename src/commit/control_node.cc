@@ -190,11 +190,8 @@ void ControlNode::handle_declaration(const pb::DeclareLostRequest& request,
       [this, request, reply = std::move(reply)](const absl::Status& status) {
         if (!status.ok()) return reply(status);
         if (!is_elected()) return reply(get_role_error());
-        // The epochs of a blocked recovery may be shorter than the probe.
-        if (context_.clock.get_monotonic_time() - request.fence().issue_time() >
-            kRequestTimeout) {
-          return reply(absl::AbortedError("the coordinator was suspended"));
-        }
+        // The epochs of a blocked recovery may be shorter than the probe, so
+        // the request's deadline replaces its fence from here on.
         coordinator_->declare_lost(request, reply);
       });
 }

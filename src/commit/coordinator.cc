@@ -223,8 +223,18 @@ absl::StatusOr<pb::LostNode> Coordinator::find_declared_disk(
       "node {} has been replaced, so it is not lost", request.node()));
 }
 
+// A write that reaches no quorum now may be chosen at any later time, so one
+// without an effect goes first.
 void Coordinator::declare_lost(const pb::DeclareLostRequest& request,
                                Callback<pb::LostNode> reply) {
+  proposer_.write_state([](pb::ControlState&) {},
+                        [this, request, reply = std::move(reply)] {
+                          write_declaration(request, reply);
+                        });
+}
+
+void Coordinator::write_declaration(const pb::DeclareLostRequest& request,
+                                    Callback<pb::LostNode> reply) {
   const NodeIndex node = request.node();
   const absl::StatusOr<pb::LostNode> lost = find_declared_disk(request);
   if (!lost.ok()) return reply(lost);
@@ -232,10 +242,14 @@ void Coordinator::declare_lost(const pb::DeclareLostRequest& request,
     return reply(absl::UnavailableError(fmt::format(
         "node {} still takes part in epoch {}", node, configuration_.epoch())));
   }
-  auto done = [lost, reply = std::move(reply)] { reply(lost); };
-  if (is_declared_lost(proposer_.get_state(), node)) {
-    return proposer_.confirm_leadership(std::move(done));
+  const bool is_declared = is_declared_lost(proposer_.get_state(), node);
+  if (!is_declared &&
+      context_.clock.get_monotonic_time() >= request.deadline()) {
+    return reply(absl::AbortedError(fmt::format(
+        "the declaration for node {} was delayed for too long", node)));
   }
+  auto done = [lost, reply = std::move(reply)] { reply(lost); };
+  if (is_declared) return proposer_.confirm_leadership(std::move(done));
   spdlog::warn("node {} is declared lost", node);
   proposer_.write_state(
       [&lost](pb::ControlState& state) { *state.add_lost_nodes() = *lost; },

@@ -105,6 +105,8 @@ class Coordinator {
   bool supervise_catch_up();
   void supervise_commit();
   void record_backup(Time time, Callback<pb::Settings> reply);
+  void write_declaration(const pb::DeclareLostRequest& request,
+                         Callback<pb::LostNode> reply);
   void free_disk_space();
   void request_set_aside() const;
   pb::DiskOwnerTable create_disk_owners() const;

@@ -92,8 +92,11 @@ void record_declaration(const NodeContext& context,
         const absl::Status status =
             draft.ok() ? check_awaited() : draft.status();
         if (!status.ok()) return done(status);
-        send_declaration<pb::LostNode>(context, coordinator, *draft, deadline,
-                                       handle_reply);
+        pb::DeclareLostRequest declaration = *draft;
+        declaration.set_deadline(draft->fence().issue_time() + deadline -
+                                 context.get_running_time());
+        send_declaration<pb::LostNode>(context, coordinator, declaration,
+                                       deadline, handle_reply);
       });
 }
 
