@@ -1,10 +1,12 @@
 #include "commit/control_node.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <utility>
 
 #include "commit/loss_declaration.h"
+#include "commit/slow_link_check.h"
 
 namespace twinwarp {
 
@@ -13,6 +15,7 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
     : context_(context),
       voter_(context, [&clock] { return clock.get_steady_time(); }),
       state_(context, view, clock) {
+  serve_link_checks(context);
   context.messenger.register_service<pb::BallotRequest, pb::BallotReply>(
       [this](Peer peer, pb::BallotRequest& request,
              const Callback<pb::BallotReply>& reply) {
@@ -207,7 +210,21 @@ absl::Status ControlNode::get_role_error() const {
   return absl::UnavailableError("");
 }
 
+// A recovery takes about ten round trips of its coordinator, and a slow one
+// would then run a second recovery that relieves it.
+void ControlNode::resign_if_slow() {
+  check_own_links(context_, [this] {
+    if (!coordinator_ || coordinator_->is_running()) return;
+    spdlog::warn(
+        "node {} resigns as the coordinator, because its links are slow",
+        context_.get_index());
+    coordinator_->resign_role();
+  });
+}
+
 void ControlNode::end_epoch() {
+  if (coordinator_->should_continue() && coordinator_->has_suspects())
+    resign_if_slow();
   const Time now = context_.get_running_time();
   next_election_time_ = now;
   if (!coordinator_->should_continue()) {

@@ -40,6 +40,10 @@ class Coordinator {
   bool has_resigned() const {
     return machine_.get_outcome() == Outcome::kResign;
   }
+  void resign_role() { machine_.resign_role(); }
+  bool has_suspects() const {
+    return membership_.has_suspects(configuration_.epoch());
+  }
   bool has_ballot() const { return proposer_.has_ballot(); }
   // Whether the epoch is activated; the functions below require it.
   bool is_running() const { return driver_.has_value(); }

@@ -88,6 +88,10 @@ void CoordinatorMachine::end_epoch() {
   if (outcome_ == Outcome::kPending) outcome_ = Outcome::kContinue;
 }
 
+void CoordinatorMachine::resign_role() {
+  if (outcome_ == Outcome::kPending) outcome_ = Outcome::kResign;
+}
+
 bool CoordinatorMachine::may_start_move(Time commit_time, Time now) const {
   TWINWARP_CHECK(phase_ == Phase::kActive);
   TWINWARP_CHECK(commit_time >= activation_commit_time_);

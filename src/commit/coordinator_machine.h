@@ -69,6 +69,8 @@ class CoordinatorMachine {
   void supervise_epoch(const Supervision& supervision, Time now);
   // Has no effect on an epoch that has ended.
   void end_epoch();
+  // Likewise, and lets another control node lead the next one.
+  void resign_role();
 
   // Whether commit has caught up since the activation. Consecutive planned
   // moves would otherwise add up their stalls.

@@ -7,6 +7,8 @@
 #include <utility>
 
 #include "base/check.h"
+#include "cluster/settings.h"
+#include "cluster/timeouts.h"
 #include "membership/placement.h"
 
 namespace twinwarp {
@@ -48,6 +50,10 @@ Membership::Membership(const NodeContext& context)
           return record_failure_report(relayed.sender(), relayed.report());
         }
         context_.messenger.send_message(relayed.coordinator(), relayed);
+      });
+  context.messenger.register_receiver<pb::SlowLinksNotice>(
+      [this](Peer peer, pb::SlowLinksNotice&) {
+        nodes_.at(peer.index).slow_links_time = context_.get_running_time();
       });
   context.messenger.register_service<pb::JoinRequest, pb::Empty>(
       [this](Peer, pb::JoinRequest& request, const Callback<pb::Empty>& reply) {
@@ -174,6 +180,7 @@ std::vector<pb::Member> Membership::finish_health_check(
       node.is_evicted = false;
     }
   }
+  relieve_slow_predecessors();
   check_start_time_.reset();
   checked_nodes_.clear();
   TWINWARP_CHECK(own_epochs_.empty() || *own_epochs_.rbegin() < epoch);
@@ -376,7 +383,8 @@ void Membership::send_probe(NodeIndex index) {
       index, Lane::kLive, request,
       context_.get_failure_timeout(index) - context_.get_heartbeat_interval() +
           backlog,
-      [this, index, backlog, revision_id = request.revision_id(),
+      [this, index, backlog, start_time = context_.get_running_time(),
+       revision_id = request.revision_id(),
        follows_relayed_reply =
            std::exchange(nodes_[index].has_relayed_reply, false)](
           absl::StatusOr<pb::ProbeReply> reply) {
@@ -395,6 +403,7 @@ void Membership::send_probe(NodeIndex index) {
         node.probed = reply->member();
         node.probed_revision_id = revision_id;
         node.probe_time = now;
+        node.probe_duration = now - start_time;
         highest_epoch_ = std::max(highest_epoch_, reply->epoch());
       });
 }
@@ -566,6 +575,19 @@ std::set<NodeIndex> Membership::choose_cut_off_nodes(
   for (;; links.pop_back()) {
     if (auto cover = find_vertex_cover(links, kMaxCoverSize, get_cost)) {
       return std::move(cover->nodes);
+    }
+  }
+}
+
+// A notice alone may rest on one delayed message.
+void Membership::relieve_slow_predecessors() {
+  for (const auto& [index, node] : nodes_) {
+    if (!node.is_evicted && node.probe_time >= check_start_time_ &&
+        node.probe_duration >
+            get_slow_link_round_trip_time(context_.get_settings()) &&
+        context_.get_running_time() - node.slow_links_time <
+            kDirectiveTimeout) {
+      relieve_node(index);
     }
   }
 }

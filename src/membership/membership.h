@@ -85,6 +85,7 @@ class Membership {
     Time report_time = kInfinitePast;
     Time degraded_since = kInfinitePast;
     Time degraded_time = kInfinitePast;
+    Time slow_links_time = kInfinitePast;
     Time join_time = kInfinitePast;
     std::uint64_t joining_incarnation = 0;
 
@@ -94,6 +95,7 @@ class Membership {
     pb::Member probed;
     RevisionId probed_revision_id = 0;
     Time probe_time = kInfinitePast;
+    Duration probe_duration = 0;
     Time probe_failure_time = kInfinitePast;
 
     Time next_relayed_probe_time = kInfinitePast;
@@ -124,6 +126,7 @@ class Membership {
   std::size_t get_eviction_cost(NodeIndex index) const;
   // Returns the nodes to leave out so that no link between members is broken.
   std::set<NodeIndex> choose_cut_off_nodes(bool ignores_quarantine) const;
+  void relieve_slow_predecessors();
   void relieve_degraded_nodes();
   bool is_degraded(const Node& node) const;
   std::size_t count_relieved() const;

@@ -6,7 +6,12 @@ namespace twinwarp::scripted {
 
 void ScriptedNetwork::Port::send_message(NodeIndex receiver, Lane lane,
                                          std::string message) {
-  network_.queues_[{index_, receiver, lane}].push_back(std::move(message));
+  const Channel channel{index_, receiver, lane};
+  const auto delay = network_.delay_step_counts_.find(index_);
+  if (delay == network_.delay_step_counts_.end() || receiver == index_)
+    return network_.queues_[channel].push_back(std::move(message));
+  network_.delayed_messages_.emplace(network_.step_ + delay->second,
+                                     std::pair(channel, std::move(message)));
 }
 
 void ScriptedNetwork::Port::reset_link(NodeIndex peer) {
@@ -61,6 +66,11 @@ bool ScriptedNetwork::is_refused(NodeIndex node, NodeIndex observer) const {
 }
 
 void ScriptedNetwork::deliver_messages() {
+  for (auto [entry, end] = delayed_messages_.equal_range(step_); entry != end;
+       ++entry)
+    queues_[entry->second.first].push_back(std::move(entry->second.second));
+  delayed_messages_.erase(step_);
+  ++step_;
   std::vector<std::pair<Channel, std::deque<std::string>>> due;
   std::map<NodeIndex, std::size_t> queued_bytes;
   for (auto& [channel, queue] : queues_) {

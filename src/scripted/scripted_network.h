@@ -51,6 +51,10 @@ class ScriptedNetwork {
   void cut_lane(NodeIndex sender, NodeIndex receiver, Lane lane) {
     cuts_.emplace(sender, receiver, lane);
   }
+  // The later messages of `sender` to other nodes take `step_count` more steps.
+  void delay_messages(NodeIndex sender, int step_count) {
+    delay_step_counts_[sender] = step_count;
+  }
   void heal_links() { cuts_.clear(); }
 
   void deliver_messages();
@@ -67,6 +71,10 @@ class ScriptedNetwork {
   std::map<NodeIndex, Port*> ports_;
   std::map<NodeIndex, NetworkHandler*> handlers_;
   std::map<Channel, std::deque<std::string>> queues_;
+  std::map<NodeIndex, int> delay_step_counts_;
+  int step_ = 0;
+  // By the step in which they enter their queues.
+  std::multimap<int, std::pair<Channel, std::string>> delayed_messages_;
   std::set<Channel> cuts_;
   // The channels whose sender has yet to learn of a failure.
   std::set<Channel> failures_;
