@@ -6,6 +6,6 @@
 - **Fix.** It counts from the arrival of its headers.
 - **Test.** `test_delayed_heartbeats.py`.
 - **Cost.** One more read of the clock for each request; not measured.
-- **Limit.** A heartbeat without a timestamp whose headers are delayed too gives the node the same bytes at the same times as one
+- **Limit** (script `delayed_heartbeat_refuses_readings`). A heartbeat without a timestamp whose headers are delayed too gives the node the same bytes at the same times as one
   that was sent later. No rule can advance the watermark for one and not for the other. `max_disorder` must cover that delay, or
   the heartbeat must have a `watermark`. [hold-expiry.md](../hold-expiry.md) has a rejected alternative.
