@@ -27,7 +27,9 @@ def check_reading(directory):
         response = cluster.send_until_decided(
             "POST", "/v1/readings", heartbeat | {"readings": [reading]}
         )
-        return [], [x["code"] for x in response.json["refused"]]
+        codes = [x["code"] for x in response.json["refused"]]
+        assert codes in ([], ["too_late"]), codes
+        return [], codes
 
 
 run_case(check_reading)

@@ -39,6 +39,7 @@ def check_lag(directory):
                         commit_point = parse_time(response.json["commit_point"])
                     time.sleep(0.1)
         log_message(f"max_lag={max_lag:.1f} s")
+        cluster.wait_for_commit(time.time_ns())
         return {"has_lag_over_4_seconds": False}, {
             "has_lag_over_4_seconds": max_lag > 4
         }
