@@ -8,7 +8,7 @@ history. An edit enlarged a buffer, and its area had 2 jobs instead of 32.
 **Cause.** The sample after a switch was the state 1 ns later, after the resumption events and the moves that they
 cause.
 
-**Fix.** It is the migrated state at the switch time. Switches to a model version before 4 keep their committed answers.
+**Fix.** It is the migrated state at the switch time. Switches to a model version before 4 keep [their committed answers](second_upgrade_changes_job_count.md).
 
 **Test.** `test_kpis_count_the_jobs_that_an_edit_releases`.
 

@@ -21,9 +21,6 @@ constexpr Duration kReservationRetryInterval = 200 * kMillisecond;
 constexpr std::size_t kResultBytesPerObject = 16;
 // A smaller read is never refused for its memory.
 constexpr std::size_t kUnreservedReadBytes = 64 << 10;
-// The committed answers of earlier model versions take the state 1 ns after a
-// switch for the migrated one.
-constexpr ModelVersion kFirstExactSwitchModelVersion = 4;
 
 void query_committed(ApiContext& context,
                      std::shared_ptr<RequestControl> client, Time time,
@@ -138,8 +135,7 @@ void register_snapshot_function(ApiContext& context, const std::string& name,
   const auto create_mapper = [&context, selection,
                               map_state](MapArguments arguments) {
     // The two times differ only with PlantQuery::reads_migrated_state.
-    if (get_model_version(context.service.get_genesis(), arguments.version) >=
-        kFirstExactSwitchModelVersion)
+    if (has_exact_switch(context.service.get_genesis(), arguments.version))
       arguments.to = arguments.from;
     return create_state_mapper(selection, map_state, arguments);
   };

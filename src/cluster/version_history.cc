@@ -34,6 +34,14 @@ VersionIndex find_version(const pb::Genesis& genesis, Time time) {
          genesis.switches().begin();
 }
 
+bool has_exact_switch(const pb::Genesis& genesis, VersionIndex version) {
+  for (; version <= get_newest_version(genesis); ++version) {
+    const ModelVersion model_version = get_model_version(genesis, version);
+    if (model_version >= 3) return model_version > 3;
+  }
+  return true;
+}
+
 const pb::VersionSwitch& get_switch(const pb::Genesis& genesis,
                                     VersionIndex version) {
   TWINWARP_CHECK(version <= get_newest_version(genesis));

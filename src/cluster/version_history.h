@@ -36,6 +36,11 @@ inline Time get_version_end_time(const pb::Genesis& genesis,
 // Returns the version of the state at `time`.
 VersionIndex find_version(const pb::Genesis& genesis, Time time);
 
+// Whether queries read the migrated state at the switch that begins `version`.
+// The release with model version 3 read the state 1 ns later, also at earlier
+// switches, and a cluster that has run it keeps those answers.
+bool has_exact_switch(const pb::Genesis& genesis, VersionIndex version);
+
 // Identifies a pb::Revision; 0 stands for Genesis.definition.
 using RevisionId = std::uint64_t;
 
