@@ -1,5 +1,10 @@
 #pragma once
 
+#include <cstring>
+#include <memory>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
 #include "kernel/snapshot.h"
 #include "plant/model/tracking_records.h"
 #include "plant/tracking/resumption.h"
@@ -23,6 +28,27 @@ inline void add_resumption_event(Snapshot& snapshot, ObjectIndex object,
        .index = kMaxSendsPerInstant + migration_number - 1,
        .receiver = object,
        .payload = Payload::encode(message)});
+}
+
+// Calls `edit_state` for each object that has a state. It must draw no random
+// number and send nothing.
+inline void edit_states(
+    const std::shared_ptr<const plant::PlantDefinition>& definition,
+    Snapshot& snapshot, absl::FunctionRef<void(plant::Step&)> edit_state) {
+  const plant::PlantModel model(definition, /*seed=*/0, plant::Mode::kLive);
+  EventContext context(model.get_object_count());
+  StateBuffer state;
+  for (ObjectState& object : snapshot.objects) {
+    // A failed object may have no state.
+    if (get_model_bytes(object.bytes).size() < sizeof(plant::Core)) continue;
+    state.resize_bytes(object.bytes.size());
+    std::memcpy(state.get_data(), object.bytes.data(), object.bytes.size());
+    context.begin_event({.time = snapshot.time, .receiver = object.object},
+                        state, 0);
+    plant::Step step(model, context);
+    edit_state(step);
+    object.bytes = state.get_bytes();
+  }
 }
 
 // Adds the records from which that event reports parts in transit to the

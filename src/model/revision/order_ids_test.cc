@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "model/revision/edited_plant.h"
+#include "model/version3/migration.h"
 #include "plant/model/invariants.h"
 #include "plant/model/orders.h"
 
@@ -57,6 +58,31 @@ TEST(OrderIdsTest, BodiesOfARemovedSourceSkipNoOrders) {
   submit_order_range(line, 1, 20);
   check_parts(*line.plant, line.snapshot);
   EXPECT_TRUE(find_part(*line.plant, line.snapshot, "V10"));
+}
+
+TEST(OrderIdsTest, BodyInATransferAtAnUpgradeIsNotBuiltAgain) {
+  EditedPlant line(format_plant_file(
+      R"({"name":"in","type":"source","interval":"1s","next":["link"]},
+         {"name":"link","type":"transfer","capacity":20000,"travel_time":"3h",
+          "next":["out"]},
+         {"name":"out","type":"sink"})"));
+  // Like model version 3, this mode reports neither IDs nor parts in transit.
+  line.snapshot =
+      simulate_plant(
+          PlantModel(line.plant, 1, Mode::kForecast), line.snapshot,
+          unwrap_result(convert_changes(
+              *line.plant, R"([{"orders":[{"id":"V1","sequence":1}]}])"_json,
+              line.snapshot.time)),
+          line.snapshot.time + kMinute)
+          .snapshot;
+  ASSERT_TRUE(find_part(*line.plant, line.snapshot, "V1"));
+  version3::migrate_snapshot(line.plant, line.snapshot);
+  EXPECT_EQ(line.get_state("link")["status"], "working");
+  submit_order_range(line, 2, kMaxEndedOrderCount + 100);
+  submit_order_range(line, 6000, 6000);
+  submit_order_range(line, 1, 1);
+  check_parts(*line.plant, line.snapshot);
+  EXPECT_GT(line.run_for(2 * kHour), 0);
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "model/version1/migration.h"
 
 #include <algorithm>
-#include <cstring>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -116,22 +115,10 @@ void migrate_snapshot(
     }
   }
 
-  // Step only edits the state here: it draws no random number and sends
-  // nothing.
-  const plant::PlantModel model(definition, /*seed=*/0, plant::Mode::kLive);
-  EventContext context(model.get_object_count());
-  StateBuffer state;
-  for (ObjectState& object : snapshot.objects) {
-    if (get_model_bytes(object.bytes).size() < sizeof(plant::Core)) continue;
-    state.resize_bytes(object.bytes.size());
-    std::memcpy(state.get_data(), object.bytes.data(), object.bytes.size());
-    context.begin_event({.time = snapshot.time, .receiver = object.object},
-                        state, 0);
-    Step step(model, context);
-    const auto message = migrate_object(step, arriving_parts[object.object]);
-    object.bytes = state.get_bytes();
-    if (message) add_resumption_event(snapshot, object.object, 1, *message);
-  }
+  edit_states(definition, snapshot, [&](Step& step) {
+    const auto message = migrate_object(step, arriving_parts[step.get_index()]);
+    if (message) add_resumption_event(snapshot, step.get_index(), 1, *message);
+  });
 }
 
 }  // namespace twinwarp::version1
