@@ -46,17 +46,19 @@ void add_offset_zones(const PlantFileParts& file, OffsetZones& zones) {
 }
 
 // A downloaded plant file has the offsets of its time zones, which would
-// override an edited time_zone. It may stem from any revision of `source`.
-// Returns whether any were erased.
-absl::StatusOr<bool> erase_outdated_offsets(const ModelSource& source,
-                                            const PlantFileParts& current,
-                                            PlantFileParts& edited) {
+// override an edited time_zone. It may stem from any revision of `source`, or
+// from another cluster. `definition` is that of `edited`. Returns whether any
+// were erased.
+absl::StatusOr<bool> erase_outdated_offsets(
+    const ModelSource& source, const PlantFileParts& current,
+    const plant::PlantDefinition& definition, PlantFileParts& edited) {
   if (!edited.fields.contains("calendars")) return false;
   OffsetZones zones;
   add_offset_zones(current, zones);
   bool has_all_revisions = source.deltas.empty();
   bool has_erased = false;
-  for (auto& calendar : edited.fields["calendars"]) {
+  for (std::size_t index = 0; index < definition.calendars.size(); ++index) {
+    auto& calendar = edited.fields["calendars"][index];
     if (!calendar.contains("utc_offsets")) continue;
     const std::set<std::string>& names = zones[calendar["utc_offsets"].dump()];
     const std::string name = calendar["time_zone"].dump();
@@ -66,7 +68,11 @@ absl::StatusOr<bool> erase_outdated_offsets(const ModelSource& source,
       };
       TWINWARP_RETURN_IF_ERROR(read_delta_base(source, add_file).status());
     }
-    if (names.empty() || names.contains(name)) continue;
+    if (names.empty()
+            ? plant::matches_time_zone(definition.calendars[index],
+                                       calendar["time_zone"].get<std::string>())
+            : names.contains(name))
+      continue;
     calendar.erase("utc_offsets");
     has_erased = true;
   }
@@ -87,7 +93,7 @@ absl::StatusOr<PlantEdit> create_plant_edit(
   const PlantFileParts current_parts = split_plant_file(current_text);
   TWINWARP_ASSIGN_OR_RETURN(
       const bool has_erased_offsets,
-      erase_outdated_offsets(source, current_parts, edited_parts));
+      erase_outdated_offsets(source, current_parts, *edited, edited_parts));
   if (has_erased_offsets) {
     TWINWARP_ASSIGN_OR_RETURN(
         edited, plant::parse_revision(join_plant_file(edited_parts), nullptr));

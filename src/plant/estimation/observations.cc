@@ -282,6 +282,15 @@ void erase_removed_fault_signals(Step& step) {
     update_fault_reporting(step);
 }
 
+void erase_outdated_neighbors(Step& step) {
+  step.erase_records<LineNeighborRecord>([&](ObjectIndex neighbor,
+                                             const LineNeighborRecord& record) {
+    const Parameters& declared = step.get_plant().objects[neighbor].parameters;
+    return record.current.process_time != declared.process_time ||
+           record.current.capacity != declared.capacity;
+  });
+}
+
 void observe_verdict(Step& step, Verdict verdict, Verdict previous_verdict) {
   create_verdict_counts(step);
   for (const Outcome outcome : {kReworkOutcome, kScrapOutcome}) {

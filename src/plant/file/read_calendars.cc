@@ -74,32 +74,6 @@ std::vector<UtcOffset> read_utc_offsets(FieldReader& reader) {
   return offsets;
 }
 
-// Compares the years 2018 to 2022, on which the tzdata releases since then
-// agree. Stored offsets need no tzdata, so an unknown zone matches.
-bool matches_time_zone(const Calendar& calendar, std::string_view time_zone) {
-  constexpr Time kFirstTime = 1514764800 * kSecond;
-  constexpr Time kLastTime = kFirstTime + 5 * (365 * kDay);
-  // A list whose first transition is that late is the user's own.
-  if (calendar.utc_offsets.size() > 1 &&
-      calendar.utc_offsets[1].begin > kLastTime)
-    return true;
-  auto offsets = load_utc_offsets(std::string(time_zone));
-  if (!offsets.ok()) return true;
-  // So is one nonzero offset that the zone uses: it disables daylight saving.
-  const Duration first_offset = calendar.utc_offsets[0].offset;
-  if (calendar.utc_offsets.size() == 1 && first_offset != 0 &&
-      std::ranges::count(*offsets, first_offset, &UtcOffset::offset) > 0)
-    return true;
-  Calendar expected;
-  expected.utc_offsets = *std::move(offsets);
-  for (Time time = std::max(kFirstTime, calendar.utc_offsets[0].begin);
-       time < kLastTime; time += kDay) {
-    if (calendar.convert_to_local(time) != expected.convert_to_local(time))
-      return false;
-  }
-  return true;
-}
-
 Calendar read_calendar(FieldReader& reader, PlantDraft& draft) {
   Calendar calendar;
   calendar.name = reader.read_name();

@@ -42,6 +42,9 @@ void notify_neighbor_counters(Step& step);
 void observe_planned_stop(Step& step);
 // Called after sensors may have been removed.
 void erase_removed_fault_signals(Step& step);
+// Called after an edit. Discards the values of neighbors that differ from the
+// plant file; those that a change has set are sent again.
+void erase_outdated_neighbors(Step& step);
 // Called after a change or an edit. Discards what was observed of the values
 // that differ from `former` and `former_parameters`.
 void revise_observations(Step& step, const ObjectDefinition& former,

@@ -84,6 +84,7 @@ void revise_tracking(Step& step, const ObjectDefinition& former) {
   clear_removed_sensors(step);
   if (step.is_live()) schedule_gate_timeouts(step);
   erase_split_records(step);
+  erase_outdated_neighbors(step);
   // An added counter has yet to learn of the changes.
   if (step.has_condition(kHasOverrides | kIsRemoved))
     notify_neighbor_counters(step);

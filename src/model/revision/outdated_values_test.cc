@@ -1,0 +1,43 @@
+// Values from before an edit that must not outlast it.
+
+#include <gtest/gtest.h>
+
+#include "model/revision/edited_plant.h"
+
+namespace twinwarp::plant {
+namespace {
+
+TEST(OutdatedValuesTest, FormerCycleTimeOfANeighborPreventsNoEstimate) {
+  EditedPlant line(format_plant_file(
+      R"({"name":"in","type":"source","next":"cut"},
+         {"name":"cut","type":"station","cycle_time":"200s","next":"queue"},
+         {"name":"queue","type":"buffer","capacity":10,"next":"weld"},
+         {"name":"weld","type":"station","cycle_time":"60s","next":"out"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"count","object":"weld","kind":"counter"})"));
+  line.apply_changes(R"([{"object":"cut","remove":true}])");
+  line.apply_changes(R"([{"object":"cut","remove":false}])");
+  line.get_entry("cut")["cycle_time"] = "20s";
+  line.apply_file();
+  for (int count = 0; count < 300; ++count) {
+    line.run_for(49 * kSecond);
+    line.apply_reading("count", Value::from_number(count));
+  }
+  EXPECT_EQ(line.get_state("weld")["estimates"]["cycle_time"]["estimated"],
+            "50s");
+}
+
+TEST(OutdatedValuesTest, FileThatStartedTheClusterRestoresNoOffsets) {
+  auto file = nlohmann::json::parse(unwrap_result(pin_plant(format_plant_file(
+      R"({"name":"in","type":"source","interval":"1m","next":"out"},
+         {"name":"out","type":"sink"})",
+      "", R"("calendars":[{"name":"days","time_zone":"Europe/Berlin",
+              "shifts":[{"start":"06:00","end":"14:00"}]}],)"))));
+  file["calendars"][0]["time_zone"] = "Asia/Tokyo";
+  EditedPlant line(file.dump());
+  EXPECT_EQ(line.apply_file().difference.count, 0);
+  EXPECT_EQ(line.plant->calendars[0].utc_offsets.back().offset, 9 * kHour);
+}
+
+}  // namespace
+}  // namespace twinwarp::plant
