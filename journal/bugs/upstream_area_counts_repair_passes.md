@@ -2,10 +2,9 @@
 
 - **Found by** the model-run test of known leftovers. An area had more jobs than bodies had entered.
 - **Cause.** Only an area's own trips to a repair were left out of its jobs.
-- **Fix.** A part that fails an inspection whose repair leads back across area borders has `is_repeating_areas` until it passes. Its exits on that way are subtracted.
-  The bit comes from `unit_count`, whose limit is now 8,388,607.
+- **Fix.** A part that fails an inspection whose repair leads back across area borders has a `loop_depth` until it passes. Its exits on that way are subtracted.
 - **Rejected.** `is_reworked` is cleared by an inspection inside the loop. Subtracting a job when the body returns would give short intervals negative counts.
 - **Failed attempt.** Marking only the main flow missed exits from an inner repair branch: 230 jobs for 200 bodies.
 - **Test.** `LoopKpisTest.UpstreamAreasCountARepairedBodyOnce`.
 - **Cost.** One bit test at each area border. Not measured. Earlier history has no such records and keeps its KPIs.
-- **Left.** Of two nested loops that both cross borders, the inner inspection clears the bit, so the rest of the outer pass counts again. A loop through a split counts each pass.
+- **Left.** A loop through a split counts each pass.

@@ -60,14 +60,15 @@ plant::KpiCounters PlantVersion::count_object_kpis(const Snapshot& snapshot,
 json PlantVersion::describe_kpis(const plant::KpiTotals& from,
                                  const plant::KpiTotals& to) const {
   return plant::convert_to_json(
-      *definition_, plant::derive_kpi_report(*definition_, from, to));
+      *definition_,
+      plant::derive_kpi_report(*definition_, from, to, get_flow_rules()));
 }
 
 json PlantVersion::describe_object_kpis(const plant::KpiCounters& from,
                                         const plant::KpiCounters& to,
                                         Duration interval) const {
-  return plant::convert_to_json(*definition_,
-                                plant::derive_kpis(from, to, interval));
+  return plant::convert_to_json(
+      *definition_, plant::derive_kpis(from, to, interval, get_flow_rules()));
 }
 
 }  // namespace twinwarp

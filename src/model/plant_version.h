@@ -58,6 +58,10 @@ class PlantVersion {
                                               Duration interval) const;
 
  private:
+  virtual plant::FlowRules get_flow_rules() const {
+    return plant::FlowRules::kCurrent;
+  }
+
   std::shared_ptr<const plant::PlantDefinition> definition_;
 };
 

@@ -16,6 +16,11 @@ class Reader : public PlantVersion {
   plant::KpiTotals count_kpis(const Snapshot& snapshot) const override;
   nlohmann::json describe_kpis(const plant::KpiTotals& from,
                                const plant::KpiTotals& to) const override;
+
+ private:
+  plant::FlowRules get_flow_rules() const override {
+    return plant::FlowRules::kVersion3;
+  }
 };
 
 std::shared_ptr<const PlantVersion> create_reader(

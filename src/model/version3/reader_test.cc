@@ -27,5 +27,29 @@ TEST(Version3ReaderTest, ARemovedDeviceHasNoCalendar) {
   EXPECT_EQ(read_calendar(), "none");
 }
 
+TEST(Version3ReaderTest, ANegativeOeeStaysAsItWasCommitted) {
+  const auto definition =
+      unwrap_result(plant::parse_plant(plant::format_plant_file(
+          R"({"name":"in","type":"source","interval":"1m","next":"out"},
+                                  {"name":"out","type":"sink"})")));
+  plant::KpiTotals from = {.time = 0, .plant = {.ideal_milliseconds = 500}};
+  plant::KpiTotals to = {.time = kSecond,
+                         .plant = {.activity_milliseconds = {1000}}};
+  from.areas[0] = from.plant;
+  to.areas[0] = to.plant;
+  const PlantVersion current(definition);
+  const Reader earlier(definition);
+  for (const auto& [version, expected] :
+       {std::pair<const PlantVersion*, double>(&current, 0),
+        {&earlier, -0.5}}) {
+    const nlohmann::json report = version->describe_kpis(from, to);
+    EXPECT_EQ(report["plant"]["oee"], expected);
+    EXPECT_EQ(report["areas"]["plant"]["oee"], expected);
+    EXPECT_EQ(
+        version->describe_object_kpis(from.plant, to.plant, kSecond)["oee"],
+        expected);
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp::version3

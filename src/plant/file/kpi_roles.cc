@@ -205,10 +205,12 @@ void mark_repair_branch(ObjectDefinitions& objects, ObjectIndex inspection,
 
 // Marks the area borders between the end of the repair branch of `inspection`
 // and that inspection. An area without `has_main_flow` counts each repair.
-void mark_repeated_exits(ObjectDefinitions& objects, ObjectIndex inspection,
-                         const ObjectIndexSet& main_flow,
-                         const std::vector<ObjectIndex>& flow_numbers,
-                         const std::vector<bool>& has_main_flow) {
+// Returns the objects on that way.
+ObjectIndexSet mark_repeated_exits(ObjectDefinitions& objects,
+                                   ObjectIndex inspection,
+                                   const ObjectIndexSet& main_flow,
+                                   const std::vector<ObjectIndex>& flow_numbers,
+                                   const std::vector<bool>& has_main_flow) {
   const ObjectIndex repair = objects[inspection].outputs.back().peer;
   const ObjectIndexSet branch = collect_reachable_objects(
       objects, {repair}, &ObjectDefinition::outputs,
@@ -235,14 +237,20 @@ void mark_repeated_exits(ObjectDefinitions& objects, ObjectIndex inspection,
             std::ranges::count(sender.repair_trip_outputs, input.peer_link) ==
                 0) {
           sender.repeated_exit_outputs.push_back(input.peer_link);
-          objects[inspection].repeats_areas = true;
+          objects[inspection].loop_depth = 1;
         }
         return true;
+      });
+  return collect_reachable_objects(
+      objects, {inspection}, &ObjectDefinition::inputs,
+      [&](const ObjectDefinition&, const Link& input) {
+        return after_repair.contains(input.peer) &&
+               input.peer_link < objects[input.peer].count_regular_outputs();
       });
 }
 
 void mark_repair_branches(ObjectDefinitions& objects, std::size_t area_count) {
-  const std::vector<ObjectIndex> inspections = filter_object_indexes(
+  std::vector<ObjectIndex> inspections = filter_object_indexes(
       objects,
       [&](ObjectIndex index) { return objects[index].has_rework_output; });
   if (inspections.empty()) return;
@@ -262,8 +270,19 @@ void mark_repair_branches(ObjectDefinitions& objects, std::size_t area_count) {
   std::vector<bool> has_main_flow(area_count);
   for (const ObjectIndex index : main_flow)
     has_main_flow[objects[index].area] = true;
-  for (const ObjectIndex index : inspections)
-    mark_repeated_exits(objects, index, main_flow, flow_numbers, has_main_flow);
+  // An outer loop has its inspection further downstream, and so comes first.
+  std::ranges::stable_sort(
+      inspections, {}, [&](ObjectIndex index) { return flow_numbers[index]; });
+  std::vector<int> outer_depths(objects.size());
+  for (const ObjectIndex index : inspections) {
+    const ObjectIndexSet loop = mark_repeated_exits(
+        objects, index, main_flow, flow_numbers, has_main_flow);
+    if (objects[index].loop_depth == 0) continue;
+    const int depth = std::min(outer_depths[index] + 1, kMaxLoopDepth);
+    objects[index].loop_depth = depth;
+    for (const ObjectIndex member : loop)
+      outer_depths[member] = std::max(outer_depths[member], depth);
+  }
 }
 
 }  // namespace

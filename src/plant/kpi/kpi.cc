@@ -326,7 +326,7 @@ absl::StatusOr<KpiTotals> decode_kpi_totals(std::string_view bytes) {
 }
 
 Kpis derive_kpis(const KpiCounters& from, const KpiCounters& to,
-                 Duration interval) {
+                 Duration interval, FlowRules rules) {
   count_work_steps(2);
   Kpis kpis;
   if (interval <= 0) return kpis;
@@ -353,22 +353,26 @@ Kpis derive_kpis(const KpiCounters& from, const KpiCounters& to,
     kpis.activity_shares[activity] =
         compute_ratio(times[activity], total).value_or(0);
   }
-  kpis.oee = compute_ratio(to.ideal_milliseconds - from.ideal_milliseconds,
-                           total - times[kOffShiftIndex]);
+  std::int64_t ideal_time = to.ideal_milliseconds - from.ideal_milliseconds;
+  // A job that evidence takes away loses its progress from before the interval.
+  if (rules == FlowRules::kCurrent)
+    ideal_time = std::max<std::int64_t>(ideal_time, 0);
+  kpis.oee = compute_ratio(ideal_time, total - times[kOffShiftIndex]);
   if (kpis.oee) *kpis.oee *= kpis.first_pass_yield.value_or(1);
   return kpis;
 }
 
 KpiReport derive_kpi_report(const PlantDefinition& definition,
-                            const KpiTotals& from, const KpiTotals& to) {
+                            const KpiTotals& from, const KpiTotals& to,
+                            FlowRules rules) {
   const Duration interval = to.time - from.time;
-  KpiReport report = {derive_kpis(from.plant, to.plant, interval),
+  KpiReport report = {derive_kpis(from.plant, to.plant, interval, rules),
                       std::vector<Kpis>(definition.areas.size())};
   for (const auto& [area, counters] : to.areas) {
     const auto earlier = from.areas.find(area);
     report.areas.at(area) = derive_kpis(
         earlier == from.areas.end() ? KpiCounters{} : earlier->second, counters,
-        interval);
+        interval, rules);
   }
   assign_bottlenecks(definition, from, to, report);
   return report;

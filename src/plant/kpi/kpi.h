@@ -72,8 +72,8 @@ struct KpiTotals {
   std::vector<ActiveTime> stations;
 };
 
-// Up to model version 3, a repair trip counted as a job of the area, and only
-// feeders held components.
+// Up to model version 3, a repair trip counted as a job of the area, only
+// feeders held components, and `oee` could be negative.
 enum class FlowRules { kCurrent, kVersion3 };
 
 // These add the state of one object, or one pending event, at `time` to
@@ -117,7 +117,7 @@ struct Kpis {
 
 // Leaves Kpis::bottleneck absent.
 Kpis derive_kpis(const KpiCounters& from, const KpiCounters& to,
-                 Duration interval);
+                 Duration interval, FlowRules rules = FlowRules::kCurrent);
 
 struct KpiReport {
   Kpis plant;
@@ -127,7 +127,8 @@ struct KpiReport {
 
 // Requires: `from` and `to` cover the same objects of the same timeline.
 KpiReport derive_kpi_report(const PlantDefinition& definition,
-                            const KpiTotals& from, const KpiTotals& to);
+                            const KpiTotals& from, const KpiTotals& to,
+                            FlowRules rules = FlowRules::kCurrent);
 
 // Returns the fields of `kpis` by name, with null for absent ones, the shares
 // as "working_share" and so on, and the bottleneck as an object name.

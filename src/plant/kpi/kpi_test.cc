@@ -158,5 +158,24 @@ TEST(YieldTest, AreaCountsComponentsOnlyIfItHasNoBodies) {
   }
 }
 
+TEST(OeeTest, WithdrawalOfAJobMakesNoIntervalNegative) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":"cut"},
+         {"name":"cut","type":"station","cycle_time":"1m","next":"weld","area":"cut"},
+         {"name":"weld","type":"station","cycle_time":"1m","next":"out"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"cut.count","object":"cut","kind":"counter"},
+         {"name":"weld.count","object":"weld","kind":"counter"})"));
+  for (int minute = 1; minute <= 15; ++minute) {
+    plant.add_reading(minute * kMinute, "cut.count", minute);
+    plant.add_reading(minute * kMinute, "weld.count", 0);
+  }
+  for (Duration time = kSecond; time < 15 * kMinute; time += kSecond) {
+    for (const Kpis& area : plant.measure_until(time).areas)
+      ASSERT_GE(area.oee.value(), 0) << time;
+  }
+  EXPECT_GT(plant.get_totals().withdrawn, 0);
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

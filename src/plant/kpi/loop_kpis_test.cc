@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "plant/model/test_plant.h"
 
 namespace twinwarp::plant {
@@ -44,6 +46,35 @@ TEST(LoopKpisTest, StoppedSplitIsDeadlockedOnlyIfItStaysBlocked) {
                 expected)
           << routing << " minute=" << minute;
     }
+  }
+}
+
+// Each repair returns to a random earlier object, so loops nest and overlap.
+TEST(LoopKpisTest, AreasCountABodyOnceInNestedRepairLoops) {
+  constexpr int kObjectCount = 7;
+  for (int seed = 0; seed < 100; ++seed) {
+    std::mt19937 random(seed);
+    std::string objects =
+        R"({"name":"in","type":"source","interval":"1h","next":"s0","area":"a0"})";
+    int area = 0;
+    for (int index = 0; index < kObjectCount; ++index) {
+      area += index > 0 && random() % 3 != 0 ? 1 : 0;
+      const std::string repair =
+          random() % 2 == 0
+              ? fmt::format(R"(,"rework":"s{}","rework_rate":0.2)",
+                            random() % std::max(index, 1))
+              : "";
+      objects += fmt::format(
+          R"(,{{"name":"s{}","type":"inspection","cycle_time":"1s","next":"s{}",
+               "area":"a{}"{}}})",
+          index, index + 1, area, index > 0 ? repair : "");
+    }
+    objects += fmt::format(R"(,{{"name":"s{}","type":"sink","area":"a{}"}})",
+                           kObjectCount, area);
+    TestPlant plant(format_plant_file(objects));
+    for (const Kpis& kpis :
+         plant.measure_until(100 * kHour + 50 * kMinute).areas)
+      ASSERT_EQ(kpis.job_count, 100) << objects;
   }
 }
 

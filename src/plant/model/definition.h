@@ -255,6 +255,9 @@ struct Section {
 // Most objects have one input and one output.
 using Links = absl::InlinedVector<Link, 1>;
 
+// The largest value of Part::loop_depth.
+inline constexpr int kMaxLoopDepth = 7;
+
 // A hand-off reads only the first two cache lines, which end within
 // `parameters`. See journal/plant-handler-speed.md.
 struct alignas(kCacheLineSize) ObjectDefinition {
@@ -330,8 +333,10 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   // Of an inspection: whether its rework link leads back to it, or through
   // another area to an inspection of its own area.
   bool has_reinspection = false;
-  // Of an inspection: whether the way back has `repeated_exit_outputs`.
-  bool repeats_areas = false;
+  // Of an inspection whose way back has `repeated_exit_outputs`: 1 plus the
+  // greatest depth of such a loop that contains it, up to kMaxLoopDepth.
+  // Otherwise 0.
+  std::uint8_t loop_depth = 0;
   // Whether it is a device without a `calendar` in the plant file.
   bool has_station_calendar = false;
   std::uint16_t priority_input_count = 0;

@@ -370,7 +370,7 @@ std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
   if (forms_batches(step)) count_batch_part(step, slot.part);
   if (link.crosses_areas) {
     slot.part = clear_area_flags(slot.part);
-    if (slot.part.is_repeating_areas) count_repeated_exit(step, output);
+    if (slot.part.loop_depth != 0) count_repeated_exit(step, output);
   }
   Message message = create_part_message(step, MessageKind::kPart, slot);
   message.link = link.peer_link;

@@ -194,7 +194,10 @@ void count_inspection(Step& step, Slot& slot) {
     part.has_failed_in_area = true;
   }
   part.is_reworked = has_failed;
-  if (step.get_object().repeats_areas) part.is_repeating_areas = has_failed;
+  // An inner loop does not end the repetition of an outer one.
+  if (const std::uint8_t depth = step.get_object().loop_depth;
+      depth != 0 && (part.loop_depth == 0 || depth <= part.loop_depth))
+    part.loop_depth = has_failed ? depth : 0;
   part.needs_rework = false;
 }
 

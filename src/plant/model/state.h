@@ -74,9 +74,10 @@ enum TrackingFlag : std::uint16_t {
 struct Part {
   PartId id;
   // 0 for the next part of a source, which has not entered the plant yet.
-  std::uint32_t unit_count : 23 = 0;
-  // Whether it has failed its last inspection with `repeats_areas`.
-  std::uint32_t is_repeating_areas : 1 = 0;
+  std::uint32_t unit_count : 21 = 0;
+  // The ObjectDefinition::loop_depth of the outermost repair loop that it
+  // repeats, or 0.
+  std::uint32_t loop_depth : 3 = 0;
   std::uint32_t needs_rework : 1 = 0;
   // Cleared by a failure at an inspection without `has_reinspection`.
   std::uint32_t is_inspected : 1 = 0;
@@ -94,7 +95,7 @@ struct Part {
   std::uint8_t variant = 0;
   std::uint8_t color = 0;
 };
-inline constexpr std::uint32_t kMaxUnitCount = (1U << 23) - 1;
+inline constexpr std::uint32_t kMaxUnitCount = (1U << 21) - 1;
 
 enum class Stage : std::uint8_t {
   // For its turn, its components, a carrier or a vehicle.
