@@ -244,6 +244,14 @@ def test_values_of_one_time_get_ascending_sequences(nodes):
         assert writer.write("s", 2, now + 1).sequence == 0
 
 
+def test_sequences_distinguish_values_as_the_cluster_does(nodes):
+    now = time.time_ns()
+    with create_writer(nodes) as writer:
+        values = (1, 1.0, True, 0.0, 0, -0.0)
+        sequences = [writer.write("s", value, now).sequence for value in values]
+        assert sequences == [0, 0, 1, 2, 2, 3]
+
+
 def test_no_reading_invalidates_a_request(nodes):
     with create_writer(nodes, flush_interval=600) as writer:
         for arguments in ([10**400], [1, -(10**400)], [1, 1, 10**400]):

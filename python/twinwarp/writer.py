@@ -64,6 +64,13 @@ def _create_entry(reading: Reading) -> _Entry:
     return _Entry(reading, encoded)
 
 
+def _is_same_value(first: Value, second: Value) -> bool:
+    """Unlike Python, the cluster distinguishes True from 1, and -0.0 from 0."""
+    if first != second or isinstance(first, bool) != isinstance(second, bool):
+        return False
+    return first != 0 or (str(first) == "-0.0") == (str(second) == "-0.0")
+
+
 class Writer:
     """Sends the readings of one source from a background thread. Thread-safe.
 
@@ -222,7 +229,7 @@ class Writer:
         last = self._last_readings.get(sensor)
         if last is None or last.time != time:
             return 0
-        return last.sequence + (last.value != value)
+        return last.sequence + (not _is_same_value(last.value, value))
 
     def _is_from_stepped_clock(self, earlier_time: int, now: int) -> bool:
         # If `now` is already committed, it is the wrong one of the two.

@@ -586,6 +586,33 @@ TEST_F(HistorianCsvTest, SeriesKeepsItsNamesWithoutTheRobot) {
       ElementsAre("a@1000=1", "a@2000=2", "weld.b@3000=3"));
 }
 
+TEST_F(HistorianCsvTest, SeriesWithARobotMayNameAMappedSensor) {
+  options.tag_map = create_tag_map("PLC7.Current,a");
+  EXPECT_THAT(parse_text("time,robot,tag,value\n$1,R1,a,1"),
+              ElementsAre("a@1000=1"));
+}
+
+TEST_F(HistorianCsvTest, RoundedStatusCodeKeepsItsSeverity) {
+  EXPECT_THAT(parse_text("time,tag,value,StatusCode\n$1,a,1,1.07E+09\n"
+                         "$2,a,1,2.14748E+09\n$3,a,1,0.00E+00"),
+              ElementsAre("a@1000=null", "a@2000=null", "a@3000=1"));
+}
+
+TEST_F(HistorianCsvTest, InfluxQualityMayDescribeOneField) {
+  const std::string text =
+      "_time,_value,_field,_measurement\n$1,7,current,weld\n$1,1,b,weld\n"
+      "$2,8,current,weld\n$2,Good,current_quality,weld\n";
+  for (const char* const rows : {"x,", "current,weld.current\nb,weld.b\n*,"}) {
+    options.tag_map = create_tag_map(rows);
+    EXPECT_THAT(parse_text(text + "$1,Bad,current_quality,weld"),
+                ElementsAre("weld.b@1000=1", "weld.current@1000=null",
+                            "weld.current@2000=8"));
+  }
+  options.handle_invalid_row = [](const std::string& /*message*/) {};
+  EXPECT_THAT(parse_text(text + "$1,Bad\",current_quality,weld"),
+              ElementsAre("weld.b@1000=1", "weld.current@2000=8"));
+}
+
 TEST_F(HistorianCsvTest, StrayQuotationMarkInvalidatesOneInfluxPoint) {
   std::vector<std::string> errors;
   options.handle_invalid_row = [&](const std::string& message) {

@@ -30,8 +30,8 @@ class InfluxCsvReader {
   void collect_quality(const CsvRow& row) {
     if (!start_row(row)) return;
     const std::string_view cell = row.get_cell(value_column_);
-    if (is_quality_row()) {
-      Point& point = points_[get_point_key(row)];
+    if (const std::optional<std::string> key = find_quality_key(row)) {
+      Point& point = points_[*key];
       apply_quality(field_, cell, point.is_good);
       point.has_quality_field |=
           !cell.empty() && fields_.get_quality_codes(field_).is_quality(cell);
@@ -48,20 +48,24 @@ class InfluxCsvReader {
     const CsvRow& row = invalid_row.unquoted_row;
     absl::Status error = absl::InvalidArgumentError(invalid_row.message);
     if (std::ranges::count(row.cells, "_time") > 0) return error;
-    if (std::ranges::none_of(
-            row.cells,
-            std::bind_front(&InfluxCsvReader::is_quality_name, this))) {
+    if (std::ranges::none_of(row.cells, [this](const std::string& cell) {
+          return is_quality_name(cell) || find_quality_subject(cell);
+        })) {
       return absl::OkStatus();
     }
     if (row.column_count != names_.size()) return error;
-    if (start_row(row) && is_quality_row())
-      points_[get_point_key(row)].is_good = error;
+    if (const auto key = start_row(row) ? find_quality_key(row) : std::nullopt)
+      points_[*key].is_good = error;
     return absl::OkStatus();
   }
 
   // The second pass.
   void record_value(const CsvRow& row) {
     if (points_.empty() || !start_row(row) || is_quality_row()) return;
+    if (const auto field = points_.find(get_field_key(row, field_));
+        field != points_.end()) {
+      field->second.has_value = true;
+    }
     const auto point = points_.find(get_point_key(row));
     if (point == points_.end()) return;
     point->second.has_value = true;
@@ -84,6 +88,10 @@ class InfluxCsvReader {
     } else if (is_quality_row() ||
                fields_.find_declared_role(field_) == FieldRole::kIgnored) {
       return collector_.add_ignored("unused field " + field_);
+    } else if (const auto key = find_quality_key(row);
+               key && points_[*key].has_value) {
+      if (points_[*key].has_quality_field) return;
+      return collector_.add_ignored("unused field " + field_);
     }
     const SeriesName name = get_name();
     const auto sensor = collector_.accept_series(value_column_, name);
@@ -97,7 +105,8 @@ class InfluxCsvReader {
   }
 
  private:
-  // A point that has a quality field, or a bad quality as a tag.
+  // A point that has a quality field, or a bad quality as a tag; or one field
+  // of a point that has a field such as "FIELD_quality".
   struct Point {
     absl::StatusOr<bool> is_good = true;
     bool has_value = false;
@@ -120,9 +129,21 @@ class InfluxCsvReader {
     return is_good;
   }
 
-  void read_value(const CsvRow& row, SensorIndex sensor, Sample sample) {
+  // Combines the qualities of the row's point and of its field.
+  Point get_point(const CsvRow& row) const {
+    if (points_.empty()) return {};
     const auto entry = points_.find(get_point_key(row));
-    const Point point = entry == points_.end() ? Point() : entry->second;
+    Point point = entry == points_.end() ? Point() : entry->second;
+    if (const auto field = points_.find(get_field_key(row, field_));
+        field != points_.end()) {
+      if (point.is_good.value_or(false)) point.is_good = field->second.is_good;
+      point.has_quality_field |= field->second.has_quality_field;
+    }
+    return point;
+  }
+
+  void read_value(const CsvRow& row, SensorIndex sensor, Sample sample) {
+    const Point point = get_point(row);
     const absl::StatusOr<bool> is_good = apply_quality_tags(row, point.is_good);
     if (!is_good.ok())
       return collector_.add_error(value_column_, is_good.status());
@@ -191,6 +212,21 @@ class InfluxCsvReader {
   std::string get_point_key(const CsvRow& row) const {
     return InfluxFieldNamer(series_, /*has_tag_map=*/false).get_key() + ' ' +
            std::string(row.get_cell(time_column_));
+  }
+
+  std::string get_field_key(const CsvRow& row, std::string_view field) const {
+    return get_point_key(row) + ' ' + std::string(field);
+  }
+
+  // Returns the key in points_ of the point or field whose quality `row` is.
+  std::optional<std::string> find_quality_key(const CsvRow& row) const {
+    if (is_quality_row()) return get_point_key(row);
+    const auto subject = find_quality_subject(field_);
+    if (!subject || fields_.find_declared_role(field_) != FieldRole::kNone ||
+        collector_.get_resolver().is_known_series(get_name())) {
+      return std::nullopt;
+    }
+    return get_field_key(row, *subject);
   }
 
   ReadingCollector& collector_;

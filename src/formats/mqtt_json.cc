@@ -63,7 +63,8 @@ std::optional<std::string> replace_token(std::string_view token) {
   if (token == "NaN" || token == "Infinity" || token == "-Infinity")
     return "null";
   if (token.size() <= kMaxExactSize ||
-      token.find_first_not_of("0123456789.") != std::string_view::npos) {
+      token.find_first_not_of("0123456789.", token.starts_with('-') ? 1 : 0) !=
+          std::string_view::npos) {
     return std::nullopt;
   }
   const std::size_t point = token.find('.');

@@ -447,6 +447,12 @@ TEST_F(MqttJsonTest, SeriesKeepsItsNamesWithoutTheRobot) {
       ElementsAre(HasSubstr("would merge")));
 }
 
+TEST_F(MqttJsonTest, LargeNegativeIntegerInvalidatesNoOtherValue) {
+  EXPECT_THAT(decode_payload("p", R"({"t": 1, "a": -100000000000000000000,
+      "weld.b": 2})"),
+              ElementsAre(HasSubstr("a@1000=-1"), "weld.b@1000=2"));
+}
+
 TEST_F(MqttJsonTest, BooleanNamesNoRobot) {
   decode_payload("p/a", R"({"t": 1, "robot": true, "value": 1})");
   EXPECT_THAT(decode_payload("p/a", R"({"t": 2, "robot": false, "value": 2})"),

@@ -28,6 +28,7 @@ constexpr auto kBadPrefixes = std::to_array<std::string_view>(
 
 // The two highest bits of an OPC UA status are 0 if it is good.
 constexpr std::uint32_t kOpcUaSeverityMask = 0xC0000000;
+constexpr std::uint32_t kOpcUaBadCode = 0x80000000;
 // The low 16 bits of an OPC UA status are 0 unless this bit is set.
 constexpr std::uint32_t kOpcUaInfoFlag = 0x400;
 constexpr std::uint32_t kSparkplugStaleCode = 500;
@@ -57,6 +58,13 @@ std::optional<double> parse_hexadecimal_code(std::string_view digits) {
   return code;
 }
 
+// A spreadsheet rounds an uncertain or bad OPC UA status, as in 1.07E+09. That
+// changes all of its bits, but no good status has ten digits.
+bool is_rounded_opc_ua_status(std::string_view text, double number) {
+  return text.find_first_of("Ee") != std::string_view::npos &&
+         std::abs(number) >= 1e9 && std::abs(number) <= UINT32_MAX;
+}
+
 // Accepts a whole decimal number, also a signed one, and hexadecimal.
 std::optional<std::uint32_t> parse_code(std::string_view text) {
   const bool is_hexadecimal = text.starts_with("0x") || text.starts_with("0X");
@@ -65,6 +73,8 @@ std::optional<std::uint32_t> parse_code(std::string_view text) {
                      : parse_decimal_code(text);
   if (!number) return std::nullopt;
   const double code = *number;
+  if (!is_hexadecimal && is_rounded_opc_ua_status(text, code))
+    return kOpcUaBadCode;
   // Smaller negative numbers are no status of any convention.
   const bool is_in_range =
       code >= 0 ? code <= UINT32_MAX : code >= INT32_MIN && code < INT16_MIN;

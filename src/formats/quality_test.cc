@@ -35,6 +35,8 @@ TEST(QualityTest, MeansWhatTheConventionMeans) {
       {"0x40900000", "bad", "bad", "bad", "bad"},
       {"2150694912", "bad", "bad", "bad", "bad"},
       {"-2144272384", "bad", "bad", "bad", "bad"},
+      {"1.07E+09", "bad", "bad", "bad", "bad"},
+      {"-2,15E+09", "bad", "bad", "bad", "bad"},
       {"GoodLocalOverride", "good", "good", "good", "good"},
       {"BAD_COMM_FAILURE", "bad", "bad", "bad", "bad"},
       {"Goods", "error", "error", "error", "bad"},

@@ -175,10 +175,10 @@ SeriesResolution SeriesResolver::resolve_series(const SeriesName& name) const {
     const std::optional<SensorIndex> sensor = find_sensor(sensor_name);
     if (!sensor) continue;
     if (index <= name.unique_name_count) return {Outcome::kSensor, *sensor};
+    if (index == 1 && !name.robots.empty()) return bind_robots(name, *sensor);
     if (tag_map_.contains_sensor(sensor_name)) {
       return create_conflict_resolution(name, sensor_name, /*other_tag=*/"");
     }
-    if (index == 1 && !name.robots.empty()) return bind_robots(name, *sensor);
     return bind_series(name, sensor_name, *sensor);
   }
   return create_unknown_resolution(name, get_name(name, name_count - 1));

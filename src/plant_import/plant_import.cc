@@ -370,6 +370,8 @@ class PlantBuilder {
       calendar = &sections_["calendars"].emplace_back(create_entry(row));
       calendar->fields = {{"name", calendar_name_}, {"shifts", Json::array()}};
       add_origin(*calendar, "name", row, "calendar");
+      if (name.empty())
+        first_spellings_[{"calendar", calendar_name_}] = calendar_name_;
     }
     if (const std::string zone = get_text(row, "time_zone"); !zone.empty()) {
       const auto [first, is_new] =

@@ -227,6 +227,14 @@ TEST(PlantImportTest, DurationsMayHaveAThousandsSeparator) {
   }
 }
 
+TEST(PlantImportTest, ReportsASecondSpellingOfTheImplicitCalendar) {
+  EXPECT_THAT(list_errors({{"o", kObjects},
+                           {"s",
+                            "calendar,start,end,time_zone\n,06:00,14:00,UTC\n"
+                            "Default,14:00,22:00,UTC"}}),
+              ElementsAre(HasSubstr("another spelling of \"default\"")));
+}
+
 TEST(PlantImportTest, ReportsASecondSpellingOfAnAreaOrACalendar) {
   const auto list_area_errors = [](const std::string& area) {
     return list_errors({{"o",
