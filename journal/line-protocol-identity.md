@@ -35,7 +35,7 @@ A network may delay any request, so arrival times do not separate them. No rule 
 | Good, bad, good, bad; the same | The device failed twice | The second bad line is a delayed copy | The first |
 | `0 1`, then `0 1`; the same first line and heartbeat | Two pulses | A retry | The second |
 | `0 1`, then `0`, after the time is closed | The value returned late | An old retry | The second, unless `max_disorder` and a current watermark show the order |
-| `0 1`, then `0 1`; another first line or heartbeat | Two pulses | Overlapping exports, or a regrouped retry | The first at a whole second, else the second |
+| `0 1`, then `0 1`; another first line or heartbeat | Two pulses | Overlapping exports, or a regrouped retry | The first at a [rounded time](bugs/rounded_timestamp_drops_values.md), else the second |
 
 The first two choices need no fault, while their alternatives need a request that outlives its timeout and is overtaken.
 The last write also wins in InfluxDB. A retry is promised to be a duplicate, which decides the next two. The last is the

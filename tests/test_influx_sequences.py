@@ -68,10 +68,18 @@ def export_symbols(cluster, value_time):
     return symbols
 
 
-def test_each_value_is_stored_once(start_cluster):
+@pytest.mark.parametrize(
+    "offset_ms, expected_overrides",
+    [
+        (0, {}),
+        (100, {}),
+        # Equal pulses with a timestamp that is not rounded are one pulse and its retry.
+        (123, {"returning_event": "01", "other_first_line": "01"}),
+    ],
+)
+def test_each_value_is_stored_once(start_cluster, offset_ms, expected_overrides):
     cluster = start_cluster(plant=create_case_plant())
-    # As with precision=s; equal pulses with a finer timestamp are one pulse.
-    value_time = get_future_time(11 * SECOND) // SECOND * SECOND
+    value_time = get_future_time(11 * SECOND) // SECOND * SECOND + offset_ms * 10**6
     statuses = {
         write_request(cluster, sensor, query, symbols, value_time)
         for sensor, (_, query, requests, _) in CASES.items()
@@ -79,7 +87,7 @@ def test_each_value_is_stored_once(start_cluster):
     }
     cluster.send_until_decided("DELETE", "/v1/sources/ordered")
 
-    expected = {sensor: case[3] for sensor, case in CASES.items()}
+    expected = {sensor: case[3] for sensor, case in CASES.items()} | expected_overrides
     assert export_symbols(cluster, value_time) == expected
     assert statuses == {204}
 

@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kMaxRecordsPerSensor = 8;
 // The first value of a run has sequence 0, or 1 if its quality is bad.
 constexpr std::uint32_t kMaxFirstSequence = 1;
+// Divides the usual precisions that exceed a sender's flush interval.
+constexpr Duration kMinRoundingInterval = 50 * kMillisecond;
 
 // The readings of a request whose time and sensor have stored readings.
 using RunGroups = std::map<std::pair<Time, SensorIndex>, std::vector<Reading*>>;
@@ -37,14 +39,6 @@ std::size_t count_overlap(std::span<const Reading> stored_run,
 bool is_quality_recovery(std::span<const Reading> run, const Value& value) {
   return run.size() >= 2 && run.back().value == Value::from_bad_quality() &&
          run[run.size() - 2].value == value;
-}
-
-// Only a timestamp that is rounded to seconds has room for one run of changes
-// twice. A change of quality keeps the timestamp of the last value.
-bool may_recur(std::span<const Reading> run) {
-  return run.size() == 1 || run.front().time % kSecond == 0 ||
-         std::ranges::count(run, Value::from_bad_quality(), &Reading::value) >
-             0;
 }
 
 // Returns the newest stored time of each sensor of `groups`, without resends.
@@ -226,6 +220,21 @@ SequenceAssigner::Relation SequenceAssigner::find_relation(
          earlier.first_heartbeat_time == origin.first_heartbeat_time);
   }
   return has_record && !may_be_retry ? Relation::kDistinct : Relation::kUnknown;
+}
+
+bool SequenceAssigner::may_recur(std::span<const Reading> run) const {
+  // A change of quality keeps the timestamp of the last value.
+  if (run.size() == 1 || run.front().time % kSecond == 0 ||
+      std::ranges::count(run, Value::from_bad_quality(), &Reading::value) > 0) {
+    return true;
+  }
+  const auto is_rounded = [](Time time) {
+    return time % kMinRoundingInterval == 0;
+  };
+  // A single multiple may be a coincidence.
+  return is_rounded(run.front().time) &&
+         std::ranges::all_of(get_records(run.front().sensor), is_rounded,
+                             &Record::time);
 }
 
 bool SequenceAssigner::may_return(const Reading& reading) const {

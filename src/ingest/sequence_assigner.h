@@ -79,6 +79,9 @@ class SequenceAssigner {
   std::span<const Record> get_records(SensorIndex sensor) const;
   Relation find_relation(const Reading& reading, const Origin& origin,
                          const Overlap& overlap) const;
+  // Whether the timestamp of `run` plausibly has the same changes twice, as a
+  // rounded one does.
+  bool may_recur(std::span<const Reading> run) const;
   // Whether `reading` plausibly returns to an earlier value of its time.
   bool may_return(const Reading& reading) const;
   // Sets the sequences of `run`, the values of one sensor and time, for which

@@ -79,6 +79,20 @@ TEST_F(SequenceTest, OnlyAWholeSecondHasTheSamePulseTwice) {
   EXPECT_THAT(list_committed_numbers(), ElementsAre(1, 0, 1, 0, 1, 0));
 }
 
+TEST_F(SequenceTest, PulseRecursIfAllRecentTimesAreRounded) {
+  const Time second = start_cluster_before_second();
+  // After the offset of 201 ms, that of 300 ms is no rounded time.
+  for (const int offset_ms : {100, 201, 300}) {
+    const Time time = second + offset_ms * kMillisecond;
+    const std::vector pulse = {create_reading(time, 1),
+                               create_reading(time, offset_ms, 1)};
+    write_regrouped(pulse);
+    write_regrouped(pulse);
+  }
+  EXPECT_THAT(list_committed_numbers(),
+              ElementsAre(1, 100, 1, 100, 1, 201, 1, 300));
+}
+
 TEST_F(SequenceTest, RegroupedRetryOfSeveralTimesIsADuplicate) {
   const Time time = start_cluster_before_second();
   const std::vector readings = {
