@@ -8,6 +8,6 @@
 - **Fix.** Requests that the commit point waits for have a quota of their own. All batches of a request count with its oldest reading, since its
   watermark follows the last. A large request that would only wait is refused at once, which frees the quota of bodies. The same load now ends after 21 s.
 - **Tests.** `test_large_requests_of_several_sources_are_committed` and `FlowTest.ABatchOfALargeRequestIsAsUrgentAsItsOldestReading`.
-- **Cost.** Memory: that node peaked at 128 MiB while it made no progress, and at 460 MiB while it took the 5.8 million readings (one run each). See
-  [what remains](overload_exceeds_memory.md). `AdmitRequest` has a new optional field, which earlier releases ignore.
+- **Cost.** Memory: that node peaked at 128 MiB while it made no progress, and at 460 MiB while it took the 5.8 million readings (one run each). A
+  [later change](overload_exceeds_memory.md#the-engines-queue) lowers such peaks. `AdmitRequest` has a new optional field, which earlier releases ignore.
 - **Remaining.** The quota of bodies prefers no source, so the limiting source may need several attempts.

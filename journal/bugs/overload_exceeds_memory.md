@@ -7,9 +7,47 @@
 - **Fix:** above three quarters of the budget, free pages go back at once. If that is not enough, unused models go, and unpacked
   readings count twice. A scan keeps one part, a loaded segment is spilled, and a query keeps its models only while it runs.
 - **Result:** 264, 310 and 548 MiB, so **this is only partly fixed**. A first overload with two paused nodes peaked at 264 MiB.
-- **Remaining:** in heap samples at two later peaks, most was whole encoded segments of about 40 MiB: in the strings of
-  `SegmentEncoder`, in the segment writer's copy, and on both sides of a repair. `Storage` must write and read a segment in pieces.
+- **Next cause:** in heap samples at two later peaks, most was whole encoded segments of about 40 MiB: in the strings of
+  `SegmentEncoder`, in the segment writer's copy, and on both sides of a repair.
 - **Tried alone:** a faster return of pages gave 335, 337 and 395 MiB.
 - **Test:** only the benchmarks. `bench/memory_growth.py` (30 minutes, budget 128 MiB) levels off after 16 minutes, at 175 to 200 MiB before and
   150 to 165 MiB with the first two measures.
 - **Cost:** readings are packed, and sources slowed, earlier; not measured.
+
+## Segments in pieces
+
+- **Fix:** the sealer spills each MiB of frames, the segment writer copies those pieces, and the scrubber hashes a segment while it reads. The format is unchanged.
+- **Result:** peaks of 285, 296 and 333 MiB before, and 259, 294 and 381 MiB after, on a busy host: no clear gain. The rest was fragmentation
+  (up to 122 MiB of free heap) and the engine's queue (91 MiB of readings that arrived behind its horizon).
+- **Tests:** `SegmentTest.SealingALargeSegmentKeepsOnlyItsLastPieceInMemory` and `DiskStorageTest.SegmentWithASpilledPrefixIsWrittenAndVerifiedInPieces`.
+- **Cost:** a segment of over 1 MiB is also written to a temporary file, which is not synced; not measured.
+
+## The engine's queue
+
+- **Cause:** in a stall, the engine runs 5 s past the closed time, and then takes each reading of that span at once. The admission window follows
+  the watermarks' advance, which a backlog makes fast, so it admitted seconds of readings that the engine cannot spill.
+- **Fix:** while a node is short of memory and its engine has over a quarter of the budget, and for 3 s more, the window is 250 ms.
+- **Test:** `FlowControllerTest.OnlyAFullEngineNarrowsTheWindow`.
+- **Result and cost:** twelve sources send a backlog to one node, which has a budget of 128 MiB. Three alternating runs:
+
+| Requests of each source | Peak before, MiB | Peak after, MiB | Until all are accepted, before | After |
+|---|---|---|---|---|
+| 40 of 4,000 readings, for 100 ms each | 236, 220, 221 | 135, 134, 135 | 3 s | 4 s |
+| 5 of 80,000 readings, for 1 s each | 427, 507, 464 | 246, 231, 231 | 11 to 13 s | 15 to 17 s |
+
+Three overloads of 30 s, as at the top and with 40 LPs, peaked at 255, 337 and 326 MiB before, and at 240, 284 and 308 MiB after. The highest
+high-water marks were 345 and 324 MiB, against 311 for the idle node and its budget. They committed 0.75 to 1.08 million readings/s before, and 0.84
+to 1.21 million after. That is one run each on a busy host, and the differences are within the variation above.
+
+**Tried without a gain:** when the account is exhausted, admitting holders only within 50 ms of the closed time. The first row gave 233 MiB, probably
+because the closed time follows the watermarks, not the engine.
+
+## Still open
+
+- The engine needs all readings of one timestamp at once. Two million grow a node by 462 MiB, with a budget of 128 MiB: `equal_timestamps_exceed_memory.py`.
+- Commit needs the oldest request of every holder, and those enter the engine together. Twelve of 80,000 readings grow that node by 221 MiB:
+  `large_backlogs_exceed_memory.py`. Refusing them [stops commit](large_requests_starve_limiting_source.md).
+  Both cases need an engine that takes readings from the tails on demand, also after a rollback.
+- Without a script: writers without a hold are admitted until the account is exhausted, and the account omits fragmentation. Behind a silent hold, a tester saw
+  75 MiB of growth with a budget of 64 MiB. Counting an estimate of the heap [stopped ingest](heap_pressure_exhausts_account.md).
+  Queries, repairs, backups and the log still hold a whole compressed segment or tail.

@@ -100,8 +100,11 @@ pb::FlowReport AdmissionQueue::create_report(Time now) const {
       report.mutable_limit()->set_reason(pb::FlowLimit::INGEST_RATE);
     }
   }
-  if (!memory_.has_room())
+  if (!memory_.has_room()) {
     report.mutable_limit()->set_reason(pb::FlowLimit::MEMORY);
+    report.set_is_engine_full(memory_.get_usage(MemoryConsumer::kEngine) >
+                              memory_.get_budget_bytes() / 4);
+  }
   if (delayed_time != kMaxTime) report.set_delayed_time(delayed_time);
   return report;
 }

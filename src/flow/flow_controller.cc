@@ -29,6 +29,7 @@ void merge_flow_report(const pb::FlowReport& report, pb::FlowReport& merged) {
   if (report.limit().reason() > merged.limit().reason()) {
     *merged.mutable_limit() = report.limit();
   }
+  if (report.is_engine_full()) merged.set_is_engine_full(true);
   if (report.has_delayed_time() &&
       (!merged.has_delayed_time() ||
        report.delayed_time() < merged.delayed_time())) {
@@ -58,6 +59,8 @@ void FlowController::record_report(const pb::FlowReport& report,
   } else if (running_time >= release_time_) {
     directive_.reset();
   }
+  if (report.is_engine_full())
+    min_window_end_time_ = running_time + kReleaseDelay;
   Time admission_horizon = kMaxTime;
   Time queue_horizon = kMaxTime;
   if (progress.lowest_watermark) {
@@ -66,9 +69,11 @@ void FlowController::record_report(const pb::FlowReport& report,
     const Duration window =
         std::max(kMinAdmissionWindow, kWindowSeconds * advance);
     const Time simulation_limit = progress.commit_time + kMaxSimulationBacklog;
-    admission_horizon = window + (progress.target_time > simulation_limit
-                                      ? simulation_limit
-                                      : *progress.lowest_watermark);
+    // The engine cannot spill the readings of a time that it has reached.
+    admission_horizon =
+        (running_time < min_window_end_time_ ? kMinAdmissionWindow : window) +
+        (progress.target_time > simulation_limit ? simulation_limit
+                                                 : *progress.lowest_watermark);
     queue_horizon = admission_horizon + window;
   }
   if (!directive_) return;

@@ -45,6 +45,8 @@ class FlowController {
 
   std::optional<pb::FlowDirective> directive_;
   Time release_time_ = 0;
+  // Until this running time, the admission window has its minimum width.
+  Time min_window_end_time_ = kMinTime;
   Time close_limit_ = kMaxTime;
   // The running time and the lowest watermark, oldest first.
   std::deque<std::pair<Time, Time>> samples_;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "flow/admission_queue.h"
+
 namespace twinwarp {
 namespace {
 
@@ -46,6 +48,21 @@ TEST_F(FlowControllerTest, AStallLeavesTheWindowAboveOneRetryDelayOfWork) {
 TEST_F(FlowControllerTest, AdmissionWaitsForASimulationThatIsBehind) {
   run_for(5 * kSecond, 1, kMinute);
   EXPECT_LT(get_window(), 0);
+}
+
+TEST_F(FlowControllerTest, OnlyAFullEngineNarrowsTheWindow) {
+  const auto run_with_usage = [this](MemoryConsumer consumer) {
+    MemoryAccount memory(64 << 20);
+    memory.set_usage(consumer, 60 << 20);
+    report_.Clear();
+    merge_flow_report(AdmissionQueue(memory, kSecond).create_report(now_),
+                      report_);
+    run_for(5 * kSecond, 4);
+  };
+  run_with_usage(MemoryConsumer::kEngine);
+  EXPECT_EQ(get_window(), 250 * kMillisecond);
+  run_with_usage(MemoryConsumer::kTails);
+  EXPECT_GT(get_window(), 5 * kSecond);
 }
 
 TEST_F(FlowControllerTest, ALimitOutlastsItsCauseBriefly) {

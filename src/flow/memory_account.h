@@ -31,6 +31,9 @@ class MemoryAccount {
   void set_usage(MemoryConsumer consumer, std::size_t bytes) {
     usages_[static_cast<std::size_t>(consumer)] = bytes;
   }
+  std::size_t get_usage(MemoryConsumer consumer) const {
+    return usages_[static_cast<std::size_t>(consumer)];
+  }
   // Indexed like kMemoryConsumerNames.
   const auto& get_usages() const { return usages_; }
   std::size_t get_budget_bytes() const { return budget_bytes_; }
