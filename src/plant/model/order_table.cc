@@ -14,16 +14,13 @@ std::uint32_t get_min_capacity(std::uint32_t order_count) {
   return std::max(order_count + order_count / 5, kMinOrderCapacity);
 }
 
-// Starts with the last one, so that no erasure moves the others.
 template <typename Record>
-void erase_in_reverse(Step& step) {
+std::vector<std::size_t> list_record_offsets(const Step& step) {
   std::vector<std::size_t> offsets;
   step.get_view().visit_records<Record>([&](auto, const Record& record) {
     offsets.push_back(step.get_view().get_offset(&record));
   });
-  for (; !offsets.empty(); offsets.pop_back()) {
-    step.erase_record_at(offsets.back());
-  }
+  return offsets;
 }
 
 }  // namespace
@@ -170,9 +167,16 @@ void OrderTable::rebuild_table() {
   std::vector<Order> orders;
   visit_orders(step_.get_view(),
                [&](const Order& order) { orders.push_back(order); });
-  erase_in_reverse<OrderBlockRecord>(step_);
-  erase_in_reverse<OrderEntry>(step_);
-  step_.erase_all_records<OrderTableRecord>();
+  // One erasure, because each moves the records after the table.
+  if (header_ != nullptr) {
+    step_.erase_record_range(step_.get_view().get_offset(header_),
+                             list_record_offsets<OrderEntry>(step_).back());
+  }
+  // Starts with the last one, so that no erasure moves the others.
+  for (auto offsets = list_record_offsets<OrderBlockRecord>(step_);
+       !offsets.empty(); offsets.pop_back()) {
+    step_.erase_record_at(offsets.back());
+  }
 
   const std::uint32_t capacity = std::bit_ceil(get_min_capacity(orders.size()));
   step_.append_record(OrderTableRecord{.capacity = capacity});

@@ -1,6 +1,7 @@
 #include "plant/model/orders.h"
 
 #include "absl/container/flat_hash_set.h"
+#include "plant/model/evicted_orders.h"
 #include "plant/model/jobs.h"
 #include "plant/model/tracking_hooks.h"
 
@@ -83,16 +84,37 @@ void delay_source_part(Step& step) {
   slot.ready_clock = std::max(slot.ready_clock, step.get_core().work_clock + 1);
 }
 
-void upsert_order(Step& step, const OrderChange& change) {
+// Returns whether `change`, whose ID is not in the table, adds an order.
+bool admit_order(Step& step, const OrderChange& change) {
+  if (has_order_fingerprint(step.get_view(), change.id, change.sequence)) {
+    // Its body may still be in the plant.
+    Order order = {.id = change.id};
+    copy_attributes(change, order);
+    if (has_directory(step)) send_order_query(step, order, 0);
+    return false;
+  }
   OrderTable table(step);
-  const std::optional<Order> former = table.find_order(change.id);
-  if (!former && table.count_planned_orders() >= kMaxPlannedOrderCount) {
-    return record_discrepancy(step, Discrepancy::kRejectedChange, change.id);
+  if (table.count_planned_orders() >= kMaxPlannedOrderCount) {
+    record_discrepancy(step, Discrepancy::kRejectedChange, change.id);
+    return false;
   }
-  if (!former && table.count_ended_orders() > kMaxEndedOrderCount) {
-    table.erase_order(table.find_oldest_ended_order().value().id);
+  if (table.count_ended_orders() > kMaxEndedOrderCount) {
+    const Order oldest = table.find_oldest_ended_order().value();
+    table.erase_order(oldest.id);
+    add_order_fingerprint(step, oldest.id, oldest.sequence);
   }
+  return true;
+}
+
+void upsert_order(Step& step, const OrderChange& change) {
+  const std::optional<Order> former = OrderTable(step).find_order(change.id);
+  if (!former && !admit_order(step, change)) return;
   Order order = former.value_or(Order{.id = change.id});
+  // A started order keeps its sequence number, but later plans have the new
+  // one.
+  if (order.status == OrderStatus::kStarted &&
+      order.sequence != change.sequence)
+    add_order_fingerprint(step, change.id, change.sequence);
   if (order.status != OrderStatus::kStarted &&
       (!former || order.sequence != change.sequence)) {
     order = {.id = change.id,
@@ -104,7 +126,7 @@ void upsert_order(Step& step, const OrderChange& change) {
   }
   copy_attributes(change, order);
   if (order == former) return;
-  table.store_order(order);
+  OrderTable(step).store_order(order);
   send_order_query(step, order, 0, !former);
   // Another source may reject the order in this instant.
   if (!former && assigns_order_ids(step)) delay_source_part(step);

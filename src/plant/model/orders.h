@@ -11,8 +11,8 @@ namespace twinwarp::plant {
 
 // A source rejects further orders.
 inline constexpr std::size_t kMaxPlannedOrderCount = 100000;
-// A source keeps this many started or skipped orders, so that a repeated plan
-// does not build them again.
+// A source keeps this many started or skipped orders, and only fingerprints of
+// earlier ones; see plant/model/evicted_orders.h.
 inline constexpr std::size_t kMaxEndedOrderCount = 5000;
 
 void apply_order_change(Step& step, const OrderChange& change);

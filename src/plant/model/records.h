@@ -406,6 +406,21 @@ struct OrderEntry {
   std::array<std::uint32_t, 2> first_leaves{};
 };
 
+// On a source; see plant/model/evicted_orders.h. The key is the position in a
+// ring of these hash tables, which use linear probing.
+struct OrderFingerprintRecord {
+  static constexpr std::uint16_t kKind = 93;
+  static constexpr std::size_t kCapacity = 4096;
+
+  // 0 is an empty entry.
+  std::array<std::uint64_t, kCapacity> fingerprints{};
+};
+struct OrderFingerprintCountRecord {
+  static constexpr std::uint16_t kKind = 94;
+
+  std::uint64_t added_count = 0;
+};
+
 // On a home object. The key is a source that has an order with an ID from here.
 struct OrderSourceRecord {
   static constexpr std::uint16_t kKind = 91;

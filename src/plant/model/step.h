@@ -147,9 +147,15 @@ class BasicStep {
   }
   // `offset` is that of the record's contents.
   void erase_record_at(std::size_t offset) {
-    offset -= sizeof(RecordHeader);
-    const auto header = context_.template read_state<RecordHeader>(offset);
-    erase_state_bytes(context_, offset, sizeof(header) + header.size);
+    erase_record_range(offset, offset);
+  }
+  // Erases the records at these two offsets, and those between them.
+  void erase_record_range(std::size_t first_offset, std::size_t last_offset) {
+    const auto header = context_.template read_state<RecordHeader>(
+        last_offset - sizeof(RecordHeader));
+    erase_state_bytes(
+        context_, first_offset - sizeof(header),
+        last_offset - first_offset + sizeof(header) + header.size);
   }
   // Erases the records for which is_match(key, record) holds.
   template <typename Record, typename Predicate>

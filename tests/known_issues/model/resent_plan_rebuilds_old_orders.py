@@ -1,44 +1,52 @@
-"""Sending the whole plan again rebuilds the orders before a source's last 5,000.
+"""Sending orders again rebuilds those before a source's last 105,000 or so.
 
 --control has fewer orders.
 """
 
-from local_cluster import parse_time
+from typing import Any
+
 from model_support import (
     IS_CONTROL,
-    SECOND,
-    create_single_station_plant,
+    create_object,
+    create_plant,
     run_case,
-    start_cluster,
+    simulate_plant,
 )
 
-CYCLE_TIME = 2_000_000
-ADDED_COUNT = 200
+BATCH_SIZE = 5000
+
+
+def create_batch(index: int, hour: int) -> Any:
+    numbers = range(index * BATCH_SIZE, (index + 1) * BATCH_SIZE)
+    orders = [{"id": f"VIN{n}", "sequence": n, "color": "red"} for n in numbers]
+    return {"orders": orders, "after": f"{hour}h"}
 
 
 def check_promise() -> tuple[bool, str]:
-    count = 4000 if IS_CONTROL else 5500
-    orders = [{"id": f"VIN{n}", "sequence": n} for n in range(count + ADDED_COUNT)]
-    plant = create_single_station_plant(cycle_time="2ms")
-    options = ("--forecast-horizon=0s", "--lateness=3s")
-    with start_cluster(plant, *options, node_count=1) as cluster:
-        for plan, new_count in (
-            (orders[:count], count),
-            (orders[count:], ADDED_COUNT),
-            (orders, 0),
-        ):
-            body = {"orders": plan}
-            response = cluster.send_until_decided("POST", "/v1/orders", body)
-            assert response.status == 200, response.body
-            time = parse_time(response.json["time"])
-            end_time = time + new_count * CYCLE_TIME + SECOND // 10
-            cluster.wait_for_commit(end_time)
-        listed = cluster.get_json(f"/v1/orders?at={end_time}")["orders"]
-    rebuilt_count = sum(
-        order["status"] != "started" or parse_time(order["start_time"]) >= time
-        for order in listed
+    batch_count = 21 if IS_CONTROL else 24
+    # Only an order makes a body red.
+    plant = create_plant(
+        create_object("source", "source", "weld"),
+        create_object(
+            "weld",
+            "station",
+            "mix",
+            "ordered",
+            cycle_time="500ms",
+            routing="color",
+            routes={"red": "ordered"},
+        ),
+        create_object("mix", "sink"),
+        create_object("ordered", "sink", area="ordered"),
+        colors={"white": 1, "red": 0},
     )
-    return rebuilt_count == 0, f"expected no rebuilt order; actual {rebuilt_count}"
+    changes = [create_batch(index, index) for index in range(batch_count)]
+    changes.append(create_batch(0, batch_count))
+    result = simulate_plant(plant, f"{batch_count + 1}h", changes=changes)
+    expected = batch_count * BATCH_SIZE
+    actual = result["kpis"]["areas"]["ordered"]["job_count"]
+    assert expected <= actual <= expected + BATCH_SIZE, actual
+    return actual == expected, f"expected {expected} ordered bodies; actual {actual}"
 
 
 run_case(check_promise)
