@@ -8,3 +8,5 @@ Found by the model-run test of the connectors. No cost was measured.
 | An integer below -2^63 failed a whole MQTT message as invalid JSON | Only positive integers were quoted before parsing | The sign is skipped | `LargeNegativeIntegerInvalidatesNoOtherValue` |
 | The Python writer got a `conflict` for `0.0` and `-0.0`, or `1` and `True`, at one time | They are equal in Python, so they got one sequence | It compares as the cluster does | `test_sequences_distinguish_values_as_the_cluster_does` |
 | `import` made two calendars of an empty first cell and `Default` | The implicit name `default` was no known spelling | It is recorded | `ReportsASecondSpellingOfTheImplicitCalendar` |
+| JSON with a `robot` of `null` or `""` was refused as another series | The empty name was a robot | It is omitted, as in CSV | `EmptyFieldNamesNoRobot` |
+| `import` made two areas of `Body Shop` with one space and with two | Only case and Unicode forms were folded | Repeated spaces are too | `ReportsAnAreaThatDiffersInRepeatedSpaces` |

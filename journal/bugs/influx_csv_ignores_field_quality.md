@@ -6,4 +6,3 @@
 - **Fix.** It applies to its field in the same point, unless it is a known series.
 - **Test.** `InfluxQualityMayDescribeOneField`.
 - **Cost**, not measured: a map entry for each such row, and two more lookups for each value of a file with qualities.
-- **Left.** This reader infers no convention from other rows, so 0 beside 192 is an error. It also takes a `quality` of 64 beside OEE figures for a code.

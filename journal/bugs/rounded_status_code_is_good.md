@@ -6,4 +6,3 @@
 - **Fix.** A code of ten digits that is written with an exponent is bad. No good status is that large.
 - **Tests.** `RoundedStatusCodeKeepsItsSeverity`, `MeansWhatTheConventionMeans`.
 - **Cost.** None measured.
-- **Left.** Other spellings in a column `StatusCode`, such as `2,147,483,648` or `808C0000`, are counted as ignored, and their values are good.

@@ -13,3 +13,5 @@
   a restart or an edit, although their heartbeat differs: line_protocol_restart_drops_pulse. The new primary has the same readings as after a first attempt of that
   request, so only [a stored identity](../line-protocol-identity.md) can separate them. By the code, a longer retry can likewise overlap an earlier request's values.
   Recording each request's first sequence would prevent that; it was not built, because a partly deferred run records a sequence that is too high.
+- **Review.** A second model found the test less strict than before, since the earlier version, at an arbitrary nanosecond, fails in those two cases.
+  Their bytes are those of a regrouped retry, so no rule passes both. The earlier expectations are now the expected failure line_protocol_exact_time_drops_pulse.

@@ -190,4 +190,17 @@ std::string_view get_name_without_unit(const CsvHeader& header,
   return prefix.substr(0, prefix.find_last_not_of(' ') + 1);
 }
 
+void infer_convention(std::string_view cell, QualityColumn& quality) {
+  using Convention = QualityCodes::Convention;
+  quality.has_opc_da_code |= cell == "192";
+  quality.has_state_code |= cell == "1" || cell == "2" || cell == "3";
+  if (!quality.infers_convention) return;
+  Convention& convention = quality.codes.convention;
+  const Convention shown = infer_quality_convention(cell);
+  if (shown == Convention::kUnknown || shown == convention) return;
+  // A file that shows two conventions has none.
+  quality.infers_convention = convention == Convention::kUnknown;
+  convention = quality.infers_convention ? shown : Convention::kUnknown;
+}
+
 }  // namespace twinwarp

@@ -11,6 +11,10 @@
 
 namespace twinwarp {
 
+inline constexpr const char* kSurplusCellsMessage =
+    "the row has more cells than the header; quote cells that contain the "
+    "separator";
+
 struct QualityColumn {
   std::size_t column = 0;
   QualityCodes codes;
@@ -61,5 +65,8 @@ struct CsvLayout {
 // Returns the header of `column` without a unit in brackets.
 std::string_view get_name_without_unit(const CsvHeader& header,
                                        std::size_t column);
+
+// Call this for each cell of `quality` before its codes are used.
+void infer_convention(std::string_view cell, QualityColumn& quality);
 
 }  // namespace twinwarp

@@ -12,50 +12,13 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_replace.h"
+#include "absl/strings/str_split.h"
 
 namespace twinwarp {
 namespace {
 
 constexpr std::size_t kChunkSize = 4096;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-
-// Collects the callbacks of libcsv into rows.
-struct RowParser {
-  static void add_cell(void* data, std::size_t size, void* context) {
-    static_cast<RowParser*>(context)->row.cells.emplace_back(
-        trim_spaces({static_cast<const char*>(data), size}));
-  }
-
-  static void end_row(int terminator, void* context) {
-    RowParser& self = *static_cast<RowParser*>(context);
-    std::vector<std::string>& cells = self.row.cells;
-    const bool is_second_half_of_crlf =
-        cells.empty() && terminator == '\n' && self.last_terminator == '\r';
-    self.last_terminator = terminator;
-    self.remaining_text = self.unparsed_text;
-    if (is_second_half_of_crlf) return;
-    self.row.column_count = cells.size();
-    while (!cells.empty() && cells.back().empty()) cells.pop_back();
-    if (!cells.empty()) self.handle_row(self.row);
-    cells.clear();
-    ++self.row.number;
-  }
-
-  const std::function<void(CsvRow&)>& handle_row;
-  CsvRow row;
-  // From the start of `row`.
-  std::string_view remaining_text;
-  // After the line that libcsv is parsing.
-  std::string_view unparsed_text = remaining_text;
-  int last_terminator = 0;
-};
-
-struct InvalidRow {
-  std::size_t number = 0;
-  std::string_view first_line;
-  // What follows the first line of the row.
-  std::string_view next_text;
-};
 
 // Removes the first line from `text`, and returns it with its terminator.
 std::string_view consume_csv_line(std::string_view& text) {
@@ -71,30 +34,122 @@ std::string_view consume_csv_line(std::string_view& text) {
   return line;
 }
 
-// Stops after the row `last_number`, or at a row with invalid quoting.
+bool may_be_timestamp(std::string_view cell) {
+  constexpr std::ptrdiff_t kMinDigitCount = 7;
+  return std::ranges::count_if(cell, absl::ascii_isdigit) >= kMinDigitCount;
+}
+
+// Whether two lines of `row_text` each have the separators of a whole row, as
+// they do if two stray quotation marks enclose the rows between them.
+bool has_merged_rows(std::string_view row_text, char separator,
+                     std::size_t column_count) {
+  const std::size_t quote_index = row_text.find('"');
+  if (quote_index == std::string_view::npos || column_count < 2) return false;
+  // A writer that escapes quotation marks leaves no stray one.
+  if (row_text.find("\"\"") != std::string_view::npos) return false;
+  if (row_text.find_first_of("\r\n", quote_index) > row_text.rfind('"'))
+    return false;
+  // A separator before a space is punctuation, unless the row has that style.
+  const bool has_padding =
+      row_text.find(std::string{separator, ' '}) < quote_index;
+  std::size_t row_count = 0;
+  std::size_t timestamped_row_count = 0;
+  bool has_any_timestamp = false;
+  while (!row_text.empty()) {
+    const std::vector<std::string> cells =
+        absl::StrSplit(std::string(consume_csv_line(row_text)), separator);
+    const bool has_timestamp = std::ranges::any_of(cells, may_be_timestamp);
+    has_any_timestamp |= has_timestamp;
+    const std::size_t cell_count =
+        std::ranges::count_if(cells, [&](const std::string& cell) {
+          return has_padding || !cell.starts_with(' ');
+        });
+    if (cell_count < column_count) continue;
+    ++row_count;
+    if (has_timestamp) ++timestamped_row_count;
+  }
+  // A cell may hold a table of its own, such as a recipe.
+  return (has_any_timestamp ? timestamped_row_count : row_count) > 1;
+}
+
+// Collects the callbacks of libcsv into rows.
+struct RowParser {
+  static void add_cell(void* data, std::size_t size, void* context) {
+    static_cast<RowParser*>(context)->row.cells.emplace_back(
+        trim_spaces({static_cast<const char*>(data), size}));
+  }
+
+  static void end_row(int terminator, void* context) {
+    RowParser& self = *static_cast<RowParser*>(context);
+    if (self.is_stopped) return;
+    std::vector<std::string>& cells = self.row.cells;
+    const bool is_second_half_of_crlf =
+        cells.empty() && terminator == '\n' && self.last_terminator == '\r';
+    self.last_terminator = terminator;
+    self.is_stopped = self.is_merged_row();
+    if (self.is_stopped) return;
+    self.remaining_text = self.unparsed_text;
+    if (is_second_half_of_crlf) return;
+    self.row.column_count = cells.size();
+    while (!cells.empty() && cells.back().empty()) cells.pop_back();
+    if (!cells.empty()) self.handle_row(self.row);
+    cells.clear();
+    ++self.row.number;
+  }
+
+  bool is_merged_row() const {
+    if (header == nullptr || row.number <= header->row.number) return false;
+    const std::size_t max_column_count =
+        header->row.column_count == 0 ? SIZE_MAX : header->row.column_count;
+    return has_merged_rows(
+        remaining_text.substr(0, remaining_text.size() - unparsed_text.size()),
+        header->separator, std::min(row.cells.size(), max_column_count));
+  }
+
+  const std::function<void(CsvRow&)>& handle_row;
+  const CsvHeader* header;
+  CsvRow row;
+  // From the start of `row`.
+  std::string_view remaining_text;
+  // After the line that libcsv is parsing.
+  std::string_view unparsed_text = remaining_text;
+  int last_terminator = 0;
+  bool is_stopped = false;
+};
+
+struct InvalidRow {
+  std::size_t number = 0;
+  std::string_view first_line;
+  // What follows the first line of the row.
+  std::string_view next_text;
+};
+
+// Stops after the row `last_number`, or at a row with invalid quoting. Below
+// `header`, that includes quoting that merges rows.
 std::optional<InvalidRow> parse_rows(
     std::string_view text, char separator, std::size_t last_number,
     const std::function<void(CsvRow&)>& handle_row,
-    std::size_t first_number = 1) {
+    std::size_t first_number = 1, const CsvHeader* header = nullptr) {
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(3);
   csv_parser parser{};
   csv_init(&parser, CSV_REPALL_NL | CSV_STRICT | CSV_STRICT_FINI);
   csv_set_delim(&parser, separator);
   csv_set_blk_size(&parser, std::max(kChunkSize, text.size() / 16));
-  RowParser rows{handle_row, {.number = first_number}, text};
+  RowParser rows{handle_row, header, {.number = first_number}, text};
   bool is_valid = true;
   while (is_valid && !text.empty() && rows.row.number <= last_number) {
     const std::string_view line = consume_csv_line(text);
     rows.unparsed_text = text;
     is_valid = csv_parse(&parser, line.data(), line.size(), RowParser::add_cell,
-                         RowParser::end_row, &rows) == line.size();
+                         RowParser::end_row, &rows) == line.size() &&
+               !rows.is_stopped;
   }
   if (is_valid && text.empty()) {
     is_valid =
         csv_fini(&parser, RowParser::add_cell, RowParser::end_row, &rows) == 0;
   }
   csv_free(&parser);
-  if (is_valid) return std::nullopt;
+  if (is_valid && !rows.is_stopped) return std::nullopt;
   const std::string_view first_line = consume_csv_line(rows.remaining_text);
   return InvalidRow{rows.row.number, first_line, rows.remaining_text};
 }
@@ -265,8 +320,9 @@ absl::Status read_csv_rows(
     }
   };
   std::size_t first_number = 1;
-  while (const auto invalid_row = parse_rows(text, header.separator, SIZE_MAX,
-                                             select_row, first_number)) {
+  while (const auto invalid_row =
+             parse_rows(text, header.separator, SIZE_MAX, select_row,
+                        first_number, &header)) {
     std::string message = fmt::format(
         "row {}: a quotation mark is not closed, or is inside an unquoted cell",
         invalid_row->number);

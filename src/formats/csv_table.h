@@ -81,7 +81,7 @@ struct InvalidCsvRow {
 // repeats of the header. Adds the number of title
 // rows and repeated headers to `skipped_count`, unless that is null. Invalid
 // quoting fails the call, or else goes to `handle_invalid_row`, and the next
-// line starts a row.
+// line starts a row. Quoting that encloses whole rows is invalid.
 absl::Status read_csv_rows(
     std::string_view text, const CsvHeader& header,
     const std::function<void(CsvRow&)>& handle_row,

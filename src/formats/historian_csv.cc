@@ -105,10 +105,10 @@ class HistorianReader {
         collector_.add_number_sample(get_series_name(row, value.tag), cell);
       }
       for (QualityColumn& quality : value.qualities)
-        infer_convention(row, quality);
+        infer_convention(row.get_cell(quality.column), quality);
     }
     for (QualityColumn& quality : layout_.qualities)
-      infer_convention(row, quality);
+      infer_convention(row.get_cell(quality.column), quality);
   }
 
   void read_row(const CsvRow& row) {
@@ -426,20 +426,6 @@ class HistorianReader {
     return false;
   }
 
-  static void infer_convention(const CsvRow& row, QualityColumn& quality) {
-    using Convention = QualityCodes::Convention;
-    const std::string_view cell = row.get_cell(quality.column);
-    quality.has_opc_da_code |= cell == "192";
-    quality.has_state_code |= cell == "1" || cell == "2" || cell == "3";
-    if (!quality.infers_convention) return;
-    Convention& convention = quality.codes.convention;
-    const Convention shown = infer_quality_convention(cell);
-    if (shown == Convention::kUnknown || shown == convention) return;
-    // A file that shows two conventions has none.
-    quality.infers_convention = convention == Convention::kUnknown;
-    convention = quality.infers_convention ? shown : Convention::kUnknown;
-  }
-
   // Such a row follows the header, and has units in place of values.
   bool is_units_row(const CsvRow& row) const {
     return row.number == header_.row.number + 1 &&
@@ -518,9 +504,7 @@ class HistorianReader {
       return std::nullopt;
     };
     if (row.cells.size() > header_.names.size()) {
-      return reject_row(row.cells.size() - 1,
-                        "the row has more cells than the header; quote cells "
-                        "that contain the separator");
+      return reject_row(row.cells.size() - 1, kSurplusCellsMessage);
     }
     const std::optional<Time> time =
         collector_.accept_time(time_column_, get_time_text(row), value_count);

@@ -634,6 +634,83 @@ TEST_F(HistorianCsvTest, StrayQuotationMarkInvalidatesOneInfluxPoint) {
   }
 }
 
+TEST_F(HistorianCsvTest, TwoStrayQuotationMarksHideNoRow) {
+  std::vector<std::string> errors;
+  options.handle_invalid_row = [&](const std::string& message) {
+    errors.push_back(message);
+  };
+  for (const char* const terminator : {"\n", "\r\n", "\r"}) {
+    for (std::string text :
+         {"time,tag,value,note\n$1,a,1,\"x\n$2,a,2\n$3,a,3,5\"",
+          "time,tag,value,note,user\n$1,a,1,\"\n$2,a,2,x\n$3,a,3,\"\n",
+          "time, tag, value, note\n$1, a, 1, \"x\n$2, a, 2\n$3, a\", 3, x\n",
+          "_time,_value,_field,_measurement\n$1,\"1,value,a\n$2,2,value,a\n"
+          "$3,3\",value,a"}) {
+      RE2::GlobalReplace(&text, "\n", terminator);
+      errors.clear();
+      EXPECT_THAT(parse_text(text), ElementsAre("a@2000=2")) << text;
+      EXPECT_THAT(errors, ElementsAre(HasSubstr("row 2: a quotation mark"),
+                                      HasSubstr("row 4: a quotation mark")));
+    }
+  }
+}
+
+TEST_F(HistorianCsvTest, QuotedCellMayHaveLinesWithSeparators) {
+  for (const char* const text :
+       {"time,tag,value,note\n$1,a,1,\"Checked:\ntip, gun, hose, cable\n1,5\"",
+        "time,a,note\n$1,1,\"1,2,3\n4,5,6\"",
+        "time,a,note\n$1,1,\"[\"\"x\"\",\n1799301600,1,2]\"",
+        "note,time,a\n\"tip, gun, hose\ncable\",$1,1",
+        "\"x,y\nx,y\",x\ntime,a\n$1,1"}) {
+    EXPECT_THAT(parse_text(text), ElementsAre("a@1000=1")) << text;
+  }
+}
+
+TEST_F(HistorianCsvTest, StatusCodeKeepsItsSeverityInEachNotation) {
+  const std::string text = "time;tag;value;StatusCode\n$1;a;1;";
+  for (const char* const code :
+       {"2,147,483,648", "-2.144.272.384", "1\u00A0083\u00A0179\u00A0008",
+        "808C0000", "800E0000", "80000000", "40900000", "16#8000_0000",
+        "0x80000000 (Bad)", "2150694912 BadNoCommunication"}) {
+    EXPECT_THAT(parse_text(text + code), ElementsAre("a@1000=null")) << code;
+  }
+  for (const char* const code :
+       {"00000000", "0x00000000 (Good)", "67174400", "80000001", "ERROR"}) {
+    EXPECT_THAT(parse_text(text + code), ElementsAre("a@1000=1")) << code;
+  }
+}
+
+TEST_F(HistorianCsvTest, InfluxQualityBesideOeeFiguresMayBeAPercentage) {
+  options.tag_map = create_tag_map("b,weld.b\n*,");
+  const std::string text =
+      "_time,_value,_field,_measurement\n$1,7,b,weld\n$1,64,quality,weld\n"
+      "$1,90,availability,weld\n";
+  EXPECT_THAT(parse_text(text + "$1,90,performance,weld"),
+              ElementsAre(HasSubstr("no certain meaning")));
+  EXPECT_THAT(parse_text(text + "$1,90,performance,seal"),
+              ElementsAre("weld.b@1000=null"));
+}
+
+TEST_F(HistorianCsvTest, InfluxMeasurementShowsItsQualityConvention) {
+  const std::string text =
+      "_time,_value,_field,_measurement\n$1,7,value,a\n$1,0,quality,a\n";
+  EXPECT_THAT(parse_text(text + "$2,8,value,a\n$2,192,quality,a"),
+              ElementsAre("a@1000=null", "a@2000=8"));
+  EXPECT_THAT(parse_text(text + "$2,8,b,weld\n$2,192,quality,weld"),
+              ElementsAre(HasSubstr("no certain meaning")));
+}
+
+TEST_F(HistorianCsvTest, InfluxRowWithSurplusCellsIsInvalid) {
+  const std::string text = "_time,_field,_measurement,_value\n$1,value,a,1\n";
+  EXPECT_THAT(parse_text(text + "$2,value,a,7,5"),
+              ElementsAre(HasSubstr("row 3: the row has more cells")));
+  options.handle_invalid_row = [](const std::string& /*message*/) {};
+  for (const char* const row : {"$2,value,a,7,5", "$1,gun_status,a,5\", left"})
+    EXPECT_THAT(parse_text(text + row), ElementsAre("a@1000=1"));
+  EXPECT_THAT(parse_text(text + "$1,status,a,Bad, off"),
+              ElementsAre(HasSubstr("row 3: the row has more cells")));
+}
+
 TEST_F(HistorianCsvTest, WarnsOnceOfAColumnThatVariesForOneSensor) {
   for (const char* const text :
        {"time,gun,unit,tag,value\n$1,G1,A,a,1\n$1,G1,V,weld.b,1\n"

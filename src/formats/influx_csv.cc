@@ -1,7 +1,11 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "base/status.h"
+#include "formats/csv_layout.h"
 #include "formats/csv_readers.h"
 #include "formats/influx_series.h"
 
@@ -26,13 +30,25 @@ class InfluxCsvReader {
     value_column_ = std::ranges::find(names_, "_value") - names_.begin();
   }
 
-  // The first pass.
-  void collect_quality(const CsvRow& row) {
-    if (!start_row(row)) return;
+  // The first pass learns what the quality codes mean.
+  void inspect_row(const CsvRow& row) {
+    if (!start_row(row) || find_cell_count_error(row)) return;
+    if (is_oee_figure(field_)) oee_fields_[get_point_key(row)].insert(field_);
+    if (find_quality_key(row))
+      add_quality_sample(field_, row.get_cell(value_column_));
+    for (const std::size_t column : quality_columns_)
+      add_quality_sample(names_[column], row.get_cell(column));
+  }
+
+  // The second pass.
+  absl::Status collect_quality(const CsvRow& row) {
+    if (!start_row(row)) return absl::OkStatus();
+    if (const auto message = find_cell_count_error(row))
+      return inspect_invalid_row({*message, row});
     const std::string_view cell = row.get_cell(value_column_);
     if (const std::optional<std::string> key = find_quality_key(row)) {
       Point& point = points_[*key];
-      apply_quality(field_, cell, point.is_good);
+      apply_quality(row, field_, cell, point.is_good);
       point.has_quality_field |=
           !cell.empty() && fields_.get_quality_codes(field_).is_quality(cell);
     } else if (fields_.find_declared_role(field_) != FieldRole::kIgnored) {
@@ -40,26 +56,23 @@ class InfluxCsvReader {
       if (!apply_quality_tags(row, true).value_or(true))
         points_.try_emplace(get_point_key(row));
     }
+    return absl::OkStatus();
   }
 
-  // Also the first pass. An invalid quality invalidates the values of its
+  // Also the second pass. An invalid quality invalidates the values of its
   // point. Fails for a header, and for a quality whose point is unknown.
   absl::Status inspect_invalid_row(const InvalidCsvRow& invalid_row) {
     const CsvRow& row = invalid_row.unquoted_row;
     absl::Status error = absl::InvalidArgumentError(invalid_row.message);
     if (std::ranges::count(row.cells, "_time") > 0) return error;
-    if (std::ranges::none_of(row.cells, [this](const std::string& cell) {
-          return is_quality_name(cell) || find_quality_subject(cell);
-        })) {
-      return absl::OkStatus();
-    }
+    if (!may_have_quality(row)) return absl::OkStatus();
     if (row.column_count != names_.size()) return error;
     if (const auto key = start_row(row) ? find_quality_key(row) : std::nullopt)
       points_[*key].is_good = error;
     return absl::OkStatus();
   }
 
-  // The second pass.
+  // The third pass.
   void record_value(const CsvRow& row) {
     if (points_.empty() || !start_row(row) || is_quality_row()) return;
     if (const auto field = points_.find(get_field_key(row, field_));
@@ -75,6 +88,8 @@ class InfluxCsvReader {
 
   void read_row(const CsvRow& row) {
     if (!start_row(row)) return collector_.add_ignored("annotation or header");
+    if (const auto message = find_cell_count_error(row))
+      return collector_.add_invalid_row(*message);
     const std::string_view cell = row.get_cell(value_column_);
     if (is_quality_row() &&
         fields_.get_quality_codes(field_).is_quality(cell)) {
@@ -114,17 +129,51 @@ class InfluxCsvReader {
     bool has_quality_field = false;
   };
 
-  void apply_quality(std::string_view name, std::string_view text,
+  std::optional<std::string> find_cell_count_error(const CsvRow& row) const {
+    if (row.cells.size() <= names_.size()) return std::nullopt;
+    return fmt::format("row {}: {}", row.number, kSurplusCellsMessage);
+  }
+
+  // For a row whose cells may be in other columns.
+  bool may_have_quality(const CsvRow& row) const {
+    return std::ranges::any_of(row.cells, [&](const std::string& name) {
+      return (is_quality_name(name) || find_quality_subject(name)) &&
+             std::ranges::any_of(
+                 row.cells, std::bind_front(&QualityCodes::is_quality,
+                                            fields_.get_quality_codes(name)));
+    });
+  }
+
+  void add_quality_sample(const std::string& name, std::string_view text) {
+    const auto entry =
+        qualities_
+            .try_emplace(
+                {series_.measurement, name},
+                QualityColumn{.codes = fields_.get_quality_codes(name)})
+            .first;
+    infer_convention(text, entry->second);
+  }
+
+  void apply_quality(const CsvRow& row, const std::string& name,
+                     std::string_view text,
                      absl::StatusOr<bool>& is_good) const {
-    const absl::StatusOr<bool> result =
-        parse_is_good_quality(text, fields_.get_quality_codes(name));
+    const auto entry = qualities_.find({series_.measurement, name});
+    QualityCodes codes = entry == qualities_.end()
+                             ? fields_.get_quality_codes(name)
+                             : entry->second.codes;
+    if (!oee_fields_.empty()) {
+      const auto point = oee_fields_.find(get_point_key(row));
+      codes.is_beside_oee =
+          point != oee_fields_.end() && has_oee_figures(point->second);
+    }
+    const absl::StatusOr<bool> result = parse_is_good_quality(text, codes);
     if (is_good.ok() && !result.value_or(false)) is_good = result;
   }
 
   absl::StatusOr<bool> apply_quality_tags(const CsvRow& row,
                                           absl::StatusOr<bool> is_good) const {
     for (const std::size_t column : quality_columns_) {
-      apply_quality(names_[column], row.get_cell(column), is_good);
+      apply_quality(row, names_[column], row.get_cell(column), is_good);
     }
     return is_good;
   }
@@ -239,6 +288,11 @@ class InfluxCsvReader {
   std::string field_;
   std::vector<std::size_t> quality_columns_;
   absl::flat_hash_map<std::string, Point> points_;
+  // By measurement and name, since each measurement may have its own source.
+  absl::flat_hash_map<std::pair<std::string, std::string>, QualityColumn>
+      qualities_;
+  // The names of the OEE figures of each point that has one.
+  absl::flat_hash_map<std::string, std::set<std::string>> oee_fields_;
 };
 
 }  // namespace
@@ -258,9 +312,15 @@ absl::Status read_influx_csv(std::string_view text, const CsvHeader& header,
   // With this header, read_csv_rows passes on every header of the file.
   const CsvHeader start{.row = {.number = header.row.number - 1},
                         .separator = header.separator};
+  TWINWARP_RETURN_IF_ERROR(read_csv_rows(
+      text, start, [&](const CsvRow& row) { reader.inspect_row(row); },
+      /*skipped_count=*/nullptr, [](const InvalidCsvRow& /*row*/) {}));
   absl::Status quoting_status;
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
-      text, start, [&](const CsvRow& row) { reader.collect_quality(row); },
+      text, start,
+      [&](const CsvRow& row) {
+        quoting_status.Update(reader.collect_quality(row));
+      },
       /*skipped_count=*/nullptr,
       [&](const InvalidCsvRow& row) {
         quoting_status.Update(reader.inspect_invalid_row(row));

@@ -141,10 +141,11 @@ struct Scope {
   // Distinguishes series, which keep their short names.
   void insert_segment(const JsonMember& member, SegmentKind kind,
                       bool is_before_last) {
-    path.insert(
-        path.end() - (is_before_last ? 1 : 0),
-        {convert_to_text(member.value), kind,
-         contains_name(kRobotFieldNames, canonicalize_name(member.key))});
+    PathSegment segment{
+        convert_to_text(member.value), kind,
+        contains_name(kRobotFieldNames, canonicalize_name(member.key))};
+    if (segment.is_robot && segment.text.empty()) return;
+    path.insert(path.end() - (is_before_last ? 1 : 0), std::move(segment));
   }
 
   void set_bad_quality() {

@@ -453,6 +453,13 @@ TEST_F(MqttJsonTest, LargeNegativeIntegerInvalidatesNoOtherValue) {
               ElementsAre(HasSubstr("a@1000=-1"), "weld.b@1000=2"));
 }
 
+TEST_F(MqttJsonTest, EmptyFieldNamesNoRobot) {
+  decode_payload("p/a", R"({"t": 1, "value": 1})");
+  EXPECT_THAT(decode_payload("p/a", R"([{"t": 2, "robot": null, "value": 2},
+      {"t": 3, "robot": "", "value": 3}])"),
+              ElementsAre("a@2000=2", "a@3000=3"));
+}
+
 TEST_F(MqttJsonTest, BooleanNamesNoRobot) {
   decode_payload("p/a", R"({"t": 1, "robot": true, "value": 1})");
   EXPECT_THAT(decode_payload("p/a", R"({"t": 2, "robot": false, "value": 2})"),

@@ -1,6 +1,7 @@
 #include "formats/quality.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <array>
@@ -65,8 +66,35 @@ bool is_rounded_opc_ua_status(std::string_view text, double number) {
          std::abs(number) >= 1e9 && std::abs(number) <= UINT32_MAX;
 }
 
+// Returns the plain decimal or "0x" notation of an OPC UA status that has
+// another one.
+std::optional<std::string> normalize_opc_ua_status(std::string_view text) {
+  constexpr std::size_t kMinStatusSize = 8;
+  if (text.size() < kMinStatusSize || text.find_first_of("-0123456789") != 0)
+    return std::nullopt;
+  static const RE2 kGrouped(R"(-?[1-4](?:[,.'\p{Zs}]\d{3}){3})");
+  static const RE2 kGroupSeparator(R"([^-\d])");
+  static const RE2 kIec61131(R"((?i)16#([\dA-F]{4})_?([\dA-F]{4}))");
+  // Uncertain or bad. Read as a decimal number, none of these is a status.
+  static const RE2 kWithoutPrefix(R"((?i)[48][0-2][\dA-F]{2}0000)");
+  static const RE2 kWithName(R"((?i)(0x[\dA-F]{8}|-?\d{10})[ :(\[]+[A-Z].*)");
+  std::string code(text);
+  if (RE2::FullMatch(code, kGrouped)) {
+    RE2::GlobalReplace(&code, kGroupSeparator, "");
+    return code;
+  }
+  if (RE2::FullMatch(code, kWithoutPrefix)) return "0x" + code;
+  if (std::string high, low; RE2::FullMatch(code, kIec61131, &high, &low))
+    return "0x" + high + low;
+  if (std::string number; RE2::FullMatch(code, kWithName, &number))
+    return number;
+  return std::nullopt;
+}
+
 // Accepts a whole decimal number, also a signed one, and hexadecimal.
 std::optional<std::uint32_t> parse_code(std::string_view text) {
+  const std::optional<std::string> status = normalize_opc_ua_status(text);
+  if (status) text = *status;
   const bool is_hexadecimal = text.starts_with("0x") || text.starts_with("0X");
   const std::optional<double> number =
       is_hexadecimal ? parse_hexadecimal_code(text.substr(2))

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/strings/ascii.h"
 #include "formats/unicode_text.h"
 #include "plant/file/plant_file.h"
 
@@ -274,6 +275,7 @@ class PlantBuilder {
   void check_spelling(const Row& row, const char* field) {
     const std::string name = get_text(row, field);
     std::string key = fold_unicode(name);
+    absl::RemoveExtraAsciiWhitespace(&key);
     if (key.ends_with('.')) key.pop_back();
     const std::string& first =
         first_spellings_.try_emplace({field, key}, name).first->second;

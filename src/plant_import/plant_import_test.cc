@@ -235,6 +235,14 @@ TEST(PlantImportTest, ReportsASecondSpellingOfTheImplicitCalendar) {
               ElementsAre(HasSubstr("another spelling of \"default\"")));
 }
 
+TEST(PlantImportTest, ReportsAnAreaThatDiffersInRepeatedSpaces) {
+  EXPECT_THAT(list_errors({{"o",
+                            "name,type,next,cycle_time,area\nin,source,weld\n"
+                            "weld,station,out,9s,Body Shop\n"
+                            "out,sink,,,Body  Shop"}}),
+              ElementsAre(HasSubstr("another spelling of \"Body Shop\"")));
+}
+
 TEST(PlantImportTest, ReportsASecondSpellingOfAnAreaOrACalendar) {
   const auto list_area_errors = [](const std::string& area) {
     return list_errors({{"o",

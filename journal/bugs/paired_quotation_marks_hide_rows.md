@@ -1,0 +1,11 @@
+# Two stray quotation marks hid the CSV rows between them
+
+- **Found by** the model-run tests of the connectors. 37eeff9 has the bug.
+- **Symptom.** One comment starts with a quotation mark and a later one ends with one, as two ditto marks do. `feed --replay` sent 2 of 4 rows and exited with 0.
+- **Cause.** That is valid CSV: one cell with several lines.
+- **Fix.** The quoting of a row is invalid if two of its lines each have the cells of a whole row. A separator before a space counts as punctuation.
+  If a line has a timestamp, both must have one, and a row with an escaped quotation mark is exempt. The rule is in `read_csv_rows`,
+  so orders, tag maps and plant tables have it too.
+- **Tests.** `TwoStrayQuotationMarksHideNoRow`, `QuotedCellMayHaveLinesWithSeparators`.
+- **Cost.** A cell that really holds rows of its own table is an error, since it has the same bytes. One more scan of each row, not measured.
+- **Left.** Rows that are shorter than the merged one are not recognized.
