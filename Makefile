@@ -9,13 +9,20 @@ PYTEST_OPTIONS ?=
 PYTEST_JOBS ?= $(shell expr \( $(JOBS) + 3 \) / 4)
 # The end-to-end tests that reach every thread of a node.
 SANITIZED_TESTS = tests/test_deployment.py tests/test_node_changes.py
+# The end-to-end tests of what-ifs and input that must not abort a node.
+SANITIZED_REQUEST_TESTS = tests/test_what_if_isolation.py tests/test_api_isolation.py \
+  tests/test_what_if_after_edits.py tests/test_what_if_edge_cases.py \
+  tests/test_what_if_engines.py tests/test_what_if_retries.py \
+  tests/test_what_if_memory.py tests/test_change_refusals.py \
+  tests/test_large_backlogs.py tests/test_what_if_boundary_values.py \
+  tests/test_stored_cluster.py::test_what_if_starts_from_a_migrated_state
 # Processor-bound work has the priority of what-ifs and forecasts, so that it neither
 # slows down concurrent end-to-end tests nor starves their forecasts.
 IDLE_PRIORITY = chrt --idle 0
 export TWINWARP_BINARY = $(abspath $(BUILD_DIR))/bin/twinwarp
 
 .PHONY: build build-all test test-unit test-end-to-end test-asan test-tsan \
-        test-mutations demo lint package configure test-packages clean
+        test-asan-requests test-mutations demo lint package configure test-packages clean
 
 build: configure
 	cmake --build $(BUILD_DIR) -j $(JOBS) --target twinwarp
@@ -41,6 +48,13 @@ test-mutations: test-packages
 test-asan:
 	setarch -R $(MAKE) test BUILD_DIR=build-asan \
 	  PYTEST_OPTIONS="$(SANITIZED_TESTS)" \
+	  CMAKE_OPTIONS=-DTWINWARP_SANITIZE=address,undefined
+
+# What-ifs run at idle priority, so this needs an otherwise idle machine.
+test-asan-requests: test-packages
+	TWINWARP_IS_SANITIZED=1 \
+	  setarch -R $(MAKE) --old-file=build-all build test-end-to-end BUILD_DIR=build-asan \
+	  PYTEST_OPTIONS="$(SANITIZED_REQUEST_TESTS)" \
 	  CMAKE_OPTIONS=-DTWINWARP_SANITIZE=address,undefined
 
 # The simulator has one thread.
