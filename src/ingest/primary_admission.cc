@@ -302,8 +302,8 @@ bool PrimaryAdmission::store_resends(Request& request) {
     const Segment& tail = get_tail(readings[index].sensor);
     // If both times are closed, the source may have sent later requests.
     const bool is_current =
-        std::max(readings[index].time - 1,
-                 request.watermark.value_or(kMinTime)) >= get_frozen_time();
+        readings[index].time > get_frozen_time() ||
+        request.watermark.value_or(kMinTime) >= get_frozen_time();
     const std::optional<Reading> resend = ResendPlanner::plan_resend(
         readings[index], request.admissions[index],
         histories[readings[index].sensor], get_frozen_time(),
