@@ -18,6 +18,8 @@ constexpr Duration kMaxStepDuration = 8 * kSecond;
 constexpr Duration kStepDurationPerMebibyte = 16 * kMillisecond;
 constexpr double kMaxStepGrowth = 8;
 constexpr std::size_t kMaxStepCount = 2;
+// Divides the limits of a step while a disk is nearly full.
+constexpr int kNearlyFullDivisor = 8;
 
 }  // namespace
 
@@ -51,15 +53,18 @@ std::optional<Time> BulkSteps::start_step(Time final_time, Time close_time,
     return std::nullopt;
   }
   first_start_time_ = std::min(first_start_time_, running_time);
+  const int divisor = is_disk_nearly_full_ ? kNearlyFullDivisor : 1;
+  const Duration max_length = std::max(min_length_, max_length_ / divisor);
   // The end of the epoch so loses at most about a third of its work.
-  const Duration step_duration = std::min(
-      max_step_duration_, 2 * kSecond + (running_time - first_start_time_) / 2);
+  const Duration step_duration =
+      std::min(std::max(kMinStepDuration, max_step_duration_ / divisor),
+               2 * kSecond + (running_time - first_start_time_) / 2);
   const double growth = std::min(
       kMaxStepGrowth, static_cast<double>(step_duration) /
                           static_cast<double>(running_time - start_time_ + 1));
   length_ =
       std::clamp(static_cast<Duration>(static_cast<double>(length_) * growth),
-                 min_length_, std::min(max_length_, target_time - close_time));
+                 min_length_, std::min(max_length, target_time - close_time));
   start_time_ = part_start_time_ = running_time;
   part_begin_time_ = close_time + kWriteAheadMargin;
   return end_times_.emplace_back(close_time + length_);

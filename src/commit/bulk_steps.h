@@ -24,6 +24,11 @@ class BulkSteps {
   // segment.
   bool has_boundaries(const SegmentLayout& layout, LpIndex lp_count,
                       Time close_time, Time target_time) const;
+  // Shortens the later steps. A step that has started is written even if the
+  // disk becomes full, so it must fit into the disk's reserve.
+  void set_disk_nearly_full(bool is_nearly_full) {
+    is_disk_nearly_full_ = is_nearly_full;
+  }
   // Returns the end of a new step after `close_time`, if one is due. A wave
   // must then close that time.
   std::optional<Time> start_step(Time final_time, Time close_time,
@@ -39,6 +44,7 @@ class BulkSteps {
   const Duration max_length_;
   // The running time that a step should take at most.
   const Duration max_step_duration_;
+  bool is_disk_nearly_full_ = false;
   Time first_start_time_ = kMaxTime;
   std::deque<Time> end_times_;
   // Of the last step.

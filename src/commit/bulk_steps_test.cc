@@ -58,6 +58,22 @@ TEST_F(BulkStepsTest, AStepThatBecomesSlowIsCommittedInParts) {
   }
 }
 
+TEST_F(BulkStepsTest, ANearlyFullDiskLimitsTheLengthAndDurationOfSteps) {
+  steps.set_disk_nearly_full(true);
+  Time time = 0;
+  Time running_time = 0;
+  for (const Duration speed : {500, 100'000}) {
+    for (int count = 0; count < 20; ++count) {
+      const Time end =
+          steps.start_step(time, time, 1000 * kHour, running_time).value_or(0);
+      ASSERT_EQ(steps.take_written_step(end, kMaxTime), end);
+      ASSERT_LE(end - time, std::min(speed * kSecond, 64 * kMinute));
+      running_time += (end - time) / speed;
+      time = end;
+    }
+  }
+}
+
 TEST_F(BulkStepsTest, StepsTakeLongerAsTheEpochLasts) {
   constexpr Duration kSpeed = 500;
   Time time = 0;

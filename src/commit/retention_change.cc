@@ -28,7 +28,8 @@ std::optional<pb::Settings> raise_retention_floor(pb::Settings settings,
                                                   const pb::ControlState& state,
                                                   Time commit_time) {
   if (settings.retention() == 0) return std::nullopt;
-  const Time floor = get_retention_floor(settings, commit_time);
+  const Time floor = std::max<Time>(genesis.start_time(),
+                                    get_retention_floor(settings, commit_time));
   // Earlier releases recorded no backup_time, so their last backup may end at
   // any retained time before the upgrade.
   if (!state.has_backup_time() &&

@@ -179,6 +179,18 @@ TEST_F(SettingsTest, ANearlyFullDiskMakesDowntimeCountWithoutABackup) {
   EXPECT_TRUE(query_instant(read_commit_point(0).value() - 19 * kSecond).ok());
 }
 
+TEST_F(SettingsTest, ANearlyFullDiskChangesNoSettingUntilHistoryCanExpire) {
+  start_with_retention();
+  ScriptedCluster& cluster = get_cluster();
+  pb::SettingsChange change;
+  change.set_retention(100 * kSecond);
+  change_settings(change);
+  cluster.run_for(kSecond);
+  catch_up_with_nearly_full_disk();
+  EXPECT_FALSE(
+      cluster.get_service(0).get_genesis().settings().has_retention_floor());
+}
+
 TEST_F(SettingsTest, ANearlyFullDiskKeepsWhatTheLastBackupLacks) {
   const Time backup_time = start_with_retention();
   record_backup(backup_time);
