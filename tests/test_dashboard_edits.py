@@ -140,3 +140,24 @@ def test_alarm_keeps_its_unit_after_an_edit(node, browser):
     browser.wait_for_text(select_card("Alarms"), "190 °C")
     commit_readings(ApiClient(node), {"current": 374})
     browser.wait_for_text(select_card("Alarms"), "374 °F")
+
+
+def test_reading_keeps_its_unit_after_renames(node, browser):
+    plant = create_plant()
+    sensor = plant["sensors"][0] | {"unit": "°C", "max": 100}
+    plant["sensors"] = [sensor, sensor | {"name": "other", "unit": "bar"}]
+    apply_plant(node, plant)
+    commit_readings(ApiClient(node), {"current": 190, "other": 5})
+    plant = create_renamed_plant({"weld": "join"})
+    sensor["object"] = "join"
+    plant["sensors"] = [
+        sensor | {"name": "other", "renamed_from": "current", "unit": "°F"},
+        sensor | {"renamed_from": "other", "unit": "bar"},
+        sensor | {"name": "added"},
+    ]
+    apply_plant(node, plant)
+    browser.open_page(node.url)
+    browser.wait_for_text(select_card("Alarms"), "other 190 °C")
+    browser.open_page(node.url + "/#plant/object/join")
+    browser.wait_for_text(PANEL, "other 190 °C")
+    browser.wait_for_text(PANEL, "current 5 bar")

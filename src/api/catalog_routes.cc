@@ -59,7 +59,9 @@ std::string format_revision_field(const plant::PlantDefinition& plant) {
                              : fmt::format(R"("revision":{},)", plant.revision);
 }
 
-void append_sensor(const plant::PlantDefinition& plant, SensorIndex index,
+// `unit_plant` is any revision of `plant`.
+void append_sensor(const plant::PlantDefinition& plant,
+                   const plant::PlantDefinition& unit_plant, SensorIndex index,
                    std::string& text) {
   const plant::SensorDefinition& sensor = plant.sensors[index];
   const plant::ObjectDefinition& object = plant.objects[sensor.object];
@@ -69,9 +71,11 @@ void append_sensor(const plant::PlantDefinition& plant, SensorIndex index,
   append_json_string(text, object.name);
   text += fmt::format(R"(,"kind":"{}","lp":{})",
                       plant::get_kind_name(sensor.kind), object.lp);
-  if (!sensor.unit.empty()) {
+  if (index < unit_plant.sensors.size() &&
+      !unit_plant.sensors[index].is_removed &&
+      !unit_plant.sensors[index].unit.empty()) {
     text += R"(,"unit":)";
-    append_json_string(text, sensor.unit);
+    append_json_string(text, unit_plant.sensors[index].unit);
   }
   if (sensor.min) text += fmt::format(R"(,"min":{})", *sensor.min);
   if (sensor.max) text += fmt::format(R"(,"max":{})", *sensor.max);
@@ -83,21 +87,23 @@ ChunkGenerator generate_sensors(const plant::PlantDefinition& plant) {
       "{" + format_revision_field(plant) + R"("sensors":)",
       list_indexes(plant.sensors,
                    std::not_fn(&plant::SensorDefinition::is_removed)),
-      std::bind_front(append_sensor, std::cref(plant)));
+      std::bind_front(append_sensor, std::cref(plant), std::cref(plant)));
 }
 
 void send_object_sensors(const ApiContext& context, const std::string& name,
                          const Responder& responder,
-                         const SharedPlantVersion& version) {
+                         const SharedPlantVersion& version,
+                         const SharedPlantVersion& unit_version) {
   const plant::PlantDefinition& plant = version->get_definition();
   const std::optional<ObjectIndex> object = plant.find_object(name);
   if (!object)
     return responder.send_error(
         create_unknown_name_error(context, "object", name));
   const auto& sensors = plant.objects[*object].sensors;
-  const ChunkGenerator generator =
-      generate_document(R"({"sensors":)", {sensors.begin(), sensors.end()},
-                        std::bind_front(append_sensor, std::cref(plant)));
+  const ChunkGenerator generator = generate_document(
+      R"({"sensors":)", {sensors.begin(), sensors.end()},
+      std::bind_front(append_sensor, std::cref(plant),
+                      std::cref(unit_version->get_definition())));
   HttpResponse response;
   for (std::string chunk; !(chunk = generator()).empty();) {
     response.body += chunk;
@@ -201,6 +207,15 @@ HttpResponse create_compressed_response(const CompressedDocument& compressed) {
       }};
 }
 
+absl::StatusOr<Time> get_revision_end_time(const ApiContext& context,
+                                           std::uint64_t revision) {
+  std::vector<Time> end_times = context.get_plant()->revision_end_times;
+  end_times.push_back(kMaxTime);
+  if (revision < end_times.size()) return end_times[revision];
+  return absl::NotFoundError(fmt::format("revision={} is after the newest, {}",
+                                         revision, end_times.size() - 1));
+}
+
 // Calls `done` with the revision that the query parameter "at" or "revision"
 // selects, or else with the live one.
 absl::Status select_revision(ApiContext& context, const HttpRequest& request,
@@ -224,14 +239,9 @@ absl::Status select_revision(ApiContext& context, const HttpRequest& request,
                  }));
     return absl::OkStatus();
   }
-  std::vector<Time> end_times = context.get_plant()->revision_end_times;
-  end_times.push_back(kMaxTime);
-  if (revision >= end_times.size()) {
-    return absl::NotFoundError(
-        fmt::format("revision={} is after the newest, {}", *revision,
-                    end_times.size() - 1));
-  }
-  load(end_times[*revision]);
+  TWINWARP_ASSIGN_OR_RETURN(const Time end_time,
+                            get_revision_end_time(context, *revision));
+  load(end_time);
   return absl::OkStatus();
 }
 
@@ -328,10 +338,25 @@ void add_document_route(ApiContext& context, const std::string& pattern,
 
 absl::Status get_object_sensors(ApiContext& context, HttpRequest& request,
                                 const Responder& responder) {
+  TWINWARP_ASSIGN_OR_RETURN(
+      const auto unit_revision,
+      parse_integer_parameter(request, "unit_revision", 0, UINT32_MAX));
+  std::optional<Time> unit_time;
+  if (unit_revision) {
+    TWINWARP_ASSIGN_OR_RETURN(unit_time,
+                              get_revision_end_time(context, *unit_revision));
+  }
   return select_revision(
       context, request, responder,
-      std::bind_front(send_object_sensors, std::cref(context),
-                      request.path_parameter, responder));
+      [&context, name = request.path_parameter, responder,
+       unit_time](const SharedPlantVersion& version) {
+        const auto send_sensors = std::bind_front(
+            send_object_sensors, std::cref(context), name, responder, version);
+        if (!unit_time) return send_sensors(version);
+        load_plant_version(
+            context, *unit_time,
+            responder.on_result<SharedPlantVersion>(send_sensors));
+      });
 }
 
 }  // namespace
@@ -342,7 +367,7 @@ void add_catalog_routes(ApiContext& context) {
       {.method = "GET",
        .pattern = "/v1/objects/{name}/sensors",
        .role = Role::kRead,
-       .query_parameters = {"at", "revision"},
+       .query_parameters = {"at", "revision", "unit_revision"},
        .confirmation = Confirmation::kBeforeRefusal,
        .handler = bind_context(context, get_object_sensors)});
   add_document_route(context, "/v1/layout", Role::kRead, generate_layout);

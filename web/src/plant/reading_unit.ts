@@ -30,8 +30,10 @@ export function useReadingUnit(
       )
     : history.revision;
   const isCurrent = revision === history.revision;
+  // The names may have differed in `revision`.
+  const path = formatCatalogPath(object, history.revision);
   const catalog = useResource<{ sensors: Sensor[] }>(
-    isCurrent ? undefined : formatCatalogPath(object, revision),
+    isCurrent ? undefined : `${path}&unit_revision=${revision}`,
   );
   if (isCurrent) return sensor.unit;
   return catalog.data?.sensors.find(({ name }) => name === sensor.name)?.unit;
