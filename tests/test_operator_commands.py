@@ -114,12 +114,27 @@ def test_local_restore_replaces_a_config_without_data(start_cluster, tmp_path, c
     # The state after an interruption just before the restored data is renamed.
     (directory / "pending-data").mkdir(parents=True)
     shutil.copy(original.directory / "node-config.json", directory)
+    result = run_twinwarp("cluster", "up", "--data-dir", directory, check=False)
+    assert "has an interrupted restore" in result.stderr
 
     cluster = LocalCluster(directory, None, "--backup", backup, node_count=1)
     run_twinwarp("verify", "--url", cleanup.enter_context(cluster).url)
     cluster.stop()
     command = ("cluster", "up", "--backup", backup, "--data-dir", directory)
     assert "has a cluster" in run_twinwarp(*command, check=False).stderr
+
+
+def test_local_restore_follows_a_failed_creation(start_cluster, tmp_path, cleanup):
+    backup, directory = tmp_path / "backup", tmp_path / "restored"
+    original = start_cluster(plant=PLANT, node_count=1)
+    run_twinwarp("backup", "--url", original.url, "--output", backup)
+    directory.mkdir()
+    (directory / "credentials").touch()
+    with pytest.raises(RuntimeError, match="Not a directory"):
+        LocalCluster(directory, original.plant, "--tls", node_count=1).start()
+
+    cluster = LocalCluster(directory, None, "--backup", backup, node_count=1)
+    run_twinwarp("verify", "--url", cleanup.enter_context(cluster).url)
 
 
 def start_proxy(cleanup, cluster, edit_body):

@@ -18,6 +18,8 @@ constexpr const char* kPlantHashFile = "plant.sha256";
 // Exists from the creation of the directory until every control node has the
 // genesis. Nothing else makes `cluster up` create a cluster.
 constexpr const char* kPendingGenesisFile = "pending-genesis";
+// Has the data of an unfinished restore.
+constexpr const char* kPendingDataDirectory = "pending-data";
 // How long `cluster up` waits for the remaining nodes once commit advances.
 constexpr Duration kJoinTimeout = 10 * kSecond;
 
@@ -44,7 +46,7 @@ absl::Status restore_cluster(LocalNodes& nodes,
                                   .uses_file_settings = true};
   // An interrupted call leaves no data directory, so it can be repeated.
   const fs::path data_directory = nodes.get_directory() / "data";
-  const fs::path temporary = nodes.get_directory() / "pending-data";
+  const fs::path temporary = nodes.get_directory() / kPendingDataDirectory;
   fs::remove_all(temporary);
   ClusterConfig config = nodes.get_config();
   for (const NodeIndex node : nodes.list_nodes()) {
@@ -56,6 +58,8 @@ absl::Status restore_cluster(LocalNodes& nodes,
     return status;
   }
   print_restore_warnings(archive, restore, config);
+  // A failed `cluster up --plant` may have left it.
+  fs::remove(nodes.get_directory() / kPendingGenesisFile);
   TWINWARP_RETURN_IF_ERROR(
       write_file_durably(nodes.get_directory() / kPlantHashFile,
                          "unknown, because it came from a backup"));
@@ -107,6 +111,13 @@ absl::Status prepare_restart(LocalNodes& nodes,
   if (!options.backup_directory.empty()) {
     return absl::FailedPreconditionError(
         fmt::format("--backup needs a new --data-dir, but \"{}\" has a cluster",
+                    nodes.get_directory().string()));
+  }
+  if (!has_node_files(nodes.get_directory()) &&
+      fs::exists(nodes.get_directory() / kPendingDataDirectory)) {
+    return absl::FailedPreconditionError(
+        fmt::format("--data-dir=\"{}\" has an interrupted restore; repeat it "
+                    "with --backup",
                     nodes.get_directory().string()));
   }
   const ClusterConfig stored = nodes.get_config();
