@@ -99,11 +99,12 @@ def test_what_if_command_repeats_each_request(node, tmp_path):
     assert "job_count" in csv_file.read_text()
 
 
-def test_command_fails_if_its_output_is_lost(tmp_path):
-    def limit_file_size():
-        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
-        resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+def limit_file_size():
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
 
+
+def test_command_fails_if_its_output_is_lost(tmp_path):
     with open(tmp_path / "result.json", "w") as output:
         result = subprocess.run(
             [BINARY, "simulate", WELD_LINE, "--duration=1m", "--json"],
@@ -123,6 +124,25 @@ def test_output_file_changes_no_other_file(tmp_path, name):
     assert json.loads((tmp_path / "plant.json").read_text())["objects"]
     assert (tmp_path / f"{name}.new").read_text() == "edited"
     assert len(list(tmp_path.iterdir())) == 3
+
+
+def test_failed_output_leaves_only_the_former_file(tmp_path):
+    path = tmp_path / ("x" * 255)
+    command = [BINARY, "generate", "--objects=400", "--output", path]
+    subprocess.run(command, check=True)
+    result = subprocess.run(command, capture_output=True, preexec_fn=limit_file_size)
+    assert result.returncode == 1
+    assert list(tmp_path.iterdir()) == [path]
+    assert json.loads(path.read_text())["objects"]
+
+
+def test_what_if_csv_follows_the_report_in_redirected_output(node, tmp_path):
+    command = [BINARY, "what-if", "--url", node.url, "--horizon=1m", "--json"]
+    with open(tmp_path / "output", "w") as output:
+        subprocess.run([*command, "--csv=/dev/stdout"], stdout=output, check=True)
+    report, header, *_ = (tmp_path / "output").read_text().splitlines()
+    assert json.loads(report)["status"] == "done"
+    assert "scenario,area,period" in header
 
 
 def create_credentials(directory, **fields):

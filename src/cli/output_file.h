@@ -1,15 +1,16 @@
 #pragma once
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
 #include <string>
 #include <string_view>
+#include <system_error>
 
 #include "base/files.h"
 #include "cli/command.h"
+#include "node/secrets.h"
 
 namespace twinwarp {
 
@@ -17,6 +18,11 @@ namespace twinwarp {
 // is replaced atomically; a symbolic link, pipe or device is written through.
 inline void write_output_file(const std::string& path,
                               std::string_view contents) {
+  std::error_code ignored;
+  // A second descriptor would overwrite the command's other output.
+  if (std::filesystem::equivalent(path, "/dev/stdout", ignored)) {
+    return fmt::print("{}", contents);
+  }
   const auto status = std::filesystem::symlink_status(path);
   if (exists(status) && !is_regular_file(status)) {
     if (!(std::ofstream(path) << contents << std::flush)) {
@@ -24,9 +30,15 @@ inline void write_output_file(const std::string& path,
     }
     return;
   }
-  const std::string temporary = fmt::format("{}.twinwarp-{}", path, getpid());
-  throw_if_error(write_file_durably(temporary, contents));
-  throw_if_error(rename_durably(temporary, path));
+  const std::string temporary = std::filesystem::path(path).replace_filename(
+      fmt::format("twinwarp-{:x}", generate_random_id()));
+  absl::Status result = write_file_durably(temporary, contents);
+  if (result.ok()) result = rename_durably(temporary, path);
+  if (result.ok()) return;
+  std::filesystem::remove(temporary, ignored);
+  std::filesystem::remove(temporary + ".new", ignored);
+  throw CommandError(
+      fmt::format("{}: {}", path, std::string(result.message())));
 }
 
 }  // namespace twinwarp
