@@ -175,6 +175,12 @@ def test_sensors_locate_the_bodies(results, sensor_set, metric, min_share):
         assert scores[metric] >= min_share
 
 
+@pytest.mark.parametrize("sensor_set", accuracy.TARGETS)
+def test_sparse_readings_locate_the_bodies_in_their_areas(results, sensor_set):
+    for scores in results[accuracy.Case(sensor_set, Sampling.SPARSE)]:
+        assert scores[accuracy.AREA_SHARE] >= 90
+
+
 def test_no_set_of_sensors_is_worse_than_a_subset(results):
     assert accuracy.list_subset_regressions(PLANT, results) == []
 

@@ -13,11 +13,7 @@ DURATION = 16 * 3600
 # About 1% of the bodies.
 TOLERANCE = 9
 # Each has a layout that needs a rule of its own.
-REGRESSION_SEEDS = [214, 247, 280, 410, 454, 529, 556, 771, 783, 907, 933]
-# An inspection's counter pushes bodies past the next reader, which counts them again.
-OPEN_BUG_SEED = pytest.param(
-    1099, marks=pytest.mark.xfail(raises=AssertionError, strict=True)
-)
+REGRESSION_SEEDS = [214, 247, 280, 410, 454, 529, 556, 771, 783, 907, 933, 1099]
 
 
 def has_counter_in_loop(truth, sensors):
@@ -29,7 +25,7 @@ def has_counter_in_loop(truth, sensors):
     )
 
 
-@pytest.mark.parametrize("seed", [*range(150), *REGRESSION_SEEDS, OPEN_BUG_SEED])
+@pytest.mark.parametrize("seed", [*range(150), *REGRESSION_SEEDS])
 def test_twin_ships_the_true_output_and_invents_no_body(seed, tmp_path):
     plant = RandomPlantBuilder(seed).create_plant()
     sensors = plant["sensors"]
@@ -46,11 +42,6 @@ def test_twin_ships_the_true_output_and_invents_no_body(seed, tmp_path):
     assert -TOLERANCE - late_count <= output_error <= TOLERANCE
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="levels leave a deficit below one part each",
-)
 def test_levels_give_the_work_in_progress_after_a_start_without_initial_parts():
     case = convergence.Case("line-counters+levels", situation="empty_start")
     plant = accuracy.load_plant("counted-line")

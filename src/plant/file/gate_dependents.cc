@@ -274,6 +274,9 @@ Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
         section.is_counted &= has_gate(object);
       } else if (!has_gate(object)) {
         section.capacity += object.parameters.capacity;
+        section.can_reveal_queue &= object.initial_part_count == 0 &&
+                                    !object.has_rework_output &&
+                                    object.type != ObjectType::kAssembly;
         section.has_level_sensor |=
             has_sensor_kind(plant, object, SensorKind::kCount);
         queue.emplace_back(link.peer, travel_time);

@@ -216,6 +216,9 @@ struct Section {
   bool is_between_gates = false;
   // Whether a count sensor can withdraw a surplus from it.
   bool has_level_sensor = false;
+  // Whether it starts empty, and no sampled repair or missing component delays
+  // its parts. A part that arrives too early then comes from an unknown queue.
+  bool can_reveal_queue = true;
   // Whether gates have counted every part that arrives.
   bool is_counted = true;
   // Whether every path from the object to a sink passes a reader.

@@ -84,6 +84,17 @@ struct LevelRecord {
   std::uint32_t reserved = 0;
 };
 
+// Exists if the first value of a count sensor differed from the model. The sums
+// cover the readings since Core::admitted_count was `admitted_count`.
+struct LevelBiasRecord {
+  static constexpr std::uint16_t kKind = 115;
+
+  std::uint64_t admitted_count = 0;
+  // Of the value minus the modeled parts.
+  std::int64_t difference_sum = 0;
+  std::int64_t reading_count = 0;
+};
+
 // The object revokes its credits, and then adopts parts until it has `count`.
 struct MissingPartsRecord {
   static constexpr std::uint16_t kKind = 63;

@@ -14,6 +14,8 @@ namespace {
 
 // After the first level, a difference must outlast this many arrivals.
 constexpr std::uint64_t kLevelArrivalCount = 20;
+// A mean difference must last for this many.
+constexpr std::uint64_t kBiasArrivalCount = 40;
 constexpr std::uint16_t kMaxProbeHopCount = 1024;
 // A smaller section cannot hide a queue.
 constexpr std::int64_t kMinQueueCapacity = 4;
@@ -61,6 +63,49 @@ void forward_level_probe(Step& step, ObjectIndex sender, Message probe) {
     step.send_message(neighbor, 0, probe);
 }
 
+// Returns the sign of the mean `difference` if this reading ends a window in
+// which that exceeded half a part, or else 0. `is_lasting` restarts the window,
+// so that a difference is not corrected twice.
+int detect_level_bias(Step& step, std::int64_t difference, bool is_lasting) {
+  const Section& section = step.get_object().section;
+  const auto* const found = step.get_view().find_record<LevelBiasRecord>();
+  // IDs give the exact content, and in a final loop it would change the output.
+  if (found == nullptr || section.precedes_readers ||
+      section.loop_sink != kNoObject)
+    return 0;
+  const std::uint64_t admitted_count = step.get_core().admitted_count;
+  LevelBiasRecord& bias = step.modify_record(found);
+  if (is_lasting) {
+    bias = {};
+    return 0;
+  }
+  if (bias.reading_count++ == 0) bias.admitted_count = admitted_count;
+  bias.difference_sum += difference;
+  if (admitted_count < bias.admitted_count + kBiasArrivalCount) return 0;
+  const LevelBiasRecord window = std::exchange(bias, {});
+  if (2 * std::abs(window.difference_sum) <= window.reading_count) return 0;
+  return window.difference_sum > 0 ? 1 : -1;
+}
+
+// Whether the counter here has adopted the parts of a section that the model
+// started empty. Those are a lower bound, because a queue only shows when it
+// drains.
+bool may_hide_initial_queue(const Step& step) {
+  const Section& section = step.get_object().section;
+  const StateView state = step.get_view();
+  const auto adopted_count = static_cast<std::int64_t>(
+      state.copy_record<TotalsRecord>().adopted_units);
+  // In overtime, the stations of the section move parts only on evidence.
+  const bool follows_overtime =
+      step.has_condition(kOffShift) ||
+      state.copy_record<OvertimeRecord>().work_end_time >
+          step.get_time() - section.travel_time;
+  // The capacity bounds the parts that a frozen counter upstream can cause.
+  return adopted_count > 0 && adopted_count < section.capacity &&
+         section.can_reveal_queue && !section.precedes_readers &&
+         !step.get_object().has_body_id_sensor && !follows_overtime;
+}
+
 void apply_level(Step& step, SensorIndex sensor, std::uint32_t count) {
   // No error in the modeled capacity explains such a value.
   if (count > 2 * step.get_capacity() + kMaxBurstSize) return;
@@ -73,6 +118,7 @@ void apply_level(Step& step, SensorIndex sensor, std::uint32_t count) {
   std::int64_t difference = std::int64_t{level.count} - core.part_count;
   if (is_first ||
       step.get_view().find_record<LevelCorrectionRecord>() != nullptr) {
+    if (difference != 0) step.upsert_record<LevelBiasRecord>();
     return correct_content(step, difference);
   }
   const bool is_new = difference * level.difference <= 0;
@@ -80,9 +126,12 @@ void apply_level(Step& step, SensorIndex sensor, std::uint32_t count) {
   if (is_new || std::abs(difference) < std::abs(level.difference)) {
     level.difference = static_cast<std::int32_t>(difference);
   }
+  const bool is_lasting =
+      core.admitted_count >= level.admitted_count + kLevelArrivalCount;
+  const int bias = detect_level_bias(step, difference, is_lasting);
   // Without gates on both sides, the model's flow would undo the correction.
-  if (step.get_object().section.is_between_gates &&
-      core.admitted_count >= level.admitted_count + kLevelArrivalCount) {
+  if (step.get_object().section.is_between_gates && (is_lasting || bias != 0)) {
+    if (!is_lasting) level.difference = bias;
     level.admitted_count = core.admitted_count;
     forward_level_probe(step, step.get_index(),
                         {.kind = MessageKind::kLevelProbe,
@@ -144,6 +193,7 @@ bool is_content_undetermined(const Step& step, GateKind kind) {
   return object.section.has_level_sensor ||
          object.section.loop_sink != kNoObject ||
          gate.passed_count < 2 * object.section.capacity ||
+         may_hide_initial_queue(step) ||
          (object.section.follows_source_reader && gate.written_off_count <= 0);
 }
 

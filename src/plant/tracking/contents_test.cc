@@ -177,6 +177,24 @@ TEST(ContentsTest, ForecastAfterAStartOnAFullPlantShipsItsContent) {
   }
 }
 
+// The store starts with 5 moving and 10 queued parts. The queue drains during a
+// stop of "weld" in the fourth hour, and a stop of "seal" restores it.
+TEST(ContentsTest, CounterAdoptsAnInitialQueueThatDrainsLate) {
+  TestPlant twin(format_series({create_station("weld", 50 * kSecond),
+                                create_belt("store", 20, 5 * kMinute),
+                                create_station("seal", 50 * kSecond)},
+                               create_gates({}, {"weld", "seal"})));
+  for (const auto& [sensor, stop_minute] :
+       {std::pair("weld.counter", 180), std::pair("seal.counter", 240)}) {
+    for (int minute = 0; minute < 300; ++minute) {
+      twin.add_reading(minute * kMinute + 1, sensor,
+                       minute - std::clamp(minute - stop_minute, 0, 10));
+    }
+  }
+  EXPECT_NEAR(twin.run_until(299 * kMinute).count_held("store"), 15, 1);
+  EXPECT_EQ(twin.get_state("weld")["gates"][0]["written_off_count"], 0);
+}
+
 TEST(ContentsTest, PlantThatIsFasterThanItsModelGetsNoExtraParts) {
   const PaintLine truth(0, 24 * kMinute);
   for (const std::vector<Json>& sensors : list_gate_sets()) {

@@ -673,6 +673,7 @@ void end_tracking(Step& step) {
   step.erase_all_records<SightedIdRecord>();
   step.erase_all_records<ClosedGateRecord>();
   step.erase_all_records<LevelRecord>();
+  step.erase_all_records<LevelBiasRecord>();
   step.erase_all_records<MissingPartsRecord>();
   step.erase_all_records<ComponentDebtRecord>();
   step.erase_all_records<VerdictRecord>();

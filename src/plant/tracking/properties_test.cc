@@ -232,10 +232,7 @@ class PropertyRun {
         value = reading.value.get_number();
       }
     }
-    // Readers that lose or repeat reads can force a part through twice.
-    const std::int64_t max_written_off_count =
-        6 + (has_readers_ ? gate.sensor_count / 3 : 0);
-    ASSERT_LE(std::abs(gate.written_off_count), max_written_off_count);
+    ASSERT_LE(std::abs(gate.written_off_count), 6);
     ASSERT_EQ(gate.sensor_count, value);
     const std::int64_t expected = gate.passed_count;
     const std::int64_t job_count = count_jobs(plant_, snapshot, object) -

@@ -94,7 +94,8 @@ bool has_sighting(Step& step) {
 bool is_supplied_by_counter(const Step& step) {
   const ObjectDefinition& object = step.get_object();
   const Link* const input = find_only_input(object);
-  return object.is_main_flow_reader && input != nullptr &&
+  return (object.is_main_flow_reader || object.is_in_side_branch) &&
+         input != nullptr &&
          step.get_plant().objects[input->peer].has_completion_sensor;
 }
 
