@@ -59,8 +59,6 @@ SITUATIONS["all"] = ~Situation.TAG_OUTAGE
 class Case(accuracy.Case):
     # A key of SITUATIONS.
     situation: str = "none"
-    # Whether the last counter of the plant counts inspections, not jobs.
-    ends_in_loop: bool = False
 
     def __str__(self) -> str:
         return f"{self.situation}:{self.sensor_set}"
@@ -70,8 +68,6 @@ class Case(accuracy.Case):
         # Counters alone do not determine what lies between them.
         if self.sensor_set != "line-counters":
             targets[WIP_ERROR] = 5
-        elif self.ends_in_loop:
-            del targets[OUTPUT_ERROR]
         return targets
 
 
@@ -192,11 +188,8 @@ def main() -> int:
     )
     options = parser.parse_args()
     plant = options.plant
-    counters = [x["object"] for x in plant["sensors"] if x["kind"] == "counter"]
-    inspections = [x["name"] for x in plant["objects"] if "rework" in x]
-    ends_in_loop = bool(counters) and counters[-1] in inspections
     cases = [
-        Case(sensor_set, situation=situation, ends_in_loop=ends_in_loop)
+        Case(sensor_set, situation=situation)
         for situation in options.situations
         for sensor_set in options.sensors
     ]

@@ -14,6 +14,10 @@ DURATION = 16 * 3600
 TOLERANCE = 9
 # Each has a layout that needs a rule of its own.
 REGRESSION_SEEDS = [214, 247, 280, 410, 454, 529, 556, 771, 783, 907, 933, 1099]
+# The sampled routing of a percentage split with one reader leaves a wrong queue.
+OPEN_BUG_SEED = pytest.param(
+    444, marks=pytest.mark.xfail(raises=AssertionError, strict=True)
+)
 
 
 def has_counter_in_loop(truth, sensors):
@@ -25,7 +29,7 @@ def has_counter_in_loop(truth, sensors):
     )
 
 
-@pytest.mark.parametrize("seed", [*range(150), *REGRESSION_SEEDS])
+@pytest.mark.parametrize("seed", [*range(150), *REGRESSION_SEEDS, OPEN_BUG_SEED])
 def test_twin_ships_the_true_output_and_invents_no_body(seed, tmp_path):
     plant = RandomPlantBuilder(seed).create_plant()
     sensors = plant["sensors"]
@@ -49,3 +53,20 @@ def test_levels_give_the_work_in_progress_after_a_start_without_initial_parts():
     (scores,) = convergence.score_situation(plant, 24, None, [case], 61)
 
     assert scores[convergence.WIP_ERROR] <= 5
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md, known issues")
+@pytest.mark.parametrize(
+    "plant_name, sensor_set, situation",
+    [
+        ("counted-line", "line-counters+levels", "overtime"),
+        ("inspection", "line-counters", "none"),
+    ],
+)
+def test_sparse_sensors_meet_the_targets(plant_name, sensor_set, situation):
+    case = convergence.Case(sensor_set, situation=situation)
+    plant = accuracy.load_plant(plant_name)
+
+    results = convergence.score_cases(plant, [case], [61, 62], 24, process_count=1)
+
+    assert not accuracy.has_missed_target(results)

@@ -9,6 +9,7 @@
 #include "plant/model/plant_model.h"
 #include "plant/model/records.h"
 #include "plant/model/sensor_values.h"
+#include "plant/model/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -107,7 +108,12 @@ class ObservedModel final : public PlantModel {
                      const Observation& before,
                      const Observation& after) const {
     const auto message = event.payload.decode<Message>();
-    const auto add_id = [&](const PartId& id) {
+    const auto add_id = [&](PartId id) {
+      // The source's reader has reported the serial number without the offset.
+      if (id.is_generated() && id.get_serial_number() >= kUnreadSerialOffset) {
+        id = PartId::generate_id(id.get_origin(),
+                                 id.get_serial_number() - kUnreadSerialOffset);
+      }
       add_reading(event.time, sensor, Value::from_string(id.format_text()));
     };
     if (get_definition().objects[event.receiver].type == ObjectType::kSource) {

@@ -113,6 +113,23 @@ TEST(TrackingTest, CoupledPlantGainsFromEachKindOfSensor) {
   EXPECT_LT(measure_error(0.02, true), 1);
 }
 
+TEST(GroundTruthTest, AllReadersReportTheSameIdOfABody) {
+  const auto plant = unwrap_result(parse_plant(format_plant_file(
+      R"({"name":"in","type":"source","next":["weld"]},
+         {"name":"weld","type":"station","cycle_time":"60s","next":["out"]},
+         {"name":"out","type":"sink"})",
+      R"({"name":"first","object":"in","kind":"body_id"},
+         {"name":"second","object":"weld","kind":"body_id"})")));
+  std::array<std::vector<std::string>, 2> ids;
+  for (const Reading& reading : GroundTruth(plant, 1, kTestStartTime)
+                                    .run_until(kTestStartTime + 90 * kSecond)) {
+    ids[reading.sensor].emplace_back(reading.value.get_string());
+  }
+  const std::vector<std::string> expected = {"P0-0", "P0-1"};
+  EXPECT_EQ(ids[0], expected);
+  EXPECT_EQ(ids[1], expected);
+}
+
 TEST(TrackingTest, FullyInstrumentedLineEqualsTheTruth) {
   const Agreement agreement =
       measure_agreement(format_plant_file(

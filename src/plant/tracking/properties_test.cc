@@ -1,6 +1,7 @@
 // Random plants follow a ground truth with another seed, through readings that
 // are polled, sparse, repeated or lost.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -15,8 +16,14 @@ namespace {
 
 constexpr Duration kDuration = 6 * kMinute;
 constexpr Time kEndTime = kTestStartTime + kDuration;
+constexpr ObjectIndex kSink = RandomPlant::kObjectCount - 1;
 
 enum class Sampling { kEdges, kPolled, kSparse, kRepeated, kLost };
+
+GroundTruth create_ground_truth(std::shared_ptr<const PlantDefinition> plant,
+                                std::uint64_t twin_seed) {
+  return {std::move(plant), twin_seed + 1000, kTestStartTime};
+}
 
 // Appends the value of a level every `period`.
 void poll_level(const std::vector<Reading>& edges, Duration period,
@@ -51,15 +58,14 @@ void sample_edges(const std::vector<Reading>& edges, Sampling sampling,
 // the model cannot generate.
 std::vector<Reading> draw_gate_readings(
     const std::shared_ptr<const PlantDefinition>& plant, std::uint64_t seed,
-    bool has_readers, RandomPlant& random) {
+    bool has_readers, bool is_faultless, RandomPlant& random) {
   std::map<SensorIndex, std::vector<Reading>> edges;
   for (SensorIndex sensor = 0; sensor < plant->sensors.size(); ++sensor) {
     if (plant->sensors[sensor].kind == SensorKind::kCounter) {
       edges[sensor].push_back({kTestStartTime + 2, sensor});
     }
   }
-  for (Reading edge :
-       GroundTruth(plant, seed + 1000, kTestStartTime).run_until(kEndTime)) {
+  for (Reading edge : create_ground_truth(plant, seed).run_until(kEndTime)) {
     const SensorKind kind = plant->sensors[edge.sensor].kind;
     if (!is_gate(kind) || (kind == SensorKind::kBodyId && !has_readers))
       continue;
@@ -74,8 +80,9 @@ std::vector<Reading> draw_gate_readings(
   for (const auto& [sensor, series] : edges) {
     auto sampling = static_cast<Sampling>(random.draw_index(5));
     // Completion events have no level to poll.
-    if (plant->sensors[sensor].kind == SensorKind::kCycleComplete &&
-        sampling != Sampling::kLost) {
+    if (is_faultless ||
+        (plant->sensors[sensor].kind == SensorKind::kCycleComplete &&
+         sampling != Sampling::kLost)) {
       sampling = Sampling::kEdges;
     }
     sample_edges(series, sampling, random, readings);
@@ -141,13 +148,13 @@ struct EvidenceTotals {
 
 class PropertyRun {
  public:
-  explicit PropertyRun(std::uint64_t seed)
+  explicit PropertyRun(std::uint64_t seed, bool is_faultless = false)
       : random_(seed),
         model_(random_.draw_definition(), seed, Mode::kLive),
         plant_(model_.get_definition()),
         has_readers_(seed % 3 != 0),
         readings_(draw_gate_readings(model_.share_definition(), seed,
-                                     has_readers_, random_)),
+                                     has_readers_, is_faultless, random_)),
         engine_(model_, create_initial_snapshot(model_, kTestStartTime)) {
     for (const Reading& reading : readings_) engine_.add_reading(reading);
     engine_.run_until(kTestStartTime + 2);
@@ -186,6 +193,23 @@ class PropertyRun {
       ASSERT_EQ(job_count,
                 model_.shipment_counts.size() + model_.unidentified_count);
     }
+  }
+
+  bool has_sink_reader() const {
+    return has_readers_ && plant_.objects[kSink].has_body_id_sensor;
+  }
+
+  // Returns the sink's jobs after all readings, minus the ground truth's.
+  std::int64_t compute_output_error() {
+    engine_.run_until(kEndTime + 2);
+    GroundTruth truth =
+        create_ground_truth(model_.share_definition(), model_.get_seed());
+    truth.run_until(kEndTime);
+    const std::int64_t actual =
+        count_object_kpis(plant_, engine_.take_snapshot(), kSink).job_count;
+    const std::int64_t expected =
+        count_object_kpis(plant_, truth.take_snapshot(), kSink).job_count;
+    return actual - expected;
   }
 
   void check_time_warp() const {
@@ -271,6 +295,21 @@ TEST(TrackingPropertyTest, GatesCapacitiesAndIdsStayConsistent) {
   EXPECT_GT(totals.sensor_count, 10000);
   EXPECT_LT(totals.missing_count, totals.sensor_count / 200);
   EXPECT_LT(totals.written_off_count, totals.counter_count / 100);
+}
+
+// A known issue of README.md: parts that other gates push past the sink's
+// reader count as jobs.
+TEST(TrackingPropertyTest, FaultlessReaderOfTheSinkGivesTheTrueOutput) {
+  int plant_count = 0;
+  int wrong_count = 0;
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    PropertyRun run(seed, /*is_faultless=*/true);
+    if (!run.has_sink_reader()) continue;
+    ++plant_count;
+    wrong_count += std::abs(run.compute_output_error()) > 3;
+  }
+  EXPECT_LT(wrong_count, plant_count / 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_count, 0), "wrong_count");
 }
 
 // In one instant, a body enters a transfer, is claimed back, and enters again.
