@@ -21,5 +21,5 @@ Scripts: `variable_line_estimated_too_slow`, `long_jobs_left_out_of_estimate`, `
 - **Failed attempts.** Taking the variant at the count missed the parts that the count pulls, which are the slow ones.
   Trusting the twin's queues failed when one was off by a part. Keeping the few undisturbed jobs of a starved line with
   changeovers selected the long ones (-24%).
-- **Not fixed.** With counters alone and no `initial_parts`, forecasts are about 3% too low. The estimates are not the
+- **[Another bug.](counters_alone_bias_forecast.md)** With counters alone and no `initial_parts`, forecasts were about 3% too low. The estimates are not the
   main cause: with `--time-factor 1 --failure-factor 1`, the modeled parameters give -4.9%. The twin holds too few parts.

@@ -1,0 +1,13 @@
+# The synthetic feed reported two IDs for one body
+
+- **Found by** comparing the output of the random plants of `TrackingPropertyTest` with their ground truth.
+- **Symptom:** with a reader on a source, the twin shipped up to 100 bodies for 56.
+- **Cause:** the source's reader reported `P0-0`, and all later readers `P0-1000000000`, the ID of an unread body.
+  So the property test never saw a body from a source's reader again, either.
+- **Fix:** all readers report the serial number without that offset. It has no cost.
+- **Test:** `GroundTruthTest.AllReadersReportTheSameIdOfABody`.
+- **Open:** in 22 of the 96 plants with a reader on the sink, faultless readings still give an output that is off by more than 3
+  jobs, from -5 to +18. These plants have arbitrary loops, and cycles near `clock_tolerance`. In the plants inspected
+  before this fix, other gates pushed surplus parts past the sink's reader, which counted them as it does lost reads.
+  Plain merges of a read and an unread source did not reproduce it, and no fix was tried.
+  `TrackingPropertyTest.FaultlessReaderOfTheSinkGivesTheTrueOutput` expects that failure and bounds it.
