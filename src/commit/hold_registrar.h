@@ -37,6 +37,9 @@ class HoldRegistrar {
   // Whether `watermark` was close enough to wall-clock at `arrival` to start a
   // hold.
   bool is_current(Time watermark, const RequestArrival& arrival) const;
+  // Whether `source` holds, and cannot have expired without this node's
+  // knowledge.
+  bool is_hold_known(const std::string& source) const;
   // Whether `watermark` must reach the register, as an entry's decided_time,
   // before it is acknowledged. The source may be silent until then, so a new
   // coordinator would not learn it from the source.
@@ -59,9 +62,6 @@ class HoldRegistrar {
     Time stored_watermark = kMinTime;
   };
 
-  // Whether `source` holds, and cannot have expired without this node's
-  // knowledge.
-  bool is_hold_known(const std::string& source) const;
   void record_renewal(const std::string& source);
   std::uint64_t get_source_version() const;
   void send_request();

@@ -288,13 +288,13 @@ void SourceTable::record_report(const std::string& source,
     return detect_regression(holder, *report.clock_time, may_be_copy,
                              is_clock_step, running_time);
   }
-  // A clock with aligned timestamps repeats its watermarks after a step back.
-  // Unlike a series of delayed copies, its series continues with new ones.
-  if (holder.regression && holder.regression->is_sustained &&
+  // After a step back, a source may send few timestamps below its watermark, or
+  // repeat earlier ones. Unlike delayed copies, its series continues above it.
+  if (holder.regression && holder.regression->can_continue() &&
       report.clock_time && report.is_unregistered) {
     detect_regression(holder, *report.clock_time, may_be_copy, false,
                       running_time);
-    if (holder.regression && !holder.regression->is_sustained)
+    if (holder.regression && !holder.regression->can_continue())
       holder.regression.reset();
   } else {
     holder.regression.reset();
@@ -425,6 +425,12 @@ void SourceTable::resume_hold(Holder& holder, Time running_time) {
   holder.is_silent_since_epoch_start = true;
 }
 
+// Neither a reordered request nor one delayed copy may start a series that the
+// regular requests of a lagging source continue.
+bool SourceTable::Regression::can_continue() const {
+  return is_sustained || (is_large_step && (count > 1 || original_count > 0));
+}
+
 // Retries, and nodes that repeat what an epoch may have lost, deliver old
 // timestamps in any order. A clock that stepped back produces a series that
 // advances in real time below the watermark.
@@ -433,9 +439,17 @@ void SourceTable::detect_regression(Holder& holder, Time clock_time,
                                     Time running_time) {
   const Duration offset = clock_time - running_time;
   std::optional<Regression>& series = holder.regression;
-  if (!series || clock_time <= series->last_clock_time ||
+  // With coarse timestamps, several requests in a row have the same one.
+  if (series && clock_time == series->last_clock_time) {
+    series->is_clock_step |= is_clock_step;
+    return;
+  }
+  if (!series || clock_time < series->last_clock_time ||
       std::abs(offset - series->offset) > kRegressionTolerance) {
-    series = {.start_time = running_time, .offset = offset};
+    series = {.start_time = running_time,
+              .offset = offset,
+              .is_large_step =
+                  clock_time < holder.watermark - 2 * kRegressionTolerance};
   }
   series->last_clock_time = clock_time;
   series->is_clock_step |= is_clock_step;

@@ -143,6 +143,9 @@ class SourceTable {
     Time start_time;
     // The first timestamp minus start_time.
     Duration offset;
+    // Whether the first timestamp is below Holder::watermark by more than the
+    // series may deviate from real time.
+    bool is_large_step;
     Time last_clock_time;
     int count;
     // The running time of the last report that counted.
@@ -153,6 +156,9 @@ class SourceTable {
     bool is_sustained;
     // Whether a larger disorder cannot explain the series.
     bool is_clock_step;
+
+    // Whether timestamps from Holder::watermark on may continue the series.
+    bool can_continue() const;
   };
   // A holder that is too far behind must reduce `own_lag` before `deadline`,
   // which is a Holder::own_time.

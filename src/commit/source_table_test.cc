@@ -20,7 +20,7 @@ class SourceTableTest : public testing::Test {
   // `get_watermark` is empty for a silent source.
   void run_until(Time end_time,
                  const std::function<Time(Time)>& get_watermark = {}) {
-    for (; now_ < end_time; now_ += kFlushInterval) {
+    for (; now_ < end_time; now_ += flush_interval_) {
       if (get_watermark) {
         const Time time = get_watermark(now_);
         table_.record_report(
@@ -40,6 +40,7 @@ class SourceTableTest : public testing::Test {
   pb::Settings settings_ = get_default_settings();
   SourceTable table_{settings_};
   Time now_ = 0;
+  Duration flush_interval_ = kFlushInterval;
 };
 
 TEST_F(SourceTableTest, SilentSourceHoldsForMaxHoldAfterFallingBehind) {
@@ -216,6 +217,37 @@ TEST_F(SourceTableTest, RepeatedWatermarksBeyondAnyDelayAreAClockStep) {
   run_until(20 * kSecond, [](Time now) { return now + 12 * kSecond; });
   run_until(21 * kSecond, [](Time now) { return now; });
   EXPECT_EQ(get_state(), "wrong_clock");
+}
+
+TEST_F(SourceTableTest, SeveralRequestsWithOneTimestampShowAClockStep) {
+  run_until(10 * kSecond, [](Time now) { return now - now % kSecond; });
+  run_until(22 * kSecond,
+            [](Time now) { return now - now % kSecond - 6 * kSecond; });
+  EXPECT_EQ(get_state(), "wrong_clock");
+}
+
+TEST_F(SourceTableTest, OneRequestEachSecondShowsASmallClockStep) {
+  flush_interval_ = kSecond;
+  for (const Duration step : {2500 * kMillisecond, 3 * kSecond}) {
+    table_.add_holder("gateway", now_, now_);
+    run_until(now_ + 10 * kSecond, [](Time now) { return now; });
+    run_until(now_ + 10 * kSecond, [step](Time now) { return now - step; });
+    EXPECT_EQ(get_state(), "wrong_clock") << "step=" << step;
+  }
+}
+
+TEST_F(SourceTableTest, AConstantLagAfterOneDelayedDuplicateIsNoClockStep) {
+  flush_interval_ = kSecond;
+  run_until(10 * kSecond, [](Time now) { return now - kSecond; });
+  run_until(20 * kSecond, [](Time now) { return now - 3 * kSecond; });
+  EXPECT_EQ(get_state(), "behind");
+}
+
+TEST_F(SourceTableTest, AReorderedRequestOfALaggingSourceIsNoClockStep) {
+  run_until(20 * kSecond, [](Time now) {
+    return now - 3 * kSecond - (now == 10 * kSecond ? 150 * kMillisecond : 0);
+  });
+  EXPECT_EQ(get_state(), "behind");
 }
 
 }  // namespace

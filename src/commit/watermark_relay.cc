@@ -53,6 +53,8 @@ void WatermarkRelay::publish_report(const std::string& source,
         report.source_version > last.report.source_version) {
       last = {{.watermark = report.watermark,
                .clock_time = report.clock_time,
+               // A repeat contains no new reading.
+               .reading_time = kMaxTime,
                .source_version = report.source_version},
               context_.get_running_time()};
     }

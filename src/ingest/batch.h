@@ -20,6 +20,9 @@ struct DerivedWatermark {
   // How much lower `time` is because a heartbeat counts from the coordinator's
   // last message. That does not keep the source from being current.
   Duration clock_lag = 0;
+  // Whether `time` is that of a heartbeat without a timestamp, and only a delay
+  // of the request can keep it from being current.
+  bool must_be_current = false;
 };
 
 // Which values the primary stores again; see ResendPlanner.

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "cluster/cluster.pb.h"
+#include "commit/source_table.h"
 #include "ingest/batch.h"
 
 namespace twinwarp {
@@ -41,6 +42,8 @@ inline DerivedWatermark derive_watermark(const DisorderedRequest& request,
              request.estimated_arrival_time > *request.arrival_time) {
     derived.clock_lag = request.estimated_arrival_time - *request.arrival_time;
   }
+  derived.must_be_current = request.arrival_time && !request.heartbeat_time &&
+                            request.max_disorder < kCurrentSourceLag;
   // A later reading may be exactly max_disorder older than the newest.
   if (newest) derived.time = std::min(*newest, now) - request.max_disorder - 1;
   return derived;

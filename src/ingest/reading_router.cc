@@ -108,6 +108,17 @@ void ReadingRouter::start_submission(
     return start_routing(view_.source_version);
   submission->is_unregistered =
       !registrar_.is_current(submission->hold.watermark(), submission->arrival);
+  // Its sender cannot tell from a success that it has started no hold.
+  if (submission->is_unregistered &&
+      submission->batch.derived_watermark.must_be_current &&
+      !registrar_.is_hold_known(submission->batch.source)) {
+    return fail_submission(
+        *submission,
+        absl::UnavailableError(fmt::format(
+            "the heartbeat may have been delayed too long in node {} to be "
+            "current; repeat it",
+            context_.get_index())));
+  }
   registrar_.register_source(submission->hold, submission->arrival,
                              get_remaining_time(*submission), start_routing);
 }

@@ -46,6 +46,25 @@ TEST_F(HeartbeatTest, EachThatIsAcknowledgedAroundAnOutageStartsAHold) {
   EXPECT_GT(acknowledged_count, 15);
 }
 
+TEST_F(HeartbeatTest, EachThatAResumedNodeAcknowledgesStartsAHold) {
+  ScriptedCluster& cluster = start_cluster();
+  for (const NodeIndex node : cluster.list_nodes())
+    cluster.get_machine(node).is_paused = true;
+  cluster.run_for(3 * kSecond);
+  for (const NodeIndex node : cluster.list_nodes())
+    cluster.get_machine(node).is_paused = false;
+  int acknowledged_count = 0;
+  for (int index = 0; index < 20; ++index) {
+    cluster.run_for(100 * kMillisecond);
+    if (!cluster.get_service(4).get_cluster_time().ok()) continue;
+    const IngestBatch batch = create_heartbeat(4, std::to_string(index));
+    if (!write_batch(4, batch).ok()) continue;
+    ++acknowledged_count;
+    EXPECT_EQ(read_source_state(batch.source), "current") << "index=" << index;
+  }
+  EXPECT_GT(acknowledged_count, 5);
+}
+
 TEST_F(HeartbeatTest, ALongRoundIntervalDoesNotDelayItsWatermark) {
   ClusterOptions options{.node_count = 12};
   options.settings.set_round_interval(3 * kSecond);

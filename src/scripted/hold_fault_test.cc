@@ -73,6 +73,20 @@ TEST_F(HoldFaultTest, LowerWatermarksShowAWrongClockOnlyWithALateReading) {
   }
 }
 
+TEST_F(HoldFaultTest, AnEpochDoesNotMakeLowerWatermarksAWrongClock) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 6});
+  ASSERT_TRUE(send_watermark(0, cluster.get_time()).ok());
+  const std::uint64_t epoch = read_status(2).configuration().epoch();
+  for (int index = 0; index < 20; ++index) {
+    if (index == 5)
+      cluster.get_service(0).set_drained(5, true, [](const absl::Status&) {});
+    cluster.run_for(200 * kMillisecond);
+    ASSERT_TRUE(send_watermark(3, cluster.get_time() - 8 * kSecond).ok());
+  }
+  EXPECT_GT(read_status(2).configuration().epoch(), epoch);
+  EXPECT_EQ(read_source_state(), "behind");
+}
+
 TEST_F(HoldFaultTest, ALateReadingWithoutAWatermarkShowsAWrongClock) {
   ScriptedCluster& cluster = start_cluster();
   send_heartbeat();
