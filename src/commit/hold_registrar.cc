@@ -116,6 +116,10 @@ void HoldRegistrar::start_epoch() {
 }
 
 bool HoldRegistrar::is_hold_known(const std::string& source) const {
+  // A close does not wait for a node that was evicted while it was suspended.
+  if (context_.tasks.get_max_input_age() >=
+      context_.get_settings().failure_timeout())
+    return false;
   const auto renewal = renewals_.find(source);
   return view_.holders.contains(source) && renewal != renewals_.end() &&
          context_.clock.get_monotonic_time() - renewal->second.monotonic_time <

@@ -17,7 +17,12 @@ inline constexpr Duration kUndecidedWaitDuration = 200 * kMillisecond;
 struct SourceReport {
   // Requires: this report is empty or has the same source_version.
   void merge_report(const SourceReport& other) {
-    watermark = std::max(watermark, other.watermark);
+    if (other.watermark > watermark) {
+      watermark = other.watermark;
+      is_request_unfinished = other.is_request_unfinished;
+    } else if (other.watermark == watermark) {
+      is_request_unfinished &= other.is_request_unfinished;
+    }
     clock_time = std::max(clock_time, other.clock_time);
     if (other.reading_time) {
       reading_time =
@@ -42,6 +47,8 @@ struct SourceReport {
   bool is_unregistered = false;
   // The report says nothing about a hold that started at a later version.
   std::uint64_t source_version = 0;
+  // The request of `watermark` has not succeeded, and may yet start a hold.
+  bool is_request_unfinished = false;
 };
 
 inline void pack_source_report(const SourceReport& report,
@@ -52,12 +59,14 @@ inline void pack_source_report(const SourceReport& report,
   entry.set_wait_duration(report.wait_duration);
   entry.set_is_unregistered(report.is_unregistered);
   entry.set_source_version(report.source_version);
+  entry.set_is_request_unfinished(report.is_request_unfinished);
 }
 
 inline SourceReport unpack_source_report(const pb::Watermarks::Entry& entry) {
   SourceReport report{.wait_duration = entry.wait_duration(),
                       .is_unregistered = entry.is_unregistered(),
-                      .source_version = entry.source_version()};
+                      .source_version = entry.source_version(),
+                      .is_request_unfinished = entry.is_request_unfinished()};
   if (entry.has_time()) report.watermark = entry.time();
   if (entry.has_clock_time()) report.clock_time = entry.clock_time();
   if (entry.has_reading_time()) report.reading_time = entry.reading_time();

@@ -243,7 +243,8 @@ void SourceTable::record_report(const std::string& source,
     if (const auto closed = closed_sources_.find(source);
         closed != closed_sources_.end()) {
       // A close can overtake the last report, which travels up the tree.
-      if (report.watermark) {
+      // An unfinished request may have followed the close at an outdated node.
+      if (report.watermark && !report.is_request_unfinished) {
         add_recent_watermark(*report.watermark,
                              closed->second.recent_watermarks);
       }
@@ -437,7 +438,8 @@ bool SourceTable::Regression::can_continue() const {
 void SourceTable::detect_regression(Holder& holder, Time clock_time,
                                     bool may_be_copy, bool is_clock_step,
                                     Time running_time) {
-  const Duration offset = clock_time - running_time;
+  const Duration offset =
+      std::clamp(clock_time, kMinTime / 4, kMaxTime / 2) - running_time;
   std::optional<Regression>& series = holder.regression;
   // With coarse timestamps, several requests in a row have the same one.
   if (series && clock_time == series->last_clock_time) {

@@ -55,7 +55,8 @@ void WatermarkRelay::publish_report(const std::string& source,
                .clock_time = report.clock_time,
                // A repeat contains no new reading.
                .reading_time = kMaxTime,
-               .source_version = report.source_version},
+               .source_version = report.source_version,
+               .is_request_unfinished = report.is_request_unfinished},
               context_.get_running_time()};
     }
   }

@@ -344,7 +344,8 @@ void ReadingRouter::fail_submission(Submission& submission,
 
 void ReadingRouter::report_waiting(const Submission& submission,
                                    Duration wait_duration) {
-  SourceReport report{.wait_duration = wait_duration};
+  SourceReport report{.wait_duration = wait_duration,
+                      .is_request_unfinished = true};
   if (submission.source_version) {
     report.watermark = find_decided_time(submission);
     report.source_version = *submission.source_version;

@@ -45,6 +45,43 @@ TEST_F(SourceCloseTest, AnAbandonedCloseDoesNotEndTheHoldOfALaterWatermark) {
   }
 }
 
+TEST_F(SourceCloseTest, ANodeThatMissedACloseStartsTheNextHoldOnceItRejoins) {
+  ScriptedCluster& cluster = start_cluster();
+  IngestBatch batch{.source = "gateway", .watermark = cluster.get_time()};
+  ASSERT_TRUE(write_batch(3, batch).ok());
+  cluster.get_network().cut_links(3, {0, 1, 2, 4});
+  cluster.run_for(kSecond);
+  ASSERT_TRUE(close_source().ok());
+  cluster.run_for(kSecond);
+  batch.watermark = cluster.get_time();
+  const auto result = submit_batch(3, batch);
+  cluster.run_for(200 * kMillisecond);
+  cluster.get_network().heal_links();
+  ASSERT_TRUE(cluster.wait_for_result(result).ok());
+  cluster.run_for(4 * kSecond);
+  EXPECT_EQ(read_commit_point(2).value(), batch.watermark);
+}
+
+TEST_F(SourceCloseTest, ANodeThatWasPausedDuringACloseStartsTheNextHold) {
+  ScriptedCluster& cluster = start_cluster();
+  IngestBatch batch{.source = "gateway", .watermark = cluster.get_time()};
+  ASSERT_TRUE(write_batch(3, batch).ok());
+  // A paused machine still handles messages, and so would see no suspension.
+  cluster.get_network().cut_links(3, {0, 1, 2, 4});
+  cluster.get_machine(3).is_paused = true;
+  cluster.run_for(kSecond);
+  ASSERT_TRUE(close_source().ok());
+  cluster.get_network().heal_links();
+  cluster.get_machine(3).is_paused = false;
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    batch.watermark = cluster.get_time();
+    if (write_batch(3, batch).ok()) break;
+    cluster.run_for(100 * kMillisecond);
+  }
+  cluster.run_for(4 * kSecond);
+  EXPECT_EQ(read_commit_point(2).value(), batch.watermark);
+}
+
 TEST_F(SourceCloseTest, AWatermarkHoldsIfAnAbandonedCloseOvertakesIt) {
   for (int delay_ms = 0; delay_ms < 6; ++delay_ms) {
     SCOPED_TRACE(delay_ms);
