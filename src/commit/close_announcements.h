@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
 #include <map>
-#include <optional>
+#include <set>
 #include <string>
 
 #include "base/clock.h"
@@ -18,21 +20,48 @@ class CloseAnnouncements {
   explicit CloseAnnouncements(const Clock& clock) : clock_(clock) {}
 
   // Call after the fence is issued, at the cluster's time `time`.
-  void announce_close(const std::string& source, Time time) {
+  // Returns the announcement's ID.
+  std::uint64_t announce_close(const std::string& source, Time time) {
     Entry& entry = entries_[source];
+    entry.pending_ids.insert(++last_id_);
     entry.announced_time = time;
+    entry.broadcast_time = kMaxTime;
     entry.expiry_time = clock_.get_monotonic_time() + kRequestTimeout;
+    return last_id_;
   }
-  // The `time` of the last announcement, while its close may take effect.
-  std::optional<Time> find_announced_time(const std::string& source) const {
+  // All nodes have answered the wave of announcement `id` at `time`.
+  void record_broadcast(const std::string& source, std::uint64_t id,
+                        Time time) {
+    if (is_announced(source) && *entries_.at(source).pending_ids.rbegin() <= id)
+      entries_.at(source).broadcast_time = time;
+  }
+  // No close will use the fence of announcement `id`.
+  void withdraw_close(const std::string& source, std::uint64_t id) {
+    if (is_announced(source)) entries_.at(source).pending_ids.erase(id);
+  }
+  // Whether an announced close of `source` may take effect.
+  bool is_announced(const std::string& source) const {
     const auto entry = entries_.find(source);
-    return entry == entries_.end() ? std::nullopt
-                                   : entry->second.announced_time;
+    return entry != entries_.end() && !entry->second.pending_ids.empty();
+  }
+  // The answers to the wave carry the watermarks that were acknowledged before
+  // it. Until then, a repeat of one of those would look like an advance.
+  // If the wave is overdue at the cluster's time `now`, a watermark that is
+  // later than the announcement counts as new.
+  bool may_supersede_closes(const pb::HoldRequest::Entry& request,
+                            Time now) const {
+    constexpr Duration kBroadcastTimeout = 100 * kMillisecond;
+    if (!is_announced(request.source())) return false;
+    const Entry& entry = entries_.at(request.source());
+    return request.arrival_time() > entry.broadcast_time ||
+           (now > entry.announced_time + kBroadcastTimeout &&
+            std::min(request.arrival_time(), request.watermark()) >
+                entry.announced_time);
   }
   // A watermark follows the announced closes, which so have no effect.
   void supersede_closes(const std::string& source) {
     Entry& entry = entries_.at(source);
-    entry.announced_time.reset();
+    entry.pending_ids.clear();
     entry.supersession_time = clock_.get_monotonic_time();
   }
   // Requires: the fence of `request` is from this coordinator.
@@ -44,8 +73,8 @@ class CloseAnnouncements {
   // A close was admitted, so FenceTable refuses the other announced ones.
   void end_announcement(const std::string& source) {
     Entry& entry = entries_[source];
-    entry.admitted_close_time = entry.announced_time.value_or(kMaxTime);
-    entry.announced_time.reset();
+    entry.admitted_close_time = entry.announced_time;
+    entry.pending_ids.clear();
     entry.expiry_time = clock_.get_monotonic_time() + kRequestTimeout;
   }
   // An admitted close counts from its announcement, since its client may have
@@ -63,7 +92,10 @@ class CloseAnnouncements {
 
  private:
   struct Entry {
-    std::optional<Time> announced_time;
+    std::set<std::uint64_t> pending_ids;
+    // The start and the end of the last announcement's wave.
+    Time announced_time = kMaxTime;
+    Time broadcast_time = kMaxTime;
     // The announced_time of the last admitted close.
     Time admitted_close_time = kMaxTime;
     // These are monotonic times.
@@ -73,6 +105,7 @@ class CloseAnnouncements {
 
   const Clock& clock_;
   std::map<std::string, Entry> entries_;
+  std::uint64_t last_id_ = 0;
 };
 
 }  // namespace twinwarp

@@ -103,20 +103,27 @@ void Coordinator::hold_sources(const pb::HoldRequest& request,
 
 void Coordinator::issue_fence(const pb::CommandFenceRequest& request,
                               Callback<pb::CommandFence> reply) {
-  const pb::CommandFence fence = fences_.issue_fence();
+  pb::CommandFence fence = fences_.issue_fence();
   if (!request.has_closed_source()) return reply(fence);
-  holds_.announce_close(request.closed_source());
-  driver_->notify_after_broadcast(
-      [fence, reply = std::move(reply)] { reply(fence); });
+  fence.set_announcement_id(holds_.announce_close(request.closed_source()));
+  driver_->notify_after_broadcast([this, source = request.closed_source(),
+                                   fence, reply = std::move(reply)] {
+    holds_.record_broadcast(source, fence.announcement_id());
+    reply(fence);
+  });
 }
 
 void Coordinator::close_source(const pb::CloseSourceRequest& request,
                                Callback<pb::Empty> reply) {
-  // Such a close precedes a watermark that would start the hold again.
-  if (request.fence().epoch() == proposer_.get_ballot() &&
-      holds_.is_superseded(request)) {
+  const bool is_own_fence = request.fence().epoch() == proposer_.get_ballot();
+  if (request.fence().is_withdrawn()) {
+    if (is_own_fence)
+      holds_.withdraw_close(request.source(),
+                            request.fence().announcement_id());
     return reply(pb::Empty());
   }
+  // Such a close precedes a watermark that would start the hold again.
+  if (is_own_fence && holds_.is_superseded(request)) return reply(pb::Empty());
   const absl::Status status =
       fences_.admit_command(request.fence(), describe_command_subject(request));
   if (!status.ok()) return reply(status);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "cluster/control.pb.h"
+#include "cluster/timeouts.h"
 #include "commit/coordinator_client.h"
 #include "flow/request_control.h"
 #include "rpc/retry.h"
@@ -33,10 +34,18 @@ void send_fenced_request(TaskQueue& tasks, const RetrySchedule& retries,
   const auto send_request = [=, &tasks](
                                 const Callback<Reply>& finish_attempt,
                                 const absl::StatusOr<pb::CommandFence>& fence) {
-    const absl::Status status = fence.ok() ? check_awaited() : fence.status();
-    if (!status.ok()) return done(status);
+    if (!fence.ok()) return done(fence.status());
     Request fenced_request = request;
     *fenced_request.mutable_fence() = *fence;
+    if (const absl::Status status = check_awaited(); !status.ok()) {
+      // The source's watermarks would wait until the fence expires.
+      if (fence->announcement_id() != 0) {
+        fenced_request.mutable_fence()->set_is_withdrawn(true);
+        call_decider(fenced_request, kRequestTimeout,
+                     Callback<Reply>([](const absl::StatusOr<Reply>&) {}));
+      }
+      return done(status);
+    }
     call_decider(fenced_request,
                  retries.get_remaining_time(tasks.get_running_time()),
                  Callback<Reply>([finish_attempt](absl::StatusOr<Reply> reply) {

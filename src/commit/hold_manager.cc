@@ -138,7 +138,7 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
                      result]() mutable {
     // This reply would undo the wave of an announcement that it follows.
     for (const pb::HoldRequest::Entry& entry : request.entries()) {
-      if (announcements_.find_announced_time(entry.source()))
+      if (announcements_.is_announced(entry.source()))
         result.add_deferred_sources(entry.source());
     }
     reply(result);
@@ -183,23 +183,22 @@ bool HoldManager::may_precede_close(const pb::HoldRequest::Entry& entry) const {
 
 // A close and a new hold equal no close only if the watermark advances.
 void HoldManager::order_with_closes(const pb::HoldRequest::Entry& entry) {
-  const auto time = announcements_.find_announced_time(entry.source());
-  if (time && entry.arrival_time() > *time &&
+  if (announcements_.may_supersede_closes(entry, clock_.get_time()) &&
       entry.watermark() > sources_.get_watermark(entry.source())) {
     announcements_.supersede_closes(entry.source());
   }
 }
 
 bool HoldManager::is_closing(const std::string& source) const {
-  return announcements_.find_announced_time(source) ||
+  return announcements_.is_announced(source) ||
          std::ranges::any_of(pending_closes_, [&source](const auto& close) {
            return close.first == source;
          });
 }
 
-void HoldManager::announce_close(const std::string& source) {
-  announcements_.announce_close(source, clock_.get_time());
+std::uint64_t HoldManager::announce_close(const std::string& source) {
   sources_.add_released_source(source);
+  return announcements_.announce_close(source, clock_.get_time());
 }
 
 void HoldManager::close_source(const std::string& source,

@@ -33,7 +33,14 @@ class HoldManager {
   void hold_sources(const pb::HoldRequest& request, Time commit_time,
                     Callback<pb::HoldReply> reply);
   // From the next wave on, nodes register each current watermark of `source`.
-  void announce_close(const std::string& source);
+  // Returns the announcement's ID; see CloseAnnouncements.
+  std::uint64_t announce_close(const std::string& source);
+  void record_broadcast(const std::string& source, std::uint64_t id) {
+    announcements_.record_broadcast(source, id, clock_.get_time());
+  }
+  void withdraw_close(const std::string& source, std::uint64_t id) {
+    announcements_.withdraw_close(source, id);
+  }
   // Whether a watermark has followed the fence of `request`.
   bool is_superseded(const pb::CloseSourceRequest& request) const {
     return announcements_.is_superseded(request);
