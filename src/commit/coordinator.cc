@@ -234,6 +234,8 @@ absl::StatusOr<pb::LostNode> Coordinator::find_declared_disk(
 // without an effect goes first.
 void Coordinator::declare_lost(const pb::DeclareLostRequest& request,
                                Callback<pb::LostNode> reply) {
+  if (is_declared_lost(proposer_.get_state(), request.node()))
+    return write_declaration(request, std::move(reply));
   proposer_.write_state([](pb::ControlState&) {},
                         [this, request, reply = std::move(reply)] {
                           write_declaration(request, reply);

@@ -59,5 +59,12 @@ TEST_F(DeclarationTimeoutTest, ADeclarationIsNotWrittenWithoutAQuorum) {
   expect_no_effect();
 }
 
+TEST_F(DeclarationTimeoutTest, ARepeatSucceedsIfTheCoordinatorIsSlow) {
+  ScriptedCluster& cluster = start_cluster_with_absent_node(5 * kSecond);
+  ASSERT_TRUE(declare_lost(3, 4).ok());
+  cluster.get_network().delay_messages(0, 400);
+  EXPECT_EQ(declare_lost(3, 4), absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace twinwarp::scripted
