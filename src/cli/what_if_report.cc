@@ -296,13 +296,17 @@ std::string format_what_if(const json& scenario) {
 }
 
 std::string format_what_if_list(const json& list) {
+  std::size_t id_width = 0;
+  for (const json& scenario : list["scenarios"])
+    id_width = std::max(id_width, format_text(scenario["id"]).size());
   std::string text;
   for (const json& scenario : list["scenarios"]) {
-    text += fmt::format(
-        "{}  {:<9}  {:.19}Z  {}  {}\n", format_text(scenario["id"]),
-        format_text(scenario["status"]), format_text(scenario["submitted_at"]),
-        format_text(scenario["request"]["planner"]),
-        format_text(scenario["request"]["name"]));
+    text += fmt::format("{:<{}}  {:<9}  {:.19}Z  {}  {}\n",
+                        format_text(scenario["id"]), id_width,
+                        format_text(scenario["status"]),
+                        format_text(scenario["submitted_at"]),
+                        format_text(scenario["request"]["planner"]),
+                        format_text(scenario["request"]["name"]));
   }
   return text;
 }

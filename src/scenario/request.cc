@@ -252,8 +252,10 @@ absl::StatusOr<std::vector<Reading>> convert_request_changes(
   return plant::convert_changes(definition, changes, request.fork_time());
 }
 
-std::string format_scenario_id(Time time, std::uint64_t number) {
-  return fmt::format("{:011x}-{:016x}", time / kMillisecond, number);
+std::string format_scenario_id(Time time, std::uint64_t number,
+                               std::optional<std::uint32_t> attempt) {
+  return fmt::format("{:011x}{}-{:016x}", time / kMillisecond,
+                     attempt ? fmt::format("{:08x}", *attempt) : "", number);
 }
 
 bool has_changes(const pb::ScenarioRequest& request) {

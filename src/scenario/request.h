@@ -65,8 +65,11 @@ absl::StatusOr<std::vector<Reading>> convert_request_changes(
     const plant::PlantDefinition& definition,
     const pb::ScenarioRequest& request);
 
-// IDs sort by `time`.
-std::string format_scenario_id(Time time, std::uint64_t number);
+// IDs sort by `time`, and end in "-" and `number`. `attempt` distinguishes the
+// submissions of a repeated request, which may have different fork times.
+std::string format_scenario_id(
+    Time time, std::uint64_t number,
+    std::optional<std::uint32_t> attempt = std::nullopt);
 
 bool has_changes(const pb::ScenarioRequest& request);
 

@@ -147,9 +147,11 @@ void ScenarioService::submit_scenario(pb::ScenarioRequest request,
   // Ids sort by the commit point, which a wrong clock does not affect.
   const Time order_time =
       std::max(context.twin.get_statistics().commit_point, request.fork_time());
-  request.set_id(format_scenario_id(
-      order_time,
-      request_id.empty() ? context.generate_id() : hash_bytes(request_id, 0)));
+  const std::uint64_t number = context.generate_id();
+  request.set_id(request_id.empty()
+                     ? format_scenario_id(order_time, number)
+                     : format_scenario_id(order_time, hash_bytes(request_id, 0),
+                                          static_cast<std::uint32_t>(number)));
   request.set_is_repeatable(!request_id.empty());
   apply_request_defaults(*context.definition, context.twin.get_genesis().seed(),
                          request);

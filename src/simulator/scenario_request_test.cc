@@ -45,6 +45,32 @@ TEST_F(ScenarioRequestTest, ARepeatedRequestIdReturnsTheSameScenario) {
   EXPECT_EQ(count_scenarios(), 2);
 }
 
+// Nodes cache the results of runs by id, so one id must denote one request.
+TEST_F(ScenarioRequestTest, AttemptsAtOneCommitPointResolveToOneRequest) {
+  std::vector<pb::ScenarioRequest> accepted_requests;
+  const auto record_reply =
+      [&](const absl::StatusOr<pb::ScenarioRecord>& record) {
+        accepted_requests.push_back(record.value().request());
+      };
+  cluster_.send_request<pb::ScenarioRecord>(
+      0,
+      [&](TwinService& twin, Callback<pb::ScenarioRecord> done) {
+        pb::ScenarioRequest request = create_request();
+        get_scenarios(twin).submit_scenario(request, record_reply, "first");
+        request.set_fork_time(kSimulationStart + kMillisecond);
+        get_scenarios(twin).submit_scenario(request, std::move(done), "first");
+      },
+      record_reply);
+  ASSERT_TRUE(environment_.run_until(
+      3 * kSecond, [&] { return accepted_requests.size() == 2; }));
+
+  for (const pb::ScenarioRequest& request : accepted_requests) {
+    EXPECT_EQ(wait_until_done(request.id()).request().fork_time(),
+              request.fork_time());
+  }
+  EXPECT_EQ(count_scenarios(), 1);
+}
+
 // Each round cuts off the scheduler at a later step of the first attempt.
 TEST_F(ScenarioRequestTest, AnAttemptOfASchedulerThatIsCutOffDoesNotRunTwice) {
   constexpr int kRoundCount = 16;
