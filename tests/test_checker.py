@@ -246,6 +246,14 @@ def test_checks_resends(tmp_path, original_second, value, is_reported, checks):
     assert list_failed_checks(tmp_path, run, history) == checks
 
 
+@pytest.mark.parametrize("names, checks", [([], {"P2 resends"}), (["s"], set())])
+def test_only_an_event_may_precede_outdated_bad_quality(tmp_path, names, checks):
+    run, history = create_valid_run()
+    history[-1] = create_reading(17, None, 7) | {"original_time": format_time(14)}
+    run["event_sensors"] = create_exchange(0, "event_sensors", names, 0)
+    assert list_failed_checks(tmp_path, run, history) & {"P2 resends"} == checks
+
+
 def test_rejects_reading_admitted_behind_commit_point(tmp_path):
     run, history = create_valid_run()
     run["unknown"].start = 21 * SECOND

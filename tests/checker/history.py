@@ -36,6 +36,7 @@ class History:
         self.superseding_resends: dict[tuple[str, int], Identity] = {}
         newest_times: dict[str, int] = defaultdict(int)
         good_times: dict[str, int] = defaultdict(int)
+        event_sensors: set[str] = set().union(*record.get_notes("event_sensors"))
 
         expects_lost_holds = bool(record.get_notes("lapsing_source"))
         previous_time = self.start_time + 1
@@ -62,7 +63,8 @@ class History:
             elif sensor in watched_sensors and not is_ignored:
                 self.bad_series[sensor].append((time, sequence))
             if original_time is not None and original_time < newest_times[sensor]:
-                if not is_ignored:
+                # A state must be repeated after the resend; an event cannot be.
+                if not (is_ignored and sensor in event_sensors):
                     self.superseding_resends[sensor, time] = identity
             elif sequence != _LOST_HOLD_SEQUENCE:
                 newest_times[sensor] = measured_time

@@ -39,6 +39,7 @@ ACTIVITIES = (
     "backup",
 )
 
+_STATE_KINDS = ("analog", "fault", "running", "presence", "count")
 _HOLDING_WRITER_COUNT = 3
 _MAX_READER_COUNT = 8
 _MAX_OBJECT_COUNT = 2000
@@ -67,6 +68,8 @@ class Workload:
             self._sampled_objects = set(sample)
             sensors = [x for x in sensors if x["object"] in self._sampled_objects]
         self.recorder.add_note("sensors", {x["name"]: x["object"] for x in sensors})
+        event_sensors = [x["name"] for x in sensors if x["kind"] not in _STATE_KINDS]
+        self.recorder.add_note("event_sensors", event_sensors)
         self.factory = ReadingFactory(sensors, self._fork_generator())
         if "bad-quality" in activities:
             self.factory.bad_quality_share = 0.1
