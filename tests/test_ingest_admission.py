@@ -1,5 +1,6 @@
 """A node that is short of memory neither stops commit nor ends a source's hold."""
 
+import itertools
 import re
 import socket
 import time
@@ -57,6 +58,29 @@ def test_backlog_whose_watermark_follows_it_is_committed(start_cluster):
         post_readings(cluster, b'{"source":"gateway",%s}' % readings)
     post_readings(cluster, {"source": "gateway", "watermark": end_time, "readings": []})
     cluster.wait_for_commit(end_time)
+
+
+def test_second_holder_is_admitted_without_a_watermark(start_cluster):
+    cluster = start_small_node(start_cluster)
+    start_time = max(start_hold(cluster, source) for source in ("first", "second"))
+    for source, watermark in (("first", start_time), ("second", start_time + 1)):
+        body = {"source": source, "watermark": watermark, "readings": []}
+        post_readings(cluster, body)
+    cluster.wait_for_commit(start_time)
+    times = itertools.count(start_time + 2)
+
+    def encode_request(source, reading_count):
+        readings = encode_readings(itertools.islice(times, reading_count))
+        return b'{"source":"%s",%s}' % (source, readings)
+
+    def exhaust_memory():
+        post_readings(cluster, encode_request(b"first", 100_000))
+        body = encode_request(b"non-holder", 1)
+        return cluster.send_request("POST", "/v1/readings", body).status == 503
+
+    wait_until(exhaust_memory)
+    post_readings(cluster, encode_request(b"first", 100_000))
+    post_readings(cluster, encode_request(b"second", 1))
 
 
 def test_large_requests_of_several_sources_are_committed(start_cluster):

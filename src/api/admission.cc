@@ -270,6 +270,8 @@ void ReadingAdmission::submit_request(IngestRequest request,
     submission->derived_watermark =
         derive_watermark(disordered, *now, service_.get_genesis());
   }
+  // The source's watermark may follow in another request.
+  if (service_.is_known_holder(request.source)) request.is_holding = true;
   const std::size_t count = request.readings.size() + request.refusals.size();
   if (count > kSliceReadingCount) {
     if (is_holding_request(request)) {

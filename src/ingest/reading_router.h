@@ -38,6 +38,10 @@ class ReadingRouter {
   // See TwinService.
   absl::Status check_flow(const std::string& source, Time oldest_time) const;
   bool is_urgent_request(const std::string& source, Time oldest_time) const;
+  bool is_known_holder(const std::string& source) const {
+    return view_.holders.contains(source) ||
+           view_.limiting_holders.contains(source);
+  }
   void report_refusal(const std::string& source);
 
   // Resends what waits for a primary that the new epoch no longer has.

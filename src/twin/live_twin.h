@@ -65,6 +65,9 @@ class LiveTwin : public TwinService {
                          Time oldest_time) const override {
     return router_.is_urgent_request(source, oldest_time);
   }
+  bool is_known_holder(const std::string& source) const override {
+    return router_.is_known_holder(source);
+  }
   void report_refusal(const std::string& source) override {
     router_.report_refusal(source);
   }

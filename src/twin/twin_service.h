@@ -104,6 +104,8 @@ class TwinService {
   // memory must not delay it. `oldest_time` is kMaxTime unless `source` holds.
   virtual bool is_urgent_request(const std::string& source,
                                  Time oldest_time) const = 0;
+  // Whether this node knows that `source` holds. Only for flow control.
+  virtual bool is_known_holder(const std::string& source) const = 0;
   // Keeps the hold of `source` while it repeats a request that this node could
   // not take.
   virtual void report_refusal(const std::string& source) = 0;
