@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "api/forecast_record_json.h"
 #include "api/scenario_csv.h"
@@ -116,15 +117,18 @@ Callback<pb::ScenarioRecord> render_scenario(const ScenarioApi& api,
       });
 }
 
+void send_scenario_id(const Responder& responder,
+                      const pb::ScenarioRecord& record) {
+  const std::string& id = record.request().id();
+  HttpResponse response = create_json_response({{"id", id}}, 202);
+  response.headers.emplace_back("Location", "/v1/scenarios/" + id);
+  responder.send_response(std::move(response));
+}
+
 void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
                              const std::string& request_id,
                              pb::ScenarioRequest request) {
-  const auto send_id = [responder](const pb::ScenarioRecord& record) {
-    const std::string& id = record.request().id();
-    HttpResponse response = create_json_response({{"id", id}}, 202);
-    response.headers.emplace_back("Location", "/v1/scenarios/" + id);
-    responder.send_response(std::move(response));
-  };
+  const auto send_id = std::bind_front(send_scenario_id, responder);
   read_scenario_history(api.context, responder, std::move(request),
                         [=](pb::ScenarioRequest complete_request) {
                           api.scenarios.submit_scenario(
@@ -229,14 +233,11 @@ void read_scenario_plant_file(const ScenarioApi& api, const std::string& id,
       });
 }
 
-absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
-                           const Responder& responder) {
-  const Quota::Reservation reservation =
-      api.pending_bytes->reserve_amount(request.body.size());
-  if (!reservation) return create_pending_bytes_error();
-  const std::string request_id(request.find_query("request_id").value_or(""));
+void submit_scenario_body(const ScenarioApi& api, const Responder& responder,
+                          const std::string& request_id, std::string body_text,
+                          const Quota::Reservation& reservation) {
   api.context.scenario_workers.run_task(
-      [text = std::move(request.body)] { return split_scenario_body(text); },
+      [text = std::move(body_text)] { return split_scenario_body(text); },
       [=](absl::StatusOr<ScenarioBody> parts) {
         if (absl::IsResourceExhausted(parts.status())) {
           return responder.send_response(create_error_response(
@@ -264,6 +265,25 @@ absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
               pending->first.plant_file = std::move(file);
               confirm_fork_time();
             }));
+      });
+}
+
+absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
+                           const Responder& responder) {
+  Quota::Reservation reservation =
+      api.pending_bytes->reserve_amount(request.body.size());
+  if (!reservation) return create_pending_bytes_error();
+  const std::string request_id(request.find_query("request_id").value_or(""));
+  // A body that was accepted may be invalid at a later commit point.
+  api.scenarios.find_submission(
+      request_id,
+      [=, text = std::move(request.body)](
+          const absl::StatusOr<pb::ScenarioRecord>& record) mutable {
+        if (record.ok()) return send_scenario_id(responder, *record);
+        if (!absl::IsNotFound(record.status()))
+          return responder.send_error(record.status());
+        submit_scenario_body(api, responder, request_id, std::move(text),
+                             std::exchange(reservation, nullptr));
       });
   return absl::OkStatus();
 }

@@ -175,6 +175,15 @@ void ScenarioService::submit_scenario(pb::ScenarioRequest request,
   submit_request(std::move(request));
 }
 
+void ScenarioService::find_submission(std::string_view request_id,
+                                      Callback<pb::ScenarioRecord> done) {
+  if (request_id.empty())
+    return done(absl::NotFoundError("request_id is empty"));
+  pb::ScenarioCommand command;
+  command.set_find_number(hash_bytes(request_id, 0));
+  implementation_->call_scheduler(command, std::move(done));
+}
+
 void ScenarioService::read_scenario(const std::string& id,
                                     pb::ScenarioRead::Detail detail,
                                     Callback<pb::ScenarioRecord> done) {

@@ -59,6 +59,10 @@ class ScenarioService {
                        Callback<pb::ScenarioRecord> done,
                        std::string_view request_id = "",
                        RequestCheck check_awaited = absl::OkStatus);
+  // Returns the record of an accepted submission once it is durable, or fails
+  // with kNotFound.
+  void find_submission(std::string_view request_id,
+                       Callback<pb::ScenarioRecord> done);
   // These two fail with kNotFound for an unknown id.
   void read_scenario(const std::string& id, pb::ScenarioRead::Detail detail,
                      Callback<pb::ScenarioRecord> done);

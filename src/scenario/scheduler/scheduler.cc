@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "scenario/request.h"
+
 namespace twinwarp {
 namespace {
 
@@ -84,6 +86,13 @@ void Scheduler::handle_request(const pb::ScenarioCommand& command,
         return repeat_submission(*id, std::move(reply));
       }
       return submit_scenario(command.submit(), std::move(reply));
+    case pb::ScenarioCommand::kFindNumber:
+      if (const auto id = find_id_with_same_number(
+              format_scenario_id(0, command.find_number()));
+          id && store_.is_accepted(*id)) {
+        return repeat_submission(*id, std::move(reply));
+      }
+      return reply(absl::NotFoundError("no scenario has this request_id"));
     case pb::ScenarioCommand::kRead:
       return read_scenario(command.read(), std::move(reply));
     case pb::ScenarioCommand::kCancelId:
