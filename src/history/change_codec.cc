@@ -34,6 +34,20 @@ std::size_t count_equal_bytes(std::string_view left, std::string_view right) {
   return size;
 }
 
+// Returns whether a block shortly after the first bytes is equal, so that their
+// difference is an overwrite and no shift.
+bool is_overwrite(std::string_view base, std::string_view state) {
+  constexpr std::size_t kBlockSize = 256;
+  const std::size_t limit =
+      std::min({base.size(), state.size(), 5 * kBlockSize});
+  for (std::size_t offset = kBlockSize; offset + kBlockSize <= limit;
+       offset += kBlockSize) {
+    if (std::memcmp(&base[offset], &state[offset], kBlockSize) == 0)
+      return true;
+  }
+  return false;
+}
+
 // Adds to columns.copies and `literals`, and returns the number of copies.
 std::uint32_t encode_state_delta(std::string_view base, std::string_view state,
                                  pb::Changes& columns, std::string& literals) {
@@ -45,8 +59,9 @@ std::uint32_t encode_state_delta(std::string_view base, std::string_view state,
   std::size_t mismatch_size = 0;
   std::size_t search_threshold = kSearchPatternSize;
   for (std::size_t offset = 0; offset < state.size();) {
-    const std::size_t size = count_equal_bytes(
-        base.substr(std::min(base_offset, base.size())), state.substr(offset));
+    const std::size_t center = std::min(base_offset, base.size());
+    const std::size_t size =
+        count_equal_bytes(base.substr(center), state.substr(offset));
     if (size >= kMinCopySize) {
       literals += state.substr(literal_offset, offset - literal_offset);
       columns.add_copies(offset - literal_offset);
@@ -56,9 +71,9 @@ std::uint32_t encode_state_delta(std::string_view base, std::string_view state,
       literal_offset = offset += size;
       base_offset += size;
     } else if (mismatch_size >= search_threshold &&
-               offset + 4 * kSearchPatternSize <= state.size()) {
+               offset + 4 * kSearchPatternSize <= state.size() &&
+               !is_overwrite(base.substr(center), state.substr(offset))) {
       search_threshold += kSearchPatternSize + search_threshold / 4;
-      const std::size_t center = std::min(base_offset, base.size());
       const std::string_view window = base.substr(
           center - std::min(center, kMaxShiftSize), 2 * kMaxShiftSize);
       if (const void* match = memmem(window.data(), window.size(),

@@ -68,6 +68,24 @@ TEST(ChangeCodecTest, AQueueTakesSpaceForItsNewRecordsOnly) {
   EXPECT_LT(columns.ByteSizeLong(), state.size() + 200 * kChangeCount);
 }
 
+TEST(ChangeCodecTest, OverwritesInASparseTableAreNotTakenForAShift) {
+  constexpr std::size_t kEntrySize = 96;
+  constexpr std::size_t kEntryCount = 8000;
+  std::mt19937_64 random(1);
+  const std::string empty_entry(kEntrySize, '\0');
+  std::string state;
+  for (std::size_t index = 0; index < kEntryCount; ++index)
+    state += index % 2 == 0 ? draw_bytes(random, kEntrySize) : empty_entry;
+  ChangeEncoder encoder;
+  pb::Changes columns;
+  encoder.append_state(0, 0, state, columns);
+  for (std::size_t index = 1000; index < kEntryCount; index += 1000)
+    state.replace(index * kEntrySize, kEntrySize, empty_entry);
+  encoder.append_state(1, 0, state, columns);
+  EXPECT_LT(columns.ByteSizeLong(), state.size() + 1000);
+  EXPECT_TRUE(unpack_changes(columns).back().state.bytes == state);
+}
+
 TEST(EntryLogTest, ManyChangesOfALargeStateStaySmall) {
   std::mt19937_64 random(1);
   std::string state = draw_bytes(random, 100'000);
