@@ -5,13 +5,8 @@
 
 from typing import Any
 
-from model_support import (
-    IS_CONTROL,
-    create_object,
-    create_plant,
-    run_case,
-    simulate_plant,
-)
+from model_support import IS_CONTROL, run_case
+from order_support import count_ordered_bodies
 
 BATCH_SIZE = 5000
 
@@ -24,27 +19,10 @@ def create_batch(index: int, hour: int) -> Any:
 
 def check_promise() -> tuple[bool, str]:
     batch_count = 21 if IS_CONTROL else 24
-    # Only an order makes a body red.
-    plant = create_plant(
-        create_object("source", "source", "weld"),
-        create_object(
-            "weld",
-            "station",
-            "mix",
-            "ordered",
-            cycle_time="500ms",
-            routing="color",
-            routes={"red": "ordered"},
-        ),
-        create_object("mix", "sink"),
-        create_object("ordered", "sink", area="ordered"),
-        colors={"white": 1, "red": 0},
-    )
     changes = [create_batch(index, index) for index in range(batch_count)]
     changes.append(create_batch(0, batch_count))
-    result = simulate_plant(plant, f"{batch_count + 1}h", changes=changes)
     expected = batch_count * BATCH_SIZE
-    actual = result["kpis"]["areas"]["ordered"]["job_count"]
+    actual = count_ordered_bodies(changes, f"{batch_count + 1}h")
     assert expected <= actual <= expected + BATCH_SIZE, actual
     return actual == expected, f"expected {expected} ordered bodies; actual {actual}"
 
