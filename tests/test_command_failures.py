@@ -145,6 +145,14 @@ def test_what_if_csv_follows_the_report_in_redirected_output(node, tmp_path):
     assert "scenario,area,period" in header
 
 
+def test_what_if_csv_follows_the_report_in_a_pipe(node):
+    command = [BINARY, "what-if", "--url", node.url, "--horizon=1m", "--json"]
+    output = subprocess.check_output([*command, "--csv=/dev/stdout"], text=True)
+    report, header, *_ = output.splitlines()
+    assert json.loads(report)["status"] == "done"
+    assert "scenario,area,period" in header
+
+
 def create_credentials(directory, **fields):
     config = {"format": 1, "credentials": ".", "nodes": [NODE]} | fields
     path = directory / "cluster.json"

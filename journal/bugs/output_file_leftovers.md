@@ -7,3 +7,6 @@
 - **Fix:** `write_output_file` uses a short random name, deletes it after a failure, and prints if the path is standard output.
 - **Tests:** `test_failed_output_leaves_only_the_former_file` and `test_what_if_csv_follows_the_report_in_redirected_output`.
 - **Cost:** none.
+
+The test of that fix found the CSV in the middle of the JSON report if standard output is a pipe, which `std::filesystem::equivalent` does not
+compare. `write_output_file` now flushes standard output first (`test_what_if_csv_follows_the_report_in_a_pipe`).

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstdio>
 #include <filesystem>
 #include <fstream>
 #include <string>
@@ -25,6 +26,8 @@ inline void write_output_file(const std::string& path,
   }
   const auto status = std::filesystem::symlink_status(path);
   if (exists(status) && !is_regular_file(status)) {
+    // `equivalent` is false for pipes and devices, so `path` may be stdout.
+    std::fflush(stdout);
     if (!(std::ofstream(path) << contents << std::flush)) {
       throw_if_error(get_file_error("write", path));
     }
