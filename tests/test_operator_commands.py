@@ -137,6 +137,23 @@ def test_local_restore_follows_a_failed_creation(start_cluster, tmp_path, cleanu
     run_twinwarp("verify", "--url", cleanup.enter_context(cluster).url)
 
 
+def test_no_command_starts_a_node_after_an_interrupted_restore(tmp_path):
+    directory = tmp_path / "cluster"
+    (directory / "pending-data").mkdir(parents=True)
+    (directory / "credentials").touch()
+    plant = tmp_path / "plant.json"
+    run_twinwarp("generate", "--objects=400", "--output", plant)
+    with pytest.raises(RuntimeError, match="Not a directory"):
+        LocalCluster(directory, plant, "--tls", node_count=1).start()
+    # The creation has replaced the restore, so it must be repeatable.
+    assert not (directory / "pending-data").exists()
+
+    (directory / "pending-data").mkdir()
+    for command in (["start-node", "--node=0"], ["restart"], ["add-node"]):
+        result = run_twinwarp("cluster", *command, "--data-dir", directory, check=False)
+        assert "has an interrupted restore" in result.stderr
+
+
 def start_proxy(cleanup, cluster, edit_body):
     """Returns a URL that answers GET with edit_body(target, the cluster's body)."""
 

@@ -27,6 +27,12 @@ struct ClusterOptions {
     return nodes;
   }
 
+  LocalNodes open_startable_cluster() const {
+    LocalNodes nodes = open_existing_cluster();
+    throw_if_error(check_no_interrupted_restore(nodes.get_directory()));
+    return nodes;
+  }
+
   void print_nodes(const ClusterConfig& config) const {
     json nodes = json::array();
     for (const NodeConfig& node : config.nodes) {
@@ -165,7 +171,7 @@ void add_local_commands(CLI::App& group, const SharedOptions& options) {
                                       "Start a stopped node on this machine");
   add_node_option(start, *options);
   start.callback([options] {
-    LocalNodes nodes = options->open_existing_cluster();
+    LocalNodes nodes = options->open_startable_cluster();
     throw_if_error(check_node_index(nodes.get_config(), options->node));
     throw_if_error(
         nodes.start_nodes({&options->node, 1}, options->get_timeout()));
@@ -174,7 +180,7 @@ void add_local_commands(CLI::App& group, const SharedOptions& options) {
 
   add_local_command(group, *options, "add-node", "Add a node on this machine")
       .callback([options] {
-        LocalNodes nodes = options->open_existing_cluster();
+        LocalNodes nodes = options->open_startable_cluster();
         throw_if_error(add_local_node(nodes, options->get_timeout()));
         options->print_nodes(nodes.get_config());
       });
@@ -182,7 +188,7 @@ void add_local_commands(CLI::App& group, const SharedOptions& options) {
   add_local_command(group, *options, "restart",
                     "Restart the nodes on this machine one by one")
       .callback([options] {
-        LocalNodes nodes = options->open_existing_cluster();
+        LocalNodes nodes = options->open_startable_cluster();
         throw_if_error(restart_local_nodes(nodes, options->get_timeout()));
         options->print_nodes(nodes.get_config());
       });

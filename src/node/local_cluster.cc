@@ -91,6 +91,7 @@ absl::Status prepare_new_cluster(LocalNodes& nodes,
                             read_file(options.plant_file));
   TWINWARP_ASSIGN_OR_RETURN(const pb::Genesis genesis,
                             create_genesis(nodes.get_config(), plant_text));
+  fs::remove_all(directory / kPendingDataDirectory);
   TWINWARP_RETURN_IF_ERROR(write_file_durably(directory / kPlantHashFile,
                                               compute_sha256(plant_text)));
   return write_file_durably(directory / kPendingGenesisFile,
@@ -113,13 +114,7 @@ absl::Status prepare_restart(LocalNodes& nodes,
         fmt::format("--backup needs a new --data-dir, but \"{}\" has a cluster",
                     nodes.get_directory().string()));
   }
-  if (!has_node_files(nodes.get_directory()) &&
-      fs::exists(nodes.get_directory() / kPendingDataDirectory)) {
-    return absl::FailedPreconditionError(
-        fmt::format("--data-dir=\"{}\" has an interrupted restore; repeat it "
-                    "with --backup",
-                    nodes.get_directory().string()));
-  }
+  TWINWARP_RETURN_IF_ERROR(check_no_interrupted_restore(nodes.get_directory()));
   const ClusterConfig stored = nodes.get_config();
   const auto reject_option = [&](std::string_view option,
                                  std::string_view description) {
@@ -238,6 +233,16 @@ absl::Status start_and_join(LocalNodes& nodes, NodeIndex node,
 }
 
 }  // namespace
+
+absl::Status check_no_interrupted_restore(const fs::path& directory) {
+  if (has_node_files(directory) ||
+      !fs::exists(directory / kPendingDataDirectory)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "--data-dir=\"{}\" has an interrupted restore; repeat it with --backup",
+      directory.string()));
+}
 
 absl::Status start_local_cluster(LocalNodes& nodes,
                                  const LocalClusterOptions& options,

@@ -19,6 +19,11 @@ struct LocalClusterOptions {
   nlohmann::json config_changes = nlohmann::json::object();
 };
 
+// Fails if `directory` has only an unfinished restore. A node that started
+// there would create an empty database, which prevents repeating the restore.
+absl::Status check_no_interrupted_restore(
+    const std::filesystem::path& directory);
+
 // Creates or restarts the cluster, and waits until its commit point advances.
 absl::Status start_local_cluster(LocalNodes& nodes,
                                  const LocalClusterOptions& options,
