@@ -52,6 +52,21 @@ const sendRequest = window.fetch;
 window.fetch = (path, options) =>
   path === "v1/status" ? new Promise(() => {}) : sendRequest(path, options);
 """
+# Lets each later status request time out, and records the badge at its start.
+TIME_OUT_STATUS_SCRIPT = """
+const sendRequest = window.fetch;
+window.badges = [];
+window.fetch = async (path, options) => {
+  if (path === "healthz") return new Response();
+  if (path !== "v1/status") return sendRequest(path, options);
+  window.badges.push(document.querySelector(".health .badge").textContent);
+  // The reference prevents garbage collection of the signal.
+  window.statusSignal = options.signal;
+  return new Promise((_, reject) => {
+    options.signal.onabort = () => reject(options.signal.reason);
+  });
+};
+"""
 # Returns the widest gap in the chart's line, as a share of the line's extent.
 MEASURE_GAP_SCRIPT = (
     READ_PIXELS_SCRIPT
@@ -110,6 +125,15 @@ def test_running_node_with_a_late_status_is_not_called_silent(start_cluster, bro
     browser.wait_for_text(HEALTH, "status delayed")
     browser.wait_for_text(".banner", "The figures are stale. The node runs")
     browser.wait_for_text(select_card("Nodes"), "0 unknown")
+
+
+def test_status_timeout_does_not_make_a_running_node_silent(start_cluster, browser):
+    cluster = start_cluster(plant=LINE_PLANT, node_count=1)
+    open_view(browser, cluster.url, "cluster")
+    browser.wait_for_text(select_card("Nodes"), "0 active")
+    browser.run_script(TIME_OUT_STATUS_SCRIPT)
+    badge = browser.wait_until(lambda: browser.run_script("return window.badges[1]"))
+    assert badge == "status delayed"
 
 
 def test_lost_connection_leaves_a_gap_in_the_charts(cluster, browser):

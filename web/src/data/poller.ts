@@ -101,9 +101,22 @@ export class Poller<T> {
     const probes = new AbortController();
     this.scheduleLivenessProbe(probes.signal);
     try {
-      return await this.sendTimedRequest(stopSignal, HEARTBEAT_TIMEOUT_MS);
+      return await this.repeatWhileNodeAlive(stopSignal);
     } finally {
       probes.abort();
+    }
+  }
+
+  /** A timeout is no failure of the node as long as it answers the probes. */
+  private async repeatWhileNodeAlive(stopSignal: AbortSignal): Promise<T> {
+    for (;;) {
+      try {
+        return await this.sendTimedRequest(stopSignal, HEARTBEAT_TIMEOUT_MS);
+      } catch (error) {
+        const { data, isNodeAlive } = this.store.value;
+        const isTimeout = (error as Error).name === "TimeoutError";
+        if (!isTimeout || !data || !isNodeAlive || document.hidden) throw error;
+      }
     }
   }
 
