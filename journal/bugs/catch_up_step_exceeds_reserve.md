@@ -9,3 +9,7 @@
   The floor now counts from `start_time`.
 - **Tests:** `BulkStepsTest.ANearlyFullDiskLimitsTheLengthAndDurationOfSteps` and `SettingsTest.ANearlyFullDiskChangesNoSettingUntilHistoryCanExpire`.
 - **Cost:** up to eight times the checkpoints in a catch-up on a nearly full disk. Not measured.
+
+The test of that fix filled the same disk again in 1 of 3 runs. A step of full length took about 45 MiB, and a disk of 128 MiB is nearly full only
+below 48 MiB. Steps are now also short below 768 MiB of free space, whatever the disk's size, and the script passed 4 of 4 runs.
+`BulkStepTest.ASmallDiskShortensTheStepsBeforeItIsNearlyFull` shows it.

@@ -79,7 +79,7 @@ bool CommitDriver::advance_bulk_steps() {
     return false;
   }
   const Time now = context_.get_running_time();
-  bulk_steps_.set_disk_nearly_full(report_ && report_->is_disk_nearly_full());
+  bulk_steps_.set_disk_nearly_full(report_ && report_->is_free_space_low());
   if (const auto end_time = bulk_steps_.start_step(final_time_, close_time_,
                                                    get_target_time(), now)) {
     close_time_ = *end_time;

@@ -7,10 +7,12 @@
 
 namespace twinwarp {
 
+inline constexpr std::uint64_t kMaxReservedBytes = std::uint64_t{256} << 20;
+
 // The space that is kept free of new readings, so that commits, recovery and
 // sealing can still write.
 inline std::uint64_t get_reserved_bytes(const DiskSpace& space) {
-  return std::min(std::uint64_t{256} << 20, space.total_bytes / 8);
+  return std::min(kMaxReservedBytes, space.total_bytes / 8);
 }
 
 inline bool is_disk_full(const DiskSpace& space) {
@@ -30,6 +32,12 @@ inline std::uint64_t get_repair_reserve_bytes(const DiskSpace& space,
 inline bool is_disk_nearly_full(const DiskSpace& space) {
   return space.free_bytes <
          std::max(3 * get_reserved_bytes(space), space.total_bytes / 10);
+}
+
+// The bulk steps of a catch-up might not fit at their full length. Their size
+// does not depend on that of the disk, unlike the reserve of a small disk.
+inline bool is_free_space_low(const DiskSpace& space) {
+  return is_disk_nearly_full(space) || space.free_bytes < 3 * kMaxReservedBytes;
 }
 
 }  // namespace twinwarp

@@ -76,6 +76,22 @@ TEST_F(BulkStepTest, APowerCutAtAnyPointOfTheStepsLosesNothing) {
   }
 }
 
+TEST_F(BulkStepTest, ASmallDiskShortensTheStepsBeforeItIsNearlyFull) {
+  ClusterOptions options;
+  options.settings.set_segment_duration(kSecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.run_for(20 * kMinute);
+  cluster.get_disk(3).free_bytes = cluster.get_disk(3).total_bytes = 128 << 20;
+  cluster.start_nodes(cluster.list_nodes());
+  const Time restart_time = cluster.get_time();
+  ASSERT_TRUE(wait_for_commit(0));
+  cluster.run_for(5 * kSecond);
+  ASSERT_GT(read_commit_point(0).value(), restart_time);
+  // A step has at most 128 segments.
+  EXPECT_GE(cluster.get_service(0).get_statistics().bulk_step_count, 10U);
+}
+
 TEST_F(BulkStepTest, ASlowStepIsCommittedInPartsThatSurviveAPowerCut) {
   ClusterOptions options;
   // A step is then planned to take 256 ms.

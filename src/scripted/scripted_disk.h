@@ -24,7 +24,7 @@ class ScriptedDisk : public Storage {
             absl::FunctionRef<bool(std::string_view, std::string_view)> visit)
       override;
   DiskSpace get_space() override {
-    return {.free_bytes = is_full ? 0 : free_bytes, .total_bytes = kSizeBytes};
+    return {.free_bytes = is_full ? 0 : free_bytes, .total_bytes = total_bytes};
   }
 
   // Makes the writes so far durable, unless is_stalled.
@@ -38,6 +38,7 @@ class ScriptedDisk : public Storage {
   // Reports no free space, but still writes.
   bool is_full = false;
   std::uint64_t free_bytes = kSizeBytes;
+  std::uint64_t total_bytes = kSizeBytes;
   // Sealed segments read as absent.
   bool hides_segments = false;
 

@@ -328,8 +328,9 @@ void Epoch::report_wave(const Wave& wave) {
 }
 
 void Epoch::add_warnings(pb::Report& report) const {
-  if (const DiskSpace space = context_.storage.get_space();
-      is_disk_nearly_full(space)) {
+  const DiskSpace space = context_.storage.get_space();
+  report.set_is_free_space_low(is_free_space_low(space));
+  if (is_disk_nearly_full(space)) {
     report.set_is_disk_nearly_full(true);
     report.add_problems(fmt::format(
         "the disk of node {} is {}: {} MiB are free", context_.get_index(),
