@@ -135,8 +135,7 @@ void Coordinator::close_source(const pb::CloseSourceRequest& request,
 
 void Coordinator::change_settings(const pb::SettingsChange& change,
                                   Callback<pb::Settings> reply) {
-  if (change.has_backup_time())
-    return record_backup(change.backup_time(), std::move(reply));
+  if (change.has_backup_time()) return record_backup(change, std::move(reply));
   const Time now = context_.get_running_time();
   if (now - state_.change_time < driver_->get_min_change_interval()) {
     return reply(absl::AbortedError(
@@ -151,24 +150,23 @@ void Coordinator::change_settings(const pb::SettingsChange& change,
                    });
 }
 
-void Coordinator::record_backup(Time time, Callback<pb::Settings> reply) {
+void Coordinator::record_backup(const pb::SettingsChange& change,
+                                Callback<pb::Settings> reply) {
+  const Time time = change.backup_time();
   if (time < context_.genesis.start_time() ||
       time > driver_->get_commit_time()) {
     return reply(absl::InvalidArgumentError(
         fmt::format("at={} is not a committed time", format_time(time))));
   }
-  const std::optional<pb::Settings> settings =
-      add_backup_lag(get_newest_settings(context_, proposer_.get_state()), time,
-                     clock_.get_bounded_time());
-  proposer_.write_state(
-      [&](pb::ControlState& state) {
-        state.set_backup_time(time);
-        if (settings) *state.mutable_requested_settings() = *settings;
-      },
-      [this, settings, reply = std::move(reply)] {
-        if (settings) machine_.end_epoch();
-        reply(context_.get_settings());
-      });
+  pb::ControlState next_state = proposer_.get_state();
+  const bool changes_settings =
+      record_backup_run(change, get_newest_settings(context_, next_state),
+                        clock_.get_bounded_time(), next_state);
+  proposer_.write_state([&](pb::ControlState& state) { state = next_state; },
+                        [this, changes_settings, reply = std::move(reply)] {
+                          if (changes_settings) machine_.end_epoch();
+                          reply(context_.get_settings());
+                        });
 }
 
 void Coordinator::free_disk_space() {

@@ -108,7 +108,8 @@ class Coordinator {
   bool supervise_membership();
   bool supervise_catch_up();
   void supervise_commit();
-  void record_backup(Time time, Callback<pb::Settings> reply);
+  void record_backup(const pb::SettingsChange& change,
+                     Callback<pb::Settings> reply);
   void write_declaration(const pb::DeclareLostRequest& request,
                          Callback<pb::LostNode> reply);
   void free_disk_space();

@@ -6,17 +6,18 @@
 #include "consensus/register.pb.h"
 
 // The settings that the coordinator requests by itself, so that history
-// outlasts its backup and a catch-up fits the disks. Both functions return
-// nothing if `settings` need no change.
+// outlasts its backup and a catch-up fits the disks.
 namespace twinwarp {
 
-// A backup that ends at `backup_time` has finished at the wall-clock time
-// `now`. If that is much later, the result has it as backup_lag.
-std::optional<pb::Settings> add_backup_lag(pb::Settings settings,
-                                           Time backup_time, Time now);
+// Records in `state` that the backup in `change` has finished at the wall-clock
+// time `now`. If that is much later than its end, also requests `settings` with
+// a new backup_lag, and returns true.
+bool record_backup_run(const pb::SettingsChange& change, pb::Settings settings,
+                       Time now, pb::ControlState& state);
 
 // For a nearly full disk. The result expires the history that is older than the
-// retention with downtime included, unless the last backup has yet to copy it.
+// retention with downtime included, unless the last backup or a recurring one
+// has yet to copy it. Returns nothing if `settings` need no change.
 std::optional<pb::Settings> raise_retention_floor(pb::Settings settings,
                                                   const pb::Genesis& genesis,
                                                   const pb::ControlState& state,

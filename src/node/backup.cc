@@ -10,6 +10,7 @@
 #include "node/backup_copier.h"
 #include "node/backup_reader.h"
 #include "node/cluster_operations.h"
+#include "node/secrets.h"
 
 // journal/backup.md explains why a backup is not a copy of the nodes' disks.
 namespace twinwarp {
@@ -85,9 +86,12 @@ absl::Status copy_series_claims(RetryingClient& client,
                                  : archive.write_series_claims(claims);
 }
 
-absl::Status report_backup_time(RetryingClient& client, Time time) {
-  const absl::Status status =
-      client.fetch_body(fmt::format("/v1/backup?at={}", time), "PUT").status();
+absl::Status report_backup_time(RetryingClient& client,
+                                const BackupArchive& archive) {
+  const std::string target =
+      fmt::format("/v1/backup?at={}&directory_id={}",
+                  archive.interval.last_time, archive.directory_id);
+  const absl::Status status = client.fetch_body(target, "PUT").status();
   // The nodes of an earlier release lack the route.
   return absl::IsNotFound(status) ? absl::OkStatus() : status;
 }
@@ -257,13 +261,15 @@ absl::StatusOr<BackupArchive> back_up_history(
     archive = cluster;
     status = start_backup(client, copier, cluster, *archive);
   } else if (status.ok()) {
+    if (archive->directory_id == 0)
+      archive->directory_id = generate_random_id() % UINT32_MAX + 1;
     status = extend_backup(client, copier, cluster, *archive);
   }
   TWINWARP_RETURN_IF_ERROR(status);
   status = copier.repair_files(*archive);
   status.Update(archive->write_manifest());
   status.Update(copy_series_claims(client, *archive));
-  status.Update(report_backup_time(client, archive->interval.last_time));
+  status.Update(report_backup_time(client, *archive));
   TWINWARP_RETURN_IF_ERROR(status);
   return archive;
 }

@@ -105,6 +105,7 @@ absl::StatusOr<BackupArchive> BackupArchive::open(
   }
   manifest.at("drained_addresses").get_to(archive.drained_addresses);
   manifest.at("next_verified_index").get_to(archive.next_verified_index);
+  archive.directory_id = manifest.value("directory_id", 0U);
   return archive;
 }
 
@@ -187,6 +188,7 @@ absl::Status BackupArchive::write_manifest() const {
   json manifest = describe_intervals();
   manifest.update({{"format_version", genesis.format_version()},
                    {"lp_count", lp_count},
+                   {"directory_id", directory_id},
                    {"drained_addresses", drained_addresses},
                    {"next_verified_index", next_verified_index}});
   const std::string checksum = compute_sha256(manifest.dump());

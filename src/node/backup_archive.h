@@ -80,6 +80,9 @@ struct BackupArchive {
   std::vector<std::string> drained_addresses;
   // See BackupCopier::repair_files.
   SegmentIndex next_verified_index = 0;
+  // Identifies the directory to the cluster, which keeps the history that it
+  // lacks. 0 until the second run, as a single full backup needs no more.
+  std::uint32_t directory_id = 0;
 };
 
 }  // namespace twinwarp

@@ -117,7 +117,11 @@ absl::Status put_backup(ApiContext& context, HttpRequest& request,
                             parse_time_parameter(request, "at"));
   if (!time)
     return absl::InvalidArgumentError("the query parameter at is required");
+  TWINWARP_ASSIGN_OR_RETURN(
+      const auto directory_id,
+      parse_integer_parameter(request, "directory_id", 0, UINT32_MAX));
   pb::SettingsChange change;
+  change.set_backup_directory_id(directory_id.value_or(0));
   change.set_backup_time(*time);
   context.service.change_settings(
       change,
@@ -157,7 +161,7 @@ void add_backup_routes(ApiContext& context) {
                             .handler = bind_context(context, get_segment)});
   context.router.add_route({.method = "PUT",
                             .pattern = "/v1/backup",
-                            .query_parameters = {"at"},
+                            .query_parameters = {"at", "directory_id"},
                             .handler = bind_context(context, put_backup)});
 }
 

@@ -15,8 +15,9 @@ class SettingsTest : public SourceFixture {
                         }))
                     .ok());
   }
-  void record_backup(Time time) {
+  void record_backup(Time time, std::uint64_t directory_id = 0) {
     pb::SettingsChange change;
+    change.set_backup_directory_id(directory_id);
     change.set_backup_time(time);
     change_settings(change);
   }
@@ -229,6 +230,38 @@ TEST_F(SettingsTest, TheEndOfABackupStaysForOneRetentionAfterItsRun) {
   EXPECT_TRUE(query_instant(backup_time).ok());
   get_cluster().run_for(2 * kSecond);
   EXPECT_TRUE(absl::IsOutOfRange(query_instant(backup_time + 14 * kSecond)));
+}
+
+TEST_F(SettingsTest, ANearlyFullDiskKeepsWhatAnyRecurringBackupLacks) {
+  const Time backup_time = start_with_retention();
+  record_backup(backup_time - kSecond);
+  record_backup(backup_time, 1);
+  catch_up_with_nearly_full_disk();
+  const auto expect_floor = [&](Time time) {
+    get_cluster().run_for(kSecond);
+    EXPECT_TRUE(query_instant(time).ok());
+    EXPECT_TRUE(absl::IsOutOfRange(query_instant(time - 1)));
+  };
+  record_backup(backup_time + 5 * kSecond, 2);
+  record_backup(backup_time + 8 * kSecond);
+  expect_floor(backup_time);
+  record_backup(backup_time + 10 * kSecond, 1);
+  expect_floor(backup_time + 5 * kSecond);
+}
+
+TEST_F(SettingsTest, TheEndOfEachRecurringBackupStaysUntilItIsAbandoned) {
+  const Time backup_time = start_with_retention();
+  get_cluster().run_for(15 * kSecond);
+  record_backup(backup_time, 1);
+  for (int run_index = 1; run_index <= 9; ++run_index) {
+    get_cluster().run_for(5 * kSecond);
+    record_backup(backup_time + run_index * (5 * kSecond), 2);
+    ASSERT_TRUE(wait_for_commit(0));
+    if (run_index == 3) {
+      EXPECT_TRUE(query_instant(backup_time).ok());
+    }
+  }
+  EXPECT_TRUE(absl::IsOutOfRange(query_instant(backup_time)));
 }
 
 // No repair copies them, so their damage would last.
