@@ -12,3 +12,4 @@
   until `retention` is shortened. New fields in the register and the manifest, and a parameter of `PUT /v1/backup`.
 - **Remains:** a directory with a single run is protected only until the next backup elsewhere. Otherwise a full backup into a new directory
   each night would stop every long catch-up. Copies of a directory share its ID.
+  `tests/known_issues/identity/single_backup_run_loses_protection.py` shows the first case, as an expected failure.
