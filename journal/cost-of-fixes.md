@@ -19,5 +19,26 @@ PYTHONPATH=tests:python python3 bench/main_job.py --nodes 24 --pin --objects 600
 | Storage growth of a node, kB/s | 242, 242, 250 | 214, 218, 223 |
 | CPU time of the whole run, s | 423, 427, 435 | 427, 434, 433 |
 
-The ranges overlap in every row but storage, where states are now deltas. Every run passed `verify`. Failover time,
-overload and the large plant were not measured.
+The ranges overlap in every row but storage, where states are now deltas. Every run passed `verify`.
+Overload and the large plant were not measured.
+
+## Failover
+
+37eeff9 against e324035, alternately, on the same kind of server. Each run has three trials of each fault on two nodes.
+
+```sh
+PYTHONPATH=tests:python python3 bench/failures.py two-nodes --nodes 24 --pin --rate 30000 --planners 20 --trials 9
+```
+
+| Three runs | 37eeff9 | e324035 |
+|---|---|---|
+| Median stall of a run, ms | 365, 330, 365 | 355, 393, 374 |
+| Killed: median and worst of nine, ms | 140, 247 | 176, 317 |
+| Paused | 365, 397 | 393, 445 |
+| Cut off | 470, 912 | 452, 630 |
+| Median stall at the rejoin, ms | 104, 107, 92 | 107, 134, 103 |
+| Highest lag, s | 1.08, 0.71, 1.01 | 0.85, 1.07, 0.87 |
+| CPU time of the whole run, s | 757, 756, 729 | 774, 778, 798 |
+
+A failover after a kill or a pause takes about 30 ms longer, which is less than the spread of the trials. CPU time is 3% higher;
+it includes the checker, which has more checks. No run violated a promise.

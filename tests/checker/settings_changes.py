@@ -17,10 +17,15 @@ class SettingsWriter:
         self._client = client
         self._generator = generator
         self._retentions = itertools.count(_FIRST_RETENTION_HOURS)
+        # So every later status is checked, even if faults fail all other changes.
+        client.send_until_decided("PATCH", "/v1/settings", self._create_settings())
+
+    def _create_settings(self) -> dict[str, str]:
+        return {"retention": f"{next(self._retentions)}h"}
 
     def raise_retention(self) -> None:
         self._client.select_next_node()
-        settings = {"retention": f"{next(self._retentions)}h"}
+        settings = self._create_settings()
         timeout = self._generator.choice([0.005, 0.3, 5])
         self._client.send_request("PATCH", "/v1/settings", settings, timeout)
 
