@@ -223,6 +223,21 @@ struct FormerCountRecord {
   std::int64_t debt = 0;
 };
 
+// Of a counter that has reported several jobs at once, or whose next counter
+// has adopted parts of a presumed initial queue. Those may be the same parts.
+struct CounterLagRecord {
+  static constexpr std::uint16_t kKind = 116;
+
+  // The last increase by several jobs, and how many of them it reported late
+  // without a matching adoption.
+  Time burst_time = kMinTime;
+  std::int64_t late_count = 0;
+  // The unmatched adoptions since the last increase.
+  std::int64_t adopted_count = 0;
+  // The matched adoptions for which no part has been withdrawn yet.
+  std::int64_t duplicate_count = 0;
+};
+
 // Of a counter that is faster than its model.
 struct CounterSpeedRecord {
   static constexpr std::uint16_t kKind = 83;

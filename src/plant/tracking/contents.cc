@@ -87,25 +87,6 @@ int detect_level_bias(Step& step, std::int64_t difference, bool is_lasting) {
   return window.difference_sum > 0 ? 1 : -1;
 }
 
-// Whether the counter here has adopted the parts of a section that the model
-// started empty. Those are a lower bound, because a queue only shows when it
-// drains.
-bool may_hide_initial_queue(const Step& step) {
-  const Section& section = step.get_object().section;
-  const StateView state = step.get_view();
-  const auto adopted_count = static_cast<std::int64_t>(
-      state.copy_record<TotalsRecord>().adopted_units);
-  // In overtime, the stations of the section move parts only on evidence.
-  const bool follows_overtime =
-      step.has_condition(kOffShift) ||
-      state.copy_record<OvertimeRecord>().work_end_time >
-          step.get_time() - section.travel_time;
-  // The capacity bounds the parts that a frozen counter upstream can cause.
-  return adopted_count > 0 && adopted_count < section.capacity &&
-         section.can_reveal_queue && !section.precedes_readers &&
-         !step.get_object().has_body_id_sensor && !follows_overtime;
-}
-
 void apply_level(Step& step, SensorIndex sensor, std::uint32_t count) {
   // No error in the modeled capacity explains such a value.
   if (count > 2 * step.get_capacity() + kMaxBurstSize) return;
@@ -180,21 +161,42 @@ void debounce_occupancy(Step& step, SensorIndex index) {
                     {.kind = MessageKind::kDebounceTimer, .number = index});
 }
 
+bool can_adopt_parts(const Step& step, GateKind kind) {
+  return !step.get_object().is_in_side_branch && !is_recovering(step, kind);
+}
+
 }  // namespace
 
 bool is_content_undetermined(const Step& step, GateKind kind) {
   const ObjectDefinition& object = step.get_object();
   const StateView state = step.get_view();
   const auto gate = state.copy_record<GateRecord>(kind);
-  if (object.is_in_side_branch || is_recovering(step, kind)) return false;
+  if (!can_adopt_parts(step, kind)) return false;
   if (state.get_core().admitted_count == 0) return true;
   // The model has more likely sent the missing part into the other branch.
   if (object.section.split != kNoObject) return false;
   return object.section.has_level_sensor ||
          object.section.loop_sink != kNoObject ||
          gate.passed_count < 2 * object.section.capacity ||
-         may_hide_initial_queue(step) ||
          (object.section.follows_source_reader && gate.written_off_count <= 0);
+}
+
+bool may_hide_initial_queue(const Step& step) {
+  const Section& section = step.get_object().section;
+  if (!can_adopt_parts(step, kCompletionGate) || section.split != kNoObject)
+    return false;
+  const StateView state = step.get_view();
+  const auto adopted_count = static_cast<std::int64_t>(
+      state.copy_record<TotalsRecord>().adopted_units);
+  // In overtime, the stations of the section move parts only on evidence.
+  const bool follows_overtime =
+      step.has_condition(kOffShift) ||
+      state.copy_record<OvertimeRecord>().work_end_time >
+          step.get_time() - section.travel_time;
+  // The capacity bounds the parts that a frozen counter upstream can cause.
+  return adopted_count > 0 && adopted_count < section.capacity &&
+         section.can_reveal_queue && !section.precedes_readers &&
+         !step.get_object().has_body_id_sensor && !follows_overtime;
 }
 
 // The divisors are from journal/section-contents.md.

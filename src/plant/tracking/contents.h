@@ -11,6 +11,10 @@ namespace twinwarp::plant {
 
 // Whether the section before this gate may hold parts that the model lacks.
 bool is_content_undetermined(const Step& step, GateKind kind);
+// Whether the counter here has adopted the parts of a section that the model
+// started empty. Those are a lower bound, because a queue only shows when it
+// drains.
+bool may_hide_initial_queue(const Step& step);
 
 // Returns the modeled time that a part can plausibly have saved on its way to
 // this gate.

@@ -195,6 +195,27 @@ TEST(ContentsTest, CounterAdoptsAnInitialQueueThatDrainsLate) {
   EXPECT_EQ(twin.get_state("weld")["gates"][0]["written_off_count"], 0);
 }
 
+// The line never stops, but "weld" reports nothing in the eleventh hour.
+TEST(ContentsTest, FrozenCounterLeavesNoSurplusAfterAnEmptyStart) {
+  TestPlant twin(format_series({create_station("weld", 50 * kSecond),
+                                create_belt("store", 100, 5 * kMinute),
+                                create_station("seal", 50 * kSecond)},
+                               create_gates({}, {"weld", "seal"})));
+  for (int minute = 0; minute < 800; ++minute) {
+    if (minute / 60 != 10)
+      twin.add_reading(minute * kMinute + 1, "weld.counter", minute);
+    twin.add_reading(minute * kMinute + 1, "seal.counter", minute);
+  }
+  EXPECT_NEAR(twin.run_until(799 * kMinute + 30 * kSecond).count_held("store"),
+              5, 1);
+  const PlantDefinition& plant = twin.get_definition();
+  for (const char* station : {"weld", "seal"}) {
+    const ObjectIndex index = plant.find_object(station).value();
+    EXPECT_EQ(count_object_kpis(plant, twin.take_snapshot(), index).job_count,
+              799);
+  }
+}
+
 TEST(ContentsTest, PlantThatIsFasterThanItsModelGetsNoExtraParts) {
   const PaintLine truth(0, 24 * kMinute);
   for (const std::vector<Json>& sensors : list_gate_sets()) {

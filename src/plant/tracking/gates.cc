@@ -277,6 +277,8 @@ bool apply_completions(Step& step, const SensorDefinition& sensor,
   gate.is_level |= value == 0;
   if (is_counter) {
     gate.surplus_count = std::max<std::int64_t>(gate.get_debt(), 0);
+    if (increase > 0)
+      match_adoptions(step, std::min(increase, -gate.get_debt()));
     // The first value after an outage is at another phase of the cycle.
     if (increase > 0 && (gate.is_closed() || was_reset))
       send_reference_counts(step, !was_reset && !is_discontinuous);
@@ -635,7 +637,11 @@ void erase_removed_gates(Step& step) {
     const auto* const gate = step.get_view().find_record<GateRecord>(kind);
     if (gate == nullptr || step.find_sensor(gate->sensor) != nullptr) continue;
     step.erase_record(gate);
-    if (kind == kReaderGate) erase_sightings(step);
+    if (kind == kReaderGate) {
+      erase_sightings(step);
+    } else {
+      step.erase_all_records<CounterLagRecord>();
+    }
     apply_gate_status(step, kind);
   }
 }
@@ -666,6 +672,7 @@ void end_tracking(Step& step) {
   step.erase_all_records<RecallRecord>();
   step.erase_all_records<OutageRecord>();
   step.erase_all_records<GateRecord>();
+  step.erase_all_records<CounterLagRecord>();
   step.erase_all_records<SightingRecord>();
   step.erase_all_records<SightingPageRecord>();
   step.erase_all_records<PassageRecord>();

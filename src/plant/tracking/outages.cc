@@ -29,9 +29,11 @@ constexpr std::int64_t kUnlimitedCount = std::int64_t{1} << 40;
 enum class Direction : std::uint8_t {
   kDownstream,
   kUpstream,
-  // These two go upstream, and end at the first gate.
+  // These three go upstream, and end at the first gate.
   kToCounter,
   kToReader,
+  // See report_adoption.
+  kAdoptionReport,
 };
 
 // Of the parts that have crossed `link`, `count` did not exist. If it is
@@ -46,6 +48,8 @@ struct WithdrawalMessage {
   // With kToReader: the kind of ID that the withdrawn part had.
   enum IdKind : std::uint8_t { kGenerated, kUnread, kReal } id_kind = {};
   std::int64_t count = 0;
+  // With kAdoptionReport: Section::travel_time of the adopting counter.
+  Duration travel_time = 0;
 };
 
 GateRecord get_reader(const Step& step) {
@@ -186,6 +190,22 @@ void handle_upstream_withdrawal(Step& step, const WithdrawalMessage& message) {
     modify_outage(step).missing_count += message.count;
   } else {
     forward_upstream(step, message);
+  }
+}
+
+void handle_adoption_report(Step& step, const WithdrawalMessage& message) {
+  const ObjectDefinition& object = step.get_object();
+  if (!object.has_completion_sensor && !object.has_body_id_sensor)
+    return forward_upstream(step, message);
+  if (find_closed_gate(step.get_view(), kCompletionGate) == nullptr) return;
+  auto& lag = step.upsert_record<CounterLagRecord>();
+  // The parts of late jobs are behind their true positions until they arrive.
+  if (lag.late_count > 0 &&
+      lag.burst_time > step.get_time() - message.travel_time) {
+    --lag.late_count;
+    ++lag.duplicate_count;
+  } else {
+    ++lag.adopted_count;
   }
 }
 
@@ -482,8 +502,44 @@ void move_surplus_upstream(Step& step) {
       step, {.direction = Direction::kToCounter, .turn = turn, .count = 1});
 }
 
+void report_adoption(Step& step) {
+  const auto turn = static_cast<std::uint8_t>(
+      step.get_view().copy_record<TotalsRecord>().adopted_units);
+  forward_upstream(step,
+                   {.direction = Direction::kAdoptionReport,
+                    .turn = turn,
+                    .count = 1,
+                    .travel_time = step.get_object().section.travel_time});
+}
+
+void match_adoptions(Step& step, std::int64_t job_count) {
+  // The newest job has only just ended.
+  const std::int64_t late_count = std::max<std::int64_t>(job_count - 1, 0);
+  if (late_count == 0 &&
+      step.get_view().copy_record<CounterLagRecord>().adopted_count == 0)
+    return;
+  auto& lag = step.upsert_record<CounterLagRecord>();
+  const std::int64_t matched_count =
+      std::min(late_count, std::exchange(lag.adopted_count, 0));
+  if (late_count == 0) return;
+  lag.burst_time = step.get_time();
+  lag.late_count = late_count - matched_count;
+  lag.duplicate_count += matched_count;
+}
+
+bool withdraw_duplicate_part(Step& step) {
+  const auto* const lag = step.get_view().find_record<CounterLagRecord>();
+  if (lag == nullptr || lag->duplicate_count == 0) return false;
+  --step.modify_record(lag).duplicate_count;
+  withdraw_part(step, 0);
+  withdraw_jobs(step, 0, -1);
+  return true;
+}
+
 void handle_withdrawal(Step& step, const Event& event) {
   auto message = event.payload.decode<WithdrawalMessage>();
+  if (message.direction == Direction::kAdoptionReport)
+    return handle_adoption_report(step, message);
   const ObjectDefinition& object = step.get_object();
   step.set_tracking_flag(kIsTracked, true);
   if (message.direction != Direction::kDownstream)

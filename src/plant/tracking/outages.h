@@ -70,6 +70,15 @@ void return_unaccounted_part(Step& step);
 // Lets the previous counter pass one more part; see SurplusRecord.
 void move_surplus_upstream(Step& step);
 
+// Tells the previous counter that this one adopts a part of a presumed initial
+// queue. Only its next increase shows whether it has stopped or was frozen.
+void report_adoption(Step& step);
+// Matches those parts with an increase that leaves `job_count` new jobs to end.
+void match_adoptions(Step& step, std::int64_t job_count);
+// Withdraws the finished part if the next counter has already adopted it, and
+// returns whether it has. The job still counts.
+bool withdraw_duplicate_part(Step& step);
+
 // Handles kWithdrawal.
 void handle_withdrawal(Step& step, const Event& event);
 

@@ -118,7 +118,10 @@ bool is_in_sequence(Step& step) {
 
 // Whether a part enters here if no modeled one can plausibly have arrived.
 bool can_enter_part(Step& step, bool is_for_sighting) {
-  if (!is_for_sighting) return is_content_undetermined(step, kCompletionGate);
+  if (!is_for_sighting) {
+    return is_content_undetermined(step, kCompletionGate) ||
+           may_hide_initial_queue(step);
+  }
   const auto sighting = step.get_view().copy_record<SightingRecord>();
   return has_reserved_id(sighting.stage) ||
          (sighting.id == kFailedReadId &&
@@ -193,6 +196,7 @@ void handle_failed_pull(Step& step) {
   if (can_enter_part(step, is_for_sighting)) {
     if (is_for_sighting) return mark_adoptable(step);
     step.upsert_record<MissingPartsRecord>().count = 1;
+    if (!is_content_undetermined(step, kCompletionGate)) report_adoption(step);
   } else if (!is_for_sighting) {
     discard_evidence(step, kCompletionGate);
     record_discrepancy(step, Discrepancy::kEarlyCompletion);
@@ -715,6 +719,7 @@ bool serve_evidence(Step& step) {
   if (can_complete) {
     count_skipped_work(step);
     force_job_end(step);
+    if (withdraw_duplicate_part(step)) return true;
     // Whatever the calendar or a fault bit says.
     if (!step.get_core().is_running()) {
       // A rare sample may report jobs from before the stop.
