@@ -523,7 +523,8 @@ void advance_object(AnyStep auto& step) {
       serve_borrowers(step);
     } else {
       while (finish_first_job(step) &&
-             !(step.is_tracked() && is_below_reported_level(step)) &&
+             !(step.is_tracked() &&
+               (is_below_reported_level(step) || is_awaiting_identity(step))) &&
              release_part(step)) {
       }
     }

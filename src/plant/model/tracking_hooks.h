@@ -91,6 +91,9 @@ void register_initial_part(Step& step, const PartId& id);
 // the plant from it.
 void report_location(Step& step, PartId id);
 void report_departure(Step& step, PartId id, DepartureReason reason);
+// Whether this sink's first part may yet get the ID of a pending sighting. If
+// it shipped now, that sighting would take a second part.
+bool is_awaiting_identity(const Step& step);
 // Gives `arrival` the identity that it got in transit.
 void apply_announcement(Step& step, Slot& arrival);
 inline void assign_identity(Slot& slot, const Identity& identity) {

@@ -266,6 +266,14 @@ bool holds_part(const StateView& state, const PartId& id) {
   return find_position(state, id) || find_component(state, id) != nullptr;
 }
 
+bool is_awaiting_identity(const Step& step) {
+  const StateView state = step.get_view();
+  return step.get_object().type == ObjectType::kSink &&
+         state.find_record<SightingRecord>() != nullptr &&
+         state.find_record_by_id<PassageRecord>(state.get_slot(0).part.id) !=
+             nullptr;
+}
+
 void announce_part(Step& step, const Event& event, const Message& message) {
   step.set_tracking_flag(kHasAnnouncedParts, true);
   step.append_record(InTransitRecord{message.part.id, event.send_time,

@@ -308,8 +308,16 @@ TEST(TrackingPropertyTest, FaultlessReaderOfTheSinkGivesTheTrueOutput) {
     ++plant_count;
     wrong_count += std::abs(run.compute_output_error()) > 3;
   }
-  EXPECT_LT(wrong_count, plant_count / 4);
+  EXPECT_LT(wrong_count, plant_count / 7);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_count, 0), "wrong_count");
+}
+
+// In these plants, the sink often has to repeat a lookup, a claim or a search.
+TEST(TrackingPropertyTest, SinkShipsOnePartForASightingThatItRetries) {
+  for (const std::uint64_t seed : {71, 151, 269}) {
+    PropertyRun run(seed, /*is_faultless=*/true);
+    EXPECT_LE(std::abs(run.compute_output_error()), 3) << seed;
+  }
 }
 
 // In one instant, a body enters a transfer, is claimed back, and enters again.
