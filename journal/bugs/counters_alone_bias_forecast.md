@@ -9,7 +9,7 @@
   with initial parts, an assembly or a repair loop, those before readers, and overtime.
 - **Result:** 302 of 310 bodies, a bias of +1.26 ± 0.38%, and a coverage of 71%. A known start has +0.93%.
 - **Test:** `ContentsTest.CounterAdoptsAnInitialQueueThatDrainsLate`.
-- **Cost:** after such a start, a frozen counter upstream can add up to a section's capacity. Forecasts with
+- **Cost:** it caused [a surplus behind a frozen counter](frozen_counter_leaves_surplus.md). Forecasts with
   modeled parameters rise, because the missing parts no longer hide that the file overstates the plant.
 - **Open:** a queue that never drains. The plant of `tests/known_issues/model/counters_alone_bias_forecast.py` gives identical
   readings with 14 and with 300 initial parts, but forecasts of 195.0 and 202.7 jobs. No rule can tell the two apart. The twin

@@ -6,8 +6,4 @@
   So the property test never saw a body from a source's reader again, either.
 - **Fix:** all readers report the serial number without that offset. It has no cost.
 - **Test:** `GroundTruthTest.AllReadersReportTheSameIdOfABody`.
-- **Open:** in 22 of the 96 plants with a reader on the sink, faultless readings still give an output that is off by more than 3
-  jobs, from -5 to +18. These plants have arbitrary loops, and cycles near `clock_tolerance`. In the plants inspected
-  before this fix, other gates pushed surplus parts past the sink's reader, which counted them as it does lost reads.
-  Plain merges of a read and an unread source did not reproduce it, and no fix was tried.
-  `TrackingPropertyTest.FaultlessReaderOfTheSinkGivesTheTrueOutput` expects that failure and bounds it.
+- **[Another bug](sink_ships_unidentified_part.md)** left the output of 22 of the 96 plants with a reader on the sink off by more than 3 jobs.

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -195,14 +196,14 @@ TEST(ContentsTest, CounterAdoptsAnInitialQueueThatDrainsLate) {
   EXPECT_EQ(twin.get_state("weld")["gates"][0]["written_off_count"], 0);
 }
 
-// The line never stops, but "weld" reports nothing in the eleventh hour.
-TEST(ContentsTest, FrozenCounterLeavesNoSurplusAfterAnEmptyStart) {
+// The line never stops, but "weld" reports nothing in `frozen_hour`.
+void check_frozen_counter(int frozen_hour) {
   TestPlant twin(format_series({create_station("weld", 50 * kSecond),
                                 create_belt("store", 100, 5 * kMinute),
                                 create_station("seal", 50 * kSecond)},
                                create_gates({}, {"weld", "seal"})));
   for (int minute = 0; minute < 800; ++minute) {
-    if (minute / 60 != 10)
+    if (minute / 60 != frozen_hour)
       twin.add_reading(minute * kMinute + 1, "weld.counter", minute);
     twin.add_reading(minute * kMinute + 1, "seal.counter", minute);
   }
@@ -214,6 +215,15 @@ TEST(ContentsTest, FrozenCounterLeavesNoSurplusAfterAnEmptyStart) {
     EXPECT_EQ(count_object_kpis(plant, twin.take_snapshot(), index).job_count,
               799);
   }
+}
+
+TEST(ContentsTest, FrozenCounterLeavesNoSurplusAfterAnEmptyStart) {
+  check_frozen_counter(10);
+}
+
+// A known issue of README.md.
+TEST(ContentsTest, CounterThatFreezesSoonAfterTheStartLeavesNoSurplus) {
+  EXPECT_NONFATAL_FAILURE(check_frozen_counter(1), "count_held");
 }
 
 TEST(ContentsTest, PlantThatIsFasterThanItsModelGetsNoExtraParts) {
