@@ -108,10 +108,15 @@ void ReadingRouter::start_submission(
     return start_routing(view_.source_version);
   submission->is_unregistered =
       !registrar_.is_current(submission->hold.watermark(), submission->arrival);
+  // Only current watermarks renew is_hold_known, so a holder whose heartbeats
+  // are all delayed would stop commit. A suspension outdates is_known_holder.
+  const std::string& source = submission->batch.source;
+  const bool is_holder = context_.tasks.get_max_input_age() > 0
+                             ? registrar_.is_hold_known(source)
+                             : is_known_holder(source);
   // Its sender cannot tell from a success that it has started no hold.
   if (submission->is_unregistered &&
-      submission->batch.derived_watermark.must_be_current &&
-      !registrar_.is_hold_known(submission->batch.source)) {
+      submission->batch.derived_watermark.must_be_current && !is_holder) {
     return fail_submission(
         *submission,
         absl::UnavailableError(fmt::format(

@@ -65,6 +65,23 @@ TEST_F(HeartbeatTest, EachThatAResumedNodeAcknowledgesStartsAHold) {
   EXPECT_GT(acknowledged_count, 5);
 }
 
+TEST_F(HeartbeatTest, AHolderAdvancesAlthoughEachIsTooOldToBeCurrent) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat();
+  // Only node 2 has registered the hold.
+  for (const NodeIndex node : {2, 4}) {
+    for (int index = 0; index < 30; ++index) {
+      cluster.run_for(500 * kMillisecond);
+      IngestBatch batch = create_heartbeat(node, "gateway");
+      batch.derived_watermark.time = cluster.get_time() - 3 * kSecond;
+      write_batch(node, batch).IgnoreError();
+    }
+    EXPECT_GT(read_commit_point(node).value(), cluster.get_time() - 5 * kSecond)
+        << "node=" << node;
+    EXPECT_EQ(read_source_state(), "behind");
+  }
+}
+
 TEST_F(HeartbeatTest, ALongRoundIntervalDoesNotDelayItsWatermark) {
   ClusterOptions options{.node_count = 12};
   options.settings.set_round_interval(3 * kSecond);
