@@ -60,7 +60,7 @@ MUTATIONS = [
     Mutation(
         "count_waiting_against_hold",
         "ingest/reading_router.cc",
-        "SourceReport report{.wait_duration = wait_duration};",
+        ".is_request_unfinished = true};",
         "ORIGINAL if (MUTANT) report.wait_duration = 0;",
     ),
     Mutation(
