@@ -10,3 +10,4 @@ Found by the model-run test of the connectors. No cost was measured.
 | `import` made two calendars of an empty first cell and `Default` | The implicit name `default` was no known spelling | It is recorded | `ReportsASecondSpellingOfTheImplicitCalendar` |
 | JSON with a `robot` of `null` or `""` was refused as another series | The empty name was a robot | It is omitted, as in CSV | `EmptyFieldNamesNoRobot` |
 | `import` made two areas of `Body Shop` with one space and with two | Only case and Unicode forms were folded | Repeated spaces are too | `ReportsAnAreaThatDiffersInRepeatedSpaces` |
+| `1e999` failed a whole MQTT message as invalid JSON | The parser refuses a number that overflows a double | It is bad quality, like `Infinity` | `OverflowingExponentIsBadQuality` |

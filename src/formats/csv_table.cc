@@ -34,9 +34,22 @@ std::string_view consume_csv_line(std::string_view& text) {
   return line;
 }
 
-bool may_be_timestamp(std::string_view cell) {
+// Returns a bit mask of the notations of the cells that may be timestamps. The
+// index of a bit is the number of leading digits, such as 4 for ISO 8601.
+std::uint64_t find_timestamp_notations(const std::vector<std::string>& cells) {
   constexpr std::ptrdiff_t kMinDigitCount = 7;
-  return std::ranges::count_if(cell, absl::ascii_isdigit) >= kMinDigitCount;
+  std::uint64_t notations = 0;
+  for (const std::string& cell : cells) {
+    if (std::ranges::count_if(cell, absl::ascii_isdigit) < kMinDigitCount)
+      continue;
+    const auto start = cell.begin() + cell.find_first_not_of(" \t\"");
+    const std::ptrdiff_t digit_count =
+        std::find_if_not(start, cell.end(), absl::ascii_isdigit) - start;
+    // A day or month has up to two digits.
+    notations |= std::uint64_t{1}
+                 << std::clamp<std::ptrdiff_t>(digit_count, 2, 63);
+  }
+  return notations;
 }
 
 // Whether two lines of `row_text` each have the separators of a whole row, as
@@ -45,8 +58,10 @@ bool has_merged_rows(std::string_view row_text, char separator,
                      std::size_t column_count) {
   const std::size_t quote_index = row_text.find('"');
   if (quote_index == std::string_view::npos || column_count < 2) return false;
-  // A writer that escapes quotation marks leaves no stray one.
+  // A writer that escapes quotation marks, or quotes both the first cell and
+  // another, leaves no stray one.
   if (row_text.find("\"\"") != std::string_view::npos) return false;
+  if (quote_index == 0 && std::ranges::count(row_text, '"') > 2) return false;
   if (row_text.find_first_of("\r\n", quote_index) > row_text.rfind('"'))
     return false;
   // A separator before a space is punctuation, unless the row has that style.
@@ -54,22 +69,26 @@ bool has_merged_rows(std::string_view row_text, char separator,
       row_text.find(std::string{separator, ' '}) < quote_index;
   std::size_t row_count = 0;
   std::size_t timestamped_row_count = 0;
-  bool has_any_timestamp = false;
+  std::uint64_t first_notations = 0;
+  bool ends_with_row = false;
   while (!row_text.empty()) {
     const std::vector<std::string> cells =
         absl::StrSplit(std::string(consume_csv_line(row_text)), separator);
-    const bool has_timestamp = std::ranges::any_of(cells, may_be_timestamp);
-    has_any_timestamp |= has_timestamp;
+    const std::uint64_t notations = find_timestamp_notations(cells);
+    if (first_notations == 0) first_notations = notations;
     const std::size_t cell_count =
         std::ranges::count_if(cells, [&](const std::string& cell) {
           return has_padding || !cell.starts_with(' ');
         });
+    ends_with_row = cell_count > 1 || (notations & first_notations) != 0;
     if (cell_count < column_count) continue;
     ++row_count;
-    if (has_timestamp) ++timestamped_row_count;
+    if ((notations & first_notations) != 0) ++timestamped_row_count;
   }
+  // The closing quotation mark can only be a stray one in another row.
+  if (!ends_with_row) return false;
   // A cell may hold a table of its own, such as a recipe.
-  return (has_any_timestamp ? timestamped_row_count : row_count) > 1;
+  return (first_notations != 0 ? timestamped_row_count : row_count) > 1;
 }
 
 // Collects the callbacks of libcsv into rows.
@@ -324,7 +343,8 @@ absl::Status read_csv_rows(
              parse_rows(text, header.separator, SIZE_MAX, select_row,
                         first_number, &header)) {
     std::string message = fmt::format(
-        "row {}: a quotation mark is not closed, or is inside an unquoted cell",
+        "row {}: a quotation mark is not closed, is inside an unquoted cell, "
+        "or encloses lines that have the separators of whole rows",
         invalid_row->number);
     if (!handle_invalid_row) return absl::InvalidArgumentError(message);
     InvalidCsvRow result{std::move(message)};

@@ -660,6 +660,10 @@ TEST_F(HistorianCsvTest, QuotedCellMayHaveLinesWithSeparators) {
        {"time,tag,value,note\n$1,a,1,\"Checked:\ntip, gun, hose, cable\n1,5\"",
         "time,a,note\n$1,1,\"1,2,3\n4,5,6\"",
         "time,a,note\n$1,1,\"[\"\"x\"\",\n1799301600,1,2]\"",
+        "time,a,note\n$1,1,\"Bodies:\n1000234,1000235,1000236\"",
+        "time,a,note\n$1,1,\"Tip changed\non 2027-01-07 at 1,250,000 welds\"",
+        "time,a,note\n\"$1\",\"1\",\"Replaces\n$2,99,typo\"",
+        "time,a,note\n$1,1,\"Replaces\n$2,99,typo\nMiller, J.\"\r\n",
         "note,time,a\n\"tip, gun, hose\ncable\",$1,1",
         "\"x,y\nx,y\",x\ntime,a\n$1,1"}) {
     EXPECT_THAT(parse_text(text), ElementsAre("a@1000=1")) << text;
@@ -697,6 +701,13 @@ TEST_F(HistorianCsvTest, InfluxMeasurementShowsItsQualityConvention) {
   EXPECT_THAT(parse_text(text + "$2,8,value,a\n$2,192,quality,a"),
               ElementsAre("a@1000=null", "a@2000=8"));
   EXPECT_THAT(parse_text(text + "$2,8,b,weld\n$2,192,quality,weld"),
+              ElementsAre(HasSubstr("no certain meaning")));
+}
+
+TEST_F(HistorianCsvTest, InfluxQualityConventionAppliesToNoOtherSeries) {
+  options.tag_map = create_tag_map("x,a\ny,weld.b");
+  EXPECT_THAT(parse_text("_time,_value,_field,_measurement,host,quality\n"
+                         "$1,7,x,opc,da,192\n$2,8,y,opc,ua,0"),
               ElementsAre(HasSubstr("no certain meaning")));
 }
 

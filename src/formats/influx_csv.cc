@@ -148,7 +148,7 @@ class InfluxCsvReader {
     const auto entry =
         qualities_
             .try_emplace(
-                {series_.measurement, name},
+                {get_series_key(), name},
                 QualityColumn{.codes = fields_.get_quality_codes(name)})
             .first;
     infer_convention(text, entry->second);
@@ -157,7 +157,7 @@ class InfluxCsvReader {
   void apply_quality(const CsvRow& row, const std::string& name,
                      std::string_view text,
                      absl::StatusOr<bool>& is_good) const {
-    const auto entry = qualities_.find({series_.measurement, name});
+    const auto entry = qualities_.find({get_series_key(), name});
     QualityCodes codes = entry == qualities_.end()
                              ? fields_.get_quality_codes(name)
                              : entry->second.codes;
@@ -258,9 +258,12 @@ class InfluxCsvReader {
            !collector_.get_resolver().is_known_series(get_name());
   }
 
+  std::string get_series_key() const {
+    return InfluxFieldNamer(series_, /*has_tag_map=*/false).get_key();
+  }
+
   std::string get_point_key(const CsvRow& row) const {
-    return InfluxFieldNamer(series_, /*has_tag_map=*/false).get_key() + ' ' +
-           std::string(row.get_cell(time_column_));
+    return get_series_key() + ' ' + std::string(row.get_cell(time_column_));
   }
 
   std::string get_field_key(const CsvRow& row, std::string_view field) const {
@@ -288,7 +291,7 @@ class InfluxCsvReader {
   std::string field_;
   std::vector<std::size_t> quality_columns_;
   absl::flat_hash_map<std::string, Point> points_;
-  // By measurement and name, since each measurement may have its own source.
+  // By series and name, since each series may have its own source.
   absl::flat_hash_map<std::pair<std::string, std::string>, QualityColumn>
       qualities_;
   // The names of the OEE figures of each point that has one.

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/ascii.h"
+#include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "base/status.h"
@@ -53,15 +55,25 @@ absl::StatusOr<RawValue> convert_to_raw_value(element value) {
   }
 }
 
-// Returns what to parse in place of a token outside strings: null for Python's
-// NaN and Infinity, and a string for a number whose digits a double would lose,
+// Python writes NaN and Infinity. JsonCpp writes infinity as 1e+9999.
+bool is_non_finite_number(std::string_view token) {
+  if (token == "NaN" || token == "Infinity" || token == "-Infinity")
+    return true;
+  double number = 0;
+  return absl::ascii_isdigit(token.back()) &&
+         token.find_first_of("Ee") != std::string_view::npos &&
+         absl::SimpleAtod({token.data(), token.size()}, &number) &&
+         std::isinf(number);
+}
+
+// Returns what to parse in place of a token outside strings: null for a number
+// that is not finite, and a string for one whose digits a double would lose,
 // such as a time in seconds with nanoseconds.
 std::optional<std::string> replace_token(std::string_view token) {
   constexpr std::size_t kMaxExactSize = 16;
   constexpr std::size_t kMaxIntegerSize = 19;
   constexpr std::size_t kEpochSecondsSize = 10;
-  if (token == "NaN" || token == "Infinity" || token == "-Infinity")
-    return "null";
+  if (is_non_finite_number(token)) return "null";
   if (token.size() <= kMaxExactSize ||
       token.find_first_not_of("0123456789.", token.starts_with('-') ? 1 : 0) !=
           std::string_view::npos) {

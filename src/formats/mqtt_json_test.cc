@@ -453,6 +453,13 @@ TEST_F(MqttJsonTest, LargeNegativeIntegerInvalidatesNoOtherValue) {
               ElementsAre(HasSubstr("a@1000=-1"), "weld.b@1000=2"));
 }
 
+TEST_F(MqttJsonTest, OverflowingExponentIsBadQuality) {
+  EXPECT_THAT(decode_payload("p", R"([{"t": 1, "a": 1e999, "weld.b": 2e1},
+      {"t": 2, "a": -1.5E+9999, "weld.b": 1e-999}])"),
+              ElementsAre("a@1000=null", "weld.b@1000=20", "a@2000=null",
+                          "weld.b@2000=0"));
+}
+
 TEST_F(MqttJsonTest, EmptyFieldNamesNoRobot) {
   decode_payload("p/a", R"({"t": 1, "value": 1})");
   EXPECT_THAT(decode_payload("p/a", R"([{"t": 2, "robot": null, "value": 2},
