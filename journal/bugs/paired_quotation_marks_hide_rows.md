@@ -11,5 +11,6 @@
 - **Review.** A model-run test found valid files that 37eeff9 read and this rule refused, such as a note with the line `1000234,1000235,1000236`.
   From a note that quoted a row, `feed` even sent that row. The timestamps must now have one notation, the last line must have a timestamp or several
   cells, and a row is exempt if its first cell and another one are quoted. The message names this rule.
-- **Left.** Rows that are shorter than the merged one, or are exempt, are not recognized. In a table without timestamps, such as a tag map of three columns,
+- **Left.** Rows that are shorter than the merged one, or are exempt, are not recognized; nor is a stray mark in the first column if spaces follow the separators.
+  In a table without timestamps, such as a tag map of three columns,
   a comment with the second line `guns 1,2,3` is an error; a space after each comma avoids that. `feed` still sends a whole row from inside a cell that the rule refuses.
