@@ -5,5 +5,6 @@
 - **Cause.** That field may hold a machine's state, so text that is no code is ignored. `80000000` was read as a decimal number.
 - **Fix.** `parse_code` reads these four notations, in all formats.
 - **Test.** `StatusCodeKeepsItsSeverityInEachNotation`.
-- **Cost**, not measured: four regular expressions for a code of eight or more characters.
+- **Cost**, not measured: four regular expressions for a code of eight or more characters. A decimal machine code such as
+  `40010000` has the same text, so its value now has bad quality; the changelog has the upgrade step.
 - **Left.** Other text, such as `########`, is counted as ignored, as documented. `--quality-field` makes it an error.
