@@ -79,6 +79,37 @@ TEST_F(ClockSourceTest, AFastClockOnAFollowerAccumulatesNoLead) {
   }));
 }
 
+// Simulator seeds 90000987, 90015680 and 90018941.
+TEST_F(ClockSourceTest, ACorrectedJumpDoesNotConfirmTwoWrongClocks) {
+  // Both clocks of node 4 jump, and a time server corrects its wall-clock.
+  start_cluster().get_machine(4).monotonic_clock_error = 10 * kMinute;
+  advance_clocks(0, 20 * kMinute);
+  advance_clocks(2, 30 * kMinute);
+  expect_current_commit_point();
+}
+
+TEST_F(ClockSourceTest, AJumpOnARepairedNodeDoesNotConfirmTwoWrongClocks) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.get_network().cut_links(4, cluster.list_nodes());
+  cluster.get_machine(4).monotonic_clock_error = 10 * kMinute;
+  ASSERT_TRUE(cluster.run_until(
+      kMinute, [&] { return !list_members(0, pb::Member::EVICTED).empty(); }));
+  const std::uint64_t epoch =
+      cluster.get_service(0).get_configuration().epoch();
+  cluster.get_network().heal_links();
+  ASSERT_TRUE(cluster.run_until(kMinute, [&] {
+    return cluster.get_service(4).get_configuration().epoch() > epoch;
+  }));
+  ASSERT_TRUE(cluster.run_until(kMinute, [&] {
+    const pb::ClusterStatus status = read_status(0);
+    return status.missing_segment_count() == 0 && status.voters_size() == 5;
+  }));
+
+  advance_clocks(0, 10 * kMinute);
+  advance_clocks(2, 10 * kMinute);
+  expect_current_commit_point();
+}
+
 TEST_F(ClockSourceTest, AStepOfAllWallClocksIsNotFollowed) {
   ScriptedCluster& cluster = start_cluster();
   for (const Duration error : {-kHour, kHour}) {
