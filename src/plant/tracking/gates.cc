@@ -277,14 +277,16 @@ bool apply_completions(Step& step, const SensorDefinition& sensor,
   gate.is_level |= value == 0;
   if (is_counter) {
     gate.surplus_count = std::max<std::int64_t>(gate.get_debt(), 0);
+    // A copy, because a new record invalidates `gate`.
+    const GateRecord counter = gate;
     if (increase > 0)
-      match_adoptions(step, std::min(increase, -gate.get_debt()));
+      match_adoptions(step, std::min(increase, -counter.get_debt()));
     // The first value after an outage is at another phase of the cycle.
-    if (increase > 0 && (gate.is_closed() || was_reset))
+    if (increase > 0 && (counter.is_closed() || was_reset))
       send_reference_counts(step, !was_reset && !is_discontinuous);
-    if ((!gate.is_closed() || is_restored) && gate.get_debt() < -1) {
+    if ((!counter.is_closed() || is_restored) && counter.get_debt() < -1) {
       const std::int64_t end_count =
-          gate.sensor_count + 1 + step.get_object().section.capacity;
+          counter.sensor_count + 1 + step.get_object().section.capacity;
       step.upsert_record<OutageRecord>(kCompletionGate).end_count = end_count;
     }
   }
