@@ -7,7 +7,7 @@ import time
 import pytest
 
 from ingest_support import INGEST_PLANT, SECOND, export_readings
-from local_cluster import wait_until
+from local_cluster import parse_time, wait_until
 from mqtt_mocks import Server
 from test_mqtt_bridge import CLUSTER_OPTIONS, Bridge, Broker, Peer, run_bridge
 
@@ -85,3 +85,38 @@ def test_each_completion_during_a_pause_counts(cluster, broker):
         bridge.process.send_signal(signal.SIGCONT)
 
         wait_until(lambda: get_sensor_count() == [first_count + 4])
+
+
+def rename_temperature(cluster):
+    """Returns the last instant of the former name."""
+    sensor = SENSORS[0] | {"name": "Heat", "renamed_from": "Temperature"}
+    plant = INGEST_PLANT | {"sensors": [sensor]}
+    response = cluster.send_until_decided("POST", "/v1/plant", plant)
+    return parse_time(response.json["after"])
+
+
+def test_will_reaches_a_renamed_sensor(cluster, broker):
+    def list_values():
+        readings = export_readings(cluster, start_time, time.time_ns())
+        return [(sensor, value) for sensor, _, value in readings]
+
+    start_time = time.time_ns()
+    with run_bridge(cluster, broker, "--use-arrival-time", "--will-topic=plant/will"):
+        broker.peer.publish("plant/Temperature", 1)
+        wait_until(list_values)
+        cluster.wait_for_commit(rename_temperature(cluster) + 1)
+        broker.peer.publish("plant/will", b"offline")
+
+        wait_until(lambda: list_values() == [("Temperature", 1), ("Heat", None)])
+
+
+def test_late_line_does_not_claim_the_new_name_of_its_sensor(cluster):
+    switch_time = rename_temperature(cluster)
+    cluster.wait_for_commit(switch_time + 1)
+    late_line = f"oven Temperature=1 {switch_time}"
+    cluster.send_until_decided("POST", "/api/v2/write", late_line.encode())
+
+    line = f"oven Heat=2 {time.time_ns() + 30 * SECOND}"
+    response = cluster.send_until_decided("POST", "/api/v2/write", line.encode())
+
+    assert response.status == 204, response.body

@@ -79,6 +79,16 @@ void append_sensor(const plant::PlantDefinition& plant,
   }
   if (sensor.min) text += fmt::format(R"(,"min":{})", *sensor.min);
   if (sensor.max) text += fmt::format(R"(,"max":{})", *sensor.max);
+  const auto former_names = plant.sensor_history.list_former_names(index);
+  if (!former_names.empty()) {
+    text += R"(,"former_names":[)";
+    for (const auto& [name, revision] : former_names) {
+      text += R"({"name":)";
+      append_json_string(text, name);
+      text += fmt::format(R"(,"last_revision":{}}},)", revision);
+    }
+    text.back() = ']';
+  }
   text += '}';
 }
 

@@ -15,7 +15,7 @@ absl::StatusOr<std::shared_ptr<plant::PlantDefinition>> fetch_sensor_catalog(
 
 // Adds the revision in `body`, a response to GET /v1/sensors. The previous
 // revision of `catalog`, if it has one, lasts through `switch_time`. Without
-// that, all earlier revisions are forgotten.
+// that, the new one applies at all times.
 absl::Status add_sensors(const std::string& body,
                          std::optional<Time> switch_time,
                          plant::PlantDefinition& catalog);

@@ -380,8 +380,9 @@ class MqttBridge {
     readings.reserve(batch.entries.size());
     for (const ReadingBatch::Entry& entry : batch.entries) {
       const Reading& reading = entry.reading;
-      readings.push_back({plant::get_sensor_name(plant_, reading.sensor),
-                          reading.time, reading.sequence, reading.value});
+      readings.push_back(
+          {plant::get_sensor_name(plant_, reading.sensor, reading.time),
+           reading.time, reading.sequence, reading.value});
     }
     pending_.add_readings(topic, blocks_acknowledgement, std::move(readings));
     for (const ReadingBatch::Refusal& refusal : batch.refusals) {

@@ -142,8 +142,10 @@ void MqttDecoder::import_state(const pb::MqttState& state) {
   absl::flat_hash_set<SensorIndex> imported_sensors;
   for (int index = state.sensors_size() - 1; index >= 0; --index) {
     const pb::MqttSensorState& stored = state.sensors(index);
-    const std::optional<SensorIndex> sensor =
-        plant::find_sensor(builder_.get_plant(), stored.sensor());
+    const plant::PlantDefinition& plant = builder_.get_plant();
+    auto sensor = plant::find_sensor(plant, stored.sensor());
+    if (!sensor && stored.revision() < plant.revision)
+      sensor = plant::find_sensor(plant, stored.sensor(), stored.revision());
     if (!sensor || !imported_sensors.insert(*sensor).second) continue;
     tracker_.import_sensor(*sensor, stored);
     if (is_sparkplug_topic(stored.topic())) {

@@ -163,6 +163,7 @@ void SensorTracker::export_sensors(bool exports_all, pb::MqttState& state) {
       if (reading) *(stored.*get_field)() = encode_mqtt_reading(*reading);
     };
     stored.set_sensor(plant::get_sensor_name(builder_.get_plant(), sensor));
+    stored.set_revision(builder_.get_plant().revision);
     store_reading(history.last_reading, &Stored::mutable_last_reading);
     store_reading(history.reading_before_message,
                   &Stored::mutable_reading_before_message);

@@ -57,6 +57,10 @@ class SensorTracker {
   // Call this if the cluster has refused `time` as too far ahead.
   void discard_future_time(SensorIndex sensor, Time time);
 
+  const Origin& get_origin(SensorIndex sensor) {
+    return states_[sensor].origin;
+  }
+
   // Adds no death or correction for `sensor` until its next value.
   void release_sensor(SensorIndex sensor);
 

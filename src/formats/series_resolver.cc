@@ -231,7 +231,8 @@ SeriesResolution SeriesResolver::bind_robots(const SeriesName& name,
 SeriesResolution SeriesResolver::bind_tag(const SeriesName& name,
                                           const std::string& tag,
                                           SensorIndex sensor) const {
-  const std::string sensor_name = plant::get_sensor_name(plant_, sensor);
+  // A series with a former name must not take the sensor's new name.
+  const std::string sensor_name = plant::get_sensor_name(plant_, sensor, time_);
   // A name such as "weld.current" was chosen for this plant, unlike one such as
   // "Temperature". So each form may carry it, once.
   const bool is_qualified = has_qualified_name(plant_, sensor);

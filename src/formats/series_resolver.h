@@ -135,7 +135,10 @@ class SeriesResolver {
                  SeriesBindings& bindings, Options options);
 
   // From now on, uses the names that the sensors have at `time`.
-  void select_time(Time time) { revision_ = plant_.find_revision(time); }
+  void select_time(Time time) {
+    time_ = time;
+    revision_ = plant_.find_revision(time);
+  }
 
   // Tries the tag map for each name of the series, and then the plant. A series
   // that is found by a short name is bound to its sensor.
@@ -169,6 +172,7 @@ class SeriesResolver {
   const TagMap& tag_map_;
   SeriesBindings& bindings_;
   Options options_;
+  Time time_ = kMaxTime;
   std::uint32_t revision_ = plant_.revision;
   // Filled if options_.ignores_case. A name that is ambiguous has no sensor.
   absl::flat_hash_map<std::string, std::optional<SensorIndex>>

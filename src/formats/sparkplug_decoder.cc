@@ -191,11 +191,16 @@ void SparkplugDecoder::release_sensor(SensorIndex sensor) {
   }
 }
 
-void SparkplugDecoder::restore_sensor(const std::string& topic,
-                                      SensorIndex sensor, bool is_dead) {
+SparkplugDecoder::Device& SparkplugDecoder::get_device(
+    const std::string& topic) {
   std::vector<std::string> levels = absl::StrSplit(topic, '/');
   levels.resize(5);
-  Device& device = edge_nodes_[{levels[1], levels[3]}].devices[levels[4]];
+  return edge_nodes_[{levels[1], levels[3]}].devices[levels[4]];
+}
+
+void SparkplugDecoder::restore_sensor(const std::string& topic,
+                                      SensorIndex sensor, bool is_dead) {
+  Device& device = get_device(topic);
   if (!is_dead) device.sensors.insert(sensor);
 }
 
@@ -359,9 +364,19 @@ void SparkplugDecoder::end_sessions(Time earliest_time, Time now) {
   }
 }
 
+void SparkplugDecoder::end_sensor(const Device& device, SensorIndex sensor,
+                                  Time time) {
+  // Under its new name, a sensor may belong to another device.
+  if (!builder_.get_plant().sensor_history.list_former_names(sensor).empty()) {
+    const std::string& topic = tracker_.get_origin(sensor).topic;
+    if (!is_sparkplug_topic(topic) || &get_device(topic) != &device) return;
+  }
+  tracker_.add_death(sensor, time);
+}
+
 void SparkplugDecoder::end_device(Device& device, Time time) {
   for (const SensorIndex sensor : device.sensors)
-    tracker_.add_death(sensor, time);
+    end_sensor(device, sensor, time);
   device.sensors.clear();
   device.missing_sensors.clear();
   device.alias_names.clear();
@@ -370,7 +385,7 @@ void SparkplugDecoder::end_device(Device& device, Time time) {
 void SparkplugDecoder::end_missing_sensors(EdgeNode& node, Time time) {
   for (auto& [id, device] : node.devices) {
     for (const SensorIndex sensor : std::exchange(device.missing_sensors, {})) {
-      tracker_.add_death(sensor, time);
+      end_sensor(device, sensor, time);
       device.sensors.erase(sensor);
     }
   }

@@ -122,6 +122,8 @@ class SparkplugDecoder {
   // Applies waiting messages in order, up to the first gap unless `skips_gaps`.
   void release_messages(const NodeId& id, bool skips_gaps, Time now);
   void apply_message(const NodeId& id, const Message& message, Time now);
+  Device& get_device(const std::string& topic);
+  void end_sensor(const Device& device, SensorIndex sensor, Time time);
   void end_device(Device& device, Time time);
   void end_missing_sensors(EdgeNode& node, Time time);
   void end_node(EdgeNode& node, Time time);

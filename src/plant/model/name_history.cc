@@ -8,6 +8,17 @@ void NameHistory::add_former_name(std::uint32_t index, std::uint32_t revision,
   if (!name.empty()) former_indexes_.emplace(name, index);
 }
 
+std::vector<std::pair<std::string_view, std::uint32_t>>
+NameHistory::list_former_names(std::uint32_t index) const {
+  std::vector<std::pair<std::string_view, std::uint32_t>> names;
+  for (auto entry = former_names_.lower_bound({index, 0});
+       entry != former_names_.end() && entry->first.first == index; ++entry) {
+    if (!entry->second.empty())
+      names.emplace_back(entry->second, entry->first.second);
+  }
+  return names;
+}
+
 const std::string* NameHistory::find_former_name(std::uint32_t index,
                                                  std::uint32_t revision) const {
   const auto entry = former_names_.lower_bound({index, revision});

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "plant/model/name_table.h"
 
@@ -23,6 +24,9 @@ class NameHistory {
   void add_former_name(std::uint32_t index, std::uint32_t revision,
                        const std::string& name);
   const FormerNames& get_former_names() const { return former_names_; }
+  // Returns each nonempty one of `index` with its last revision, oldest first.
+  std::vector<std::pair<std::string_view, std::uint32_t>> list_former_names(
+      std::uint32_t index) const;
 
   // `names` are those of the newest revision.
   std::string_view get_name(const NameTable& names, std::uint32_t index,
