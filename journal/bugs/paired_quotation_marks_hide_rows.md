@@ -11,6 +11,10 @@
 - **Review.** A model-run test found valid files that 37eeff9 read and this rule refused, such as a note with the line `1000234,1000235,1000236`.
   From a note that quoted a row, `feed` even sent that row. The timestamps must now have one notation, the last line must have a timestamp or several
   cells, and a row is exempt if its first cell and another one are quoted. The message names this rule.
-- **Left.** Rows that are shorter than the merged one, or are exempt, are not recognized; nor is a stray mark in the first column if spaces follow the separators.
-  In a table without timestamps, such as a tag map of three columns,
-  a comment with the second line `guns 1,2,3` is an error; a space after each comma avoids that. `feed` still sends a whole row from inside a cell that the rule refuses.
+- **First column.** The rule looked for spaces after separators only before the opening mark, so it missed such a file with a mark in the first column.
+  There it now looks after the closing mark. `TwoStrayQuotationMarksHideNoRow` has that case.
+- **Tag maps.** A comment with the second line `guns 1,2,3` was an error, although 37eeff9 read it. A sensor may be named `2`, so the bytes cannot decide it.
+  The map now loads if the enclosed lines have only digits for a sensor and the enclosing row does not. A series with the tag `guns 1` is then refused
+  with the reason, so no row is hidden. See `TagMapCommentMayListNumbersButHidesNoRow`.
+- **Left.** Rows that are shorter than the merged one, or are exempt, are not recognized. In a table without timestamps,
+  a comment line such as `guns left,middle,right` is an error. `feed` still sends a whole row from inside a cell that the rule refuses.

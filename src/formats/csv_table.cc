@@ -65,8 +65,12 @@ bool has_merged_rows(std::string_view row_text, char separator,
   if (row_text.find_first_of("\r\n", quote_index) > row_text.rfind('"'))
     return false;
   // A separator before a space is punctuation, unless the row has that style.
+  const std::string_view unquoted_text =
+      row_text.find(separator) < quote_index
+          ? row_text.substr(0, quote_index)
+          : row_text.substr(row_text.rfind('"'));
   const bool has_padding =
-      row_text.find(std::string{separator, ' '}) < quote_index;
+      unquoted_text.find(std::string{separator, ' '}) != std::string_view::npos;
   std::size_t row_count = 0;
   std::size_t timestamped_row_count = 0;
   std::uint64_t first_notations = 0;
@@ -120,9 +124,11 @@ struct RowParser {
     if (header == nullptr || row.number <= header->row.number) return false;
     const std::size_t max_column_count =
         header->row.column_count == 0 ? SIZE_MAX : header->row.column_count;
-    return has_merged_rows(
+    const bool is_merged = has_merged_rows(
         remaining_text.substr(0, remaining_text.size() - unparsed_text.size()),
         header->separator, std::min(row.cells.size(), max_column_count));
+    return is_merged &&
+           !(header->accept_merged_row && header->accept_merged_row(row));
   }
 
   const std::function<void(CsvRow&)>& handle_row;

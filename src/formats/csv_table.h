@@ -46,6 +46,9 @@ struct CsvHeader {
   // For each cell: the text in brackets after the name, such as "s".
   std::vector<std::string> units;
   char separator = ',';
+  // If set, read_csv_rows passes it each row whose quoting encloses whole rows,
+  // and treats that quoting as valid if the result is true.
+  std::function<bool(const CsvRow&)> accept_merged_row;
 };
 
 std::string_view trim_spaces(std::string_view text);

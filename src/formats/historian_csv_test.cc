@@ -644,8 +644,10 @@ TEST_F(HistorianCsvTest, TwoStrayQuotationMarksHideNoRow) {
          {"time,tag,value,note\n$1,a,1,\"x\n$2,a,2\n$3,a,3,5\"",
           "time,tag,value,note,user\n$1,a,1,\"\n$2,a,2,x\n$3,a,3,\"\n",
           "time, tag, value, note\n$1, a, 1, \"x\n$2, a, 2\n$3, a\", 3, x\n",
-          "_time,_value,_field,_measurement\n$1,\"1,value,a\n$2,2,value,a\n"
-          "$3,3\",value,a"}) {
+          "note, time, tag, value\n\"x, $1, a, 1\n, $2, a, 2\n5\", $3, a, 3",
+          "note, time, tag, value\n \", $1, a, 1\nx, $2, a, 2\n\", $3, a, 3",
+          ("_time,_value,_field,_measurement\n$1,\"1,value,a\n$2,2,value,a\n"
+           "$3,3\",value,a")}) {
       RE2::GlobalReplace(&text, "\n", terminator);
       errors.clear();
       EXPECT_THAT(parse_text(text), ElementsAre("a@2000=2")) << text;
@@ -665,8 +667,29 @@ TEST_F(HistorianCsvTest, QuotedCellMayHaveLinesWithSeparators) {
         "time,a,note\n\"$1\",\"1\",\"Replaces\n$2,99,typo\"",
         "time,a,note\n$1,1,\"Replaces\n$2,99,typo\nMiller, J.\"\r\n",
         "note,time,a\n\"tip, gun, hose\ncable\",$1,1",
+        "note, time, a\n\"tip, gun, hose\ncable\", $1, 1",
         "\"x,y\nx,y\",x\ntime,a\n$1,1"}) {
     EXPECT_THAT(parse_text(text), ElementsAre("a@1000=1")) << text;
+  }
+}
+
+TEST_F(HistorianCsvTest, TagMapCommentMayListNumbersButHidesNoRow) {
+  const std::string header = "tag,sensor,comment\n";
+  const std::string text = header + "I,a,\"Current\r\nguns 1,2,3\"\n*,\n";
+  ASSERT_TRUE(TagMap::parse_csv(text).ok());
+  options.tag_map = TagMap::parse_csv(text).value();
+  EXPECT_THAT(parse_text("time,tag,value\n$1,I,1"), ElementsAre("a@1000=1"));
+  EXPECT_THAT(parse_text("time,tag,value\n$1,Guns 1,1"),
+              ElementsAre(HasSubstr("inside a quoted cell of the tag map")));
+  options.tag_map = TagMap::parse_csv(text + "guns 1,weld.b").value();
+  EXPECT_THAT(parse_text("time,tag,value\n$1,Guns 1,1"),
+              ElementsAre("weld.b@1000=1"));
+  for (const std::string& invalid :
+       {header + "I,a,\"x\nU,b,5\"", header + "I,a,\"x\nU,,\nV,2,5\"",
+        header + "I,1,\"x\nU,2,5\"", header + "I,a,\"x\nU*\nV,2,5\"",
+        header + "I,a,\"x\nU 5\",b,y",
+        std::string("note,tag,sensor\n\"x,I,a\n5\",U,b")}) {
+    EXPECT_FALSE(TagMap::parse_csv(invalid).ok()) << invalid;
   }
 }
 

@@ -158,6 +158,12 @@ SeriesResolution SeriesResolver::resolve_series(const SeriesName& name) const {
   for (std::size_t index = 0; index < name_count; ++index) {
     const TagMap::Rule* const rule = find_rule(get_name(name, index));
     if (rule == nullptr) continue;
+    if (rule->is_in_quoted_cell) {
+      return {.reason = fmt::format(
+                  "tag=\"{:.300}\" is inside a quoted cell of the tag map; "
+                  "remove stray quotation marks, or add a row for the tag",
+                  rule->tag)};
+    }
     if (rule->sensor.empty()) return create_ignored_resolution(*rule);
     const std::optional<SensorIndex> sensor = find_sensor(rule->sensor);
     if (!sensor) return create_unknown_resolution(name, rule->sensor);

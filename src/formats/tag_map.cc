@@ -7,6 +7,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "absl/strings/str_replace.h"
+#include "absl/strings/str_split.h"
 #include "base/files.h"
 #include "base/status.h"
 #include "formats/csv_table.h"
@@ -19,6 +20,42 @@ namespace {
 std::string normalize_tag(std::string_view tag) {
   if (std::ranges::all_of(tag, absl::ascii_isascii)) return std::string(tag);
   return absl::StrReplaceAll(compose_unicode(tag), {{"\u00A0", " "}});
+}
+
+bool is_digit_string(std::string_view cell) {
+  cell = trim_spaces(cell);
+  return !cell.empty() && std::ranges::all_of(cell, absl::ascii_isdigit);
+}
+
+// Whether the lines inside the cells of `row` are lists such as "guns 1,2,3":
+// as rows they would have a number for a sensor, unlike `row`. Appends the tags
+// that they would have to `quoted_tags`.
+bool accept_number_lists(const CsvRow& row, char separator,
+                         std::size_t tag_column, std::size_t sensor_column,
+                         std::vector<std::string>& quoted_tags) {
+  if (is_digit_string(row.get_cell(sensor_column))) return false;
+  for (std::size_t column = 0; column < row.cells.size(); ++column) {
+    const std::vector<std::string> lines =
+        absl::StrSplit(row.cells[column], absl::ByAnyChar("\r\n"));
+    // Both quotation marks must follow the tag and the sensor of their lines.
+    const std::size_t closing_column =
+        std::ranges::count(lines.back(), separator);
+    if (lines.size() > 1 && std::min(column, closing_column) <=
+                                std::max(tag_column, sensor_column)) {
+      return false;
+    }
+    for (std::size_t index = 1; index < lines.size(); ++index) {
+      const CsvRow line{.cells = absl::StrSplit(lines[index], separator)};
+      const std::string_view tag = trim_spaces(line.get_cell(tag_column));
+      if (tag.ends_with('*') ||
+          (line.cells.size() > 1 &&
+           !is_digit_string(line.get_cell(sensor_column)))) {
+        return false;
+      }
+      if (!tag.empty()) quoted_tags.push_back(normalize_tag(tag));
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -34,9 +71,14 @@ absl::StatusOr<TagMap> TagMap::parse_csv(std::string_view text) {
     return tag && sensor;
   };
   TWINWARP_ASSIGN_OR_RETURN(
-      const CsvHeader header,
+      CsvHeader header,
       find_csv_header(text, find_columns, "the columns tag and sensor"));
   find_columns(header);
+  std::vector<std::string> quoted_tags;
+  header.accept_merged_row = [&](const CsvRow& row) {
+    return accept_number_lists(row, header.separator, tag_column, sensor_column,
+                               quoted_tags);
+  };
 
   TagMap map;
   absl::Status status;
@@ -62,6 +104,10 @@ absl::StatusOr<TagMap> TagMap::parse_csv(std::string_view text) {
     if (!tag.empty() && map.rules_[tag].sensor != rule.sensor) tag.clear();
   }));
   TWINWARP_RETURN_IF_ERROR(status);
+  for (const std::string& tag : quoted_tags) {
+    map.rules_.emplace(tag, Rule{.tag = tag, .is_in_quoted_cell = true});
+    map.tags_by_lower_case_.emplace(absl::AsciiStrToLower(tag), tag);
+  }
   return map;
 }
 
