@@ -8,7 +8,7 @@ let delayed copies win.
 
 ## Options
 
-Only the last was built.
+The last is in use. A variant of the third was [built and measured](#attempts) later.
 
 | Option | Flaw |
 |---|---|
@@ -41,3 +41,48 @@ The first two choices need no fault, while their alternatives need a request tha
 The last write also wins in InfluxDB. A retry is promised to be a duplicate, which decides the next two. The last is the
 rule of the MQTT bridge. `test_gate_follows_each_change_of_quality` requires the first history of row 2, and the known issue
 line_protocol_duplicate_restores_bad_quality the second, so both cannot pass.
+
+## The five scripts
+
+Each script expects the history in the third column. A sender with the history in the fourth makes the same requests, byte for byte,
+and needs the opposite result. All values have one timestamp, `h1` and `h2` are heartbeats, and `x` is a line of another sensor.
+
+| Script, after `line_protocol_` | Received | Its history | The other history |
+|---|---|---|---|
+| duplicate_restores_bad_quality | Good; bad; good; bad | The last request is a delayed attempt of the second | The device fails again |
+| early_duplicate_restores_state | `1 0 h1`; `1 h1` | The last request is delayed, and the first is its retry | The fault returns in the same second |
+| regrouped_retry_counts_twice | `0 1 h1`; `0 1 h2` | The reply is lost, and the retry has a new heartbeat | Two pulses: the control of restart_drops_pulse |
+| exact_time_drops_pulse | `0 1 h1`; `0 1 h2`, and `0 1`; `x 0 1` | Two pulses | The reply is lost, and the retry has a new heartbeat, or is sorted by time |
+| restart_drops_pulse | `0 1 h1`; a restart; `0 1 h2` | Two pulses | The restart loses the reply, and the retry has a new heartbeat |
+
+The cluster cannot know whether a reply arrived, so no rule is right for all senders. The last two scripts differ from the others in one way:
+their other history needs a retry that does not start with its first attempt. Telegraf sends none, so for Telegraf alone they can be fixed.
+
+## Attempts
+
+`tests/line_writer_model.py` runs 432 seeded writers against real processes. Each toggles two bits, about five times per timestamp, and flushes
+four times per timestamp, which is far denser than a plant. A quarter of the requests fail, and 70% of those are stored nevertheless.
+The writers have no `source`, and their timestamps are in the future, so the model covers neither holds nor late readings.
+
+| Prototype | Change |
+|---|---|
+| Every time is rounded | `may_recur` is always true. It passes exact_time_drops_pulse. |
+| Stored identity | The primary sends each sensor's records to the replicas and writes them to disk before their readings, as `GateSources` does. A new epoch loads them. It passes restart_drops_pulse. |
+| Longer prefix | A retry must repeat all lines before the first heartbeat, not only the first line. |
+
+The cells are runs with lost / with repeated values, of about 285, with seeds 1 to 3. A run is the values of one sensor and timestamp.
+The baseline is 0f12ce4. No build had an error in the 25,944 values with a timestamp of their own.
+
+| Prototype and workload | No retries | Retry adds lines, as Telegraf's | Retry is sorted by sensor | Sorted, with a new heartbeat |
+|---|---|---|---|---|
+| Every time is rounded; 10 ms, fine heartbeats | 160 / 0 to 0 / 0 | 132 / 0 to 9 / 0 | 135 / 0 to 1 / 30 | 122 / 0 to 0 / 64 |
+| Stored identity; 1 s, fine heartbeats, two restarts | 23 / 0 to 0 / 0 | 36 / 0 to 10 / 0 | 45 / 14 to 10 / 20 | 27 / 49 to 0 / 64 |
+| Longer prefix; 1 s, rounded heartbeats | 90 / 0 to 4 / 0 | 55 / 0 to 14 / 0 | 59 / 11 to 1 / 59 | 43 / 34 to 1 / 72 |
+
+Each prototype helps Telegraf, and counts pulses twice for other senders: in the last column, 25, 15 and 29 runs that were right became wrong.
+So none was kept. The first would also undo [regrouped_retry](bugs/regrouped_retry.md) for nanosecond timestamps. The second adds a message to
+each replica and a disk write per sensor to every request, and a stored format; that cost was not measured.
+
+The 9 and 10 losses that remained for Telegraf had another cause, which is [fixed](bugs/longer_retry_drops_pulse.md). With a first version of that fix and all three
+prototypes, writers with fine heartbeats whose retries only add lines had no error in 1,703 runs with restarts. So a query parameter
+by which a sender promises such retries could enable the prototypes without harming others. It was not built.

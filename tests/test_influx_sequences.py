@@ -15,6 +15,7 @@ CASES = {
     "returning_state": ("fault", "", ["01", "0", "0"], "010"),
     "changing_state": ("fault", "", ["0", "1", "0", "1"], "0101"),
     "longer_retry": ("fault", "", ["0", "1", "10", "10"], "010"),
+    "pulse_in_longer_retry": ("fault", ORDERED, ["01a", "0b", "0b10c"], "01010"),
     "reordered_retry": ("fault", "", ["1x", "0", "1x"], "10"),
     "retry_after_many_times": ("fault", "", ["x1", "0+", "x1"], "10"),
     "reordered_quality": ("analog", ORDERED, ["-b", "5a", "5a"], "5-"),
@@ -74,7 +75,14 @@ def export_symbols(cluster, value_time):
         (0, {}),
         (100, {}),
         # Equal pulses with a timestamp that is not rounded are one pulse and its retry.
-        (123, {"returning_event": "01", "other_first_line": "01"}),
+        (
+            123,
+            {
+                "returning_event": "01",
+                "other_first_line": "01",
+                "pulse_in_longer_retry": "010",
+            },
+        ),
     ],
 )
 def test_each_value_is_stored_once(start_cluster, offset_ms, expected_overrides):

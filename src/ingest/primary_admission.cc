@@ -181,7 +181,10 @@ void PrimaryAdmission::decide_readings(
     // Other values of a granted time may be deferred, and numbered again.
     if (request.origin && admission != Admission::kTooFarAhead &&
         (reading.time <= closed_time_ || reading.time > get_frozen_time())) {
-      sequence_assigner_.record_reading(reading, *request.origin, closed_time_);
+      const bool is_new_first_value = admission == Admission::kAccepted &&
+                                      request.readings[position].sequence == 0;
+      sequence_assigner_.record_reading(reading, is_new_first_value,
+                                        *request.origin, closed_time_);
     }
     if (admission != Admission::kAccepted) continue;
     admitted.insert(reading);

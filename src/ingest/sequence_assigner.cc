@@ -139,7 +139,7 @@ std::vector<Reading> SequenceAssigner::assign_sequences(
         std::next(range.first) == range.last && is_superseded(first, origin)) {
       continue;
     }
-    merge_run(run, {range.first, range.last},
+    merge_run(run, {range.first, range.last}, origin,
               first.time <= closed_time || !may_recur(run)
                   ? Relation::kCopy
                   : find_relation(first, origin, *overlap));
@@ -150,6 +150,7 @@ std::vector<Reading> SequenceAssigner::assign_sequences(
 }
 
 void SequenceAssigner::record_reading(const Reading& reading,
+                                      bool is_new_first_value,
                                       const Origin& origin, Time closed_time) {
   std::vector<Record>& records = records_[reading.sensor];
   if (!records.empty() && records.back().time == reading.time &&
@@ -158,7 +159,8 @@ void SequenceAssigner::record_reading(const Reading& reading,
   }
   if (records.size() == kMaxRecordsPerSensor)
     evict_record(records, closed_time);
-  records.push_back({reading.time, origin});
+  records.push_back(
+      {reading.time, origin, is_new_first_value ? reading.sequence : 0});
 }
 
 void SequenceAssigner::evict_record(std::vector<Record>& records,
@@ -205,8 +207,9 @@ SequenceAssigner::Relation SequenceAssigner::find_relation(
   }
   bool has_record = false;
   bool may_be_retry = !overlap.copy_start_times.empty();
-  for (const auto& [time, earlier] : get_records(reading.sensor)) {
-    if (time != reading.time) continue;
+  for (const Record& record : get_records(reading.sensor)) {
+    if (record.time != reading.time) continue;
+    const Origin& earlier = record.origin;
     // Redundant sources send the same values.
     if (earlier.source_hash != origin.source_hash ||
         (origin.body_hash != 0 && origin.body_hash == earlier.body_hash)) {
@@ -245,13 +248,38 @@ bool SequenceAssigner::may_return(const Reading& reading) const {
          (reading.value.get_number() == 0 || reading.value.get_number() == 1);
 }
 
+std::size_t SequenceAssigner::find_first_attempt_index(
+    std::span<const Reading> run, std::span<const Reading> stored_run,
+    const Origin& origin) const {
+  const std::span<const Record> records = get_records(run.front().sensor);
+  const auto attempt = std::ranges::find_if(records, [&](const Record& record) {
+    return record.time == run.front().time &&
+           record.origin.first_heartbeat_time == origin.first_heartbeat_time &&
+           record.origin.last_heartbeat_time < origin.last_heartbeat_time;
+  });
+  if (attempt == records.end()) return 0;
+  const std::span<const Reading> repeated(
+      std::ranges::lower_bound(stored_run, attempt->first_sequence, {},
+                               &Reading::sequence),
+      stored_run.end());
+  if (repeated.empty() || count_overlap(repeated, run) < repeated.size())
+    return 0;
+  return stored_run.size() - repeated.size();
+}
+
 void SequenceAssigner::merge_run(std::vector<Reading>& run,
                                  std::vector<Reading> stored_run,
+                                 const Origin& origin,
                                  Relation relation) const {
+  // A retry repeats no value from before its first attempt.
+  const std::size_t min_index =
+      relation == Relation::kUnknown
+          ? find_first_attempt_index(run, stored_run, origin)
+          : 0;
   // The index in `stored_run` of the first value.
   std::size_t index =
       stored_run.size() -
-      count_overlap(stored_run,
+      count_overlap(std::span(stored_run).subspan(min_index),
                     std::span(run).first(
                         relation == Relation::kDistinct ? 1 : run.size()));
   if (relation == Relation::kCopy || !may_return(run.front())) {

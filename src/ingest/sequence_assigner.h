@@ -57,8 +57,9 @@ class SequenceAssigner {
       Time closed_time) const;
 
   // Call this for each reading whose admission is decided.
-  void record_reading(const Reading& reading, const Origin& origin,
-                      Time closed_time);
+  // `is_new_first_value`: it had sequence 0 in its request, and is accepted.
+  void record_reading(const Reading& reading, bool is_new_first_value,
+                      const Origin& origin, Time closed_time);
 
   // Whether a request of the same source with a later heartbeat has had a
   // reading of this sensor, at this time or later.
@@ -68,6 +69,9 @@ class SequenceAssigner {
   struct Record {
     Time time = 0;
     Origin origin;
+    // Of the request's first value at `time` if that was new, else 0: a
+    // duplicate can match a later equal value.
+    std::uint32_t first_sequence = 0;
   };
   // Of a request to the earlier ones with the same sensor and time.
   enum class Relation : std::uint8_t { kUnknown, kCopy, kDistinct };
@@ -84,10 +88,16 @@ class SequenceAssigner {
   bool may_recur(std::span<const Reading> run) const;
   // Whether `reading` plausibly returns to an earlier value of its time.
   bool may_return(const Reading& reading) const;
+  // Returns the index in `stored_run` of the first attempt of `run`, if
+  // `origin` adds heartbeats to that attempt and `run` starts with all values
+  // from that index. Otherwise returns 0.
+  std::size_t find_first_attempt_index(std::span<const Reading> run,
+                                       std::span<const Reading> stored_run,
+                                       const Origin& origin) const;
   // Sets the sequences of `run`, the values of one sensor and time, for which
   // the non-empty `stored_run` is stored.
   void merge_run(std::vector<Reading>& run, std::vector<Reading> stored_run,
-                 Relation relation) const;
+                 const Origin& origin, Relation relation) const;
 
   const PartitionedModel& model_;
   // The last few of each sensor, oldest first.

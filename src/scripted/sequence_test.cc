@@ -8,9 +8,15 @@ using testing::ElementsAre;
 class SequenceTest : public ClusterFixture {
  protected:
   // Writes one request, whose sequences count from 0.
-  std::vector<Admission> write_values(Time time,
-                                      const std::vector<double>& numbers) {
-    IngestBatch batch{.identity = pb::RequestIdentity()};
+  std::vector<Admission> write_values(
+      Time time, const std::vector<double>& numbers,
+      const std::vector<Time>& heartbeat_times = {}) {
+    pb::RequestIdentity identity;
+    if (!heartbeat_times.empty()) {
+      identity.mutable_heartbeats()->set_first_time(heartbeat_times.front());
+      identity.mutable_heartbeats()->set_last_time(heartbeat_times.back());
+    }
+    IngestBatch batch{.identity = identity};
     for (std::uint32_t index = 0; index < numbers.size(); ++index) {
       batch.readings.push_back(
           {time, 1, index, Value::from_number(numbers[index])});
@@ -66,6 +72,27 @@ TEST_F(SequenceTest, ContinuesAfterAFailoverAndFindsSealedDuplicates) {
   for (const Reading& reading : list_readings(0, 1))
     numbers.push_back(reading.value.get_number());
   EXPECT_THAT(numbers, ElementsAre(0, 1, 0, 2));
+}
+
+TEST_F(SequenceTest, LongerRetryRepeatsOnlyItsFirstAttempt) {
+  const Time time = start_cluster_before_second();
+  write_values(time, {0, 1}, {time + 1});
+  write_values(time, {0}, {time + 2});
+  for (int copy_index = 0; copy_index < 2; ++copy_index)
+    write_values(time, {0, 1, 0}, {time + 2, time + 3});
+  // A delayed first attempt, and enough retries to evict its record.
+  write_values(time, {0}, {time + 2});
+  for (Duration offset = 4; offset < 16; ++offset)
+    write_values(time, {0, 1, 0}, {time + 2, time + offset});
+  EXPECT_THAT(list_committed_numbers(), ElementsAre(0, 1, 0, 1, 0));
+}
+
+TEST_F(SequenceTest, RetryThatAddsEarlierValuesRepeatsThem) {
+  const Time time = start_cluster_before_second();
+  write_values(time, {0}, {time + 1});
+  write_values(time, {1}, {time + 2});
+  write_values(time, {0, 1}, {time + 2, time + 3});
+  EXPECT_THAT(list_committed_numbers(), ElementsAre(0, 1));
 }
 
 TEST_F(SequenceTest, OnlyAWholeSecondHasTheSamePulseTwice) {
