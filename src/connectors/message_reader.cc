@@ -23,6 +23,15 @@ bool is_bridge_topic(const std::string& topic) {
          (topic.ends_with("/marker") || topic.ends_with("/refusals"));
 }
 
+// The state is saved before its readings are sent, so the cluster may lack
+// those after `watermark`. That is 0 if the bridge has never held.
+bool has_undecided_bad_quality(const pb::MqttSensorState& sensor,
+                               Time watermark) {
+  const pb::MqttReading& reading = sensor.newest_reading();
+  return watermark != 0 && reading.time() > watermark &&
+         reading.value_case() == pb::MqttReading::VALUE_NOT_SET;
+}
+
 MqttDecoder::Result create_copy_result() {
   MqttDecoder::Result result;
   result.batch.ignored.add_count("copy for an overlapping --topic");
@@ -46,6 +55,10 @@ MessageReader::MessageReader(const BridgeOptions& options,
     if (!matches_any_filter(options.broker.topic_filters, sensor.topic())) {
       sensor.clear_topic();
       sensor.set_is_dead(true);
+    } else if (options.is_holding &&
+               has_undecided_bad_quality(sensor, state.watermark())) {
+      // start_connection then repeats the bad quality.
+      sensor.set_is_dead(false);
     }
   }
   decoder_.import_state(state);

@@ -181,6 +181,30 @@ TEST_F(MessageReaderTest, RestartReportsTheGapInMessagesWithQos0) {
   EXPECT_THAT(restart_bridge(), ElementsAre("spBv1.0/g/NCMD/n"));
 }
 
+TEST_F(MessageReaderTest, RestartRepeatsBadQualityAfterTheSavedWatermark) {
+  const auto deliver_payload = [this](const char* topic, const char* text) {
+    pb::SparkplugPayload payload;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &payload));
+    return deliver_message({{topic, payload.SerializeAsString()}});
+  };
+  deliver_payload("spBv1.0/g/NBIRTH/n", "timestamp: 6000 seq: 0");
+  deliver_payload(
+      "spBv1.0/g/DBIRTH/n/d",
+      R"(timestamp: 6000 seq: 1 metrics {name: "a" double_value: 1})");
+  EXPECT_THAT(deliver_payload("spBv1.0/g/DDEATH/n/d", "timestamp: 7000 seq: 2"),
+              ElementsAre("a@7000=null"));
+  deliver_message({{"p/weld.b", R"({"time": 7, "value": 1})"}});
+  ASSERT_TRUE(reader->save_state(7 * kSecond - 1).ok());
+
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    EXPECT_THAT(
+        restart_bridge(),
+        ElementsAre("a@7000=null", "weld.b@7000#1=null", "spBv1.0/g/NCMD/n"));
+  }
+  ASSERT_TRUE(reader->save_state(7 * kSecond).ok());
+  EXPECT_THAT(restart_bridge(), ElementsAre("spBv1.0/g/NCMD/n"));
+}
+
 TEST_F(MessageReaderTest, SeriesKeepsItsSensorUntilTheTagMapChanges) {
   publish_message("p/booth/Temperature", "21");
   restart_bridge();
