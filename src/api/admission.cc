@@ -269,6 +269,9 @@ void ReadingAdmission::submit_request(IngestRequest request,
     }
     submission->derived_watermark =
         derive_watermark(disordered, *now, service_.get_genesis());
+    // Its watermark counts from the headers, so it must be current only then.
+    if (submission->derived_watermark.must_be_current)
+      submission->arrival.running_time -= age;
   }
   // The source's watermark may follow in another request.
   if (service_.is_known_holder(request.source)) request.is_holding = true;
