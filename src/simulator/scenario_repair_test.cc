@@ -57,6 +57,31 @@ TEST_F(ScenarioRepairTest, RestartedSchedulerFinishesWhatIfsBesideAFrozenDisk) {
   EXPECT_EQ(count_replications(run_scenario(create_request())), 1);
 }
 
+TEST_F(ScenarioRepairTest, ASchedulerWithAFrozenDiskIsReplacedDuringAHold) {
+  const auto start_hold = [](TwinService& twin, Callback<IngestResult> done) {
+    twin.submit_readings(
+        {.source = "gateway", .watermark = twin.get_cluster_time().value()},
+        std::move(done));
+  };
+  ASSERT_TRUE(cluster_.wait_for_result<IngestResult>(kSecond, start_hold).ok());
+  environment_.run_for(2 * kSecond);
+  const NodeIndex scheduler = find_scheduler_node();
+  cluster_.get_machine(scheduler).get_disk().max_sync_duration = 10 * kHour;
+
+  const auto submit_request = [this](TwinService& twin,
+                                     Callback<pb::ScenarioRecord> done) {
+    get_scenarios(twin).submit_scenario(create_request(), std::move(done));
+  };
+  cluster_.send_request<pb::ScenarioRecord>(0, submit_request,
+                                            [](const auto& /*record*/) {});
+  // The hold lasts longer.
+  environment_.run_for(5 * kSecond);
+  ASSERT_NE(find_scheduler_node(), scheduler);
+  EXPECT_TRUE(
+      cluster_.wait_for_result<pb::ScenarioRecord>(3 * kSecond, submit_request)
+          .ok());
+}
+
 class ScenarioRollingRestartTest : public ScenarioFixture {
  protected:
   ScenarioRollingRestartTest()

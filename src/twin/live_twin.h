@@ -101,6 +101,9 @@ class LiveTwin : public TwinService {
   void set_missing_record_count(std::uint64_t count) override {
     state_.missing_record_count = count;
   }
+  void probe_disk() override {
+    state_.replicas.await_durable([] {});
+  }
   void claim_series(const pb::SeriesClaims& claims,
                     Callback<pb::SeriesClaims> done) override {
     series_registry_.claim_series(claims, std::move(done));

@@ -169,6 +169,9 @@ class TwinService {
   // A higher layer has yet to copy `count` replicated records to this node.
   // They count as missing segments, so the cluster is not repaired meanwhile.
   virtual void set_missing_record_count(std::uint64_t count) = 0;
+  // Writes an empty log record, so that this node is relieved if its disk is
+  // slow. While a source holds the commit point, there may be no other record.
+  virtual void probe_disk() = 0;
 
   // Returns `claims`, in which the tag of each sensor that belongs to another
   // series is replaced by that series' tag. A claim is unconfirmed if no series

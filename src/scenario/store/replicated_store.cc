@@ -138,7 +138,9 @@ void ReplicatedStore::write_record(const pb::ScenarioRecord& record,
     const bool is_local = node == context_.twin.get_node_index();
     context_.twin.get_messenger().call_peer<pb::Empty>(
         node, Lane::kBulk, record, kCallTimeout,
-        [quorum, is_local](const absl::StatusOr<pb::Empty>& reply) {
+        [this, quorum, is_local](const absl::StatusOr<pb::Empty>& reply) {
+          // Each quorum needs the scheduler's own disk.
+          if (is_local && !reply.ok()) context_.twin.probe_disk();
           quorum->record_reply(is_local, reply.ok());
         });
   }
