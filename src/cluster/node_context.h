@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "base/clock.h"
@@ -36,6 +38,13 @@ struct NodeContext {
   }
   // For a call whose reply may wait for a disk or a queue.
   Duration get_call_timeout() const { return 2 * get_failure_timeout(); }
+  // A node acknowledges watermarks of `source` for at most this long after its
+  // last directive.
+  Duration get_watermark_timeout(const std::string& source) const {
+    return std::clamp(get_max_hold(get_settings(), source) / 4, kSecond,
+                      kDirectiveTimeout) +
+           get_settings().round_interval();
+  }
   // Keeps a fixed `timeout` from reporting a failure before failure_timeout.
   Duration extend_timeout(Duration timeout) const {
     return std::max(timeout, 2 * get_settings().failure_timeout());

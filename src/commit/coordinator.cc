@@ -101,10 +101,27 @@ void Coordinator::hold_sources(const pb::HoldRequest& request,
   holds_.hold_sources(request, driver_->get_commit_time(), std::move(reply));
 }
 
+// Such a node acknowledges a known holder's watermarks until its peers or its
+// directives time out; see ReadingRouter::can_deliver_watermark.
+bool Coordinator::may_evicted_node_acknowledge(
+    const std::string& source) const {
+  const Time now = context_.get_running_time();
+  const Duration elapsed = now - state_.eviction_time.value_or(now);
+  return elapsed < context_.get_watermark_timeout(source) &&
+         std::ranges::any_of(configuration_.members(), [&](const auto& member) {
+           return member.state() == pb::Member::EVICTED &&
+                  elapsed < 2 * context_.get_failure_timeout(member.index());
+         });
+}
+
 void Coordinator::issue_fence(const pb::CommandFenceRequest& request,
                               Callback<pb::CommandFence> reply) {
   pb::CommandFence fence = fences_.issue_fence();
   if (!request.has_closed_source()) return reply(fence);
+  if (may_evicted_node_acknowledge(request.closed_source())) {
+    return reply(absl::AbortedError(
+        "an evicted node may still acknowledge the source's watermarks"));
+  }
   fence.set_announcement_id(holds_.announce_close(request.closed_source()));
   driver_->notify_after_broadcast([this, source = request.closed_source(),
                                    fence, reply = std::move(reply)] {
@@ -400,7 +417,17 @@ void Coordinator::activate_epoch() {
         std::remove_if(lost_nodes.begin(), lost_nodes.end(), is_replaced),
         lost_nodes.end());
   };
+  const pb::Configuration& previous = proposer_.get_state().configuration();
+  const bool may_follow_eviction =
+      previous.coordinator() != context_.get_index() ||
+      std::ranges::any_of(previous.members(), [&](const pb::Member& member) {
+        return is_participant(previous, member.index()) &&
+               !is_participant(configuration_, member.index());
+      });
+  if (may_follow_eviction) state_.eviction_time.reset();
   proposer_.write_state(set_configuration, [this] {
+    if (!state_.eviction_time)
+      state_.eviction_time = context_.get_running_time();
     context_.versions.record_settings(configuration_.settings());
     machine_.finish_activation(proposer_.get_commit_time(),
                                context_.get_running_time());

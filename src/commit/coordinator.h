@@ -101,6 +101,7 @@ class Coordinator {
   // `should_resign`: another control node may not have this problem.
   void block_epoch(BlockingCause cause, bool should_resign);
   void activate_epoch();
+  bool may_evicted_node_acknowledge(const std::string& source) const;
   // How long the commit point keeps its lag, for writers that were delayed.
   Duration get_pacing_duration() const;
   void supervise_epoch();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -48,6 +49,8 @@ struct CoordinatorState {
   Time pacing_end_time = kInfinitePast;
   // The running time of the last change of the settings or the plant.
   Time change_time = kInfinitePast;
+  // The running time of the last activation that may have followed an eviction.
+  std::optional<Time> eviction_time;
 };
 
 }  // namespace twinwarp

@@ -34,6 +34,8 @@ void send_fenced_request(TaskQueue& tasks, const RetrySchedule& retries,
   const auto send_request = [=, &tasks](
                                 const Callback<Reply>& finish_attempt,
                                 const absl::StatusOr<pb::CommandFence>& fence) {
+    if (absl::IsAborted(fence.status()))
+      return finish_attempt(absl::UnavailableError(fence.status().message()));
     if (!fence.ok()) return done(fence.status());
     Request fenced_request = request;
     *fenced_request.mutable_fence() = *fence;

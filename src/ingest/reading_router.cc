@@ -388,12 +388,9 @@ std::optional<Time> ReadingRouter::find_reading_time(
 
 // Nodes that are cut off together respond to each other, but get no waves.
 bool ReadingRouter::can_deliver_watermark(const std::string& source) const {
-  const pb::Settings& settings = context_.get_settings();
-  const Duration timeout = std::clamp(get_max_hold(settings, source) / 4,
-                                      kSecond, kDirectiveTimeout);
   return view_.is_connected &&
          context_.get_running_time() - view_.directive_time <
-             timeout + settings.round_interval();
+             context_.get_watermark_timeout(source);
 }
 
 void ReadingRouter::schedule_retry(
