@@ -58,11 +58,27 @@ class CloseAnnouncements {
             std::min(request.arrival_time(), request.watermark()) >
                 entry.announced_time);
   }
-  // A watermark follows the announced closes, which so have no effect.
-  void supersede_closes(const std::string& source) {
+  // `watermark` follows the announced closes, which so have no effect.
+  void supersede_closes(const std::string& source, Time watermark) {
     Entry& entry = entries_.at(source);
     entry.pending_ids.clear();
     entry.supersession_time = clock_.get_monotonic_time();
+    entry.superseding_watermark = watermark;
+  }
+  void record_report(const pb::Watermarks::Entry& report) {
+    const auto found = entries_.find(report.source());
+    if (found == entries_.end() || !report.has_arrival_time()) return;
+    Entry& entry = found->second;
+    if (report.arrival_time() <= entry.announced_time) {
+      entry.preceding_watermark =
+          std::max<Time>(entry.preceding_watermark, report.time());
+    }
+  }
+  // Whether a delayed report has shown that the watermark which superseded the
+  // closes of `source` was no advance. Requires: is_superseded.
+  bool is_superseded_by_repeat(const std::string& source) const {
+    const Entry& entry = entries_.at(source);
+    return entry.superseding_watermark <= entry.preceding_watermark;
   }
   // Requires: the fence of `request` is from this coordinator.
   bool is_superseded(const pb::CloseSourceRequest& request) const {
@@ -74,6 +90,7 @@ class CloseAnnouncements {
   void end_announcement(const std::string& source) {
     Entry& entry = entries_[source];
     entry.admitted_close_time = entry.announced_time;
+    entry.preceding_watermark = kMinTime;
     entry.pending_ids.clear();
     entry.expiry_time = clock_.get_monotonic_time() + kRequestTimeout;
   }
@@ -98,6 +115,9 @@ class CloseAnnouncements {
     Time broadcast_time = kMaxTime;
     // The announced_time of the last admitted close.
     Time admitted_close_time = kMaxTime;
+    // The highest that was reported late, of a request before announced_time.
+    Time preceding_watermark = kMinTime;
+    Time superseding_watermark = kMaxTime;
     // These are monotonic times.
     Time expiry_time = 0;
     Time supersession_time = kMinTime;

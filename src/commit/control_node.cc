@@ -122,7 +122,7 @@ void ControlNode::record_watermarks(const pb::Watermarks& watermarks) {
     state_.sources.record_report(entry.source(), unpack_source_report(entry),
                                  now);
   }
-  if (coordinator_) coordinator_->handle_watermarks();
+  if (coordinator_) coordinator_->handle_watermarks(watermarks);
 }
 
 template <typename Request, typename Reply, typename Serve>

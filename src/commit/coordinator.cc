@@ -139,8 +139,13 @@ void Coordinator::close_source(const pb::CloseSourceRequest& request,
                             request.fence().announcement_id());
     return reply(pb::Empty());
   }
-  // Such a close precedes a watermark that would start the hold again.
-  if (is_own_fence && holds_.is_superseded(request)) return reply(pb::Empty());
+  if (is_own_fence && holds_.is_superseded(request)) {
+    // Nodes know the hold again, so the close needs another announcement.
+    if (holds_.is_superseded_by_repeat(request.source()))
+      return reply(absl::AbortedError("the source has repeated a watermark"));
+    // The close precedes a watermark that would start the hold again.
+    return reply(pb::Empty());
+  }
   const absl::Status status =
       fences_.admit_command(request.fence(), describe_command_subject(request));
   if (!status.ok()) return reply(status);
@@ -309,7 +314,8 @@ void Coordinator::handle_report(const pb::Report& report) {
   block_epoch(std::move(cause), false);
 }
 
-void Coordinator::handle_watermarks() {
+void Coordinator::handle_watermarks(const pb::Watermarks& watermarks) {
+  holds_.record_reports(watermarks);
   if (driver_ && !has_ended()) driver_->advance_round();
 }
 

@@ -71,7 +71,7 @@ class Coordinator {
 
   // These may be called at any time.
   void handle_report(const pb::Report& report);
-  void handle_watermarks();
+  void handle_watermarks(const pb::Watermarks& watermarks);
   // Null unless `epoch` is activated and has not ended.
   CommitDriver* find_driver(std::uint64_t epoch) {
     return driver_ && epoch == configuration_.epoch() && !has_ended()

@@ -185,7 +185,7 @@ bool HoldManager::may_precede_close(const pb::HoldRequest::Entry& entry) const {
 void HoldManager::order_with_closes(const pb::HoldRequest::Entry& entry) {
   if (announcements_.may_supersede_closes(entry, clock_.get_time()) &&
       entry.watermark() > sources_.get_watermark(entry.source())) {
-    announcements_.supersede_closes(entry.source());
+    announcements_.supersede_closes(entry.source(), entry.watermark());
   }
 }
 

@@ -45,6 +45,14 @@ class HoldManager {
   bool is_superseded(const pb::CloseSourceRequest& request) const {
     return announcements_.is_superseded(request);
   }
+  // Requires: is_superseded for a close of `source`.
+  bool is_superseded_by_repeat(const std::string& source) const {
+    return announcements_.is_superseded_by_repeat(source);
+  }
+  void record_reports(const pb::Watermarks& reports) {
+    for (const pb::Watermarks::Entry& report : reports.entries())
+      announcements_.record_report(report);
+  }
   // Calls `done` once the register does not list `source`.
   void close_source(const std::string& source, std::function<void()> done);
 

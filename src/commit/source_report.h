@@ -20,8 +20,10 @@ struct SourceReport {
     if (other.watermark > watermark) {
       watermark = other.watermark;
       is_request_unfinished = other.is_request_unfinished;
+      arrival_time = other.arrival_time;
     } else if (other.watermark == watermark) {
       is_request_unfinished &= other.is_request_unfinished;
+      arrival_time = std::min(arrival_time, other.arrival_time);
     }
     clock_time = std::max(clock_time, other.clock_time);
     if (other.reading_time) {
@@ -49,6 +51,8 @@ struct SourceReport {
   std::uint64_t source_version = 0;
   // The request of `watermark` has not succeeded, and may yet start a hold.
   bool is_request_unfinished = false;
+  // The earliest RequestArrival::time of a request with `watermark`.
+  Time arrival_time = kMaxTime;
 };
 
 inline void pack_source_report(const SourceReport& report,
@@ -60,6 +64,7 @@ inline void pack_source_report(const SourceReport& report,
   entry.set_is_unregistered(report.is_unregistered);
   entry.set_source_version(report.source_version);
   entry.set_is_request_unfinished(report.is_request_unfinished);
+  if (report.watermark) entry.set_arrival_time(report.arrival_time);
 }
 
 inline SourceReport unpack_source_report(const pb::Watermarks::Entry& entry) {
@@ -70,6 +75,7 @@ inline SourceReport unpack_source_report(const pb::Watermarks::Entry& entry) {
   if (entry.has_time()) report.watermark = entry.time();
   if (entry.has_clock_time()) report.clock_time = entry.clock_time();
   if (entry.has_reading_time()) report.reading_time = entry.reading_time();
+  if (entry.has_arrival_time()) report.arrival_time = entry.arrival_time();
   return report;
 }
 

@@ -56,7 +56,8 @@ void WatermarkRelay::publish_report(const std::string& source,
                // A repeat contains no new reading.
                .reading_time = kMaxTime,
                .source_version = report.source_version,
-               .is_request_unfinished = report.is_request_unfinished},
+               .is_request_unfinished = report.is_request_unfinished,
+               .arrival_time = report.arrival_time},
               context_.get_running_time()};
     }
   }

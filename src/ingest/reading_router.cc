@@ -322,7 +322,8 @@ void ReadingRouter::finish_submission(
                                     : batch.derived_watermark.clock_time,
       .reading_time = find_reading_time(*submission),
       .is_unregistered = submission->is_unregistered,
-      .source_version = submission->source_version.value_or(0)};
+      .source_version = submission->source_version.value_or(0),
+      .arrival_time = submission->arrival.time};
   if (!batch.source.empty() && (report.watermark || report.clock_time)) {
     relay_.publish_report(batch.source, report);
   } else if (!batch.source.empty()) {
@@ -354,6 +355,7 @@ void ReadingRouter::report_waiting(const Submission& submission,
   if (submission.source_version) {
     report.watermark = find_decided_time(submission);
     report.source_version = *submission.source_version;
+    report.arrival_time = submission.arrival.time;
   }
   relay_.publish_report(submission.batch.source, report);
 }

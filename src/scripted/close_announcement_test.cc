@@ -23,6 +23,25 @@ TEST_F(CloseAnnouncementTest, ARepeatOfAnUnreportedWatermarkKeepsNoHold) {
   EXPECT_EQ(read_source_state(), "");
 }
 
+TEST_F(CloseAnnouncementTest, ARepeatedFutureWatermarkKeepsNoHoldInASlowWave) {
+  ClusterOptions options;
+  options.settings.set_failure_timeout(5 * kSecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  send_heartbeat();
+  cluster.get_network().delay_messages(2, 300);
+  const IngestBatch batch{.source = "gateway",
+                          .watermark = cluster.get_time() + kSecond / 2};
+  ASSERT_TRUE(write_batch(2, batch).ok());
+  std::optional<absl::Status> result;
+  cluster.get_service(3).close_source(
+      "gateway", [&result](const absl::Status& status) { result = status; });
+  cluster.run_for(150 * kMillisecond);
+  ASSERT_TRUE(write_batch(0, batch).ok());
+  cluster.run_for(kRequestTimeout);
+  EXPECT_EQ(result, absl::OkStatus());
+  EXPECT_EQ(read_source_state(), "");
+}
+
 TEST_F(CloseAnnouncementTest, AWatermarkDoesNotWaitForAnAbandonedFence) {
   ScriptedCluster& cluster = start_cluster();
   cluster.get_service(0).close_source(
