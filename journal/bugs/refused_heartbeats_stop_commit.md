@@ -7,4 +7,4 @@
 - **Fix.** Except just after a suspension, a node accepts the heartbeat of a source whose hold it has registered, or that a wave has named as limiting.
 - **Test.** `HeartbeatTest.AHolderAdvancesAlthoughEachIsTooOldToBeCurrent`.
 - **Cost.** None.
-- **Remaining.** A source without a hold gets 503 for each such heartbeat, until it sends a current watermark.
+- **See also** [the same for a source without a hold](slow_heartbeat_starts_no_hold.md).

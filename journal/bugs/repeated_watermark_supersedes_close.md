@@ -8,4 +8,4 @@
 - **Test.** `CloseAnnouncementTest.ARepeatOfAnUnreportedWatermarkKeepsNoHold`.
 - **Cost.** A watermark that arrives during that wave waits until the close is applied or withdrawn, or for those 100 ms.
 - **Failed attempt.** Without the timeout, a stalled wave blocked the source, and `StaleNodeTest.ADelayedCloseDoesNotEndALaterHold` failed.
-- **Remaining.** A repeat still supersedes the close if its watermark is ahead of the cluster's clock and a fault delays its first report.
+- **See also** [the repeat of a watermark that is ahead of the cluster's clock](repeated_future_watermark_supersedes_close.md).

@@ -10,5 +10,4 @@
   `failure_timeout`, a node asks the coordinator about each hold.
 - **Tests.** `SourceCloseTest.ANodeThatMissedACloseStartsTheNextHoldOnceItRejoins` and `ANodeThatWasPausedDuringACloseStartsTheNextHold`.
 - **Cost.** Two bytes in such a report, and calls to the coordinator for up to 1 s after a suspension. Not measured.
-- **Limit.** By the code, a node notices a cut after twice `failure_timeout`, and may be evicted after one. If a source is deleted in between and sends its next
-  watermark to that node, only a later one starts the hold. Requiring a recent wave would send all requests through the coordinator whenever waves are slow.
+- **See also** [a node that has not noticed its eviction](evicted_node_acknowledges_watermark.md).
