@@ -3,6 +3,8 @@
 import time
 from pathlib import Path
 
+import pytest
+
 from harness.disk import LoopDisk
 from harness.markers import requires_virtual_devices
 from local_cluster import parse_time, run_twinwarp, wait_until
@@ -12,7 +14,10 @@ from test_backup_integrity import PLANT
 pytestmark = requires_virtual_devices
 
 
-def test_second_directory_keeps_the_protection_of_the_first(start_cluster, tmp_path):
+@pytest.mark.parametrize("run_count", [1, 2])
+def test_second_directory_keeps_the_protection_of_the_first(
+    start_cluster, tmp_path, run_count
+):
     options = ("--initial-downtime=20m", "--lateness=10m", "--retention=5m")
     cluster = start_cluster(
         *options, "--forecast-horizon=0s", plant=PLANT, node_count=1
@@ -23,8 +28,8 @@ def test_second_directory_keeps_the_protection_of_the_first(start_cluster, tmp_p
 
     # The catch-up waits for `lateness`. The floor rises only by 3 s or more.
     cluster.wait_for_commit(get_history_start() + 3 * SECOND)
-    create_backup(cluster, tmp_path / "first")
-    _, end_time = create_backup(cluster, tmp_path / "first")
+    for _ in range(run_count):
+        _, end_time = create_backup(cluster, tmp_path / "first")
     run_twinwarp("cluster", "set", "--url", cluster.url, "--lateness=1s")
     cluster.wait_for_commit(time.time_ns())
     create_backup(cluster, tmp_path / "second")

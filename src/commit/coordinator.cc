@@ -195,7 +195,8 @@ void Coordinator::free_disk_space() {
   if (proposer_.get_state().has_requested_settings()) return;
   const std::optional<pb::Settings> settings =
       raise_retention_floor(context_.get_settings(), context_.genesis,
-                            proposer_.get_state(), driver_->get_commit_time());
+                            proposer_.get_state(), driver_->get_commit_time(),
+                            driver_->get_report()->is_free_space_critical());
   if (!settings) return;
   spdlog::warn("a disk is nearly full, so the history before {} expires",
                format_time(settings->retention_floor()));

@@ -13,12 +13,14 @@ constexpr int kMaxRecurringBackupCount = 64;
 
 // Returns the earliest end of a backup at or after `floor`, or kMaxTime. One
 // that ends before `floor` has a gap in any case.
-Time find_earliest_backup_end(const pb::ControlState& state, Time floor) {
+Time find_earliest_backup_end(const pb::ControlState& state, Time floor,
+                              bool skips_first_runs = false) {
   Time time = state.has_backup_time() && state.backup_time() >= floor
                   ? state.backup_time()
                   : kMaxTime;
   for (const pb::RecurringBackup& backup : state.recurring_backups()) {
-    if (backup.end_time() >= floor)
+    if (backup.end_time() >= floor &&
+        !(skips_first_runs && backup.is_first_run()))
       time = std::min<Time>(time, backup.end_time());
   }
   return time;
@@ -38,12 +40,15 @@ void update_recurring_backups(const pb::SettingsChange& change,
   backups.erase(std::remove_if(backups.begin(), backups.end(), is_obsolete),
                 backups.end());
   if (change.backup_directory_id() == 0) return;
-  if (backups.size() == kMaxRecurringBackupCount)
-    backups.erase(backups.begin());
   pb::RecurringBackup& backup = *backups.Add();
   backup.set_directory_id(change.backup_directory_id());
   backup.set_end_time(change.backup_time());
   backup.set_run_time(now);
+  backup.set_is_first_run(change.is_first_backup_run());
+  if (backups.size() <= kMaxRecurringBackupCount) return;
+  const auto first_run =
+      std::ranges::find_if(backups, &pb::RecurringBackup::is_first_run);
+  backups.erase(first_run == backups.end() ? backups.begin() : first_run);
 }
 
 }  // namespace
@@ -74,7 +79,8 @@ bool record_backup_run(const pb::SettingsChange& change, pb::Settings settings,
 std::optional<pb::Settings> raise_retention_floor(pb::Settings settings,
                                                   const pb::Genesis& genesis,
                                                   const pb::ControlState& state,
-                                                  Time commit_time) {
+                                                  Time commit_time,
+                                                  bool is_free_space_critical) {
   if (settings.retention() == 0) return std::nullopt;
   const Time floor = std::max<Time>(genesis.start_time(),
                                     get_retention_floor(settings, commit_time));
@@ -85,9 +91,9 @@ std::optional<pb::Settings> raise_retention_floor(pb::Settings settings,
           get_newest_model_version(genesis)) {
     return std::nullopt;
   }
-  const Time next_floor =
-      std::min<Time>(commit_time - settings.retention(),
-                     find_earliest_backup_end(state, floor));
+  const Time next_floor = std::min<Time>(
+      commit_time - settings.retention(),
+      find_earliest_backup_end(state, floor, is_free_space_critical));
   if (next_floor - floor < get_min_downtime(settings)) return std::nullopt;
   settings.set_retention_floor(next_floor);
   count_automatic_change(settings);

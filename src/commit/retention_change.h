@@ -16,11 +16,13 @@ bool record_backup_run(const pb::SettingsChange& change, pb::Settings settings,
                        Time now, pb::ControlState& state);
 
 // For a nearly full disk. The result expires the history that is older than the
-// retention with downtime included, unless the last backup or a recurring one
-// has yet to copy it. Returns nothing if `settings` need no change.
+// retention with downtime included, unless a backup directory lacks it. If
+// `is_free_space_critical`, a directory with a single run counts only if that
+// was the last backup. Returns nothing if `settings` need no change.
 std::optional<pb::Settings> raise_retention_floor(pb::Settings settings,
                                                   const pb::Genesis& genesis,
                                                   const pb::ControlState& state,
-                                                  Time commit_time);
+                                                  Time commit_time,
+                                                  bool is_free_space_critical);
 
 }  // namespace twinwarp

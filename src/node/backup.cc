@@ -87,10 +87,11 @@ absl::Status copy_series_claims(RetryingClient& client,
 }
 
 absl::Status report_backup_time(RetryingClient& client,
-                                const BackupArchive& archive) {
-  const std::string target =
-      fmt::format("/v1/backup?at={}&directory_id={}",
-                  archive.interval.last_time, archive.directory_id);
+                                const BackupArchive& archive,
+                                bool is_first_run) {
+  const std::string target = fmt::format(
+      "/v1/backup?at={}&directory_id={}&first_run={}",
+      archive.interval.last_time, archive.directory_id, is_first_run);
   const absl::Status status = client.fetch_body(target, "PUT").status();
   // The nodes of an earlier release lack the route.
   return absl::IsNotFound(status) ? absl::OkStatus() : status;
@@ -257,19 +258,20 @@ absl::StatusOr<BackupArchive> back_up_history(
   absl::StatusOr<BackupArchive> archive =
       BackupArchive::open(directory, &cluster.genesis);
   absl::Status status = archive.status();
-  if (absl::IsNotFound(status)) {
+  const bool is_first_run = absl::IsNotFound(status);
+  if (is_first_run) {
     archive = cluster;
     status = start_backup(client, copier, cluster, *archive);
   } else if (status.ok()) {
-    if (archive->directory_id == 0)
-      archive->directory_id = generate_random_id() % UINT32_MAX + 1;
     status = extend_backup(client, copier, cluster, *archive);
   }
   TWINWARP_RETURN_IF_ERROR(status);
+  if (archive->directory_id == 0)
+    archive->directory_id = generate_random_id() % UINT32_MAX + 1;
   status = copier.repair_files(*archive);
   status.Update(archive->write_manifest());
   status.Update(copy_series_claims(client, *archive));
-  status.Update(report_backup_time(client, *archive));
+  status.Update(report_backup_time(client, *archive, is_first_run));
   TWINWARP_RETURN_IF_ERROR(status);
   return archive;
 }

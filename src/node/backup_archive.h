@@ -81,7 +81,7 @@ struct BackupArchive {
   // See BackupCopier::repair_files.
   SegmentIndex next_verified_index = 0;
   // Identifies the directory to the cluster, which keeps the history that it
-  // lacks. 0 until the second run, as a single full backup needs no more.
+  // lacks. 0 in the backups of earlier releases.
   std::uint32_t directory_id = 0;
 };
 

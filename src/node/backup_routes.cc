@@ -120,7 +120,10 @@ absl::Status put_backup(ApiContext& context, HttpRequest& request,
   TWINWARP_ASSIGN_OR_RETURN(
       const auto directory_id,
       parse_integer_parameter(request, "directory_id", 0, UINT32_MAX));
+  TWINWARP_ASSIGN_OR_RETURN(const bool is_first_run,
+                            parse_boolean_parameter(request, "first_run"));
   pb::SettingsChange change;
+  change.set_is_first_backup_run(is_first_run);
   change.set_backup_directory_id(directory_id.value_or(0));
   change.set_backup_time(*time);
   context.service.change_settings(
@@ -159,10 +162,11 @@ void add_backup_routes(ApiContext& context) {
                             .query_parameters = {"lp", "at", "span"},
                             .confirmation = Confirmation::kBeforeRefusal,
                             .handler = bind_context(context, get_segment)});
-  context.router.add_route({.method = "PUT",
-                            .pattern = "/v1/backup",
-                            .query_parameters = {"at", "directory_id"},
-                            .handler = bind_context(context, put_backup)});
+  context.router.add_route(
+      {.method = "PUT",
+       .pattern = "/v1/backup",
+       .query_parameters = {"at", "directory_id", "first_run"},
+       .handler = bind_context(context, put_backup)});
 }
 
 }  // namespace twinwarp

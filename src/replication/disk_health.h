@@ -34,6 +34,11 @@ inline bool is_disk_nearly_full(const DiskSpace& space) {
          std::max(3 * get_reserved_bytes(space), space.total_bytes / 10);
 }
 
+// A threshold between those of is_disk_nearly_full and is_disk_full.
+inline bool is_free_space_critical(const DiskSpace& space) {
+  return space.free_bytes < 2 * get_reserved_bytes(space);
+}
+
 // The bulk steps of a catch-up might not fit at their full length. Their size
 // does not depend on that of the disk, unlike the reserve of a small disk.
 inline bool is_free_space_low(const DiskSpace& space) {

@@ -15,8 +15,10 @@ class SettingsTest : public SourceFixture {
                         }))
                     .ok());
   }
-  void record_backup(Time time, std::uint64_t directory_id = 0) {
+  void record_backup(Time time, std::uint64_t directory_id = 0,
+                     bool is_first_run = false) {
     pb::SettingsChange change;
+    change.set_is_first_backup_run(is_first_run);
     change.set_backup_directory_id(directory_id);
     change.set_backup_time(time);
     change_settings(change);
@@ -247,6 +249,33 @@ TEST_F(SettingsTest, ANearlyFullDiskKeepsWhatAnyRecurringBackupLacks) {
   expect_floor(backup_time);
   record_backup(backup_time + 10 * kSecond, 1);
   expect_floor(backup_time + 5 * kSecond);
+}
+
+TEST_F(SettingsTest, OnlyCriticalFreeSpaceExpiresWhatASingleBackupRunLacks) {
+  const Time backup_time = start_with_retention();
+  record_backup(backup_time, 1, /*is_first_run=*/true);
+  catch_up_with_nearly_full_disk();
+  const Time last_time = backup_time + 10 * kSecond;
+  record_backup(last_time, 2, /*is_first_run=*/true);
+  get_cluster().run_for(kSecond);
+  EXPECT_TRUE(query_instant(backup_time).ok());
+
+  get_cluster().get_disk(3).free_bytes = std::uint64_t{500} << 20;
+  get_cluster().run_for(2 * kSecond);
+  EXPECT_TRUE(absl::IsOutOfRange(query_instant(last_time - 1)));
+  EXPECT_TRUE(query_instant(last_time).ok());
+}
+
+TEST_F(SettingsTest, SingleBackupRunsEvictNoRecurringBackup) {
+  const Time backup_time = start_with_retention();
+  record_backup(backup_time, 1);
+  catch_up_with_nearly_full_disk();
+  for (std::uint64_t directory_id = 2; directory_id < 70; ++directory_id) {
+    record_backup(backup_time + 10 * kSecond, directory_id,
+                  /*is_first_run=*/true);
+  }
+  get_cluster().run_for(kSecond);
+  EXPECT_TRUE(query_instant(backup_time).ok());
 }
 
 TEST_F(SettingsTest, TheEndOfEachRecurringBackupStaysUntilItIsAbandoned) {

@@ -1,4 +1,4 @@
-"""A nearly full disk expires history that a backup directory with one run lacks.
+"""Critical free space expires history that a backup directory with one run lacks.
 
 With --control, no backup into a second directory follows that run.
 """
@@ -48,7 +48,7 @@ def check_history_start(directory):
     data_directory = Path(cluster.nodes[0]["data_dir"])
     disk = LoopDisk(directory / "disk.img", data_directory, 512 << 20)
     try:
-        disk.fill_disk(free_bytes=160 << 20)
+        disk.fill_disk(free_bytes=112 << 20)
         cluster.start_node(0)
         cluster.wait_for_commit(time.time_ns())
         wait_until(lambda: get_history_start(cluster) >= end_time)
