@@ -166,6 +166,7 @@ def test_accepts_valid_run(tmp_path):
         ("P4 write order", "duplicate.commit_point", format_time(9)),
         ("P4 no future", "commit.commit_point", format_time(21)),
         ("P5 capacities", "other_object.state.part_count", 2),
+        ("P5 capacities", "other_object.state.target_capacity", 0),
         ("P4 healthy lag", "commit.commit_point", format_time(18)),
         ("P5 part totals", "summary.parts.present", 3),
         ("P5 part totals", "summary.parts", create_summary(20, 10).response["parts"]),

@@ -59,11 +59,17 @@ def test_promise_holds(script, arguments):
     assert result.returncode == 0, "the setup failed"
 
 
+def list_commented_issues():
+    paths = [*REPOSITORY.glob("src/**/*_test.cc"), *REPOSITORY.glob("tests/test_*.py")]
+    pattern = re.compile(r"^(?://|#) Known issue: (.+)\.$", re.MULTILINE)
+    return {title for path in paths for title in pattern.findall(path.read_text())}
+
+
 def test_readme_lists_each_issue():
     readme = (REPOSITORY / "README.md").read_text()
     section = readme.split("\n## Known issues\n")[1].split("\n## ")[0]
     titles = re.findall(r"^- \*\*(.+?)\.\*\*", section, re.MULTILINE)
-    assert set(titles) == {case["issue"] for case in CASES}
+    assert set(titles) == {case["issue"] for case in CASES} | list_commented_issues()
 
 
 def test_index_lists_each_script():

@@ -14,6 +14,7 @@ DURATION = 16 * 3600
 TOLERANCE = 9
 # Each has a layout that needs a rule of its own.
 REGRESSION_SEEDS = [214, 247, 280, 410, 454, 529, 556, 771, 783, 907, 933, 1099]
+# Known issue: Sparse sensors bias the contents and the forecast.
 # The sampled routing of a percentage split with one reader leaves a wrong queue.
 OPEN_BUG_SEED = pytest.param(
     444, marks=pytest.mark.xfail(raises=AssertionError, strict=True)
@@ -55,6 +56,7 @@ def test_levels_give_the_work_in_progress_after_a_start_without_initial_parts():
     assert scores[convergence.WIP_ERROR] <= 5
 
 
+# Known issue: Sparse sensors bias the contents and the forecast.
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md, known issues")
 @pytest.mark.parametrize(
     "plant_name, sensor_set, situation",

@@ -7,3 +7,4 @@
 - **Test:** `AreaKpiTest.BodyThatIsRepairedInAnotherAreaIsOneJob`. It failed before the fix.
 - **Cost:** One traversal of each repair branch when a plant is loaded. Speed not measured.
 - **Rejected or left:** An upstream area that a loop passes again still counts each pass.
+- **Fixed since.** An upstream area counts a repaired body once; see [upstream_area_counts_repair_passes](upstream_area_counts_repair_passes.md).

@@ -11,3 +11,4 @@
   src/model/revision/equivalence_test.cc, which failed before the fix.
 - **Cost:** Model version 4. A small buffer behind an oven grants credits singly instead of in batches (not
   measured).
+- **Fixed since.** An oven reserves a buffer that a change enlarges from 0; see [zero_buffer_holds_part_before_reader](zero_buffer_holds_part_before_reader.md).

@@ -14,3 +14,5 @@ Scripts: `clock_jump_commits_future`, `fast_clock_commits_future`.
 - **A failed attempt.** At first the bound could fall. With two dead nodes and two late clocks, a wave then carried a time 49 minutes old, and a reading got
   `too_far_ahead` (1 of 20,000 seeds). The bound now only rises, and a wave says when its time is over 1 s behind.
 - **Rejected.** A bound by wall-clocks alone stops commits when a time server steps all of them back.
+- **Expected failure.** `ClockSourceTest.AJumpOnTheCoordinatorDoesNotShortenLateness`. Commit was 59 ms early with a `lateness` of 200 ms.
+  With 1 s, only a fast clock made it early, by 25 ms.

@@ -8,3 +8,4 @@
 - **Cost.** Named sources without watermarks now send reports too, merged into at most one message for each 60 ms and node. Not measured.
 - **Limit.** A source that sends no reading at or before its earlier watermark has broken no promise, and its requests equal those of a source that
   allows for more disorder. It keeps its hold up to a lag of 2 s + `max_hold`.
+- **Expected failure.** `identity/clock_step_without_reading_keeps_hold.py`. It passes on 37eeff9.

@@ -10,3 +10,4 @@ Scripts: `corrupt_reader_exhausts_memory`, `body_id_batch_stalls_commit`, `corru
 - **Cost.** A gate ignores parts beyond ten times the model plus 250 a second, with bursts of 1,000 (256 IDs). A sample of 100,000 jobs settles within 20 s, not at once. Two record kinds and the discrepancy `excess_readings` belong to model version 4. Speed was not measured.
 - **Failed attempt.** The model's bounds alone left 24 s of lag for the 150,000 IDs. A profile put 65% of the time in the repeated export.
 - **Not changed.** A jump below ten times the modeled jobs, such as 39,000 after a silent weekend, still counts as production. It is now paced.
+- **Fixed since.** The jump after a weekend is ignored; see [counter_jump_after_weekend_adds_jobs](counter_jump_after_weekend_adds_jobs.md).

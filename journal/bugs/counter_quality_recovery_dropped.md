@@ -19,3 +19,5 @@ Earlier releases never resent a count. Their history differs only if a client ga
 
 **Open.** Readers and completion bits stay released until their next value. Repeating their value may invent an event, and a
 string has no room for an original time.
+
+**Fixed since.** The gates of readers and completion bits close again too; see [quality_recovery_leaves_reader_released](quality_recovery_leaves_reader_released.md).

@@ -10,3 +10,4 @@
 - **Cost:** No change of state. Speed not measured.
 - **Rejected or left:** A paused member with `round_robin` or `percentage` routing and a free successor, or
   one that is stopped and empty, still hides its cycle until it runs.
+- **Fixed since.** A paused split no longer hides its cycle; see [round_robin_deadlock_hidden_off_shift](round_robin_deadlock_hidden_off_shift.md).

@@ -14,3 +14,4 @@ Scripts: `departed-adopted-body`, `departed-body-of-removed-source`, `departed-b
 - **Cost:** an ID without a record loads each retained revision, and may take two plant queries for each. Not measured.
 - **Not done:** a body that left without a record has its trace and `last_seen`, but no `departure`. No state has its fate, and
   deriving one would change answers about stored history.
+- **Checked since.** The `openapi.json` of 37eeff9 promises a `departure` only for an ID that a reader can supply.

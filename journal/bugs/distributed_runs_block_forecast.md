@@ -17,3 +17,5 @@ are.
 `NodePoolTest.WaitingPlannerSharesANodeWhoseExtraRunIsLong`.
 
 **Cost.** In that case, reservations and checkpoints together may exceed the what-if budget by up to a quarter.
+
+**Expected failure.** `model/third_planner_waits_for_memory.py`.

@@ -7,3 +7,4 @@
 - **Test.** `HoldFaultTest.AHoldThatIsLostDuringAnEditIsLogged`.
 - **Cost.** Grants are not used until then; not measured.
 - **Limit.** The coordinator must not fail in that interval.
+- **Expected failure.** `HoldFaultTest.AHoldThatIsLostDuringAnEditIsLoggedAfterAFailover`. One of 20 timings showed it.

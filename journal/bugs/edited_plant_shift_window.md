@@ -13,3 +13,4 @@ Scripts: `edited_plant_shift_window`, `shift_window_ignores_live_calendar` and `
   in tests/test_what_if_resolution.py.
 - **Cost:** one query of all LPs for a request with `shift` or `window`, or in a plant with several time zones; not measured.
   Other requests skip it, so the length of their default extension ignores live changes of calendars.
+- **Fixed since.** The default extension follows live calendars; see [forecast_route_ignores_pending_edit](forecast_route_ignores_pending_edit.md).

@@ -13,3 +13,5 @@ We did not try to migrate a run at the switch. `GET /v1/forecast` still describe
 **Test.** `test_forecast_does_not_answer_for_the_time_after_a_pending_edit`.
 
 **Cost.** After each edit, those reads are unavailable for the commit lag and one forecast run, plus any deferral.
+
+**Fixed since.** `GET /v1/forecast` gets that 503 too; see [forecast_route_ignores_pending_edit](forecast_route_ignores_pending_edit.md).

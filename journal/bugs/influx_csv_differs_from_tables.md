@@ -11,3 +11,6 @@ Found by the model-run tests of the connectors. 37eeff9 has these bugs.
 | After that fix, an OPC UA source's good 0 became `null` beside an OPC DA source | The convention was first inferred for a whole measurement | Other tags have their own, so that 0 is an error | `InfluxQualityConventionAppliesToNoOtherSeries` |
 
 **Cost**, not measured: a fourth pass over the file, and a map entry for each point with an OEE figure.
+
+**Expected failure.** `connectors/influx_quality_of_other_series_refused.py`. The manual of 37eeff9 lets any row of the file show
+the convention, although that release refused such exports too.

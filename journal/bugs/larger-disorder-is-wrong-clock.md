@@ -7,3 +7,4 @@
 - **Test.** `SourceTableTest.LargerDisorderIsNoClockStep` and `EvenlyDelayedDuplicatesAreNoClockStep`.
 - **Cost.** Up to 1 KiB for each holder on the coordinator. The rule hid real steps; see [aligned_clock_step_keeps_hold](aligned_clock_step_keeps_hold.md).
 - **Limit.** Copies that are evenly delayed by over 2 s and over 128 requests still end the hold.
+- **Expected failure.** `SourceTableTest.DuplicatesOfForgottenWatermarksAreNoClockStep`.

@@ -11,3 +11,4 @@ Found by the model-run tests of stress, of the plant and of the known bugs.
 - **Cost.** Each edit, and each change of a rate or capacity, queries all nodes and the whole plant (not measured). Conflicting concurrent changes may get 503. A large buffer fills at about 4,000 parts a second at first, and takes about 3 minutes for 200,000.
 - **Failed attempt.** With a constant pause, a plant with a reader fell 8 s behind, because each part searches a longer directory. The pause now grows with the series.
 - **Still unchecked.** An uncommitted change whose node has since stopped, and a change accepted while an edit is between its check and its switch.
+- **Fixed since.** Both kinds of change are checked; see [rate_check_misses_pending_changes](rate_check_misses_pending_changes.md).

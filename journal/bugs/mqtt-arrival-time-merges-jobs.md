@@ -8,3 +8,4 @@
 - **Test:** `MessageQueueTest.SpreadsOnlyAnUncommittedBacklogWithEqualMessages`.
 - **Cost:** those times are estimates, and may precede the real publication; MQTT carries no time of receipt.
 - **Limit:** only the first 10,000 messages are spread, and none after a pause of the bridge or its link without a reconnect.
+- **Fixed since.** The backlog of a paused bridge is spread too; see [mqtt_pause_merges_completions](mqtt_pause_merges_completions.md).

@@ -10,3 +10,4 @@
 - **Test:** `test_backlog_is_resolved_in_the_revision_of_its_time`.
 - **Cost:** one `GET /v1/status` for each edit. While no node answers, messages are not decoded until 64 MiB wait, so a request for
   a Sparkplug birth waits too.
+- **Checked since.** A bridge that was killed before the removal of a sensor, and restarted within `max_hold`, stored its backlog (one run).

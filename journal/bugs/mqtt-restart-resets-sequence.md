@@ -12,3 +12,4 @@
 - **Tests:** `test_sequence_and_will_continue_after_a_kill`, `test_broker_crash_repeats_no_acknowledged_message`, `MessageReaderTest`.
 - **Cost:** every bridge appends to the file for each batch, and syncs only if the batch has an arrival time, a sequence above 0 or
   a QoS 1 will or Sparkplug message. The file has a new format; the old one is read.
+- **Expected failure.** `MessageReaderTest.NewMessageWithTheIdOfAFormerlyQueuedOneIsNew`.

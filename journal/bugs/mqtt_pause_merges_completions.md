@@ -8,3 +8,4 @@
 - **Test.** `test_each_completion_during_a_pause_counts`.
 - **Cost**, not measured: one request for the commit point after each pause.
 - **Left.** If the hold has expired, or with `--no-hold`, those times may be committed, and nothing is spread.
+- **Expected failure.** `connectors/pause_without_hold_merges_completions.py`.

@@ -7,3 +7,4 @@
 - **Test.** `LoopKpisTest.AreasCountABodyOnceInNestedRepairLoops`.
 - **Cost.** The three bits come from `unit_count`: a body can have 2,097,151 components, also in stored history. Speed not measured.
 - **Left.** Loops beyond the seventh level share one depth.
+- **Expected failure.** `model/eighth_nested_loop_repeats_jobs.py`: 131 jobs for 100 bodies.

@@ -9,3 +9,4 @@
 - **Cost.** Real OPC DA codes beside such figures need `--quality-codes`, unless another row of the file has 192.
 - **Left.** A lone `quality=64` is the same input for both meanings, and stays uncertain quality. So does one in an InfluxDB export,
   whose figures are in other tables.
+- **Fixed since.** An InfluxDB export has the same rule; see [influx_csv_differs_from_tables](influx_csv_differs_from_tables.md).

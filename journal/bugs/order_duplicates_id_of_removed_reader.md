@@ -10,3 +10,4 @@ Also resent_order_duplicates_body_after_eviction.
 - **Cost.** Two more events for each ordered body, and up to 256 departure records in each object. Not measured.
 - **Left.** A shipped ID that both the source and its home object have evicted is built again. The upgrade does not register a body that is in transit in a transfer.
   A forecast records no entries, so there only the last 5,000 orders guard the bodies that it has started itself.
+- **Fixed since.** The upgrade registers the bodies in transit; see [ordered_body_in_transit_at_upgrade](ordered_body_in_transit_at_upgrade.md).

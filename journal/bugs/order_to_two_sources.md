@@ -12,3 +12,4 @@ Also read_order_stays_planned and orders_before_first_reader_lose_attributes.
   `RevisionTest.TheFirstReaderGivesBodiesTheAttributesOfEarlierOrders`.
 - **Cost:** a message for each new or changed order, one more for each other source of its home object, and a delay of 1 ns; not measured.
 - **Open:** without readers, nothing knows an ID that a removed reader supplied, or one older than a source's last 5,000.
+- **Fixed since.** A plant without readers records its IDs, and a source remembers 105,000 orders; see [order_duplicates_id_of_removed_reader](order_duplicates_id_of_removed_reader.md) and [resent_plan_rebuilds_old_orders](resent_plan_rebuilds_old_orders.md).

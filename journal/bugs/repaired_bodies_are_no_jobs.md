@@ -9,3 +9,4 @@
 - **Cost:** One more traversal for each exit to a repair when a plant is loaded. Speed not measured.
 - **Rejected or left:** If a repair returns only some bodies, all or none count. Subtracting the returns from
   the exits would make a cumulative total fall.
+- **Expected failure.** `model/partial_repair_omits_jobs.py`: 74 jobs for 100 bodies.

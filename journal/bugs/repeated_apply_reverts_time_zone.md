@@ -10,3 +10,4 @@
   failed before the fix.
 - **Cost:** An edit whose offsets the running plant lacks for that zone parses the file of every revision (not
   measured).
+- **Fixed since.** `cluster init` and `simulate` compare the field with tzdata; see [stale_utc_offsets_override_time_zone](stale_utc_offsets_override_time_zone.md).

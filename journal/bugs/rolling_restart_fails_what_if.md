@@ -12,3 +12,5 @@
 
 **Cost.** A run that does crash its nodes may do so once more for each node. A valid run that meets 32 repeated losses
 still fails.
+
+**Expected failure.** `ScenarioFaultTest.RunThatKeepsLosingANodeFailsItsScenario`, whose run is valid.

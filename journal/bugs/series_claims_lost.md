@@ -14,3 +14,5 @@ and an optional file in backups. Claims that an earlier release made with `ignor
 
 **Not fixed:** unknown_tag_merges_series. `robot=R1` followed by `robot=R2` has the same form as `shift=early` followed by `shift=late`,
 which is documented to be one series. Alternation does not tell them apart either, because a tag such as `variant` alternates.
+
+**Fixed since.** `robot` names a device, but other keys still merge; see [mqtt_array_ids_merge](mqtt_array_ids_merge.md) and [unknown_tag_merges_series](unknown_tag_merges_series.md).

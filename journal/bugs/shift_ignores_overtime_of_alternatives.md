@@ -7,3 +7,4 @@
   end of the shared shift.
 - **Test:** `test_shift_follows_edits_live_changes_and_own_changes`.
 - **Cost:** one pass over the objects for each alternative. Speed not measured.
+- **Fixed since.** A change's `at` may be in the overtime; see [overtime_sweep_moves_change_a_day](overtime_sweep_moves_change_a_day.md).

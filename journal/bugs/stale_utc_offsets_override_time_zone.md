@@ -12,3 +12,4 @@ Also omitted_share_closes_route.
 - **Tests.** `NewFileTest`.
 - **Cost.** One tzdata lookup for each calendar; not measured.
 - **Left.** Two zones that have differed only since 2023 are not told apart, nor is a zone with one nonzero offset from a new zone that has used it.
+- **Expected failure.** `model/single_utc_offset_overrides_time_zone.py`.

@@ -6,3 +6,4 @@
 - **Fix:** The transfer reports without delay how many credits exceed its capacity. The sender withholds those, and a revocation takes only them. Added slots still take `travel_time`, as do those of a transfer with a new predecessor.
 - **Test:** `EquivalenceTest.ASmallerTransferAdmitsExactlyWhatFits`, which failed before the fix.
 - **Cost:** Model version 4. One more field to compare in each hand-off (not measured).
+- **Fixed since.** A new predecessor gets the free slots at once; see [new_predecessor_stops_transfer](new_predecessor_stops_transfer.md).

@@ -8,3 +8,4 @@
 - **Test.** `LoopKpisTest.UpstreamAreasCountARepairedBodyOnce`.
 - **Cost.** One bit test at each area border. Not measured. Earlier history has no such records and keeps its KPIs.
 - **Left.** A loop through a split counts each pass.
+- **Expected failure.** `model/split_loop_repeats_jobs.py`: 143 jobs for 100 bodies.

@@ -11,3 +11,4 @@ Scripts: `verdict_rates_use_modeled_jobs` and `marked_parts_counted_twice`.
   `PartsThatTheModelMarksAreLeftOutOfTheVerdictRates`.
 - **Cost.** 96 bytes for each inspection. After an upgrade, it collects its 200 inspections again.
 - **Limit.** A sensor that reports only changes or failures still has the model's departures as its base.
+- **Fixed since.** Such a sensor gives a rate only beside a gate; see [change_only_verdicts_use_modeled_jobs](change_only_verdicts_use_modeled_jobs.md).

@@ -15,3 +15,4 @@ Scripts: `watched_started_order_never_leaves` and `watched_own_order_is_unknown`
   Speed is not measured.
 - **Limits:** an order that an earlier model version started has no serial number, and keeps the probability 0.
   Reads of a body by its order's ID find it only from its first reader on.
+- **Fixed since.** A read finds the body before its first reader; see [started_order_body_not_found](started_order_body_not_found.md).

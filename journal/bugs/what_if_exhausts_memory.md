@@ -14,3 +14,5 @@ many requests whose buffers never fill.
 **Test.** `test_run_that_outgrows_the_memory_budget_fails`.
 
 **Cost.** Such a what-if, or forecast, fails even if the machine has the memory. Speed: not measured.
+
+**Expected failure.** `model/growing_what_if_fails.py`. 37eeff9 promised that only deleted history fails an accepted what-if.

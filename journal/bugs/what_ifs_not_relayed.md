@@ -7,3 +7,4 @@
 - **Test.** `ScenarioRelayTest.NodeWithoutALinkToTheSchedulerAnswers`.
 - **Cost.** While a node calls the scheduler, one ping in two failure timeouts.
 - **Open.** The ping is small and uses the live lane. A scheduler's node that loses only large packets is neither bypassed nor evicted.
+- **Fixed since.** A node that loses large packets is evicted; see [scheduler_with_mtu_fault_blocks_what_ifs](scheduler_with_mtu_fault_blocks_what_ifs.md).

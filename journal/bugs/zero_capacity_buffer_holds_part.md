@@ -11,3 +11,4 @@
 - **Rejected or left:** It can still hold one part after a live change of its capacity to 0, if the requested
   part went elsewhere meanwhile, and in the live twin directly before a reader, which grants no credit ahead
   of its sighting.
+- **Fixed since.** The cases before a reader and after a live change have their own fixes; see [zero_buffer_holds_part_before_reader](zero_buffer_holds_part_before_reader.md) and [zero_capacity_change_blocks_merge](zero_capacity_change_blocks_merge.md).

@@ -10,3 +10,4 @@
 - **Cost:** A new message in model version 4. Both objects use the general event handler, and their states have
   `structure`. Speed not measured.
 - **Rejected or left:** Behind an oven that may reserve its exit, the link stays as it is.
+- **Expected failure.** `model/zero_capacity_behind_oven_blocks_merge.py`: 14 jobs instead of 486.

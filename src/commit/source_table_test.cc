@@ -1,5 +1,6 @@
 #include "commit/source_table.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -186,6 +187,15 @@ TEST_F(SourceTableTest, LargerDisorderIsNoClockStep) {
   run_until(10 * kSecond, [](Time now) { return now; });
   run_until(15 * kSecond, [](Time now) { return now - 1550 * kMillisecond; });
   EXPECT_EQ(get_state(), "current");
+}
+
+// Known issue: Delayed copies of its requests can end a source's hold.
+TEST_F(SourceTableTest, DuplicatesOfForgottenWatermarksAreNoClockStep) {
+  run_until(40 * kSecond, [](Time now) { return now; });
+  ASSERT_EQ(get_state(), "current");
+  run_until(42 * kSecond, [](Time now) { return now - 30 * kSecond; });
+  const std::string state(get_state());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, "wrong_clock"), "wrong_clock");
 }
 
 TEST_F(SourceTableTest, EvenlyDelayedDuplicatesAreNoClockStep) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <random>
@@ -134,6 +135,22 @@ TEST_F(MessageReaderTest, RecognizesWhatACrashedBrokerHadQueued) {
   EXPECT_THAT(deliver_message(queued), ElementsAre("done@10000=1"));
   // The broker gives the IDs since its last save to new messages.
   EXPECT_THAT(deliver_message(live), ElementsAre("done@11000=1"));
+}
+
+// Known issue: Equal MQTT messages without a time can count as one.
+TEST_F(MessageReaderTest, NewMessageWithTheIdOfAFormerlyQueuedOneIsNew) {
+  publish_message("twinwarp/mqtt/marker", "1");
+  ReceivedMessage message = create_message("p/done", "1");
+  message.was_queued = true;
+  const Lines first = deliver_message(message);
+  ASSERT_THAT(first, ElementsAre("done@10000=1"));
+  now += kSecond;
+  // The broker crashes without having saved it, and so reuses its packet ID.
+  reconnect_bridge();
+  --last_packet_id;
+
+  const Lines second = publish_message("p/done", "1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(second, first), "second");
 }
 
 TEST_F(MessageReaderTest, RenumberedMessagesAreNew) {

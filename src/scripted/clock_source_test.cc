@@ -1,5 +1,7 @@
 // Tests of a machine whose monotonic clock is wrong, like its wall-clock.
 
+#include <gtest/gtest-spi.h>
+
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -48,6 +50,22 @@ TEST_F(ClockSourceTest, AFastClockOnTheCoordinatorCommitsNoFutureTime) {
   options.settings.set_lateness(0);
   start_cluster(options);
   expect_current_commit_point(300 * kMicrosecond);
+}
+
+// Known issue: A wrong clock on the coordinator shortens `lateness`.
+TEST_F(ClockSourceTest, AJumpOnTheCoordinatorDoesNotShortenLateness) {
+  ClusterOptions options;
+  options.settings.set_lateness(200 * kMillisecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  cluster.run_for(2 * kSecond);
+  const auto is_early = [&] {
+    return cluster.get_service(0).get_statistics().commit_point >
+           cluster.get_time() - options.settings.lateness();
+  };
+  ASSERT_FALSE(cluster.run_until(2 * kSecond, is_early));
+  advance_clocks(0, 10 * kMinute);
+  const bool was_early = cluster.run_until(2 * kSecond, is_early);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_early), "was_early");
 }
 
 TEST_F(ClockSourceTest, AFollowerReportsNoTimeByALongJump) {

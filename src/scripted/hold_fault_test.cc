@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "commit/source_table.h"
 #include "ingest/gate_sources.h"
 #include "scripted/source_fixture.h"
@@ -16,6 +18,23 @@ class HoldFaultTest : public SourceFixture {
                                         .watermark = get_cluster().get_time(),
                                         .readings = {{time, kGateSensor}}});
     ASSERT_EQ(result.value().admissions.at(0), Admission::kAccepted);
+  }
+  // Delays an edit that starts `lead` before the gate's source loses its hold.
+  void start_edit_before_expiry(Duration lead, int round_count,
+                                Callback<pb::VersionSwitch> done) {
+    ScriptedCluster& cluster = start_cluster({.node_count = 12});
+    send_gate_reading(cluster.get_time() + 14 * kSecond);
+    cluster.run_for(kCurrentSourceLag + get_default_settings().max_hold() -
+                    lead);
+    cluster.get_service(0).apply_revision(create_revision(0, "edit"),
+                                          std::move(done));
+    // Node 1 is no child of the root, so this delays the switch but no wave.
+    for (int round = 0; round < round_count; ++round) {
+      cluster.get_network().cut_lane(1, 0, Lane::kLive);
+      cluster.run_for(80 * kMillisecond);
+      cluster.get_network().heal_links();
+      cluster.run_for(kMillisecond);
+    }
   }
   void expect_one_outage(Duration lead) {
     ASSERT_TRUE(wait_for_commit(2, lead));
@@ -335,24 +354,28 @@ TEST_F(HoldFaultTest, AHoldThatIsLostDuringAnEditIsLogged) {
   for (Duration lead = 100 * kMillisecond; lead <= 500 * kMillisecond;
        lead += 100 * kMillisecond) {
     SCOPED_TRACE(lead);
-    ScriptedCluster& cluster = start_cluster({.node_count = 12});
-    send_gate_reading(cluster.get_time() + 14 * kSecond);
-    cluster.run_for(kCurrentSourceLag + get_default_settings().max_hold() -
-                    lead);
-    cluster.get_service(0).apply_revision(
-        create_revision(0, "edit"),
-        [](const absl::StatusOr<pb::VersionSwitch>& chosen) {
+    start_edit_before_expiry(
+        lead, 8, [](const absl::StatusOr<pb::VersionSwitch>& chosen) {
           EXPECT_TRUE(chosen.ok());
         });
-    // Node 1 is no child of the root, so this delays the switch but no wave.
-    for (int round = 0; round < 8; ++round) {
-      cluster.get_network().cut_lane(1, 0, Lane::kLive);
-      cluster.run_for(80 * kMillisecond);
-      cluster.get_network().heal_links();
-      cluster.run_for(kMillisecond);
-    }
     expect_one_outage(3 * kSecond);
   }
+}
+
+// Known issue: A failover during an edit can hide a lost hold.
+TEST_F(HoldFaultTest, AHoldThatIsLostDuringAnEditIsLoggedAfterAFailover) {
+  bool is_logged = true;
+  for (const Duration lead_milliseconds : {300, 250, 350, 200, 400}) {
+    for (int round_count = 5; is_logged && round_count <= 7; ++round_count) {
+      start_edit_before_expiry(lead_milliseconds * kMillisecond, round_count,
+                               [](const absl::StatusOr<pb::VersionSwitch>&) {});
+      get_cluster().stop_nodes({0});
+      ASSERT_TRUE(wait_for_commit(2, 20 * kSecond));
+      is_logged =
+          std::ranges::any_of(list_readings(2, kGateSensor), is_outage_reading);
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_logged), "is_logged");
 }
 
 TEST_F(HoldFaultTest, APausedPrimaryAdmitsAReadingThatPrecededTheWaves) {

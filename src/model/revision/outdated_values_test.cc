@@ -1,5 +1,6 @@
 // Values from before an edit that must not outlast it.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "model/revision/edited_plant.h"
@@ -37,6 +38,35 @@ TEST(OutdatedValuesTest, FileThatStartedTheClusterRestoresNoOffsets) {
   EditedPlant line(file.dump());
   EXPECT_EQ(line.apply_file().difference.count, 0);
   EXPECT_EQ(line.plant->calendars[0].utc_offsets.back().offset, 9 * kHour);
+}
+
+// Known issue: A change or a silent sensor can distort an estimate.
+TEST(OutdatedValuesTest, RobotThatIsAddedDuringAStopCountsNoRepair) {
+  const auto estimate_repair_time = [](bool is_added_during_stop) {
+    EditedPlant line(format_plant_file(
+        R"({"name":"in","type":"source","next":"weld"},
+           {"name":"weld","type":"station","cycle_time":"1m","next":"out"},
+           {"name":"out","type":"sink"})"));
+    line.file["objects"].push_back(
+        R"({"name":"arm","type":"robot","station":"weld"})"_json);
+    line.file["sensors"].push_back(
+        R"({"name":"fault","object":"arm","kind":"fault"})"_json);
+    if (!is_added_during_stop) line.apply_file();
+    line.apply_changes(R"([{"object":"weld","stop_for":"8h"}])");
+    line.apply_file();
+    line.apply_reading("fault", Value::from_number(0));
+    for (int count = 0; count < 10; ++count) {
+      line.run_for(kHour);
+      line.apply_reading("fault", Value::from_number(1));
+      line.run_for(count == 0 ? 7 * kHour : 5 * kMinute - kSecond);
+      line.apply_reading("fault", Value::from_number(0));
+    }
+    return line.get_state("arm")["estimates"]["mttr"]["estimated"]
+        .get<std::string>();
+  };
+  EXPECT_EQ(estimate_repair_time(false), "5m");
+  const std::string repair_time = estimate_repair_time(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repair_time, "5m"), "repair_time");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Causes outside an object that must not change its estimates.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "plant/tracking/test_line.h"
@@ -103,6 +104,31 @@ TEST(ConfoundersTest, PlannedStopOfAStationOrItsRobotIsNoRepairOfTheOther) {
           << failing << " " << stop_delay;
     }
   }
+}
+
+// Known issue: A change or a silent sensor can distort an estimate.
+// One part in 10 fails, and an inspection takes 80 s instead of 60.
+TEST(ConfoundersTest, SilentGateOfAnotherObjectGivesNoWrongReworkRate) {
+  const auto compute_error = [](bool is_silent) {
+    Json check = create_station("check", kMinute);
+    check.update(
+        {{"type", "inspection"}, {"rework", "repair"}, {"next", "pack"}});
+    TestPlant live(format_series(
+        {create_station("cut", kMinute), check,
+         create_station("repair", kSecond), create_station("pack", kMinute)},
+        {create_sensor("check", "verdict"), create_sensor("cut", "counter")}));
+    for (int job = 0; job < 1000; ++job) {
+      const Duration time = kSecond * 80 * (job + 1);
+      if (!is_silent) live.add_reading(time, "cut.counter", job);
+      if (job % 10 == 0) live.add_reading(time, "check.verdict", "rework");
+    }
+    const Json rate =
+        find_estimate(live.run_until(80000 * kSecond), "check", "rework_rate");
+    return rate.is_null() ? 0 : std::abs(rate.get<double>() - 0.1);
+  };
+  EXPECT_LT(compute_error(false), 0.005);
+  const double error = compute_error(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.005), "error");
 }
 
 }  // namespace

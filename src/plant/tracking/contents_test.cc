@@ -221,7 +221,7 @@ TEST(ContentsTest, FrozenCounterLeavesNoSurplusAfterAnEmptyStart) {
   check_frozen_counter(10);
 }
 
-// A known issue of README.md.
+// Known issue: Sparse sensors bias the contents and the forecast.
 TEST(ContentsTest, CounterThatFreezesSoonAfterTheStartLeavesNoSurplus) {
   EXPECT_NONFATAL_FAILURE(check_frozen_counter(1), "count_held");
 }

@@ -297,8 +297,8 @@ TEST(TrackingPropertyTest, GatesCapacitiesAndIdsStayConsistent) {
   EXPECT_LT(totals.written_off_count, totals.counter_count / 100);
 }
 
-// A known issue of README.md: parts that other gates push past the sink's
-// reader count as jobs.
+// Known issue: Sparse sensors bias the contents and the forecast.
+// Parts that other gates push past the sink's reader count as jobs.
 TEST(TrackingPropertyTest, FaultlessReaderOfTheSinkGivesTheTrueOutput) {
   int plant_count = 0;
   int wrong_count = 0;

@@ -166,13 +166,24 @@ def start_cluster(
             cluster.stop()
 
 
-def run_scenario(cluster: LocalCluster, request: Any, query: str = "") -> Any:
-    """Returns the finished scenario."""
+def submit_scenario(cluster: LocalCluster, request: Any) -> str:
+    """Returns the scenario's path."""
     response = cluster.send_until_decided("POST", "/v1/scenarios", request)
     assert response.status == 202, response.body
-    path = f"/v1/scenarios/{response.json['id']}{query}"
-    wait_until(lambda: cluster.get_json(path)["status"] not in ("queued", "running"))
-    scenario = cluster.get_json(path)
+    return f"/v1/scenarios/{response.json['id']}"
+
+
+def finish_scenario(cluster: LocalCluster, request: Any, query: str = "") -> Any:
+    """Returns the finished scenario, which may have failed."""
+    path = submit_scenario(cluster, request) + query
+    wait_until(
+        lambda: cluster.get_json(path)["status"] not in ("queued", "running"), 300
+    )
+    return cluster.get_json(path)
+
+
+def run_scenario(cluster: LocalCluster, request: Any, query: str = "") -> Any:
+    scenario = finish_scenario(cluster, request, query)
     assert scenario["status"] == "done", scenario
     return scenario
 

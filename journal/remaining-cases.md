@@ -1,0 +1,34 @@
+# Cases that the fixes leave
+
+Many files in [bugs/](bugs) name a case that their fix does not cover. A model compared each with the promises of 37eeff9.
+A case that it reproduced has an "Expected failure" in its file and an entry in the README. One that a later fix covers has
+"Fixed since". The rest are below. They were judged from the journal alone, without a run.
+
+## They break a promise, and have no test
+
+| Case | File |
+|---|---|
+| Equal MQTT messages without a time merge beyond a backlog of 10,000, or are lost or repeated in a renumbered redelivery | [mqtt-arrival-time-merges-jobs](bugs/mqtt-arrival-time-merges-jobs.md), [mqtt_renumbered_redelivery](bugs/mqtt_renumbered_redelivery.md) |
+| A resent completion bit may count twice after a failover | [quality_recovery_leaves_reader_released](bugs/quality_recovery_leaves_reader_released.md) |
+| Telegraf loses its hold if about 15 flushes in a row go to silent nodes | [telegraf_backoff_outlasts_hold](bugs/telegraf_backoff_outlasts_hold.md) |
+| `feed` misses a correction whose response is lost, and sends a removed sensor after a pause of about 1 s | [feed-miscounts-resends](bugs/feed-miscounts-resends.md), [feed-ignores-edits-and-restores](bugs/feed-ignores-edits-and-restores.md) |
+| A cancellation after a failover loses the dead node's last replications | [cancel_after_failover_drops_result](bugs/cancel_after_failover_drops_result.md) |
+| A repeated what-if that overtakes its first attempt can get 400 | [repeated_what_if_is_refused](bugs/repeated_what_if_is_refused.md) |
+| A watched order that started before the upgrade has the probability 0 until it is read | [watched_started_order_never_leaves](bugs/watched_started_order_never_leaves.md) |
+| Stored history with over 2,097,151 components in a body is misread; 37eeff9 allowed 16,777,215 | [nested_repair_loops_count_twice](bugs/nested_repair_loops_count_twice.md) |
+| Estimates ignore a live change of a neighbor's `mtbf` or `mttr` | [neighbor_change_estimated_as_cycle_time](bugs/neighbor_change_estimated_as_cycle_time.md) |
+| A stopped, empty object hides its deadlock | [deadlock_hidden_off_shift](bugs/deadlock_hidden_off_shift.md) |
+| A buffer of capacity 0 holds a part if the requested one went elsewhere | [zero_capacity_buffer_holds_part](bugs/zero_capacity_buffer_holds_part.md) |
+| The lag can grow with a very large plan at a high rate, or with unceasing changes of the settings | [order_table_deltas_stall_node](bugs/order_table_deltas_stall_node.md), [repeated_settings_stall_commit](bugs/repeated_settings_stall_commit.md) |
+
+The remaining cases of memory, line protocol, orders and sparse sensors belong to the README's entries on those topics,
+whose tests show only some of them.
+
+## They break none
+
+| Reason | Examples |
+|---|---|
+| A fault costs only time, or an explicit error | A relieved node slows a catch-up (`starved_node_is_not_relieved`). `plant apply` needs a node with a link to the coordinator (`cut_between_router_and_primary`). A read-only disk counts as absent (`full_disk_blocks_cold_start`). |
+| The outcome of a request without a response is unknown | `unfenced_requests`, `timed_out_declaration_is_chosen`, `command_failures`, `paused_request_advances_new_hold` |
+| It is beyond the fault model | A clone with its memory (`replaced_voter_splits_cluster`); a third wrong clock (`corrected_clock_jump_commits_future`) |
+| The input has its documented meaning | A lone `quality=64`, a counter's jump below the limit, a gate that stays released until its next reading, a compressed body without `Twinwarp-Source`, a Python thread that pauses and then writes old readings |
