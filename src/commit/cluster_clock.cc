@@ -108,13 +108,13 @@ void ClusterClock::record_sample(NodeIndex voter, Time wall_time,
                                  std::optional<Time> steady_time) {
   const bool is_steady =
       steady_time && std::abs(wall_time - *steady_time) <= kSteadyTolerance;
-  // A step back that the cluster does not follow must not stop its commits.
+  // A step that the cluster does not follow must neither stop its commits nor
+  // raise bound_, which never falls.
   // A steady_time far from get_time() may include a monotonic clock's jump.
   const bool is_wall_clock_step =
       steady_time && !is_steady &&
       std::abs(*steady_time - get_time()) <= kSteadyTolerance;
-  shown_times_[voter] =
-      is_wall_clock_step ? std::max(wall_time, *steady_time) : wall_time;
+  shown_times_[voter] = is_wall_clock_step ? *steady_time : wall_time;
   raise_bound();
   const Time now = clock_.get_monotonic_time();
   // A reply that waited while this node was paused would look like a step back,

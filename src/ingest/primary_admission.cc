@@ -433,12 +433,18 @@ absl::Status PrimaryAdmission::check_request(
     return absl::FailedPreconditionError(
         fmt::format("node {} {}", context_.get_index(), reason));
   };
+  // Whether a later reading is too far ahead depends on an unconfirmed time.
+  const Time max_decidable_time = clock_.is_confirmed()
+                                      ? kMaxTime
+                                      : clock_.get_time() -
+                                            clock_.get_unconfirmed_lead() +
+                                            context_.get_settings().max_ahead();
   for (const Reading& reading : readings) {
     const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
     if (get_primary(view_.configuration, lp) != context_.get_index()) {
       return refuse(fmt::format("is not the primary of LP {}", lp));
     }
-    if (!clock_.is_synchronized() && is_too_far_ahead(reading)) {
+    if (reading.time > max_decidable_time) {
       return refuse("does not know the cluster's time yet");
     }
   }

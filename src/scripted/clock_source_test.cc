@@ -78,6 +78,13 @@ TEST_F(ClockSourceTest, AFollowerReportsNoTimeByALongJump) {
   EXPECT_TRUE(service.get_cluster_time().ok());
 }
 
+TEST_F(ClockSourceTest, AJumpOnAPrimaryAdmitsNoReadingBeyondMaxAhead) {
+  const Time time = start_cluster().get_time() + 5 * kMinute;
+  advance_clocks(3, 10 * kMinute);
+  EXPECT_EQ(write_batch(1, {.readings = {{time, 3}}}).value().admissions.at(0),
+            Admission::kTooFarAhead);
+}
+
 TEST_F(ClockSourceTest, AFollowerDerivesNoFutureArrivalTimeFromAShortJump) {
   ScriptedCluster& cluster = start_cluster();
   const TwinService& service = cluster.get_service(3);
@@ -125,6 +132,17 @@ TEST_F(ClockSourceTest, AJumpOnARepairedNodeDoesNotConfirmTwoWrongClocks) {
 
   advance_clocks(0, 10 * kMinute);
   advance_clocks(2, 10 * kMinute);
+  expect_current_commit_point();
+}
+
+TEST_F(ClockSourceTest, AJumpAfterACorrectedStepCommitsNoFutureTime) {
+  ScriptedCluster& cluster = start_cluster();
+  for (const Duration error : {kHour, Duration{0}}) {
+    for (const NodeIndex node : cluster.list_nodes())
+      cluster.get_machine(node).clock_error = error;
+    cluster.run_for(5 * kSecond);
+  }
+  advance_clocks(0, 10 * kMinute);
   expect_current_commit_point();
 }
 

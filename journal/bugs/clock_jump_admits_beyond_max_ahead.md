@@ -1,0 +1,9 @@
+# A primary's clock jump admits readings beyond `max_ahead`
+
+- **Found by** the model-run test of the core, with random clock faults on real nodes.
+- **Symptom.** After a primary's monotonic clock jumped by 10 min, it accepted readings 5 min ahead until the next recent wave.
+- **Cause.** Admission asked only whether the clock had ever been synchronized, and so used an unconfirmed lead.
+- **Fix.** While its time is unconfirmed, a primary decides only the readings that are within `max_ahead` without that lead. The router repeats the others.
+- **Test.** `ClockSourceTest.AJumpOnAPrimaryAdmitsNoReadingBeyondMaxAhead`.
+- **Cost.** A few clock reads for each request; not measured.
+- **Remaining.** A lead of up to 1.5 s, or one from a fast clock, counts as confirmed until the next wave.
