@@ -52,8 +52,8 @@ class RenamedSensorTest : public testing::Test {
     return names;
   }
 
-  Names decode_value(const std::string& topic) {
-    return list_names(decoder->decode_message({topic, "1"}, take_times()));
+  Names decode_value(const std::string& topic, const std::string& value = "1") {
+    return list_names(decoder->decode_message({topic, value}, take_times()));
   }
 
   Names decode_will(const std::string& topic) {
@@ -94,6 +94,15 @@ TEST_F(RenamedSensorTest, FormerNameAppliesUntilTheSwitchAndBindsNoOther) {
   EXPECT_THAT(decode_value("p/weld/a"), ElementsAre("weld.a"));
   EXPECT_THAT(decode_will("p/weld/status"), ElementsAre("weld.a"));
   EXPECT_THAT(decode_value("p/weld/b"), ElementsAre("weld.b"));
+}
+
+TEST_F(RenamedSensorTest, UnitMayChangeOnlyWithTheName) {
+  decode_value("p/weld/a", "1 kA");
+  add_revision({{"weld.a", "weld.b"}}, now + kSecond);
+  EXPECT_THAT(decode_value("p/weld/a", "2 kA"), ElementsAre("weld.a"));
+  EXPECT_THAT(decode_value("p/weld/b", "900 A"), ElementsAre("weld.b"));
+  EXPECT_THAT(decode_value("p/weld/b", "1 kA"),
+              ElementsAre(testing::HasSubstr("units are not converted")));
 }
 
 TEST_F(RenamedSensorTest, SavedStateFollowsTheRenamesBeforeARestart) {

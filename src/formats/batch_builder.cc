@@ -41,7 +41,7 @@ bool BatchBuilder::add_sample(SensorIndex sensor,
   if (!sample.ok()) {
     value = sample.status();
   } else if (sample->is_good) {
-    value = convert_value(sensor, sample->value);
+    value = convert_value(sensor, *sample);
   }
   if (!value.ok()) {
     const std::string message(value.status().message());
@@ -64,7 +64,8 @@ void BatchBuilder::add_invalid(std::string message) {
 }
 
 absl::StatusOr<Value> BatchBuilder::convert_value(SensorIndex sensor,
-                                                  const RawValue& raw) {
+                                                  const Sample& sample) {
+  const RawValue& raw = sample.value;
   const std::optional<TextWithUnit> text = split_unit(get_plant(), sensor, raw);
   absl::StatusOr<Value> value = convert_raw_value(
       get_plant(), sensor, text ? text->number : raw, options_.numbers);
@@ -79,8 +80,9 @@ absl::StatusOr<Value> BatchBuilder::convert_value(SensorIndex sensor,
         "unformatted numbers",
         text->number, text->unit));
   }
-  const std::string& unit =
-      units_.try_emplace(sensor, text->unit).first->second;
+  const std::string name =
+      plant::get_sensor_name(get_plant(), sensor, sample.time);
+  const std::string& unit = units_.try_emplace(name, text->unit).first->second;
   if (unit == text->unit) return value;
   return absl::InvalidArgumentError(
       fmt::format("unit=\"{}\" differs from \"{}\" of an earlier value; units "

@@ -125,7 +125,7 @@ class BatchBuilder {
   ReadingBatch& get_batch() { return batch_; }
 
  private:
-  absl::StatusOr<Value> convert_value(SensorIndex sensor, const RawValue& raw);
+  absl::StatusOr<Value> convert_value(SensorIndex sensor, const Sample& sample);
   void assign_sequence(Reading& reading);
 
   SeriesResolver& resolver_;
@@ -134,7 +134,8 @@ class BatchBuilder {
   ContextMonitor context_monitor_;
   absl::flat_hash_map<SensorIndex, SensorHistory> histories_;
   // The unit of the first value of each sensor that had one.
-  absl::flat_hash_map<SensorIndex, std::string> units_;
+  // The key is the sensor's name, since a rename may come with another unit.
+  absl::flat_hash_map<std::string, std::string> units_;
   bool assigns_sequences_ = true;
   std::uint32_t index_ = 0;
   std::uint64_t message_number_ = 0;
