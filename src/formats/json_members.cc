@@ -33,6 +33,8 @@ bool has_declared_child(const FieldOptions& fields, const std::string& path) {
 
 // Whether a nested object is another sample, or a property of the series.
 bool is_other_subject(const std::string& name) {
+  // The last update is the one that produced the value.
+  if (name == "lastupdate" || name == "lastupdated") return false;
   return std::ranges::any_of(
       kOtherSubjectPrefixes,
       [&](std::string_view prefix) { return name.starts_with(prefix); });

@@ -319,6 +319,16 @@ TEST_F(MqttJsonTest, NestedObjectsDoNotReplaceTheTimeOrQualityOfAValue) {
   }
 }
 
+TEST_F(MqttJsonTest, LastUpdateDescribesTheValue) {
+  const auto decode_with_object = [this](const std::string& key) {
+    return decode_payload("p/a", R"({"value": 7.5, "time": 2, ")" + key +
+                                     R"(": {"quality": "Bad"}})");
+  };
+  EXPECT_THAT(decode_with_object("lastUpdate"), ElementsAre("a@2000=null"));
+  EXPECT_THAT(decode_with_object("last_updated"), ElementsAre("a@2000=null"));
+  EXPECT_THAT(decode_with_object("lastError"), ElementsAre("a@2000#1=7.5"));
+}
+
 TEST_F(MqttJsonTest, ValueThatADeviceBufferedBeforeItsWillIsRepeated) {
   decode_payload("p/weld/fault", R"({"ts": 1, "value": 1})");
   decoder.decode_will({"p/weld/state", "offline"}, kTimes);
