@@ -10,3 +10,4 @@
 - **Cost.** A restart just after a death can store a second `null`.
 - **Remaining.** The same restart still loses a death with `--no-hold`, or one whose timestamp is at or before the watermark,
   and a will with QoS 0 for sensors whose values have QoS 1.
+- **Expected failure.** `connectors/restart_without_hold_loses_death.py` and `connectors/restart_loses_undecided_will.py`.

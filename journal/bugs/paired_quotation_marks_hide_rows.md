@@ -18,3 +18,5 @@
   with the reason, so no row is hidden. See `TagMapCommentMayListNumbersButHidesNoRow`.
 - **Left.** Rows that are shorter than the merged one, or are exempt, are not recognized. In a table without timestamps,
   a comment line such as `guns left,middle,right` is an error. `feed` still sends a whole row from inside a cell that the rule refuses.
+- **Expected failure.** `connectors/stray_quotation_marks_hide_row.py`, which also has a closing mark in a footer of one cell, and
+  `connectors/valid_multiline_cell_refused.py`. 37eeff9 reads the valid files of the latter; the rule for the first column added one of them.

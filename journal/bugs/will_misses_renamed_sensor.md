@@ -13,3 +13,4 @@
 - **Cost.** A new field in the route and one in the state file. One more name table for each revision that the bridge reads, not measured.
 - **Left.** If one edit passes a name from one sensor to another, as in an exchange, the will follows the name, as the device's next value would.
   It is refused if that name is gone. If another connector feeds the renamed sensor, the former device's will still gives it bad quality once, as without a rename.
+- **Expected failure.** `connectors/will_misses_sensor_with_reused_name.py` and `connectors/former_will_overrides_other_connector.py`.
