@@ -9,8 +9,6 @@ A case that it reproduced has an "Expected failure" in its file and an entry in 
 | Case | File |
 |---|---|
 | Equal MQTT messages without a time merge beyond a backlog of 10,000, or are lost or repeated in a renumbered redelivery | [mqtt-arrival-time-merges-jobs](bugs/mqtt-arrival-time-merges-jobs.md), [mqtt_renumbered_redelivery](bugs/mqtt_renumbered_redelivery.md) |
-| Two stray quotation marks hide CSV rows that are shorter than the merged one, or exempt from the rule | [paired_quotation_marks_hide_rows](bugs/paired_quotation_marks_hide_rows.md) |
-| A restart of the bridge loses an undecided death without a hold or behind the watermark, or a will with QoS 0 | [bridge_restart_loses_death](bugs/bridge_restart_loses_death.md) |
 | A node that is cut off with its peers acknowledges a deleted source's watermark without a hold | [evicted_node_acknowledges_watermark](bugs/evicted_node_acknowledges_watermark.md) |
 | A resent completion bit may count twice after a failover | [quality_recovery_leaves_reader_released](bugs/quality_recovery_leaves_reader_released.md) |
 | Telegraf loses its hold if about 15 flushes in a row go to silent nodes | [telegraf_backoff_outlasts_hold](bugs/telegraf_backoff_outlasts_hold.md) |
