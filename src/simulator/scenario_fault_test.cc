@@ -200,6 +200,40 @@ TEST_F(ScenarioFaultTest, RunThatKeepsLosingANodeFailsItsScenario) {
                           "DONE");
 }
 
+TEST_F(ScenarioFaultTest, RunRestartsPromptlyAfterAnyWorkerLosesItsLease) {
+  pb::ScenarioRequest request = create_request();
+  request.set_horizon(20 * kSecond);
+  request.set_engine(pb::ScenarioRequest::TIME_WARP);
+  request.set_worker_count(cluster_.get_node_count());
+  for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
+    SCOPED_TRACE(fmt::format("node={}", node));
+    set_task_intervals(kSecond);
+    request.set_seed(node + 1);
+    const std::string id = submit_scenario(request);
+    environment_.run_for(kSecond);
+    Machine& machine = cluster_.get_machine(node);
+    const auto count_workers = [&] {
+      return machine.get_scenarios().get_statistics().active_worker_count;
+    };
+    ASSERT_EQ(count_workers(), 1);
+    // A renewal may arrive between a step and the next tick.
+    for (int count = 0; count < 3 && count_workers() > 0; ++count) {
+      machine.step_monotonic_clock(4 * kSecond);
+      environment_.run_until(2 * TwinNode::kTickInterval,
+                             [&] { return count_workers() == 0; });
+    }
+    ASSERT_EQ(count_workers(), 0);
+    set_task_intervals(0);
+    const Time expiry_time = environment_.get_time();
+
+    wait_for_record(id, [](const pb::ScenarioRecord& record) {
+      return record.execution().failed_attempt_count() > 0;
+    });
+    EXPECT_LT(environment_.get_time() - expiry_time, kSecond);
+    EXPECT_EQ(wait_until_done(id).execution().failed_attempt_count(), 1);
+  }
+}
+
 // Each round cancels scenarios at about the time at which they complete, while
 // the scheduler and another node fail.
 TEST_F(ScenarioFaultTest, ReportedFinalRecordsNeverChange) {

@@ -158,6 +158,7 @@ void RunHost::handle_message(NodeIndex sender, pb::RunMessage& message) {
     case pb::RunMessage::kStart:
       return start_run(run, std::move(*message.mutable_start()));
     case pb::RunMessage::kRenewsLease:
+      if (!run.is_started()) return report_expired_lease(run, sender);
       return renew_lease(run);
     case pb::RunMessage::kAborts:
       return abort_run(run.id);
@@ -499,8 +500,18 @@ void RunHost::deliver_driver_message(Run& run, NodeIndex sender,
   }
 }
 
+// The other workers would otherwise wait for this one until the stall timeout.
+void RunHost::report_expired_lease(const Run& run, NodeIndex parent) {
+  const NodeIndex node = context_.twin.get_node_index();
+  pb::RunMessage message;
+  message.set_run_id(run.id);
+  message.mutable_failure()->set_message(
+      fmt::format("the run's lease has expired on node {}", node));
+  message.mutable_failure()->set_suspected_node(node);
+  context_.twin.get_messenger().send_message(parent, message, Lane::kScenario);
+}
+
 void RunHost::renew_lease(Run& run) {
-  if (!run.is_started()) return;
   run.lease_end_time = context_.get_monotonic_time() + kLeaseDuration;
   pb::RunMessage message;
   message.set_renews_lease(true);

@@ -63,6 +63,7 @@ class RunHost {
                           const std::function<void(RunProgram)>& on_loaded);
   static void deliver_driver_message(Run& run, NodeIndex sender,
                                      std::string_view message);
+  void report_expired_lease(const Run& run, NodeIndex parent);
   void renew_lease(Run& run);
   void abort_run(std::uint64_t run_id);
   void complete_run(Run& run, std::string result);
