@@ -15,10 +15,12 @@ TOLERANCE = 9
 # Each has a layout that needs a rule of its own.
 REGRESSION_SEEDS = [214, 247, 280, 410, 454, 529, 556, 771, 783, 907, 933, 1099]
 # Known issue: Sparse sensors bias the contents and the forecast.
-# The sampled routing of a percentage split with one reader leaves a wrong queue.
-OPEN_BUG_SEED = pytest.param(
-    444, marks=pytest.mark.xfail(raises=AssertionError, strict=True)
+# Only pytest.fail is the expected failure. A failed `assert` is another bug.
+KNOWN_ISSUE = pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="README.md, known issues"
 )
+# The errors that README.md states for that issue, in percent.
+MAX_KNOWN_ERRORS = {convergence.OUTPUT_ERROR: 4, convergence.WIP_ERROR: 6}
 
 
 def has_counter_in_loop(truth, sensors):
@@ -30,21 +32,45 @@ def has_counter_in_loop(truth, sensors):
     )
 
 
-@pytest.mark.parametrize("seed", [*range(150), *REGRESSION_SEEDS, OPEN_BUG_SEED])
-def test_twin_ships_the_true_output_and_invents_no_body(seed, tmp_path):
+def compare_output(seed, directory):
+    """Returns the true jobs, the twin's error in them, and its late bodies."""
     plant = RandomPlantBuilder(seed).create_plant()
     sensors = plant["sensors"]
     truth = GroundTruth(plant, seed, DURATION, Deviations(1, 1, 0))
     (expected,) = truth.sample_run(DURATION)
     series = {x["name"]: list_readings(truth, x, Sampling.EDGES) for x in sensors}
 
-    (twin,) = accuracy.simulate_readings(plant, truth, series, tmp_path, 0, DURATION)
+    (twin,) = accuracy.simulate_readings(plant, truth, series, directory, 0, DURATION)
 
     output_error = twin["kpis"]["plant"]["job_count"] - expected.job_count
     surplus_count = max(len(twin["locations"]) - len(expected.locations), 0)
     # Such bodies are late, but must still be in the twin.
     late_count = surplus_count if has_counter_in_loop(truth, sensors) else 0
+    return expected.job_count, output_error, late_count
+
+
+@pytest.mark.parametrize("seed", [*range(150), *REGRESSION_SEEDS])
+def test_twin_ships_the_true_output_and_invents_no_body(seed, tmp_path):
+    _, output_error, late_count = compare_output(seed, tmp_path)
+
     assert -TOLERANCE - late_count <= output_error <= TOLERANCE
+
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(444, id="percentage_split_with_one_reader"),
+        pytest.param(1132, id="counter_in_repair_loop"),
+    ],
+)
+def test_sampled_routing_leaves_no_wrong_queue(seed, tmp_path):
+    job_count, output_error, _ = compare_output(seed, tmp_path)
+
+    error_percentage = 100 * abs(output_error) / job_count
+    assert error_percentage <= MAX_KNOWN_ERRORS[convergence.OUTPUT_ERROR]
+    if abs(output_error) > TOLERANCE:
+        pytest.fail(f"output_error={output_error} exceeds TOLERANCE={TOLERANCE}")
 
 
 def test_levels_give_the_work_in_progress_after_a_start_without_initial_parts():
@@ -56,19 +82,24 @@ def test_levels_give_the_work_in_progress_after_a_start_without_initial_parts():
     assert scores[convergence.WIP_ERROR] <= 5
 
 
-# Known issue: Sparse sensors bias the contents and the forecast.
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="README.md, known issues")
+@KNOWN_ISSUE
 @pytest.mark.parametrize(
-    "plant_name, sensor_set, situation",
+    "plant_name, sensor_set, situation, metric",
     [
-        ("counted-line", "line-counters+levels", "overtime"),
-        ("inspection", "line-counters", "none"),
+        ("counted-line", "line-counters+levels", "overtime", convergence.WIP_ERROR),
+        # No gate follows its final repair loop.
+        ("inspection", "line-counters", "none", convergence.OUTPUT_ERROR),
     ],
 )
-def test_sparse_sensors_meet_the_targets(plant_name, sensor_set, situation):
+def test_sparse_sensors_meet_the_targets(plant_name, sensor_set, situation, metric):
     case = convergence.Case(sensor_set, situation=situation)
     plant = accuracy.load_plant(plant_name)
+    targets = case.get_targets()
 
     results = convergence.score_cases(plant, [case], [61, 62], 24, process_count=1)
 
-    assert not accuracy.has_missed_target(results)
+    errors = {key: max(abs(scores[key]) for scores in results[case]) for key in targets}
+    limits = targets | {metric: MAX_KNOWN_ERRORS[metric]}
+    assert all(errors[key] <= limit for key, limit in limits.items()), errors
+    if errors[metric] > targets[metric]:
+        pytest.fail(f"{metric}: {errors[metric]} exceeds the target {targets[metric]}")

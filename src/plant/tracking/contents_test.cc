@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <optional>
 
 #include "plant/tracking/test_line.h"
 
@@ -224,6 +225,38 @@ TEST(ContentsTest, FrozenCounterLeavesNoSurplusAfterAnEmptyStart) {
 // Known issue: Sparse sensors bias the contents and the forecast.
 TEST(ContentsTest, CounterThatFreezesSoonAfterTheStartLeavesNoSurplus) {
   EXPECT_NONFATAL_FAILURE(check_frozen_counter(1), "count_held");
+}
+
+// Returns the parts in the store behind the parallel stations "a" and "b",
+// which never stop. "a" reports nothing in `frozen_hour`.
+int count_parts_behind_parallel_counters(std::optional<int> frozen_hour) {
+  Json split = create_buffer("split", 2);
+  split["next"] = {"a", "b"};
+  Json first_station = create_station("a", 100 * kSecond);
+  first_station["next"] = "store";
+  TestPlant twin(
+      format_series({split, first_station, create_station("b", 100 * kSecond),
+                     create_belt("store", 100, 5 * kMinute),
+                     create_station("seal", 50 * kSecond)},
+                    create_gates({}, {"a", "b", "seal"})));
+  for (int minute = 0; minute < 800; ++minute) {
+    const int job_count = minute / 2;
+    if (minute % 2 == 1 || minute / 60 != frozen_hour) {
+      twin.add_reading(minute * kMinute + 1,
+                       minute % 2 == 0 ? "a.counter" : "b.counter", job_count);
+    }
+    twin.add_reading(minute * kMinute + 1, "seal.counter", minute);
+  }
+  return twin.run_until(799 * kMinute + 30 * kSecond).count_held("store");
+}
+
+// Known issue: Sparse sensors bias the contents and the forecast.
+TEST(ContentsTest, FrozenCounterOfAParallelStationLeavesNoSurplus) {
+  const int expected_count = count_parts_behind_parallel_counters(std::nullopt);
+  EXPECT_NEAR(expected_count, 5, 1);
+  const int part_count = count_parts_behind_parallel_counters(10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(part_count, expected_count + 1),
+                          "part_count");
 }
 
 TEST(ContentsTest, PlantThatIsFasterThanItsModelGetsNoExtraParts) {
