@@ -16,7 +16,7 @@ inline constexpr auto kConfirmedStage = static_cast<plant::Stage>(3);
 struct UnlocatedRecord {
   static constexpr std::uint16_t kKind = 10;
 
-  plant::Slot slot;
+  plant::Slot slot{};
 };
 
 struct CompletionRecord {

@@ -78,5 +78,24 @@ TEST(LoopKpisTest, AreasCountABodyOnceInNestedRepairLoops) {
   }
 }
 
+TEST(LoopKpisTest, AreasCountABodyOnceAtTheMaximumLoopDepth) {
+  constexpr int kDepth = 63;
+  std::string objects =
+      R"({"name":"in","type":"source","interval":"1h","next":"s0","area":"a0"})";
+  for (int index = 0; index < 2 * kDepth; ++index) {
+    const std::string repair =
+        fmt::format(R"(,"rework":"s{}","rework_rate":{})",
+                    2 * kDepth - 1 - index, index < kDepth + 2 ? 0.2 : 0.01);
+    objects += fmt::format(
+        R"(,{{"name":"s{0}","type":"inspection","cycle_time":"1s","next":"s{1}",
+             "area":"a{0}"{2}}})",
+        index, index + 1, index >= kDepth ? repair : "");
+  }
+  objects += fmt::format(R"(,{{"name":"s{}","type":"sink"}})", 2 * kDepth);
+  TestPlant plant(format_plant_file(objects));
+  for (const Kpis& kpis : plant.measure_until(50 * kHour + 59 * kMinute).areas)
+    ASSERT_EQ(kpis.job_count, 50);
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <cstring>
+
 #include "kernel/threaded_engine.h"
 #include "plant/generator/generator.h"
 #include "plant/model/invariants.h"
@@ -156,6 +158,32 @@ TEST(EquivalenceTest, GeneratedPlantHasOneDigestOnAnyThreadCount) {
               compute_digest(expected.snapshot));
     EXPECT_EQ(result.event_count, expected.event_count);
   }
+}
+
+// Since model version 3, the 24 bits after a part's ID are its unit_count.
+TEST(ConservationTest, StoredBodyKeepsAndReachesTheMaximumUnitCount) {
+  constexpr std::uint32_t kStoredCount = 16'777'214;
+  const PlantModel model(unwrap_result(parse_plant(format_plant_file(R"(
+      {"name":"in","type":"source","interval":"1h","next":"rack"},
+      {"name":"rack","type":"buffer","capacity":1,"initial_parts":1,"next":"join"},
+      {"name":"bolts","type":"source","next":"join"},
+      {"name":"join","type":"assembly","cycle_time":"1m","components":["bolts"],
+       "next":"out"},
+      {"name":"out","type":"sink"})"))),
+                         1, Mode::kLive);
+  const PlantDefinition& plant = model.get_definition();
+  Snapshot snapshot = create_initial_snapshot(model, kTestStartTime);
+  std::string& bytes =
+      snapshot.objects[plant.find_object("rack").value()].bytes;
+  const std::size_t offset = StateView(bytes).get_core().get_slot_offset(0);
+  std::memcpy(&bytes[kStateHeaderSize + offset + sizeof(PartId)], &kStoredCount,
+              3);
+  EXPECT_EQ(count_parts(plant, snapshot).present, kStoredCount);
+
+  SequentialEngine engine(model, snapshot);
+  engine.run_until(kTestStartTime + 10 * kMinute);
+  EXPECT_EQ(count_parts(plant, engine.take_snapshot()).shipped,
+            kStoredCount + 1);
 }
 
 }  // namespace

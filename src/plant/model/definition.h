@@ -258,8 +258,8 @@ struct Section {
 // Most objects have one input and one output.
 using Links = absl::InlinedVector<Link, 1>;
 
-// The largest value of Part::loop_depth.
-inline constexpr int kMaxLoopDepth = 7;
+// The largest value of Slot::loop_depth.
+inline constexpr int kMaxLoopDepth = 63;
 
 // A hand-off reads only the first two cache lines, which end within
 // `parameters`. See journal/plant-handler-speed.md.

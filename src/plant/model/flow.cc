@@ -36,7 +36,8 @@ void receive_part(AnyStep auto& step, const Event& event,
   }
   Slot arrival = {.part = message.part,
                   .arrival_time = event.send_time,
-                  .previous_object = message.number};
+                  .previous_object = message.number,
+                  .loop_depth = message.loop_depth};
   if (step.get_core().has_tracking_flag(kHasAnnouncedParts)) [[unlikely]] {
     // Passing a copy keeps `arrival` in registers.
     Slot announced = arrival;
@@ -370,7 +371,7 @@ std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
   if (forms_batches(step)) count_batch_part(step, slot.part);
   if (link.crosses_areas) {
     slot.part = clear_area_flags(slot.part);
-    if (slot.part.loop_depth != 0) count_repeated_exit(step, output);
+    if (slot.loop_depth != 0) count_repeated_exit(step, output);
   }
   Message message = create_part_message(step, MessageKind::kPart, slot);
   message.link = link.peer_link;
@@ -493,10 +494,10 @@ void handle_link_message(AnyStep auto& step, const Event& event,
 }
 
 void admit_part(AnyStep auto& step, const Slot& arrival) {
-  Slot& slot =
-      step.append_slot() = {.part = arrival.part,
-                            .arrival_time = arrival.arrival_time,
-                            .previous_object = arrival.previous_object};
+  Slot& slot = step.append_slot() = {.part = arrival.part,
+                                     .arrival_time = arrival.arrival_time,
+                                     .previous_object = arrival.previous_object,
+                                     .loop_depth = arrival.loop_depth};
   if (slot.part.is_overdue) slot.part.is_overdue = false;
   ++step.get_core().admitted_count;
   begin_stay(step, slot);
@@ -509,6 +510,7 @@ void admit_part(AnyStep auto& step, const Slot& arrival) {
 Message create_part_message(const AnyStep auto& step, MessageKind kind,
                             const Slot& slot) {
   return {.kind = kind,
+          .loop_depth = slot.loop_depth,
           .number = slot.arrival_time == step.get_time() ? slot.previous_object
                                                          : step.get_index(),
           .part = slot.part};

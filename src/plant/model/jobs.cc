@@ -196,8 +196,8 @@ void count_inspection(Step& step, Slot& slot) {
   part.is_reworked = has_failed;
   // An inner loop does not end the repetition of an outer one.
   if (const std::uint8_t depth = step.get_object().loop_depth;
-      depth != 0 && (part.loop_depth == 0 || depth <= part.loop_depth))
-    part.loop_depth = has_failed ? depth : 0;
+      depth != 0 && (slot.loop_depth == 0 || depth <= slot.loop_depth))
+    slot.loop_depth = has_failed ? depth : 0;
   part.needs_rework = false;
 }
 

@@ -130,7 +130,9 @@ enum class MessageKind : std::uint8_t {
 
 struct Message {
   MessageKind kind = MessageKind::kTimer;
-  bool flag = false;
+  bool flag : 1 = false;
+  // The Slot::loop_depth of `part`.
+  std::uint8_t loop_depth : 7 = 0;
   std::uint16_t link = 0;
   std::uint32_t number = 0;
   Part part = {.carrier_pool = 0};

@@ -92,7 +92,7 @@ struct BatchRecord {
 struct ComponentRecord {
   static constexpr std::uint16_t kKind = 9;
 
-  Slot slot;
+  Slot slot{};
 };
 
 struct WatchRecord {

@@ -74,10 +74,7 @@ enum TrackingFlag : std::uint16_t {
 struct Part {
   PartId id;
   // 0 for the next part of a source, which has not entered the plant yet.
-  std::uint32_t unit_count : 21 = 0;
-  // The ObjectDefinition::loop_depth of the outermost repair loop that it
-  // repeats, or 0.
-  std::uint32_t loop_depth : 3 = 0;
+  std::uint32_t unit_count : 24 = 0;
   std::uint32_t needs_rework : 1 = 0;
   // Cleared by a failure at an inspection without `has_reinspection`.
   std::uint32_t is_inspected : 1 = 0;
@@ -95,7 +92,7 @@ struct Part {
   std::uint8_t variant = 0;
   std::uint8_t color = 0;
 };
-inline constexpr std::uint32_t kMaxUnitCount = (1U << 21) - 1;
+inline constexpr std::uint32_t kMaxUnitCount = (1U << 24) - 1;
 
 enum class Stage : std::uint8_t {
   // For its turn, its components, a carrier or a vehicle.
@@ -123,7 +120,11 @@ struct Slot {
   ObjectIndex previous_object = kNoObject;
   std::uint16_t vehicle = kNoIndex;
   Stage stage = Stage::kWaiting;
-  Verdict verdict = Verdict::kNone;
+  // GCC 12 rejects a default initializer here, so write `Slot slot{}`.
+  Verdict verdict : 2;
+  // The ObjectDefinition::loop_depth of the outermost repair loop that the part
+  // repeats, or 0.
+  std::uint8_t loop_depth : 6 = 0;
 };
 
 // All of its bytes are zero.

@@ -186,8 +186,9 @@ class BasicStep {
   // stores that have just built it.
   void send_message(ObjectIndex receiver, Duration delay,
                     const Message& message) {
-    new (&context_.emplace_event(receiver, delay)) Message{
-        message.kind, message.flag, message.link, message.number, message.part};
+    new (&context_.emplace_event(receiver, delay))
+        Message{message.kind, message.flag,   message.loop_depth,
+                message.link, message.number, message.part};
   }
   void send_over_link(const Link& link, Message message) {
     message.link = link.peer_link;

@@ -360,7 +360,8 @@ void handle_level_probe(Step& step, Message probe) {
       forward_level_probe(step, step.get_index(), probe);
   } else if (!has_settled_gate(step)) {
     // Settling its debt will change the content.
-  } else if (std::exchange(probe.flag, false)) {
+  } else if (probe.flag) {
+    probe.flag = false;
     forward_level_probe(step, probe.number, probe);
   } else {
     step.send_message(probe.number, 0, probe);

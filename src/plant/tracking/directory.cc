@@ -151,7 +151,7 @@ Identity read_identity(const Step& step, const Message& message) {
 std::optional<Slot> replace_identity(Step& step, const PartId& id,
                                      const Identity& identity) {
   const StateView state = step.get_view();
-  Slot former;
+  Slot former{};
   if (const auto position = find_position(state, id)) {
     former = state.get_slot(*position);
     assign_identity(step.modify_slot(*position), identity);
@@ -311,7 +311,7 @@ bool name_anonymous_part(Step& step, PartId id) {
         return !is_real_id(plant, other.identity.id);
       });
   if (record == nullptr) return false;
-  Slot slot;
+  Slot slot{};
   assign_identity(slot, record->identity);
   replace_id(step, slot, id, DepartureReason::kRenamed);
   return true;
