@@ -64,5 +64,37 @@ TEST(AdmissionTest, BufferChangedToCapacityZeroReservesNoSharedSlot) {
   }
 }
 
+TEST(AdmissionTest, BufferBehindAnOvenReservesNoSharedSlotAtCapacityZero) {
+  for (const int declared_capacity : {0, 1, 2}) {
+    TestPlant plant(format_plant_file(fmt::format(R"(
+        {{"name":"rare","type":"source","interval":"10m","next":"oven"}},
+        {{"name":"oven","type":"oven","capacity":2,"dwell_time":"1m","next":"cooling"}},
+        {{"name":"cooling","type":"buffer","capacity":{},"next":"merge"}},
+        {{"name":"main","type":"source","interval":"1m","next":"merge"}},
+        {{"name":"merge","type":"station","cycle_time":"1s","next":"out"}},
+        {{"name":"out","type":"sink"}})",
+                                                  declared_capacity)));
+    Duration time = 5 * kMinute;
+    const auto set_capacity = [&](int capacity) {
+      plant.add_changes(fmt::format(
+          R"({{"object":"cooling","set":{{"capacity":{}}}}})", capacity));
+      plant.run_until(time += kHour);
+    };
+    for (const int capacity : {0, 3, 4, 0, 1, 2, 0}) {
+      SCOPED_TRACE(fmt::format("{} to {}", declared_capacity, capacity));
+      // The oven's request is unanswered during both changes.
+      plant.add_changes(R"({"object":"cooling","stop_for":"150m"})");
+      plant.run_until(time += kHour);
+      set_capacity(1);
+      set_capacity(capacity);
+      EXPECT_NEAR(plant.measure_until(time += kHour).plant.job_count, 66, 1);
+      plant.add_changes(R"({"object":"merge","stop_for":"150m"})");
+      EXPECT_EQ(plant.run_until(time += 2 * kHour).count_held("oven"),
+                capacity >= 2 ? 0 : 2);
+      plant.run_until(time += kHour);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

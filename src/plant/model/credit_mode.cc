@@ -8,8 +8,9 @@ void update_input_credit_mode(Step& step) {
   Link link = step.get_object().inputs[0];
   const ObjectDefinition& sender = step.get_plant().objects[link.peer];
   // An oven that reserves its exit needs the credit before it has a part.
-  const bool may_reserve =
-      sender.reserves_exit || sender.has_default_reservation;
+  const bool may_reserve = sender.has_default_reservation
+                               ? step.get_capacity() > 0
+                               : sender.reserves_exit;
   const CreditMode mode =
       may_reserve ? CreditMode::kImmediate : CreditMode::kOnRequest;
   if (link.credit_mode == mode || may_reserve == (step.get_capacity() == 0))
@@ -27,6 +28,9 @@ void switch_output_credit_mode(Step& step, const Message& message) {
   Link link = step.get_object().outputs[message.link];
   link.credit_mode =
       message.flag ? CreditMode::kImmediate : CreditMode::kOnRequest;
+  // The receiver has discarded the request.
+  if (message.flag)
+    step.get_output(message.link).request = OutputState::Request::kNone;
   step.upsert_record<OutputRecord>(message.link).link = link;
   step.reload_object();
 }

@@ -29,7 +29,8 @@ void update_exit_reservation(Step& step) {
 
 void set_exit_capacity(Step& step, std::uint32_t capacity) {
   // An inserted spare leaves the reservation as the plant file has it.
-  if (step.get_view().find_record<OutputRecord>(0) != nullptr ||
+  if (step.get_object().outputs[0].peer !=
+          step.get_plant().objects[step.get_index()].outputs[0].peer ||
       (capacity == ExitCapacityRecord::kDeclaredCapacity &&
        has_declared_capacity(step))) {
     step.erase_all_records<ExitCapacityRecord>();
