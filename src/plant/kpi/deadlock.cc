@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_set.h"
 #include "plant/model/current_object.h"
 #include "plant/model/held_parts.h"
 #include "plant/model/routing.h"
@@ -51,17 +52,22 @@ bool may_select_output(const ObjectDefinition& object, const StateView& state,
          output == object.attribute_outputs[slot.part.color];
 }
 
+// Whether the receiver of `output` has yet to grant a credit that is due.
+bool awaits_credit(const ObjectDefinition& object, const StateView& state,
+                   std::size_t output) {
+  const OutputState& link = state.get_outputs()[output];
+  return !link.has_usable_credit() &&
+         (object.outputs[output].credit_mode != CreditMode::kOnRequest ||
+          link.request != OutputState::Request::kNone);
+}
+
 // An object with fixed routing has credits for the outputs that it cannot use.
 void add_blocked_waits(ObjectIndex index, const ObjectDefinition& object,
                        const StateView& state, std::vector<Wait>& waits) {
   std::vector<Wait> candidates;
   add_slot_waits(index, object, state.get_slot(0), candidates);
   for (std::size_t output = 0; output < object.outputs.size(); ++output) {
-    const OutputState& link = state.get_outputs()[output];
-    const bool is_unrequested =
-        object.outputs[output].credit_mode == CreditMode::kOnRequest &&
-        link.request == OutputState::Request::kNone;
-    if (!link.has_usable_credit() && !is_unrequested) continue;
+    if (awaits_credit(object, state, output)) continue;
     const std::size_t erased_count =
         std::erase_if(candidates, [&](const Wait& wait) {
           return wait.target == object.outputs[output].peer;
@@ -88,6 +94,24 @@ bool awaits_exit_slot(const ObjectDefinition& object, const StateView& state) {
   return false;
 }
 
+void add_empty_object_waits(ObjectIndex index, const ObjectDefinition& object,
+                            const StateView& state, std::vector<Wait>& waits) {
+  const bool has_pause = is_paused(state.get_core());
+  if (awaits_exit_slot(object, state)) {
+    for (std::size_t output = 0; output < object.outputs.size(); ++output) {
+      if (has_pause && !awaits_credit(object, state, output)) return;
+    }
+    for (const Link& link : object.outputs)
+      waits.push_back({index, link.peer, Reason::kSlot});
+    return;
+  }
+  for (const Link& link : object.inputs) {
+    if (link.credit_mode == CreditMode::kComponent) continue;
+    waits.push_back({index, link.peer,
+                     has_pause ? Reason::kPartAfterPause : Reason::kPart});
+  }
+}
+
 void add_object_waits(ObjectIndex index, const ObjectDefinition& object,
                       const StateView& state, std::vector<Wait>& waits) {
   const Core& core = state.get_core();
@@ -100,13 +124,11 @@ void add_object_waits(ObjectIndex index, const ObjectDefinition& object,
   Activity activity = core.activity;
   if (is_paused(core)) {
     // Its predecessors may wait only for the end of the pause.
-    if (core.part_count == 0 &&
-        (core.has_condition(kStopped) || !is_station(object.type)))
-      return;
     if (object.outputs.empty() ||
         (core.part_count > 0 && state.get_slot(0).verdict == Verdict::kScrap))
       return;
     if (!is_station(object.type) && !object.reserves_exit &&
+        core.part_count > 0 &&
         core.part_count < get_current_parameters(object, state).capacity)
       return;
     activity =
@@ -118,12 +140,7 @@ void add_object_waits(ObjectIndex index, const ObjectDefinition& object,
   if (activity != Activity::kStarved || stage != Stage::kWaiting) return;
   if (core.has_condition(kIsRemoved) && object.is_avoidable) return;
   if (core.part_count == 0) {
-    const bool is_admitting = !awaits_exit_slot(object, state);
-    for (const Link& link : is_admitting ? object.inputs : object.outputs) {
-      if (is_admitting && link.credit_mode == CreditMode::kComponent) continue;
-      waits.push_back(
-          {index, link.peer, is_admitting ? Reason::kPart : Reason::kSlot});
-    }
+    add_empty_object_waits(index, object, state, waits);
   } else if (state.copy_record<LoanRecord>().count > 0) {
     waits.push_back({index, object.pool, Reason::kLoan});
   } else {
@@ -143,13 +160,20 @@ std::vector<bool> find_stuck_objects(std::size_t object_count,
                                      const std::vector<Wait>& waits) {
   std::vector<bool> is_stuck(object_count);
   std::vector<std::vector<ObjectIndex>> waiters(object_count);
+  // The senders and receivers of the links that get a credit after a pause.
+  absl::flat_hash_set<std::pair<ObjectIndex, ObjectIndex>> paused_links;
   for (const Wait& wait : waits) {
+    if (wait.reason == Reason::kPartAfterPause)
+      paused_links.emplace(wait.target, wait.object);
     if (wait.reason == Reason::kNone) continue;
     is_stuck[wait.object] = true;
     waiters[wait.target].push_back(wait.object);
   }
   for (const Wait& wait : waits) {
-    if (wait.reason == Reason::kNone) is_stuck[wait.object] = false;
+    if (wait.reason == Reason::kNone ||
+        (wait.reason == Reason::kSlot &&
+         paused_links.contains({wait.object, wait.target})))
+      is_stuck[wait.object] = false;
   }
   std::vector<ObjectIndex> queue;
   for (ObjectIndex object = 0; object < object_count; ++object) {
@@ -222,7 +246,8 @@ std::vector<std::vector<ObjectIndex>> find_deadlocks(
     path.erase(path.begin(), std::find(path.begin(), path.end(), object));
     // A loop that is merely empty is not a deadlock.
     if (std::any_of(path.begin(), path.end(), [&](ObjectIndex member) {
-          return chosen[member].reason != Reason::kPart;
+          return chosen[member].reason != Reason::kPart &&
+                 chosen[member].reason != Reason::kPartAfterPause;
         })) {
       cycles.push_back(std::move(path));
     }

@@ -19,6 +19,8 @@ struct Wait {
     kReturn,
     // An event that is on its way will let `object` proceed. No `target`.
     kNone,
+    // Like kPart, but `object` grants `target` a slot only after its pause.
+    kPartAfterPause,
   };
 
   ObjectIndex object = 0;

@@ -144,5 +144,57 @@ TEST(InterruptionTest, RepeatedHourRepeatsNoBoundary) {
   EXPECT_EQ(sum_working_time(), 510 * kMinute);
 }
 
+// The only carrier is on a component that waits for a body.
+TEST(InterruptionTest, DeadlockIsListedWhileAnEmptyMemberIsStopped) {
+  for (const char* object : {"load", "belt", "gap", "join"}) {
+    TestPlant plant(format_plant_file(
+        R"({"name":"skids","type":"carrier_pool","count":1},
+           {"name":"in","type":"source","interval":"10m","next":"load"},
+           {"name":"load","type":"station","cycle_time":"1m",
+            "load_carrier":"skids","next":"belt"},
+           {"name":"belt","type":"conveyor","capacity":2,"travel_time":"1m","next":"gap"},
+           {"name":"gap","type":"buffer","capacity":0,"next":"join"},
+           {"name":"doors","type":"source","next":"hang"},
+           {"name":"hang","type":"station","cycle_time":"1m",
+            "load_carrier":"skids","next":"join"},
+           {"name":"join","type":"assembly","cycle_time":"1m",
+            "components":["hang"],"next":"out"},
+           {"name":"out","type":"sink"})"));
+    const auto cycles = plant.run_until(kHour).list_deadlocks();
+    ASSERT_EQ(cycles.size(), 1);
+    plant.add_changes(
+        fmt::format(R"({{"object":"{}","stop_for":"90m"}})", object));
+    EXPECT_EQ(plant.run_until(2 * kHour).list_deadlocks(), cycles) << object;
+  }
+}
+
+// A cycle that is listed during a stop must outlast it, and conversely.
+TEST(InterruptionTest, StopOfAnEmptyObjectNeitherAddsNorHidesAFullLoop) {
+  for (const char* object : {"oven", "cooling", "check", "gap", "repair"}) {
+    for (int minute = 1; minute <= 120; ++minute) {
+      SCOPED_TRACE(fmt::format("{} minute={}", object, minute));
+      TestPlant plant(format_plant_file(
+          R"({"name":"in","type":"source","interval":"80s","next":"oven"},
+             {"name":"oven","type":"oven","capacity":2,"dwell_time":"10s","next":"cooling"},
+             {"name":"cooling","type":"buffer","capacity":2,"next":"check"},
+             {"name":"check","type":"inspection","cycle_time":"50s","next":"out",
+              "rework":"gap","rework_rate":0.3},
+             {"name":"gap","type":"buffer","capacity":0,"next":"repair"},
+             {"name":"repair","type":"station","cycle_time":"8m","next":"oven"},
+             {"name":"out","type":"sink"})"));
+      const auto before = plant.run_until(minute * kMinute).list_deadlocks();
+      ASSERT_TRUE(minute < 120 || !before.empty());
+      plant.add_changes(
+          fmt::format(R"({{"object":"{}","stop_for":"4h"}})", object));
+      const auto during = plant.run_until(4 * kHour).list_deadlocks();
+      ASSERT_TRUE(before.empty() || during == before);
+      const std::uint64_t handoff_count = plant.get_totals().handoff_count;
+      plant.run_until(7 * kHour);
+      ASSERT_TRUE(during.empty() ||
+                  plant.get_totals().handoff_count == handoff_count);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp::plant
