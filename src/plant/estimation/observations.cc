@@ -14,6 +14,10 @@ constexpr auto kMemoryTime = static_cast<double>(14 * kDay);
 
 // Bounds the time of an inspection's event.
 constexpr int kMaxGateDistance = 256;
+// In each direction, for one kFlowGateQuery.
+constexpr std::uint16_t kMaxQueriedGateCount = 8;
+// The inspections from one kFlowGateQuery to the next.
+constexpr std::uint32_t kGateQueryInterval = 8;
 
 struct PlannedStopMessage {
   MessageKind kind = MessageKind::kPlannedStop;
@@ -134,23 +138,40 @@ bool has_outcome(const Step& step, Verdict verdict, Outcome outcome) {
          (verdict == Verdict::kRework && step.get_object().has_rework_output);
 }
 
-// Whether a gate in the main flow determines how many parts pass this object.
-bool has_gated_flow(const Step& step) {
-  if (find_closed_gate(step.get_view(), kCompletionGate) != nullptr ||
-      find_closed_gate(step.get_view(), kReaderGate) != nullptr)
-    return true;
+// Sends the kFlowGateQuery `query` to the next gate in its direction, if any.
+void forward_gate_query(Step& step, Message query) {
+  if (query.link-- == 0) return;
   const ObjectDefinitions& objects = step.get_plant().objects;
-  for (const bool is_upstream : {true, false}) {
-    ObjectIndex index = step.get_index();
-    for (int distance = 0; distance < kMaxGateDistance; ++distance) {
-      index = find_main_neighbor(objects, objects[index], is_upstream);
-      if (index == kNoObject) break;
-      if (objects[index].has_completion_sensor ||
-          objects[index].has_body_id_sensor)
-        return true;
-    }
+  ObjectIndex index = step.get_index();
+  for (int distance = 0; distance < kMaxGateDistance; ++distance) {
+    index = find_main_neighbor(objects, objects[index], query.flag);
+    if (index == kNoObject) return;
+    if (objects[index].has_completion_sensor ||
+        objects[index].has_body_id_sensor)
+      return step.send_message(index, 0, query);
   }
-  return false;
+}
+
+bool has_own_closed_gate(const Step& step) {
+  return find_closed_gate(step.get_view(), kCompletionGate) != nullptr ||
+         find_closed_gate(step.get_view(), kReaderGate) != nullptr;
+}
+
+// Counts an inspection toward the next kFlowGateQuery. Returns whether a gate
+// in the main flow determines how many parts pass this object.
+bool poll_flow_gates(Step& step) {
+  if (has_own_closed_gate(step)) return true;
+  auto& record = step.upsert_record<FlowGateRecord>();
+  const bool is_closed = record.is_closed != 0;
+  if (record.remaining_count-- > 0) return is_closed;
+  record = {.remaining_count = kGateQueryInterval - 1};
+  for (const bool is_upstream : {true, false}) {
+    forward_gate_query(step, {.kind = MessageKind::kFlowGateQuery,
+                              .flag = is_upstream,
+                              .link = kMaxQueriedGateCount,
+                              .number = step.get_index()});
+  }
+  return is_closed;
 }
 
 bool has_equal_job_times(const ObjectDefinition& former,
@@ -272,6 +293,16 @@ void handle_planned_stop_message(Step& step, const Event& event) {
   interrupt_fault_observation(step);
 }
 
+void handle_flow_gate_message(Step& step, const Message& message) {
+  if (message.kind == MessageKind::kFlowGateReply) {
+    step.upsert_record<FlowGateRecord>().is_closed = 1;
+  } else if (has_own_closed_gate(step)) {
+    step.send_message(message.number, 0, {.kind = MessageKind::kFlowGateReply});
+  } else {
+    forward_gate_query(step, message);
+  }
+}
+
 void erase_removed_fault_signals(Step& step) {
   const std::size_t count = step.get_view().count_records<FaultSignalRecord>();
   step.erase_records<FaultSignalRecord>([&](SensorIndex sensor, const auto&) {
@@ -338,7 +369,7 @@ void observe_inspection(Step& step) {
   add_departures(outcomes.scrap_sample_count, has_verdicts, 0);
   add_departures(outcomes.scrap_count, has_verdicts, 2);
   outcomes.totals = totals;
-  const bool is_gated = has_gated_flow(step);
+  const bool is_gated = poll_flow_gates(step);
   for (const Outcome outcome : {kReworkOutcome, kScrapOutcome}) {
     auto& counts = step.upsert_record<VerdictCountRecord>(outcome);
     for (double* sum : {&counts.verdict_count, &counts.pass_count,

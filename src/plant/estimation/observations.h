@@ -24,6 +24,8 @@ ObservationRecord& update_observations(Step& step);
 void observe_fault(Step& step, const Reading& reading);
 // Handles kPlannedStop.
 void handle_planned_stop_message(Step& step, const Event& event);
+// Handles kFlowGateQuery and kFlowGateReply.
+void handle_flow_gate_message(Step& step, const Message& message);
 // Called for each verdict that is not a repeated sample.
 void observe_verdict(Step& step, Verdict verdict, Verdict previous_verdict);
 // Called when an inspection of a tracked object ends.

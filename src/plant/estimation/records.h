@@ -122,6 +122,15 @@ struct VerdictCountRecord {
   double repeated_count = 0;
 };
 
+// On an inspection: whether another object in its main flow has a closed gate.
+struct FlowGateRecord {
+  static constexpr std::uint16_t kKind = 85;
+
+  // The inspections until the next query.
+  std::uint32_t remaining_count = 0;
+  std::uint32_t is_closed = 0;
+};
+
 // The increases of a counter from one survey of its line to the next.
 inline constexpr std::size_t kSurveyJobCount = 64;
 

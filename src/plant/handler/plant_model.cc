@@ -111,6 +111,9 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       return handle_estimation_message(step, event);
     case MessageKind::kPlannedStop:
       return handle_planned_stop_message(step, event);
+    case MessageKind::kFlowGateQuery:
+    case MessageKind::kFlowGateReply:
+      return handle_flow_gate_message(step, message);
     case MessageKind::kResumption:
       return resume_tracking(step, event.payload.decode<ResumptionMessage>());
     case MessageKind::kOutputStatus:

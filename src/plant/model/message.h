@@ -126,6 +126,11 @@ enum class MessageKind : std::uint8_t {
   kLineStatus,
   kNeighborStatus,
   kPlannedStop,
+  // Asks a gate for the inspection `number` whether it is closed. `flag` is
+  // whether the query goes upstream, and `link` how many more gates it may ask.
+  kFlowGateQuery,
+  // The reply of a closed gate.
+  kFlowGateReply,
 };
 
 struct Message {

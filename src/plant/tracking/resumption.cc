@@ -88,6 +88,10 @@ void revise_tracking(Step& step, const ObjectDefinition& former) {
   // An added counter has yet to learn of the changes.
   if (step.has_condition(kHasOverrides | kIsRemoved))
     notify_neighbor_counters(step);
+  // So has an added device or fault sensor of a `stop_for`.
+  if (step.get_view().copy_record<StoppageRecord>().stop_until >
+      step.get_time())
+    observe_planned_stop(step);
   const bool had_dependency = has_closed_dependency(step, kNoIndex);
   step.erase_records<ClosedGateRecord>([&](ObjectIndex gate,
                                            const ClosedGateRecord& record) {
