@@ -466,16 +466,19 @@ void add_scenario_routes(ApiContext& context, ScenarioService& scenarios) {
             get_forecast_record);
 
   for (const auto& entry : context.snapshot_functions) {
-    const bool reads_statuses = entry.first == "map" || entry.first == "object";
+    const bool reads_parts = entry.first == "object";
+    const bool reads_statuses = entry.first == "map" || reads_parts;
     scenarios.register_forecast_function(
-        entry.first, [function = entry.second, reads_statuses](
+        entry.first, [function = entry.second, reads_statuses, reads_parts](
                          const PlantVersion& plant, const Snapshot& snapshot,
                          std::string_view argument) {
           if (!reads_statuses) return function(plant, snapshot, argument);
+          Snapshot derived = plant::derive_transfer_activities(snapshot);
+          if (reads_parts)
+            derived = plant::derive_parts_in_transit(std::move(derived));
           return function(plant,
                           plant::derive_device_activities(
-                              plant.get_definition(),
-                              plant::derive_transfer_activities(snapshot)),
+                              plant.get_definition(), std::move(derived)),
                           argument);
         });
   }

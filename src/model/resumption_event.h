@@ -6,7 +6,9 @@
 
 #include "absl/functional/function_ref.h"
 #include "kernel/snapshot.h"
+#include "plant/model/tracking_hooks.h"
 #include "plant/model/tracking_records.h"
+#include "plant/model/transit_time.h"
 #include "plant/tracking/resumption.h"
 
 namespace twinwarp {
@@ -52,20 +54,17 @@ inline void edit_states(
 }
 
 // Adds the records from which that event reports parts in transit to the
-// directory.
+// directory. An existing record keeps its identity.
 inline void announce_parts(plant::Step& step,
                            const std::vector<plant::Slot>& arriving_parts) {
   for (const plant::Slot& slot : arriving_parts) {
+    plant::InTransitRecord record = plant::create_transit_record(slot);
+    if (const auto* former = plant::find_announcement(step.get_view(), slot)) {
+      record = *former;
+      step.erase_record(former);
+    }
     step.set_tracking_flag(plant::kHasAnnouncedParts, true);
-    step.append_record(plant::InTransitRecord{
-        .sent_id = slot.part.id,
-        .send_time = slot.arrival_time,
-        .identity = {.id = slot.part.id,
-                     .arrival_time = slot.arrival_time,
-                     .previous_object = slot.previous_object,
-                     .variant = slot.part.variant,
-                     .color = slot.part.color,
-                     .is_adopted = slot.part.is_adopted != 0}});
+    step.append_record(record, plant::encode_transit_key(slot.part));
   }
 }
 

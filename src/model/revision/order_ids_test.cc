@@ -78,6 +78,8 @@ TEST(OrderIdsTest, BodyInATransferAtAnUpgradeIsNotBuiltAgain) {
   ASSERT_TRUE(find_part(*line.plant, line.snapshot, "V1"));
   version3::migrate_snapshot(line.plant, line.snapshot);
   EXPECT_EQ(line.get_state("link")["status"], "working");
+  EXPECT_EQ(line.get_state("link")["part_count"], 60);
+  EXPECT_EQ(line.get_state("link")["parts"].at(59)["unit_count"], 1);
   submit_order_range(line, 2, kMaxEndedOrderCount + 100);
   submit_order_range(line, 6000, 6000);
   submit_order_range(line, 1, 1);

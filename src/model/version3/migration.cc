@@ -44,7 +44,10 @@ void migrate_snapshot(
       const plant::Slot slot = plant::find_part_in_transit(event).value();
       const bool is_announced =
           plant::find_announcement(step.get_view(), slot) != nullptr;
-      if (!is_announced && is_unregistered(slot)) announce_parts(step, {slot});
+      if (is_announced || is_unregistered(slot) ||
+          step.get_view().count_records<plant::InTransitRecord>() <
+              plant::kMaxListedTransitCount)
+        announce_parts(step, {slot});
       has_unregistered_body |= !definition->has_body_id_sensors &&
                                (is_announced || is_unregistered(slot));
     }

@@ -1,6 +1,7 @@
 #include "plant/kpi/state_json.h"
 
 #include <cstring>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "plant/estimation/estimates.h"
@@ -8,6 +9,7 @@
 #include "plant/model/current_object.h"
 #include "plant/model/held_parts.h"
 #include "plant/model/parameters.h"
+#include "plant/model/transit_time.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -102,7 +104,19 @@ void add_parts(const PlantDefinition& plant, ObjectIndex object,
     parts.push_back(
         convert_to_json(plant, create_location(object, slot, holding)));
   });
-  result["part_count"] = parts.size();
+  std::uint64_t part_count = parts.size();
+  // The states of earlier model versions omit the parts in transit.
+  if (const auto* const expected = state.find_record<ExpectedArrivalRecord>()) {
+    if (plant.objects[object].type == ObjectType::kTransfer)
+      part_count += expected->part_count;
+    state.visit_records<InTransitRecord>(
+        [&](std::uint32_t key, const InTransitRecord& record) {
+          parts.push_back(convert_to_json(
+              plant, create_location(object, decode_transit_record(key, record),
+                                     Holding::kInTransit)));
+        });
+  }
+  result["part_count"] = std::max<std::uint64_t>(part_count, parts.size());
   result["parts"] = std::move(parts);
   const auto totals = state.copy_record<TotalsRecord>();
   result["departed_count"] = totals.shipped_count + count_sent_parts(state);
@@ -195,6 +209,14 @@ void add_structure(const PlantDefinition& plant, const CurrentObject& current,
   }
 }
 
+template <typename Record>
+void append_record_bytes(std::string& state, const Record& record,
+                         std::uint32_t key) {
+  const RecordHeader header = {Record::kKind, sizeof(Record), key};
+  state.append(reinterpret_cast<const char*>(&header), sizeof(header));
+  state.append(reinterpret_cast<const char*>(&record), sizeof(record));
+}
+
 }  // namespace
 
 Snapshot derive_device_activities(const PlantDefinition& definition,
@@ -228,6 +250,32 @@ Snapshot derive_transfer_activities(Snapshot snapshot) {
         transfer->object == event.receiver && has_core(transfer->bytes) &&
         StateView(transfer->bytes).get_core().activity == Activity::kStarved)
       transfer->bytes[kActivityOffset] = static_cast<char>(Activity::kWorking);
+  }
+  return snapshot;
+}
+
+Snapshot derive_parts_in_transit(Snapshot snapshot) {
+  std::map<ObjectIndex, std::map<decltype(Event{}.get_key()), Slot>> arrivals;
+  for (const Event& event : snapshot.pending_events) {
+    if (const std::optional<Slot> slot = find_part_in_transit(event))
+      arrivals[event.receiver].emplace(event.get_key(), *slot);
+  }
+  for (auto& [object, bytes] : snapshot.objects) {
+    if (!arrivals.contains(object) || !has_core(bytes)) continue;
+    std::size_t listed_count =
+        StateView(bytes).count_records<InTransitRecord>();
+    for (const auto& [key, slot] : arrivals[object]) {
+      if (listed_count >= kMaxListedTransitCount) break;
+      if (find_announcement(StateView(bytes), slot) != nullptr) continue;
+      append_record_bytes(bytes, create_transit_record(slot),
+                          encode_transit_key(slot.part));
+      ++listed_count;
+    }
+    if (StateView(bytes).find_record<ExpectedArrivalRecord>() == nullptr)
+      append_record_bytes(bytes, ExpectedArrivalRecord{}, 0);
+    const_cast<ExpectedArrivalRecord*>(
+        StateView(bytes).find_record<ExpectedArrivalRecord>())
+        ->part_count = arrivals[object].size();
   }
   return snapshot;
 }

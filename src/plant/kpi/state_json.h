@@ -19,6 +19,9 @@ Snapshot derive_device_activities(const PlantDefinition& definition,
 // working that is starved although parts are in transit. Only for statuses.
 Snapshot derive_transfer_activities(Snapshot snapshot);
 
+// Likewise for the `parts` and `part_count` of each transfer.
+Snapshot derive_parts_in_transit(Snapshot snapshot);
+
 // In the functions below, `state` includes the kernel header.
 
 // Returns {"name", "type", "area", "status", "part_count", "parts", ...}, as

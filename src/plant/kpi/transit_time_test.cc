@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "plant/model/test_plant.h"
 
 namespace twinwarp::plant {
@@ -55,6 +57,59 @@ TEST(TransitTimeTest, TransferHasTheStatusOfAConveyor) {
       for (TestPlant* plant : {&transfer, &conveyor})
         plant->add_changes(R"({"object":"link","stop_for":"100s"})");
     }
+  }
+}
+
+// Returns the state of "link" as a read of the live plant or a forecast has it.
+nlohmann::json read_link_state(const TestPlant& plant, bool is_forecast) {
+  if (!is_forecast) return plant.get_state("link");
+  const ObjectIndex link = plant.get_definition().find_object("link").value();
+  return convert_state_to_json(
+      plant.get_definition(), link,
+      derive_parts_in_transit(plant.take_snapshot()).objects[link].bytes);
+}
+
+TEST(TransitTimeTest, TransferListsThePartsThatASearchFindsInIt) {
+  for (const char* sensors :
+       {"", R"({"name":"reader","object":"weld","kind":"body_id"})"}) {
+    TestPlant live(format_plant_file(R"(
+        {"name":"in","type":"source","interval":"exponential 2m","next":"join"},
+        {"name":"doors","type":"source","next":"join"},
+        {"name":"join","type":"assembly","cycle_time":"1s","components":["doors"],"next":"oven"},
+        {"name":"oven","type":"oven","capacity":1,"dwell_time":"1s","max_dwell_time":"1m","next":"link"},
+        {"name":"link","type":"transfer","capacity":6,"travel_time":"5m","next":"weld"},
+        {"name":"weld","type":"station","cycle_time":"100s","next":"out"},
+        {"name":"out","type":"sink"})",
+                                     sensors));
+    TestPlant forecast(live.run_until(kHour), 1);
+    for (Duration time = kHour + 1; time < 4 * kHour; time += kMinute) {
+      for (TestPlant* plant : {&live, &forecast}) {
+        const PlantDefinition& definition = plant->get_definition();
+        std::multiset<nlohmann::json> expected;
+        for (const PartLocation& location :
+             list_parts(definition, plant->run_until(time).take_snapshot())) {
+          if (definition.objects[location.object].name == "link")
+            expected.insert(convert_to_json(definition, location));
+        }
+        const auto state = read_link_state(*plant, plant == &forecast);
+        ASSERT_EQ(state["parts"].get<decltype(expected)>(), expected) << time;
+        ASSERT_EQ(state["part_count"], expected.size());
+      }
+    }
+  }
+}
+
+TEST(TransitTimeTest, LargeTransferCountsThePartsThatItDoesNotList) {
+  for (const Mode mode : {Mode::kLive, Mode::kForecast}) {
+    TestPlant plant(format_plant_file(R"(
+        {"name":"in","type":"source","interval":"1s","next":"link"},
+        {"name":"link","type":"transfer","capacity":1200,"travel_time":"1h","next":"out"},
+        {"name":"out","type":"sink"})"),
+                    mode);
+    const auto state =
+        read_link_state(plant.run_until(kHour / 2), mode == Mode::kForecast);
+    EXPECT_EQ(state["part_count"], 1200);
+    EXPECT_EQ(state["parts"].size(), 100);
   }
 }
 

@@ -379,8 +379,6 @@ std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
   if (delay > 0 && step.is_live()) {
     step.send_message(link.peer, 0,
                       TransitMessage{.arrival_time = step.get_time() + delay});
-  }
-  if (delay > 0 && has_directory(step)) {
     message.kind = MessageKind::kAnnouncement;
     step.send_message(link.peer, 0, message);
   }

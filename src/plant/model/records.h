@@ -283,6 +283,8 @@ struct ExpectedArrivalRecord {
   static constexpr std::uint16_t kKind = 84;
 
   Time time = kMinTime;
+  // Those of them that are still in transit.
+  std::uint64_t part_count = 0;
 };
 
 // On a paused object with Routing::kPercentage: the output of its first part.

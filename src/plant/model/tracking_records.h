@@ -554,7 +554,8 @@ struct Identity {
   std::uint8_t reserved = 0;
 };
 
-// On a transfer: the current identity of the part in a pending event.
+// On a transfer: the current identity of the part in a pending event. From
+// model version 4 on, the key is that of encode_transit_key.
 struct InTransitRecord {
   static constexpr std::uint16_t kKind = 37;
 

@@ -2,13 +2,38 @@
 
 #include <algorithm>
 
+#include "plant/model/tracking_hooks.h"
 #include "plant/model/transfer_pauses.h"
 
 namespace twinwarp::plant {
 
 void record_expected_arrival(Step& step, Time arrival_time) {
-  Time& time = step.upsert_record<ExpectedArrivalRecord>().time;
-  time = std::max(time, arrival_time);
+  auto& record = step.upsert_record<ExpectedArrivalRecord>();
+  record.time = std::max(record.time, arrival_time);
+  ++record.part_count;
+}
+
+InTransitRecord create_transit_record(const Slot& arrival) {
+  return {.sent_id = arrival.part.id,
+          .send_time = arrival.arrival_time,
+          .identity = {.id = arrival.part.id,
+                       .arrival_time = arrival.arrival_time,
+                       .previous_object = arrival.previous_object,
+                       .variant = arrival.part.variant,
+                       .color = arrival.part.color,
+                       .is_adopted = arrival.part.is_adopted != 0}};
+}
+
+std::uint32_t encode_transit_key(const Part& part) {
+  return part.unit_count << 2 | part.needs_rework << 1 | part.is_overdue;
+}
+
+Slot decode_transit_record(std::uint32_t key, const InTransitRecord& record) {
+  Slot slot = {.part = {.unit_count = key >> 2,
+                        .needs_rework = key >> 1 & 1,
+                        .is_overdue = key & 1}};
+  assign_identity(slot, record.identity);
+  return slot;
 }
 
 void record_transit_time(Step& step, Time send_time) {
@@ -21,6 +46,9 @@ void record_transit_time(Step& step, Time send_time) {
       compute_transit_working_time(state, starved_time);
   const Duration running_time =
       now - send_time - sum_transfer_pauses(state, send_time, now);
+  if (const auto* const expected = state.find_record<ExpectedArrivalRecord>();
+      expected != nullptr && expected->part_count > 0)
+    --step.modify_record(expected).part_count;
   auto& record = step.upsert_record<TransitTimeRecord>();
   record.transit_time +=
       std::min(running_time, starved_time - record.starved_time);

@@ -4,6 +4,7 @@
 #include "plant/model/jobs.h"
 #include "plant/model/loans.h"
 #include "plant/model/orders.h"
+#include "plant/model/transit_time.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -275,10 +276,15 @@ bool is_awaiting_identity(const Step& step) {
 }
 
 void announce_part(Step& step, const Event& event, const Message& message) {
+  if (!has_directory(step) &&
+      step.get_view().count_records<InTransitRecord>() >=
+          kMaxListedTransitCount)
+    return;
   step.set_tracking_flag(kHasAnnouncedParts, true);
   step.append_record(InTransitRecord{message.part.id, event.send_time,
-                                     read_identity(step, message)});
-  report_location(step, message.part.id);
+                                     read_identity(step, message)},
+                     encode_transit_key(message.part));
+  if (has_directory(step)) report_location(step, message.part.id);
 }
 
 void apply_announcement(Step& step, Slot& arrival) {

@@ -60,7 +60,8 @@ void resume_tracking(Step& step, const ResumptionMessage& message) {
     notify_neighbor_counters(step);
   step.get_view().visit_records<InTransitRecord>(
       [&](auto, const InTransitRecord& record) {
-        report_location(step, record.identity.id);
+        if (is_presence_recorded(step, record.identity.id))
+          report_location(step, record.identity.id);
       });
   // Without readers, model version 3 recorded no IDs.
   if (!has_directory(step)) {
