@@ -15,10 +15,6 @@ A case that it reproduced has an "Expected failure" in its file and an entry in 
 | `feed` misses a correction whose response is lost, and sends a removed sensor after a pause of about 1 s | [feed-miscounts-resends](bugs/feed-miscounts-resends.md), [feed-ignores-edits-and-restores](bugs/feed-ignores-edits-and-restores.md) |
 | A cancellation after a failover loses the dead node's last replications | [cancel_after_failover_drops_result](bugs/cancel_after_failover_drops_result.md) |
 | A repeated what-if that overtakes its first attempt can get 400 | [repeated_what_if_is_refused](bugs/repeated_what_if_is_refused.md) |
-| A watched order that started before the upgrade has the probability 0 until it is read | [watched_started_order_never_leaves](bugs/watched_started_order_never_leaves.md) |
-| Stored history with over 2,097,151 components in a body is misread; 37eeff9 allowed 16,777,215 | [nested_repair_loops_count_twice](bugs/nested_repair_loops_count_twice.md) |
-| Estimates ignore a live change of a neighbor's `mtbf` or `mttr` | [neighbor_change_estimated_as_cycle_time](bugs/neighbor_change_estimated_as_cycle_time.md) |
-| A stopped, empty object hides its deadlock | [deadlock_hidden_off_shift](bugs/deadlock_hidden_off_shift.md) |
 | A buffer of capacity 0 holds a part if the requested one went elsewhere | [zero_capacity_buffer_holds_part](bugs/zero_capacity_buffer_holds_part.md) |
 | The lag can grow with a very large plan at a high rate, or with unceasing changes of the settings | [order_table_deltas_stall_node](bugs/order_table_deltas_stall_node.md), [repeated_settings_stall_commit](bugs/repeated_settings_stall_commit.md) |
 

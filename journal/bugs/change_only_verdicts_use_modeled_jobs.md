@@ -7,4 +7,4 @@
 - **Test.** `ConfoundersTest.VerdictChangesGiveARateOnlyIfAGateCountsTheParts`. It failed before.
 - **Cost.** Such a plant without gates keeps its modeled rates. Each inspection searches up to 256 objects in each direction. Speed was not measured.
 - **Left.** A gate on another object counts even while it is silent. The live twin sends one body to repair for each change.
-- **Expected failure.** `ConfoundersTest.SilentGateOfAnotherObjectGivesNoWrongReworkRate`.
+- **Fixed since.** A silent gate no longer counts; see [outside_causes_distort_estimates](outside_causes_distort_estimates.md).

@@ -11,3 +11,4 @@
 - **Rejected or left:** A paused member with `round_robin` or `percentage` routing and a free successor, or
   one that is stopped and empty, still hides its cycle until it runs.
 - **Fixed since.** A paused split no longer hides its cycle; see [round_robin_deadlock_hidden_off_shift](round_robin_deadlock_hidden_off_shift.md).
+- **Fixed since.** Nor does a stopped, empty object; see [stopped_empty_object_hides_deadlock](stopped_empty_object_hides_deadlock.md).

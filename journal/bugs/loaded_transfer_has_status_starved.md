@@ -8,4 +8,4 @@
 - **Cost.** One more event without delay for each part and transfer in the live plant, often between LPs. Record kind 84 in model version 4.
   Speed and rollbacks were not measured. Forecasts have no further event.
 - **Left.** The transfer's `parts` and `part_count` omit the parts in transit.
-- **Expected failure.** `model/transfer_omits_parts_in_transit.py`.
+- **Fixed since.** The state has them; see [transfer_omits_parts_in_transit](transfer_omits_parts_in_transit.md).

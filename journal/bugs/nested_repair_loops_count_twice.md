@@ -7,4 +7,5 @@
 - **Test.** `LoopKpisTest.AreasCountABodyOnceInNestedRepairLoops`.
 - **Cost.** The three bits come from `unit_count`: a body can have 2,097,151 components, also in stored history. Speed not measured.
 - **Left.** Loops beyond the seventh level share one depth.
-- **Expected failure.** `model/eighth_nested_loop_repeats_jobs.py`: 131 jobs for 100 bodies.
+- **Fixed since.** A body has 24 bits again, and 63 loops can nest; see [loop_depth_truncates_unit_count](loop_depth_truncates_unit_count.md).
+- **Expected failure.** `model/deeply_nested_loop_repeats_jobs.py`, with 64 loops.

@@ -6,4 +6,4 @@
 - **Test.** `ConfoundersTest.PlannedStopOfAStationOrItsRobotIsNoRepairOfTheOther`, in both directions. It failed before.
 - **Cost.** A message for each of them and each stop; record kind 81 in model version 4. Speed was not measured.
 - **Left.** A robot that an edit adds or moves during a stop does not learn of it.
-- **Expected failure.** `OutdatedValuesTest.RobotThatIsAddedDuringAStopCountsNoRepair`.
+- **Fixed since.** An edit repeats the message; see [outside_causes_distort_estimates](outside_causes_distort_estimates.md).

@@ -10,3 +10,5 @@
 - **Rejected or left:** If a repair returns only some bodies, all or none count. Subtracting the returns from
   the exits would make a cumulative total fall.
 - **Expected failure.** `model/partial_repair_omits_jobs.py`: 74 jobs for 100 bodies.
+- **Considered, not built.** Whether a body returns is decided after its exit. Counting it where it takes the other branch needs the area
+  that it left in each part, which has no bits for that, and a KPI counter of one area in an object of another.

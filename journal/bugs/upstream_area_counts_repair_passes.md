@@ -9,3 +9,5 @@
 - **Cost.** One bit test at each area border. Not measured. Earlier history has no such records and keeps its KPIs.
 - **Left.** A loop through a split counts each pass.
 - **Expected failure.** `model/split_loop_repeats_jobs.py`: 143 jobs for 100 bodies.
+- **Considered, not built.** A split's return link could count as a rework link. In a loop with two exits, nothing tells which link returns,
+  and the wrong one omits bodies that do leave. It would also change which objects are in the main flow, and so the yields of such plants.

@@ -16,3 +16,6 @@ Scripts: `watched_started_order_never_leaves` and `watched_own_order_is_unknown`
 - **Limits:** an order that an earlier model version started has no serial number, and keeps the probability 0.
   Reads of a body by its order's ID find it only from its first reader on.
 - **Fixed since.** A read finds the body before its first reader; see [started_order_body_not_found](started_order_body_not_found.md).
+- **Expected failure.** `StartedOrderTest.OrderOfModelVersion3HasAProvisionalId`. An upgrade of a node from 37eeff9 gave `in_plant` with the probability 0.
+- **Considered, not built.** The migration cannot count serial numbers back, because the source has no record of the parts without an order
+  between two orders. A search of the history at the order's `start_time` could find the part, but needs a further distributed query.

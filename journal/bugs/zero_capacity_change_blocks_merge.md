@@ -10,4 +10,5 @@
 - **Cost:** A new message in model version 4. Both objects use the general event handler, and their states have
   `structure`. Speed not measured.
 - **Rejected or left:** Behind an oven that may reserve its exit, the link stays as it is.
-- **Expected failure.** `model/zero_capacity_behind_oven_blocks_merge.py`: 14 jobs instead of 486.
+- **Fixed since.** An oven with the default reservation switches too; see [zero_capacity_behind_oven](zero_capacity_behind_oven.md).
+- **Expected failure.** `model/zero_capacity_behind_oven_blocks_merge.py`, with an explicit `reserve_exit`.

@@ -1,6 +1,5 @@
 // Values from before an edit that must not outlast it.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "model/revision/edited_plant.h"
@@ -40,7 +39,6 @@ TEST(OutdatedValuesTest, FileThatStartedTheClusterRestoresNoOffsets) {
   EXPECT_EQ(line.plant->calendars[0].utc_offsets.back().offset, 9 * kHour);
 }
 
-// Known issue: A change or a silent sensor can distort an estimate.
 TEST(OutdatedValuesTest, RobotThatIsAddedDuringAStopCountsNoRepair) {
   const auto estimate_repair_time = [](bool is_added_during_stop) {
     EditedPlant line(format_plant_file(
@@ -65,8 +63,7 @@ TEST(OutdatedValuesTest, RobotThatIsAddedDuringAStopCountsNoRepair) {
         .get<std::string>();
   };
   EXPECT_EQ(estimate_repair_time(false), "5m");
-  const std::string repair_time = estimate_repair_time(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repair_time, "5m"), "repair_time");
+  EXPECT_EQ(estimate_repair_time(true), "5m");
 }
 
 }  // namespace

@@ -106,7 +106,6 @@ TEST(ConfoundersTest, PlannedStopOfAStationOrItsRobotIsNoRepairOfTheOther) {
   }
 }
 
-// Known issue: A change or a silent sensor can distort an estimate.
 // One part in 10 fails, and an inspection takes 80 s instead of 60.
 TEST(ConfoundersTest, SilentGateOfAnotherObjectGivesNoWrongReworkRate) {
   const auto compute_error = [](bool is_silent) {
@@ -127,8 +126,41 @@ TEST(ConfoundersTest, SilentGateOfAnotherObjectGivesNoWrongReworkRate) {
     return rate.is_null() ? 0 : std::abs(rate.get<double>() - 0.1);
   };
   EXPECT_LT(compute_error(false), 0.005);
-  const double error = compute_error(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.005), "error");
+  EXPECT_LT(compute_error(true), 0.005);
+}
+
+// Known issue: A change of a neighbor's failures can distort an estimate.
+// The counter has a gap of 10 minutes every 30 jobs while its supplier, or the
+// supplier's robot, fails that often.
+TEST(ConfoundersTest, FailuresThatAChangeGivesANeighborAreNotThoseOfTheLine) {
+  Duration min_mtbf = kMaxTime;
+  for (const std::string neighbor : {"sides", "arm"}) {
+    TestPlant live(format_plant_file(
+        R"({"name":"panels","type":"source","next":"sides"},
+           {"name":"sides","type":"station","cycle_time":"20s","next":"rack"},
+           {"name":"arm","type":"robot","station":"sides"},
+           {"name":"rack","type":"buffer","capacity":4,"next":"framing"},
+           {"name":"framing","type":"station","cycle_time":"60s","mtbf":"10h",
+            "mttr":"10m","next":"out"},
+           {"name":"out","type":"sink"})",
+        create_sensor("framing", "counter").dump()));
+    Duration time = kMinute;
+    int count = 0;
+    live.add_reading(time, neighbor + ":mttr", "14m");
+    for (const char* mtbf : {"10m", "1000h"}) {
+      live.add_reading(time + 1, neighbor + ":mtbf", mtbf);
+      for (int job = 1; job <= 1500; ++job) {
+        time += (count < 1500 && job % 30 == 0 ? 11 : 1) * kMinute;
+        live.add_reading(time, "framing.counter", count++);
+      }
+      const Json estimate =
+          find_estimate(live.run_until(time), "framing", "mtbf");
+      if (estimate.is_null()) continue;
+      min_mtbf = std::min(min_mtbf,
+                          parse_duration(estimate.get<std::string>()).value());
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_mtbf, 5 * kHour), "min_mtbf");
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
-"""A buffer behind an oven keeps the slot of a merge after a change to capacity 0.
+"""An oven with `reserve_exit` keeps a merge's slot once its buffer has capacity 0.
 
-It has no part, so the other line waits. --control has that capacity in the plant file.
+It has no part, so the other line waits. --control has the default reservation.
 """
 
 from model_support import IS_CONTROL, create_object, create_plant, run_case
@@ -8,10 +8,11 @@ from model_support import simulate_plant
 
 
 def check_promise() -> tuple[bool, str]:
+    oven = create_object("oven", "oven", "cooling", capacity=2, dwell_time="1m")
     plant = create_plant(
         create_object("rare", "source", "oven", interval="1h"),
-        create_object("oven", "oven", "cooling", capacity=2, dwell_time="1m"),
-        create_object("cooling", "buffer", "merge", capacity=0 if IS_CONTROL else 2),
+        oven if IS_CONTROL else oven | {"reserve_exit": True},
+        create_object("cooling", "buffer", "merge", capacity=2),
         create_object("main", "source", "merge", interval="1m"),
         create_object("merge", "station", "sink", cycle_time="10s"),
         create_object("sink", "sink"),

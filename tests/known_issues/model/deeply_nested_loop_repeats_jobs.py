@@ -1,12 +1,12 @@
-"""An area counts a body more than once in eight nested repair loops.
+"""An area counts a body more than once in 64 nested repair loops.
 
---control has seven.
+--control has 63.
 """
 
 from model_support import IS_CONTROL, create_object, create_plant, run_case
 from model_support import simulate_plant
 
-DEPTH = 7 if IS_CONTROL else 8
+DEPTH = 63 if IS_CONTROL else 64
 
 
 def check_promise() -> tuple[bool, str]:
@@ -15,7 +15,8 @@ def check_promise() -> tuple[bool, str]:
         name = f"s{index}"
         entry = create_object(name, "inspection", f"s{index + 1}", cycle_time="1s")
         if index >= DEPTH:
-            entry |= {"rework": f"s{2 * DEPTH - 1 - index}", "rework_rate": 0.2}
+            rate = 0.2 if index < DEPTH + 2 else 0.01
+            entry |= {"rework": f"s{2 * DEPTH - 1 - index}", "rework_rate": rate}
         objects.append(entry | {"area": name})
     plant = create_plant(*objects, create_object(f"s{2 * DEPTH}", "sink"))
     kpis = simulate_plant(plant, "100h50m")["kpis"]

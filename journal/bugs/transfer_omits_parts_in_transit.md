@@ -1,0 +1,11 @@
+# A transfer's state omitted its parts in transit
+
+- **Found by** the model-run review of the cases that fixes leave: `part_count` 0 for 5.
+- **Cause.** Those parts are pending events, and an object's history has only its states.
+- **Fix.** The live sender announces each part, as it did in plants with readers, and the transfer counts them. The record's key has the
+  part's `unit_count` and flags. A read of the rolling forecast derives both from the pending events. Earlier history keeps its answers.
+- **Tests.** `TransitTimeTest.TransferListsThePartsThatASearchFindsInIt` and `LargeTransferCountsThePartsThatItDoesNotList`.
+  Only the reviewer's script was run without the fix.
+- **Cost.** Without readers, one more event and 72 bytes for each part in a live transfer. Speed was not measured.
+- **Limit.** Without readers, and in a forecast, `parts` has at most 100 parts in transit; `part_count` has all. An arrival moves all
+  records, so a transfer with 100,000 parts would save 7 MB for the rollback of each.
