@@ -10,3 +10,4 @@
 - **Cost.** A search and some messages for each change; record kind 82 in model version 4. Speed was not measured.
 - **Rejected.** Surveying the neighbors would send up to 512 messages without delay for every 64 jobs.
 - **Left.** A neighbor's `mtbf` and `mttr` are still those of the plant file.
+- **Fixed since.** They follow changes; see [outside_causes_distort_estimates](outside_causes_distort_estimates.md).

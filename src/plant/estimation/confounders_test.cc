@@ -1,6 +1,5 @@
 // Causes outside an object that must not change its estimates.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "plant/tracking/test_line.h"
@@ -129,11 +128,9 @@ TEST(ConfoundersTest, SilentGateOfAnotherObjectGivesNoWrongReworkRate) {
   EXPECT_LT(compute_error(true), 0.005);
 }
 
-// Known issue: A change of a neighbor's failures can distort an estimate.
 // The counter has a gap of 10 minutes every 30 jobs while its supplier, or the
 // supplier's robot, fails that often.
 TEST(ConfoundersTest, FailuresThatAChangeGivesANeighborAreNotThoseOfTheLine) {
-  Duration min_mtbf = kMaxTime;
   for (const std::string neighbor : {"sides", "arm"}) {
     TestPlant live(format_plant_file(
         R"({"name":"panels","type":"source","next":"sides"},
@@ -156,11 +153,10 @@ TEST(ConfoundersTest, FailuresThatAChangeGivesANeighborAreNotThoseOfTheLine) {
       const Json estimate =
           find_estimate(live.run_until(time), "framing", "mtbf");
       if (estimate.is_null()) continue;
-      min_mtbf = std::min(min_mtbf,
-                          parse_duration(estimate.get<std::string>()).value());
+      EXPECT_GT(parse_duration(estimate.get<std::string>()).value(), 5 * kHour)
+          << neighbor << " mtbf=" << mtbf;
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_mtbf, 5 * kHour), "min_mtbf");
 }
 
 }  // namespace

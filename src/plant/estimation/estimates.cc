@@ -164,6 +164,7 @@ void end_estimation(Step& step, bool uses_estimates) {
   step.erase_all_records<FaultObservationRecord>();
   step.erase_all_records<VerdictCountRecord>();
   step.erase_all_records<FlowGateRecord>();
+  step.erase_all_records<NeighborDownShareRecord>();
   leave_line(step);
   if (!uses_estimates || estimates.entries.empty()) return;
   step.upsert_record<OverrideRecord>().parameters = estimates.parameters;

@@ -172,11 +172,13 @@ std::vector<LineNeighbor> list_line_neighbors(const ObjectDefinitions& objects,
   return queue;
 }
 
-double compute_unreported_down_share(const ObjectDefinition& object) {
-  const Parameters& model = object.parameters;
-  if (model.mtbf.mean == 0 || object.has_fault_sensor) return 0;
-  return static_cast<double>(get_repair_distribution(model).mean) /
-         static_cast<double>(model.mtbf.mean);
+double get_neighbor_down_share(const Step& step, ObjectIndex neighbor) {
+  const ObjectDefinition& object = step.get_plant().objects[neighbor];
+  const auto* const record =
+      step.get_view().find_record<NeighborDownShareRecord>(neighbor);
+  return record != nullptr
+             ? record->share
+             : compute_unreported_down_share(object, object.parameters);
 }
 
 LineMemberRecord get_declared_values(const ObjectDefinition& object) {
@@ -281,6 +283,13 @@ double compute_variant_factor(const ObjectDefinition& object,
   return sum / kSurveyJobCount;
 }
 
+double compute_unreported_down_share(const ObjectDefinition& object,
+                                     const Parameters& model) {
+  if (model.mtbf.mean == 0 || object.has_fault_sensor) return 0;
+  return static_cast<double>(get_repair_distribution(model).mean) /
+         static_cast<double>(model.mtbf.mean);
+}
+
 LineNeighbors describe_line_neighbors(const Step& step, const LineModel& model,
                                       bool uses_changes) {
   const ObjectDefinitions& objects = step.get_plant().objects;
@@ -297,9 +306,9 @@ LineNeighbors describe_line_neighbors(const Step& step, const LineModel& model,
       interval = std::max(interval,
                           compute_neighbor_interval(step, entry, uses_changes));
       if (entry.is_counted) continue;
-      neighbors.down_share += compute_unreported_down_share(object);
+      neighbors.down_share += get_neighbor_down_share(step, entry.object);
       for (const ObjectIndex device : object.devices)
-        neighbors.down_share += compute_unreported_down_share(objects[device]);
+        neighbors.down_share += get_neighbor_down_share(step, device);
     }
   }
   return neighbors;

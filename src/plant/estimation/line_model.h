@@ -42,7 +42,12 @@ struct LineNeighbors {
   double down_share = 0;
 };
 
+// Returns mttr / mtbf, or 0 if a sensor reports the failures of `object`.
+double compute_unreported_down_share(const ObjectDefinition& object,
+                                     const Parameters& model);
+
 // With `uses_changes`, LineNeighborRecord::slowest replaces the plant file.
+// `down_share` always follows the changes.
 LineNeighbors describe_line_neighbors(const Step& step, const LineModel& model,
                                       bool uses_changes);
 

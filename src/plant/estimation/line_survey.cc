@@ -65,6 +65,12 @@ struct LineStatusMessage {
   double second_shape = 0;
 };
 
+struct DownShareMessage {
+  MessageKind kind = MessageKind::kNeighborDownShare;
+  std::array<std::uint8_t, 7> reserved{};
+  NeighborDownShareRecord record;
+};
+
 // The values of Message::number in a kSupplyQuery.
 enum NeighborQuery : std::uint32_t { kHasWaitingPart, kHasFreeSlot };
 
@@ -265,6 +271,12 @@ float compute_failure_factor(const ObservedRatio& ratio) {
                             (kLinePriorCount + ratio.expected_sum));
 }
 
+// Returns the downtime of neighbors with `down_share` over the line's own,
+// which must be positive.
+double compute_neighbor_share(const LineRecord& line, double down_share) {
+  return down_share * line.pace.mean_interval / line.survey.expected_stop_time;
+}
+
 // Returns how many of the long intervals between counts are failures of the
 // line itself, or nothing if they do not tell.
 std::optional<double> count_own_stops(const Step& step, const LineRecord& line,
@@ -282,7 +294,7 @@ std::optional<double> count_own_stops(const Step& step, const LineRecord& line,
       neighbors.max_interval >= 2 * line.pace.mean_interval)
     return std::nullopt;
   const double neighbor_share =
-      neighbors.down_share * line.pace.mean_interval / own_time;
+      compute_neighbor_share(line, neighbors.down_share);
   if (neighbor_share <= kMaxNeighborDownShare &&
       neighbors.max_interval <= line.pace.mean_interval)
     return line.stops.observed_sum;
@@ -333,6 +345,19 @@ LineNeighbors account_for_neighbor_changes(const Step& step,
     line.intervals = {};
   }
   return neighbors;
+}
+
+// Discards the stops that neighbors may have caused which now fail less.
+void discard_neighbor_stops(const Step& step, const LineNeighbors& neighbors,
+                            LineRecord& line) {
+  const double decrease =
+      step.get_view()
+          .copy_record<NeighborDownShareRecord>(step.get_index())
+          .share -
+      neighbors.down_share;
+  if (line.survey.expected_stop_time > 0 &&
+      compute_neighbor_share(line, decrease) > kMaxNeighborDownShare)
+    line.stops = line.repairs = {};
 }
 
 SurveyMessage compute_factors(const Step& step, LineRecord& line,
@@ -402,6 +427,7 @@ void start_survey(Step& step) {
         step.modify_record(&record).slowest = record.current;
       });
   close_count_window(step, line);
+  discard_neighbor_stops(step, neighbors, line);
   SurveyMessage message = compute_factors(step, line, neighbors);
   line.survey = {};
   line.estimated_interval =
@@ -415,6 +441,12 @@ void start_survey(Step& step) {
          step.get_plant().objects[member.object].devices)
       step.send_message(device, 0, message);
   }
+  if (neighbors.down_share !=
+      step.get_view()
+          .copy_record<NeighborDownShareRecord>(step.get_index())
+          .share)
+    step.upsert_record<NeighborDownShareRecord>(step.get_index()).share =
+        neighbors.down_share;
 }
 
 // A gap or a queue takes about two jobs to pass each station.
@@ -589,12 +621,23 @@ void report_line_status(Step& step) {
 void notify_neighbor_counters(Step& step) {
   if (!step.is_live()) return;
   const ObjectDefinitions& objects = step.get_plant().objects;
+  const ObjectDefinition& object = step.get_object();
+  const ObjectIndex origin =
+      object.is_device() ? object.station : step.get_index();
+  const auto notify_counter = [&](ObjectIndex counter) {
+    if (!object.is_device())
+      send_line_status(step, counter, false, MessageKind::kNeighborStatus);
+    if (!can_fail(object.type)) return;
+    step.send_message(counter, 0,
+                      DownShareMessage{.record = {compute_unreported_down_share(
+                                           object, step.get_parameters())}});
+  };
   for (const auto links :
        {&ObjectDefinition::inputs, &ObjectDefinition::outputs}) {
     // Each object with the number of counters on the path to it. The first may
     // be that of this object's own line.
-    std::vector<std::pair<ObjectIndex, int>> queue = {{step.get_index(), 0}};
-    absl::flat_hash_set<ObjectIndex> visited = {step.get_index()};
+    std::vector<std::pair<ObjectIndex, int>> queue = {{origin, 0}};
+    absl::flat_hash_set<ObjectIndex> visited = {origin};
     for (std::size_t next = 0; next < queue.size(); ++next) {
       const auto [index, counter_count] = queue[next];
       if (counter_count == 2) continue;
@@ -602,9 +645,7 @@ void notify_neighbor_counters(Step& step) {
         if (queue.size() >= kMaxCounterSearchSize) break;
         if (!visited.insert(link.peer).second) continue;
         const bool is_counter = objects[link.peer].has_completion_sensor;
-        if (is_counter)
-          send_line_status(step, link.peer, false,
-                           MessageKind::kNeighborStatus);
+        if (is_counter) notify_counter(link.peer);
         queue.emplace_back(link.peer, counter_count + (is_counter ? 1 : 0));
       }
     }
@@ -624,6 +665,9 @@ void handle_estimation_message(Step& step, const Event& event) {
   } else if (message.kind == MessageKind::kNeighborStatus) {
     update_line_neighbor(step, event.sender,
                          event.payload.decode<LineStatusMessage>());
+  } else if (message.kind == MessageKind::kNeighborDownShare) {
+    step.upsert_record<NeighborDownShareRecord>(event.sender) =
+        event.payload.decode<DownShareMessage>().record;
   } else if (message.flag) {
     mark_uneven(step.upsert_record<LineRecord>());
   } else {

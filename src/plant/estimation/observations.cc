@@ -314,6 +314,8 @@ void erase_removed_fault_signals(Step& step) {
 }
 
 void erase_outdated_neighbors(Step& step) {
+  step.erase_records<NeighborDownShareRecord>(
+      [&](ObjectIndex key, const auto&) { return key != step.get_index(); });
   step.erase_records<LineNeighborRecord>([&](ObjectIndex neighbor,
                                              const LineNeighborRecord& record) {
     const Parameters& declared = step.get_plant().objects[neighbor].parameters;

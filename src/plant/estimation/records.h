@@ -240,6 +240,15 @@ struct LineNeighborRecord {
   LineMemberRecord slowest;
 };
 
+// On a station with a counter: the compute_unreported_down_share of a changed
+// object or device before or behind it, which is the key. With its own index as
+// the key, the LineNeighbors::down_share of its last survey.
+struct NeighborDownShareRecord {
+  static constexpr std::uint16_t kKind = 86;
+
+  double share = 0;
+};
+
 // On an object with the flag kIsInLine.
 struct LineMembershipRecord {
   static constexpr std::uint16_t kKind = 80;

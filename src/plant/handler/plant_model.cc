@@ -108,6 +108,7 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kSurveyReply:
     case MessageKind::kLineStatus:
     case MessageKind::kNeighborStatus:
+    case MessageKind::kNeighborDownShare:
       return handle_estimation_message(step, event);
     case MessageKind::kPlannedStop:
       return handle_planned_stop_message(step, event);

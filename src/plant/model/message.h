@@ -131,6 +131,7 @@ enum class MessageKind : std::uint8_t {
   kFlowGateQuery,
   // The reply of a closed gate.
   kFlowGateReply,
+  kNeighborDownShare,
 };
 
 struct Message {

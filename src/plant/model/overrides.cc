@@ -42,7 +42,8 @@ void apply_change(Step& step, const Parameters& parameters) {
   revise_failure_time(step, former.mtbf);
   revise_observations(step, step.get_object(), former);
   if (former.process_time != parameters.process_time ||
-      former.capacity != parameters.capacity)
+      former.capacity != parameters.capacity ||
+      former.mtbf != parameters.mtbf || former.mttr != parameters.mttr)
     notify_neighbor_counters(step);
   update_shift(step);
 }
