@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "model/resumption_event.h"
 #include "model/revision/link_migration.h"
 #include "plant/model/availability.h"
@@ -57,6 +58,25 @@ std::vector<double> get_declared_mix(const PlantDefinition& plant,
   return weights;
 }
 
+// Returns the loop_depth in `next` of the nearest inspection after `holder`
+// that had `depth` in `former`, or `depth` if there is none.
+std::uint8_t map_loop_depth(const PlantDefinition& former,
+                            const PlantDefinition& next, ObjectIndex holder,
+                            std::uint8_t depth) {
+  std::vector<ObjectIndex> queue = {holder};
+  absl::flat_hash_set<ObjectIndex> reached = {holder};
+  for (std::size_t index = 0; index < queue.size(); ++index) {
+    const ObjectDefinition& object = former.objects[queue[index]];
+    if (object.loop_depth == depth)
+      return next.objects[queue[index]].loop_depth;
+    for (std::size_t link = 0; link < object.count_regular_outputs(); ++link) {
+      const ObjectIndex peer = object.outputs[link].peer;
+      if (reached.insert(peer).second) queue.push_back(peer);
+    }
+  }
+  return depth;
+}
+
 // Adapts one object to its new definition. The steps are those of the event
 // handler, and the events that they send are deferred.
 class ObjectRevision {
@@ -83,6 +103,7 @@ class ObjectRevision {
     revise_transfer_times(step_, former_plant_);
     revise_overrides();
     if (former_plant_.pools != plant_.pools) revise_carriers();
+    revise_loop_depths();
     revise_loans();
     for (const Slot& component :
          migrate_links(former_plant_, former_, step_, events_)) {
@@ -211,6 +232,30 @@ class ObjectRevision {
       if (!find_part_in_transit(event)) continue;
       auto message = event.payload.decode<Message>();
       map_pool(message.part);
+      event.payload = Payload::encode(message);
+    }
+  }
+
+  // An added or removed repair loop renumbers those within it.
+  void revise_loop_depths() {
+    absl::flat_hash_map<std::uint8_t, std::uint8_t> depths;
+    const auto map_depth = [&](std::uint8_t depth) {
+      const auto [entry, is_new] = depths.try_emplace(depth);
+      if (is_new) {
+        entry->second =
+            map_loop_depth(former_plant_, plant_, step_.get_index(), depth);
+      }
+      return entry->second;
+    };
+    for (std::uint32_t position = 0; position < get_part_count(); ++position) {
+      if (const std::uint8_t depth = step_.get_slot(position).loop_depth)
+        step_.modify_slot(position).loop_depth = map_depth(depth);
+    }
+    for (Event& event : events_) {
+      if (!find_part_in_transit(event)) continue;
+      auto message = event.payload.decode<Message>();
+      if (message.loop_depth == 0) continue;
+      message.loop_depth = map_depth(message.loop_depth);
       event.payload = Payload::encode(message);
     }
   }
