@@ -70,7 +70,8 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
   const auto pending =
       std::make_shared<Callback<std::uint64_t>>(std::move(done));
   const auto handle_reply = [this, source, pending,
-                             decided_time = entry.decided_time()](
+                             decided_time = entry.decided_time(),
+                             suspended_duration = get_suspended_duration()](
                                 const absl::StatusOr<pb::HoldReply>& reply) {
     const Callback<std::uint64_t> done = std::exchange(*pending, nullptr);
     if (!done) return;
@@ -98,6 +99,7 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
     if (reply->source_version() >= view_.source_version) {
       view_.holders.insert(source);
       renewals_[source].stored_watermark = decided_time;
+      renewals_[source].suspended_duration = suspended_duration;
       record_renewal(source);
     }
     done(reply->source_version());
@@ -117,11 +119,13 @@ void HoldRegistrar::start_epoch() {
 
 bool HoldRegistrar::is_hold_known(const std::string& source) const {
   // A close does not wait for a node that was evicted while it was suspended.
-  if (context_.tasks.get_max_input_age() >=
-      context_.get_settings().failure_timeout())
-    return false;
+  // The suspension also delays the timeouts by which it notices the eviction.
+  const Duration timeout = context_.get_settings().failure_timeout();
+  if (context_.tasks.get_max_input_age() >= timeout) return false;
   const auto renewal = renewals_.find(source);
   return view_.holders.contains(source) && renewal != renewals_.end() &&
+         get_suspended_duration() - renewal->second.suspended_duration <
+             timeout &&
          context_.clock.get_monotonic_time() - renewal->second.monotonic_time <
              get_max_hold(context_.get_settings(), source) / 2;
 }
@@ -132,6 +136,10 @@ void HoldRegistrar::record_renewal(const std::string& source) {
   std::erase_if(renewals_, [this](const auto& renewal) {
     return !view_.holders.contains(renewal.first);
   });
+}
+
+Duration HoldRegistrar::get_suspended_duration() const {
+  return context_.clock.get_monotonic_time() - context_.get_running_time();
 }
 
 std::uint64_t HoldRegistrar::get_source_version() const {

@@ -60,9 +60,13 @@ class HoldRegistrar {
     Time monotonic_time = 0;
     // The decided_time of the last entry that the coordinator has answered.
     Time stored_watermark = kMinTime;
+    // get_suspended_duration() when that entry was queued.
+    Duration suspended_duration = 0;
   };
 
   void record_renewal(const std::string& source);
+  // The total of this process's suspensions.
+  Duration get_suspended_duration() const;
   std::uint64_t get_source_version() const;
   void send_request();
   void finish_request(const absl::StatusOr<pb::HoldReply>& reply);

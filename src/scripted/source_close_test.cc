@@ -102,6 +102,26 @@ TEST_F(SourceCloseTest, ANodeThatWasPausedDuringACloseStartsTheNextHold) {
   EXPECT_EQ(read_commit_point(2).value(), batch.watermark);
 }
 
+TEST_F(SourceCloseTest, ANodeWhosePauseDelaysItsTimeoutsStartsTheNextHold) {
+  ClusterOptions options;
+  options.settings.set_failure_timeout(kSecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  IngestBatch batch{.source = "gateway", .watermark = cluster.get_time()};
+  ASSERT_TRUE(write_batch(3, batch).ok());
+  cluster.get_network().cut_links(3, {0, 1, 2, 4});
+  cluster.get_machine(3).is_paused = true;
+  // After 1.5 s, the node would not know the cluster's time.
+  cluster.run_for(1400 * kMillisecond);
+  cluster.get_machine(3).is_paused = false;
+  ASSERT_TRUE(close_source().ok());
+  batch.watermark = cluster.get_time();
+  const auto result = submit_batch(3, batch);
+  cluster.get_network().heal_links();
+  ASSERT_TRUE(cluster.wait_for_result(result).ok());
+  cluster.run_for(4 * kSecond);
+  EXPECT_EQ(read_commit_point(2).value(), batch.watermark);
+}
+
 TEST_F(SourceCloseTest, AWatermarkHoldsIfAnAbandonedCloseOvertakesIt) {
   for (int delay_ms = 0; delay_ms < 6; ++delay_ms) {
     SCOPED_TRACE(delay_ms);
