@@ -215,3 +215,22 @@ No seed had a catch-up long enough for `PrimaryBalancer` to move a primary. Abou
 With that case forced, primaries moved in 38 of 128 seeds, and none failed.
 
 At faa0b79, all 100,000 seeds from 40,000,000 passed in the first run.
+
+## Seeds from 100,000,000 and 110,000,000
+
+Two of 40,000 seeds failed at 0f12ce4, and two of 40,000 at a1a33e9. None lost data or committed a wrong state.
+
+| Seed | Failure | Cause and fix |
+|---|---|---|
+| 100034806 | A scenario does not finish | A worker whose lease had expired [told nobody](bugs/expired_worker_stalls_run.md). It now reports a failure. |
+| 100024573 | A drain takes the lag past 2 s | New replicas [copy the states of a tail](bugs/drain_copies_tail_states.md) while commit is stopped. Open, and shown with real processes. |
+| 110012387 | `commit_point` falls between two writes to node 0 | The check. A request had waited for 1.2 s on the former machine, which answered it while the clone ran too. The clone's next answer was one round older. |
+| 110017512 | Commit does not resume | The check. Two of five machines were off, and a third had a wall-clock 12 h behind and a monotonic clock that had jumped by 6.5 s. |
+
+In 110012387 both values were committed. A response to a write has the commit point that its machine knows, so two machines
+have no order without a quorum read for each write. A former machine's answers no longer bound its successor's. Answers from before the
+replacement still bound both.
+
+In 110017512 only two clocks confirmed the time, so stopping was right: three faulty machines exceed the fault model. The simulator now ends
+that clock step before it requires progress, and commit resumed 310 ms later. It still requires progress with any other wrong clock on a third machine.
+During the stall, status named the two evicted nodes but not the clock, and `holding_commit` said "wall-clock minus lateness". That remains.

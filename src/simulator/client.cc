@@ -47,9 +47,11 @@ void Client::submit_batch(NodeIndex node, const IngestBatch& batch,
                           StatusCallback done, BatchCompleter complete_batch) {
   checker_.record_submission(batch);
   const auto validated = std::make_shared<IngestBatch>(batch);
+  const auto invocation = std::make_shared<InvariantChecker::Invocation>(
+      checker_.begin_invocation(node));
   cluster_.send_request<IngestResult>(
       node,
-      [this, validated, complete_batch = std::move(complete_batch)](
+      [this, validated, invocation, complete_batch = std::move(complete_batch)](
           TwinService& service, Callback<IngestResult> reply) {
         // The API layer refuses these as unknown_sensor.
         const pb::Genesis& genesis = service.get_genesis();
@@ -65,10 +67,16 @@ void Client::submit_batch(NodeIndex node, const IngestBatch& batch,
           const absl::Status status = complete_batch(service, completed);
           if (!status.ok()) return reply(status);
         }
-        service.submit_readings(std::move(completed), std::move(reply));
+        service.submit_readings(
+            std::move(completed),
+            [this, &service, invocation,
+             reply = std::move(reply)](absl::StatusOr<IngestResult> result) {
+              invocation->is_former_machine =
+                  cluster_.is_former_service(service);
+              reply(std::move(result));
+            });
       },
-      [this, validated, &batch = *validated,
-       invocation = checker_.begin_invocation(node),
+      [this, validated, &batch = *validated, invocation,
        get_held_since = std::move(get_held_since),
        done = std::move(done)](absl::StatusOr<IngestResult> result) {
         const Environment& environment = cluster_.get_environment();
@@ -76,16 +84,16 @@ void Client::submit_batch(NodeIndex node, const IngestBatch& batch,
           environment.write_trace(
               TraceLevel::kClients,
               "node {} answers batch(sent={} source={} watermark={}): {}",
-              invocation.node, format_offset(invocation.time), batch.source,
+              invocation->node, format_offset(invocation->time), batch.source,
               format_offset(batch.watermark.value_or(kMinTime)),
               format_outcome(batch, result));
         }
         if (result.ok()) {
-          checker_.record_admissions(invocation, batch, *result,
+          checker_.record_admissions(*invocation, batch, *result,
                                      get_held_since());
         } else if (!absl::IsUnavailable(result.status())) {
           throw Violation("P2: node {} failed a valid batch: {}",
-                          invocation.node, result.status().ToString());
+                          invocation->node, result.status().ToString());
         }
         done(result.status());
       });

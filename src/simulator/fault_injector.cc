@@ -33,6 +33,20 @@ void FaultInjector::start_injection() {
 
 void FaultInjector::stop_injection() { is_injecting_ = false; }
 
+void FaultInjector::end_excess_clock_steps() {
+  // Within this error, ClusterClock uses the monotonic clock during a step.
+  constexpr Duration kMaxMonotonicError = 2500 * kMillisecond;
+  for (auto next = active_faults_.begin(); next != active_faults_.end();) {
+    const auto& [id, fault] = *next++;
+    if (fault.type->begin == begin_clock_step &&
+        !budget_.may_fail(fault.node) &&
+        cluster_.get_machine(fault.node).get_monotonic_clock_error() >
+            kMaxMonotonicError) {
+      end_fault(id);
+    }
+  }
+}
+
 void FaultInjector::end_all_faults() {
   operator_.stop_supervision();
   while (!active_faults_.empty()) end_fault(active_faults_.begin()->first);

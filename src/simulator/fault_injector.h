@@ -25,6 +25,9 @@ class FaultInjector {
   // Starts no more faults. Those that the cluster must tolerate indefinitely
   // last until end_all_faults; the others end when they are due.
   void stop_injection();
+  // Ends the clock step of each machine that is a third faulty one, and whose
+  // monotonic clock has jumped too, so that neither clock confirms the time.
+  void end_excess_clock_steps();
   // Also waits for the late machines.
   void end_all_faults();
   // Runs the simulation until the machines and links that are already scheduled

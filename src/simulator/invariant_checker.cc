@@ -112,8 +112,11 @@ void InvariantChecker::record_admissions(const Invocation& invocation,
         invocation.node, format_offset(result.commit_point),
         format_offset(invocation.write_commit_point));
   }
-  Time& write_commit_point = write_commit_points_[invocation.node];
-  write_commit_point = std::max(write_commit_point, result.commit_point);
+  // The order of write responses holds only within one machine at a time.
+  if (!invocation.is_former_machine) {
+    Time& write_commit_point = write_commit_points_[invocation.node];
+    write_commit_point = std::max(write_commit_point, result.commit_point);
+  }
   record_committed_time(invocation.node, result.commit_point);
   resends_.record_result(batch, result);
   for (std::size_t index = 0; index < batch.readings.size(); ++index) {

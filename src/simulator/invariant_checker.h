@@ -26,6 +26,8 @@ class InvariantChecker {
     Time commit_point = kMinTime;
     // The highest commit_point in a response of `node` to a write.
     Time write_commit_point = kMinTime;
+    // The machine answered after another one had taken its index.
+    bool is_former_machine = false;
   };
 
   InvariantChecker(const Environment& environment, const Parameters& parameters,

@@ -135,6 +135,20 @@ TEST_F(InvariantCheckerTest, DetectsAFallingCommitPointInOneNodesWrites) {
               throws_violation("an earlier one"));
 }
 
+TEST_F(InvariantCheckerTest, AFormerMachinesWriteDoesNotBoundItsSuccessor) {
+  const auto record_write = [this](bool is_former_machine, Time commit_point) {
+    auto invocation = checker_.begin_invocation(0);
+    invocation.is_former_machine = is_former_machine;
+    checker_.record_admissions(invocation, {}, {{}, commit_point}, kMaxTime);
+  };
+  record_write(true, kEndTime);
+  EXPECT_NO_THROW(record_write(false, kReadingTime));
+  for (const bool is_former_machine : {false, true}) {
+    EXPECT_THAT([&] { record_write(is_former_machine, kReadingTime - 1); },
+                throws_violation("an earlier one"));
+  }
+}
+
 TEST_F(InvariantCheckerTest, DetectsAnExpiryWithinTheRetentionPeriod) {
   const auto record_expiry = [this](Time time) {
     checker_.record_query(checker_.begin_invocation(0),

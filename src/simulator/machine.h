@@ -55,6 +55,7 @@ class Machine {
   void step_wall_clock(Duration step) { wall_clock_error_ += step; }
   // Requires: `step` is not negative.
   void step_monotonic_clock(Duration step) { monotonic_clock_error_ += step; }
+  Duration get_monotonic_clock_error() const { return monotonic_clock_error_; }
 
   // These return null, or 0, during an outage.
   std::shared_ptr<Process> get_process() const;

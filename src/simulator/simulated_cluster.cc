@@ -1,5 +1,7 @@
 #include "simulator/simulated_cluster.h"
 
+#include <algorithm>
+
 #include "cluster/settings.h"
 
 namespace twinwarp::simulator {
@@ -57,6 +59,12 @@ Machine& SimulatedCluster::replace_machine(NodeIndex node,
                                            std::move(contents));
   return *former_machines_.emplace_back(
       std::exchange(machines_[node], std::move(machine)));
+}
+
+bool SimulatedCluster::is_former_service(const TwinService& service) const {
+  return std::ranges::any_of(former_machines_, [&](const auto& machine) {
+    return machine->get_service() == &service;
+  });
 }
 
 void SimulatedCluster::install_next_version() {

@@ -31,6 +31,7 @@ class SimulatedCluster {
   // Starts another machine as `node`, with `contents` on its disk. Returns the
   // former machine, which keeps running.
   Machine& replace_machine(NodeIndex node, DiskContents contents);
+  bool is_former_service(const TwinService& service) const;
 
   // Makes nodes start with the next model version, if there is one. Requires:
   // no node is running, because different versions do not connect.

@@ -274,6 +274,7 @@ class Simulation {
     settings_changer_.stop_actions();
     if (parameters_.profile == Profile::kFaultModel && random_.draw_one_in(3)) {
       begin_phase("lasting faults");
+      injector_.end_excess_clock_steps();
       wait_for_commit(environment_.get_time());
     }
     begin_phase("healing");
