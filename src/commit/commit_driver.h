@@ -46,10 +46,6 @@ class CommitDriver {
   Time get_final_time() const { return final_time_; }
   // No later time has been closed.
   Time get_close_time() const { return close_time_; }
-  // Whether some primary may have an admission limit.
-  void set_admission_limited(bool is_limited) {
-    losses_.set_admission_limited(is_limited);
-  }
   // No later time will be closed. Requires: time >= get_close_time().
   void set_time_limit(Time time) {
     TWINWARP_CHECK(time >= close_time_);

@@ -22,20 +22,12 @@ class LossAnnouncer {
       return !losses.contains(loss.first);
     });
     for (const std::string& source : losses) {
-      if (!is_admission_limited_)
-        close_times_.try_emplace(source, wave.close_time());
+      close_times_.try_emplace(source, wave.close_time());
       wave.add_lost_sources(source);
     }
     for (std::string& source : sources_.take_released_sources()) {
       wave.add_released_sources(std::move(source));
     }
-  }
-
-  // Primaries drop the records after an admission limit, so only a wave that
-  // follows its removal counts.
-  void set_admission_limited(bool is_limited) {
-    is_admission_limited_ = is_limited;
-    if (is_limited) close_times_.clear();
   }
 
   void record_final_time(Time time) {
@@ -48,7 +40,6 @@ class LossAnnouncer {
 
  private:
   SourceTable& sources_;
-  bool is_admission_limited_ = false;
   // Of the first wave that named each source.
   std::map<std::string, Time> close_times_;
 };

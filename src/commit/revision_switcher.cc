@@ -186,7 +186,6 @@ void RevisionSwitcher::finish_round() {
           std::max(clock_.get_bounded_time(), driver_.get_close_time()) +
           kSwitchLead;
       directive_.set_admission_limit(last_reading_time_);
-      driver_.set_admission_limited(true);
       driver_.set_time_limit(
           std::min(last_reading_time_, get_next_switch_time()));
       return start_round(Step::kLimiting);
@@ -197,7 +196,6 @@ void RevisionSwitcher::finish_round() {
       driver_.set_time_limit(get_next_switch_time());
       return start_round(Step::kReleasing);
     default:
-      driver_.set_admission_limited(false);
       step_ = Step::kIdle;
   }
 }
@@ -205,6 +203,7 @@ void RevisionSwitcher::finish_round() {
 void RevisionSwitcher::write_switch() {
   const pb::VersionSwitch& previous = get_newest_switch(context_.genesis);
   pb::VersionSwitch next;
+  // The record of a lost hold may be 1 ns after last_reading_time_.
   next.set_time(
       (std::max(last_reading_time_, previous.time()) / kMillisecond + 1) *
       kMillisecond);

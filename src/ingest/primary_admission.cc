@@ -258,7 +258,9 @@ void PrimaryAdmission::log_outages(const pb::Directive::Wave& wave) {
   for (const Reading& outage : gate_sources_.create_outage_readings(
            {wave.lost_sources().begin(), wave.lost_sources().end()},
            closed_time_, replicas_)) {
-    if (is_admissible(outage)) admitted.insert(outage);
+    // time_limit_ does not apply: an outage is at most 1 ns after the result of
+    // set_time_limit, and the revision ends after that result.
+    if (has_sensor(outage)) admitted.insert(outage);
   }
   store_readings(admitted);
 }
@@ -311,8 +313,8 @@ bool PrimaryAdmission::store_resends(Request& request) {
         readings[index], request.admissions[index],
         histories[readings[index].sensor], get_frozen_time(),
         request.resend_options.is_ordered_by_arrival && is_current);
-    if (!resend ||
-        (resend->time > get_frozen_time() && !is_admissible(*resend)))
+    if (!resend || (resend->time > get_frozen_time() &&
+                    (resend->time > time_limit_ || !has_sensor(*resend))))
       continue;
     request.resends.push_back({index, resend->time, resend->sequence});
     if (resend->time > get_frozen_time() && !tail.readings.contains(*resend)) {
@@ -421,10 +423,9 @@ absl::Status PrimaryAdmission::check_revision(const Request& request) const {
                   request.revision, format_time(end_time)));
 }
 
-bool PrimaryAdmission::is_admissible(const Reading& generated) const {
-  return generated.time <= time_limit_ &&
-         context_.get_model_at(generated.time)
-             ->model->has_sensor(generated.sensor);
+bool PrimaryAdmission::has_sensor(const Reading& generated) const {
+  return context_.get_model_at(generated.time)
+      ->model->has_sensor(generated.sensor);
 }
 
 absl::Status PrimaryAdmission::check_request(

@@ -116,8 +116,8 @@ class PrimaryAdmission {
   }
   bool is_too_far_ahead(const Reading& reading) const;
   absl::Status check_revision(const Request& request) const;
-  // Whether a resend or an outage may be stored at its time.
-  bool is_admissible(const Reading& generated) const;
+  // Whether the sensor of a resend or an outage exists at its time.
+  bool has_sensor(const Reading& generated) const;
   absl::Status check_request(const std::vector<Reading>& readings) const;
   Admission decide_reading(const Reading& reading, const ReadingSet& stored,
                            const ReadingSet& admitted, Request& request) const;

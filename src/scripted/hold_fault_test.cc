@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "commit/source_table.h"
 #include "ingest/gate_sources.h"
 #include "scripted/source_fixture.h"
@@ -362,7 +360,6 @@ TEST_F(HoldFaultTest, AHoldThatIsLostDuringAnEditIsLogged) {
   }
 }
 
-// Known issue: A failover during an edit can hide a lost hold.
 TEST_F(HoldFaultTest, AHoldThatIsLostDuringAnEditIsLoggedAfterAFailover) {
   bool is_logged = true;
   for (const Duration lead_milliseconds : {300, 250, 350, 200, 400}) {
@@ -375,7 +372,7 @@ TEST_F(HoldFaultTest, AHoldThatIsLostDuringAnEditIsLoggedAfterAFailover) {
           std::ranges::any_of(list_readings(2, kGateSensor), is_outage_reading);
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_logged), "is_logged");
+  EXPECT_TRUE(is_logged);
 }
 
 TEST_F(HoldFaultTest, APausedPrimaryAdmitsAReadingThatPrecededTheWaves) {
