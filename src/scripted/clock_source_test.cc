@@ -45,6 +45,27 @@ TEST_F(ClockSourceTest, AJumpOnItsSuccessorCommitsNoFutureTime) {
   EXPECT_TRUE(write_reading(3, 1));
 }
 
+// Node 4 is a third faulty machine, and neither of its clocks shows the time.
+TEST_F(ClockSourceTest, CommitResumesOnceAThirdClockConfirmsTheTime) {
+  ScriptedCluster& cluster = start_cluster();
+  const auto expect_stalled_commit_point = [&] {
+    cluster.run_for(10 * kSecond);
+    EXPECT_LT(cluster.get_service(3).get_statistics().commit_point,
+              cluster.get_time() - 5 * kSecond);
+  };
+  cluster.stop_nodes({1, 2});
+  cluster.get_machine(4).monotonic_clock_error = 6 * kSecond;
+  cluster.get_machine(4).clock_error = -12 * kHour;
+  expect_stalled_commit_point();
+  cluster.start_nodes({1});
+  expect_current_commit_point();
+
+  cluster.stop_nodes({1});
+  expect_stalled_commit_point();
+  cluster.get_machine(4).clock_error = 0;
+  expect_current_commit_point();
+}
+
 TEST_F(ClockSourceTest, AFastClockOnTheCoordinatorCommitsNoFutureTime) {
   ClusterOptions options;
   options.settings.set_lateness(0);
