@@ -234,3 +234,8 @@ replacement still bound both.
 In 110017512 only two clocks confirmed the time, so stopping was right: three faulty machines exceed the fault model. The simulator now ends
 that clock step before it requires progress, and commit resumed 310 ms later. It still requires progress with any other wrong clock on a third machine.
 During the stall, status named the two evicted nodes but not the clock, and `holding_commit` said "wall-clock minus lateness". That remains.
+
+A second, separate trace of 110017512 agrees. Node 4 reported a wall-clock 43,979 s behind and a steady time 6.56 s ahead, so the commit bound did not rise.
+The coordinator cannot tell that from two clocks that are 12 h ahead, beside a right wall-clock on a machine whose monotonic clock once jumped.
+`ClockSourceTest.CommitResumesOnceAThirdClockConfirmsTheTime` shows the stall, and that it ends when a machine returns or the wall-clock is corrected.
+With only the simulator's two changes applied to a1a33e9, both seeds pass.
