@@ -8,13 +8,10 @@ A case that it reproduced has an "Expected failure" in its file and an entry in 
 
 | Case | File |
 |---|---|
-| Equal MQTT messages without a time merge beyond a backlog of 10,000, or are lost or repeated in a renumbered redelivery | [mqtt-arrival-time-merges-jobs](bugs/mqtt-arrival-time-merges-jobs.md), [mqtt_renumbered_redelivery](bugs/mqtt_renumbered_redelivery.md) |
 | A node that is cut off with its peers acknowledges a deleted source's watermark without a hold | [evicted_node_acknowledges_watermark](bugs/evicted_node_acknowledges_watermark.md) |
-| A resent completion bit may count twice after a failover | [quality_recovery_leaves_reader_released](bugs/quality_recovery_leaves_reader_released.md) |
 | Telegraf loses its hold if about 15 flushes in a row go to silent nodes | [telegraf_backoff_outlasts_hold](bugs/telegraf_backoff_outlasts_hold.md) |
-| `feed` misses a correction whose response is lost, and sends a removed sensor after a pause of about 1 s | [feed-miscounts-resends](bugs/feed-miscounts-resends.md), [feed-ignores-edits-and-restores](bugs/feed-ignores-edits-and-restores.md) |
+| `feed` misses a correction whose response is lost | [feed-miscounts-resends](bugs/feed-miscounts-resends.md) |
 | A cancellation after a failover loses the dead node's last replications | [cancel_after_failover_drops_result](bugs/cancel_after_failover_drops_result.md) |
-| A repeated what-if that overtakes its first attempt can get 400 | [repeated_what_if_is_refused](bugs/repeated_what_if_is_refused.md) |
 | A primary whose monotonic clock jumps by up to 1.5 s, or runs fast, accepts readings beyond `max_ahead` until the next wave | [clock_jump_admits_beyond_max_ahead](bugs/clock_jump_admits_beyond_max_ahead.md) |
 | A buffer of capacity 0 holds a part if the requested one went elsewhere | [zero_capacity_buffer_holds_part](bugs/zero_capacity_buffer_holds_part.md) |
 | The lag can grow with a very large plan at a high rate, or with unceasing changes of the settings | [order_table_deltas_stall_node](bugs/order_table_deltas_stall_node.md), [repeated_settings_stall_commit](bugs/repeated_settings_stall_commit.md) |

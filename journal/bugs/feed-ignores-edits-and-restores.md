@@ -10,3 +10,4 @@
   So a pause of about 1 s can still produce such refusals.
 - **Tests.** `tests/test_feed_faults.py`, `ReadingWriterTest.RoutingFollowsARestoreToALowerEpoch`.
 - **Cost.** The readings of an outage of all nodes are generated after it. Not measured.
+- **Expected failure.** `connectors/paused_feed_sends_removed_sensor.py`. A pause of about 0.6 s gave 104 refusals at 2,000 readings a second.

@@ -9,3 +9,4 @@
 - **Cost:** those times are estimates, and may precede the real publication; MQTT carries no time of receipt.
 - **Limit:** only the first 10,000 messages are spread, and none after a pause of the bridge or its link without a reconnect.
 - **Fixed since.** The backlog of a paused bridge is spread too; see [mqtt_pause_merges_completions](mqtt_pause_merges_completions.md).
+- **Expected failure.** `connectors/large_backlog_merges_completions.py`. Behind 10,000 other messages, three completions were stored, and `sensor_count` was 0.

@@ -9,3 +9,6 @@
 - **Cost**, not measured: one request for the commit point after each pause.
 - **Left.** If the hold has expired, or with `--no-hold`, those times may be committed, and nothing is spread.
 - **Expected failure.** `connectors/pause_without_hold_merges_completions.py`.
+- **No safe fix was found**, on paper. Times in the wait would be `too_late`, and an event is never resent. The uncommitted part of the wait is about
+  `lateness`, usually less than the quarter of a cycle that separates two completions. Future times would follow the messages that arrive next.
+  Counting each equal message would count the samples of one pulse.

@@ -9,3 +9,4 @@
 - **Cost.** Decoding waits for up to 200 ms after the start of a resumed session or its last renumbered redelivery. The state file has one more field.
 - **Left.** Without a marker among them, equal messages that were acknowledged and equal ones that were lost in flight look alike, and count as duplicates.
   Redeliveries that stall for 200 ms before the end of the log are not aligned. A queue that starts at ID 1 in a session's first reconnect still means renumbering.
+- **Expected failures.** `MessageReaderTest.RenumberedRedeliveryOfALostMessageIsNew`, whose packets are also those of a duplicate, and `StalledRenumberedRedeliveryKeepsItsTime`.

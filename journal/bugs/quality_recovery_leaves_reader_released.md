@@ -10,3 +10,5 @@
   value after bad quality to which a client gives a sequence of the resends' range.
 - **Left.** A value that was never stored, or that is restated after a lost hold, closes no gate. If a failover admits a newer bit before the time of
   a resent 1, that 1 may count. A recovery that further values of its timestamp follow in one request is an ordinary reading.
+- **Expected failure.** `GateTest.ResentBitIsNoJobAfterANewerValue` gives the model that order of readings, and counts 2 jobs instead of 1. No failover was run.
+- **Failed attempt.** Ignoring in `changes_gate` a resent bit whose original time precedes the gate's `reading_time` still counted 2. The reason was not found.

@@ -14,3 +14,6 @@ request got 400, so a client that had lost the first response took a stored what
 **Cost.** One more call to the scheduler for a request with a `request_id`; not measured. While there is no scheduler, an invalid one gets 503.
 
 **Remaining.** A repetition that overtakes the first attempt's write is still validated.
+
+**Expected failure.** `connectors/concurrent_what_if_is_refused.py`. Asking the scheduler again before a 400 would only shorten the interval,
+since the first attempt may still be on its way there.

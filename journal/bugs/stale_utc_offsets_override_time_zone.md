@@ -13,3 +13,6 @@ Also omitted_share_closes_route.
 - **Cost.** One tzdata lookup for each calendar; not measured.
 - **Left.** Two zones that have differed only since 2023 are not told apart, nor is a zone with one nonzero offset from a new zone that has used it.
 - **Expected failure.** `model/single_utc_offset_overrides_time_zone.py`.
+- **No complete fix exists.** Johannesburg's list under `Europe/Berlin` is the same file as a Berlin that is pinned to summer time on purpose.
+  Accepting only offsets that the zone has used since 2018 would satisfy the script (Dubai and Moscow), but not that pair. Dhaka and Almaty have
+  differed only since 2024, so Dhaka's recent offsets are also Almaty's from an older tzdata, which must be kept. A downloaded file would have to name the zone of its list, which is a new field.

@@ -277,6 +277,36 @@ TEST_F(MessageReaderTest, RenumberedRedeliveriesKeepTheirTimes) {
   EXPECT_THAT(redeliver_message(messages[2]), ElementsAre("done@13000=1"));
 }
 
+// Known issue: Equal MQTT messages without a time can count as one.
+TEST_F(MessageReaderTest, RenumberedRedeliveryOfALostMessageIsNew) {
+  ASSERT_THAT(publish_message("p/done", "1"), ElementsAre("done@10000=1"));
+  now += kSecond;
+  // The broker gets that PUBACK, and this message is lost with the connection.
+  ReceivedMessage lost = create_message("p/done", "1");
+  const std::vector<std::size_t> hashes = {compute_content_hash(lost)};
+  finish_batch(reader->start_connection(true, take_times(), hashes));
+  lost.packet_id = 1;
+
+  const Lines lines = redeliver_message(lost);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines, ElementsAre("done@11000=1")),
+                          "done@10000=1");
+}
+
+// Known issue: Equal MQTT messages without a time can count as one.
+TEST_F(MessageReaderTest, StalledRenumberedRedeliveryKeepsItsTime) {
+  publish_message("twinwarp/mqtt/marker", "1");
+  ReceivedMessage message = create_message("p/done", "1");
+  ASSERT_THAT(deliver_message(message), ElementsAre("done@10000=1"));
+  now += kSecond;
+  // No redelivery arrives within kRedeliveryTimeout.
+  reconnect_bridge();
+  message.packet_id = 1;
+
+  const Lines lines = redeliver_message(message);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines, ElementsAre("done@10000=1")),
+                          "done@11000=1");
+}
+
 TEST_F(MessageReaderTest, CrashedBrokersQueueMayStartAtPacketId1) {
   deliver_message({{"twinwarp/mqtt/marker", "1", 65535}});
   ReceivedMessage queued = create_message("p/done", "1");

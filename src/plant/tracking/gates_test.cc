@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -126,6 +127,29 @@ TEST(GateTest, ResentBadQualityCountsOnlyIfItIsNewerThanTheLastCount) {
     EXPECT_EQ(plant.run_until(kHour).get_totals().shipped > 0,
               original_time > 2 * kSecond);
   }
+}
+
+// Known issue: A resent completion bit can count twice.
+TEST(GateTest, ResentBitIsNoJobAfterANewerValue) {
+  const auto count_jobs = [](bool has_resend) {
+    TestPlant plant = create_weld_line("cycle_complete");
+    const std::string sensor = "weld.cycle_complete";
+    plant.add_reading(kSecond, sensor, 0);
+    plant.add_reading(kMinute, sensor, 1);
+    plant.add_reading(kMinute, sensor, Value::from_bad_quality());
+    plant.add_reading(2 * kMinute - kSecond, sensor, 0);
+    const Reading resend{
+        kTestStartTime + 2 * kMinute,
+        find_sensor(plant.get_definition(), sensor).value(),
+        kFirstResendSequence,
+        Value::from_number(1).with_original_time(kTestStartTime + kMinute)};
+    if (has_resend) plant.add_readings({resend});
+    plant.run_until(2 * kMinute + kSecond);
+    return get_gate(plant)["sensor_count"].get<int>();
+  };
+  ASSERT_EQ(count_jobs(false), 1);
+  const int job_count = count_jobs(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job_count, 1), "Which is: 2");
 }
 
 TEST(GateTest, FallToZeroIsAWrapOnlyWithADeclaredMax) {
