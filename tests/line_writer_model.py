@@ -33,22 +33,24 @@ FAILURE_PROBABILITY = 0.25
 DELIVERY_PROBABILITY = 0.7
 TIMESTAMP_LEAD_SECONDS = 40
 
+RunErrors = dict[str, str | None]
+
 
 class Writer:
     """Toggles two bits, and buffers their lines until a request is acknowledged."""
 
-    def __init__(self, name, profile, seed):
+    def __init__(self, name: str, profile: tuple[str, str, str], seed: int) -> None:
         self.name = name
         self.profile = profile
         self.retry_mode, self.precision, self.heartbeat_mode = profile
         self.random = random.Random(f"{seed} {name}")
         self.values = {f"{name}.fault": 0, f"{name}.bit": 0}
-        self.lines = []
-        self.delayed_lines = []
+        self.lines: list[str] = []
+        self.delayed_lines: list[str] = []
         self.has_failed = False
-        self.expected_runs = defaultdict(list)
+        self.expected_runs: dict[tuple[str, int], list[int]] = defaultdict(list)
 
-    def append_lines(self, flush_index, start_time):
+    def append_lines(self, flush_index: int, start_time: int) -> None:
         time_index = 1 + flush_index // FLUSHES_PER_TIMESTAMP
         rounded_time = start_time + time_index * PRECISIONS[self.precision]
         fine_time = rounded_time + 100 * flush_index
@@ -68,7 +70,7 @@ class Writer:
             time_ns = fine_time if self.heartbeat_mode == "fine" else rounded_time
             self.lines.append(f"twinwarp_heartbeat alive=1i {time_ns}")
 
-    def flush_lines(self, cluster, may_fail=True):
+    def flush_lines(self, cluster: LocalCluster, may_fail: bool = True) -> None:
         is_split = self.has_failed and self.retry_mode == "split"
         split_index = len(self.lines) // 2 if is_split else 0
         requests = [self.lines[:split_index], self.lines[split_index:]]
@@ -87,7 +89,7 @@ class Writer:
             self.lines = []
 
 
-def create_plant(writers):
+def create_plant(writers: list[Writer]) -> dict[str, object]:
     names = [writer.name for writer in writers]
     objects = [
         {"name": name, "type": "station", "cycle_time": "60s", "next": [successor]}
@@ -103,7 +105,9 @@ def create_plant(writers):
     return {"format": 1, "objects": objects, "sensors": sensors}
 
 
-def run_writers(cluster, writers, fault):
+def run_writers(
+    cluster: LocalCluster, writers: list[Writer], fault: str | None
+) -> RunErrors:
     """Returns the error of each run, by its profile, sensor and relative time."""
     start_time = (int(time.time()) + TIMESTAMP_LEAD_SECONDS) * SECOND
     with ThreadPoolExecutor(16) as executor:
@@ -133,8 +137,8 @@ def run_writers(cluster, writers, fault):
     return errors
 
 
-def print_counts(errors, baseline_errors):
-    counts = defaultdict(Counter)
+def print_counts(errors: RunErrors, baseline_errors: RunErrors) -> None:
+    counts: dict[str, Counter[str | None]] = defaultdict(Counter)
     for key, error in errors.items():
         profile_counts = counts[key.split("/")[0]]
         profile_counts.update(["runs", error])
@@ -145,7 +149,7 @@ def print_counts(errors, baseline_errors):
         print(f"{profile:25}", *(f"{name}={profile_counts[name]}" for name in columns))
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--fault", choices=("restart", "failover"))
