@@ -44,6 +44,10 @@ std::vector<plant::Wait> Reader::list_waits(const Snapshot& snapshot) const {
       paused_objects.insert(state.object);
   }
   std::vector<plant::Wait> waits = PlantVersion::list_waits(snapshot);
+  for (plant::Wait& wait : waits) {
+    if (wait.reason == plant::Wait::Reason::kClosedOutput)
+      wait.reason = plant::Wait::Reason::kSlot;
+  }
   std::erase_if(waits, [&](const plant::Wait& wait) {
     return wait.reason != plant::Wait::Reason::kNone &&
            wait.reason != plant::Wait::Reason::kReturn &&

@@ -1,6 +1,7 @@
 #include "plant/kpi/deadlock.h"
 
 #include <algorithm>
+#include <span>
 
 #include "absl/container/flat_hash_set.h"
 #include "plant/model/current_object.h"
@@ -155,6 +156,24 @@ void add_object_waits(ObjectIndex index, const ObjectDefinition& object,
   }
 }
 
+void mark_closed_outputs(const ObjectDefinition& object, const StateView& state,
+                         std::span<Wait> waits) {
+  if (state.count_records<ClosedOutputRecord>() == 0) return;
+  absl::flat_hash_set<ObjectIndex> closed_peers;
+  for (std::size_t output = 0; output < object.outputs.size(); ++output) {
+    if (state.find_record<ClosedOutputRecord>(output) != nullptr)
+      closed_peers.insert(object.outputs[output].peer);
+  }
+  const auto is_closed = [&](const Wait& wait) {
+    return wait.reason == Reason::kSlot && closed_peers.contains(wait.target);
+  };
+  // Without an open output, a cycle may lead through a full, removed object.
+  if (std::ranges::all_of(waits, is_closed)) return;
+  for (Wait& wait : waits) {
+    if (is_closed(wait)) wait.reason = Reason::kClosedOutput;
+  }
+}
+
 // Returns the objects that wait, directly or not, only for each other.
 std::vector<bool> find_stuck_objects(std::size_t object_count,
                                      const std::vector<Wait>& waits) {
@@ -165,7 +184,8 @@ std::vector<bool> find_stuck_objects(std::size_t object_count,
   for (const Wait& wait : waits) {
     if (wait.reason == Reason::kPartAfterPause)
       paused_links.emplace(wait.target, wait.object);
-    if (wait.reason == Reason::kNone) continue;
+    if (wait.reason == Reason::kNone || wait.reason == Reason::kClosedOutput)
+      continue;
     is_stuck[wait.object] = true;
     waiters[wait.target].push_back(wait.object);
   }
@@ -196,7 +216,10 @@ std::vector<Wait> list_waits(const PlantDefinition& definition,
   for (const ObjectState& state : snapshot.objects) {
     const StateView view(state.bytes);
     const CurrentObject object(definition, state.object, view);
+    const std::size_t first_index = waits.size();
     add_object_waits(state.object, object.get_definition(), view, waits);
+    mark_closed_outputs(object.get_definition(), view,
+                        std::span(waits).subspan(first_index));
   }
   visit_parts(snapshot, [&](ObjectIndex object, const Slot& slot, Holding) {
     if (slot.part.carrier_pool != kNoIndex) {
@@ -227,6 +250,7 @@ std::vector<std::vector<ObjectIndex>> find_deadlocks(
   // One wait for each object, chosen independently of the order of `waits`.
   std::vector<Wait> chosen(object_count, {.target = kNoObject});
   for (const Wait& wait : waits) {
+    if (wait.reason == Reason::kClosedOutput) continue;
     Wait& best = chosen[wait.object];
     if (std::pair(wait.target, wait.reason) <
         std::pair(best.target, best.reason)) {

@@ -21,6 +21,8 @@ struct Wait {
     kNone,
     // Like kPart, but `object` grants `target` a slot only after its pause.
     kPartAfterPause,
+    // Like kSlot, but `target` is out of service, so it grants no slot.
+    kClosedOutput,
   };
 
   ObjectIndex object = 0;

@@ -196,5 +196,26 @@ TEST(InterruptionTest, StopOfAnEmptyObjectNeitherAddsNorHidesAFullLoop) {
   }
 }
 
+TEST(InterruptionTest, RemovedBranchDoesNotHideADeadlock) {
+  for (const char* routing : {"first_free", "round_robin"}) {
+    TestPlant plant(format_plant_file(fmt::format(
+        R"({{"name":"in","type":"source","next":"split"}},
+           {{"name":"split","type":"station","cycle_time":"10s","routing":"{}",
+             "next":["right","left"]}},
+           {{"name":"right","type":"station","cycle_time":"1m","next":"check"}},
+           {{"name":"left","type":"station","cycle_time":"1m","next":"check"}},
+           {{"name":"check","type":"inspection","cycle_time":"1m","next":"out",
+             "rework":"repair","rework_rate":0.5}},
+           {{"name":"repair","type":"station","cycle_time":"1m","next":"split"}},
+           {{"name":"out","type":"sink"}})",
+        routing)));
+    plant.add_changes(R"({"object":"right","remove":true})");
+    EXPECT_TRUE(plant.run_until(kMinute).list_deadlocks().empty()) << routing;
+    const auto cycles = plant.run_until(kDay).list_deadlocks();
+    ASSERT_EQ(cycles.size(), 1) << routing;
+    EXPECT_EQ(cycles[0].size(), 4) << routing;
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp::plant
