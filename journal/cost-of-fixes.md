@@ -20,7 +20,20 @@ PYTHONPATH=tests:python python3 bench/main_job.py --nodes 24 --pin --objects 600
 | CPU time of the whole run, s | 423, 427, 435 | 427, 434, 433 |
 
 The ranges overlap in every row but storage, where states are now deltas. Every run passed `verify`.
-Overload and the large plant were not measured.
+Overload was not measured.
+
+The same command with a9e819a, which has the later fixes too:
+
+| Three runs | 37eeff9 | a9e819a |
+|---|---|---|
+| Commit lag p99, ms | 167, 165, 165 | 167, 165, 169 |
+| Refused, of about 1,060,000 readings | 1,563, 1,585, 1,585 | 1,576, 1,518, 1,539 |
+| Median wait for an 8 h what-if, s | 1.86, 1.86, 1.86 | 1.91, 1.96, 1.90 |
+| Largest node at the end, MiB | 259, 273, 260 | 297, 266, 265 |
+| Storage growth of a node, kB/s | 241, 248, 247 | 226, 223, 219 |
+| CPU time of the whole run, s | 445, 434, 410 | 457, 445, 431 |
+
+CPU time and the wait for a what-if are 2 to 5% higher in each pair. Every run passed `verify`.
 
 ## Failover
 
