@@ -9,16 +9,40 @@
 namespace twinwarp::simulator {
 namespace {
 
+Parameters create_parameters() {
+  return {.node_count = 1,
+          .uses_plant = true,
+          .runs_scenarios = true,
+          .forecast_horizon = kHour,
+          .settings = get_default_settings(),
+          .memory_budget_bytes = std::size_t{512} << 20,
+          .tick_interval = TwinNode::kTickInterval,
+          .max_sync_duration = kMillisecond};
+}
+
+TEST(ForecastTest, RefusesForecastThatAloneExceedsTheMemoryForRuns) {
+  Environment environment(0);
+  Parameters parameters = create_parameters();
+  const TestModel model =
+      create_plant_model(parameters.lp_count, environment.get_random());
+  // The run would fit only with the quarter that is meant for checkpoints.
+  parameters.scenario_memory_budget_bytes =
+      model.partitioned.object_lps.size() * kRunBytesPerObject * 8 / 7;
+  SimulatedCluster cluster(environment, parameters, model);
+  cluster.create_cluster();
+  environment.run_for(3 * kSecond);
+
+  std::optional<absl::Status> status;
+  cluster.get_machine(0).get_scenarios().read_forecast(
+      pb::ScenarioRead::HEADER,
+      [&](const auto& forecast) { status = forecast.status(); });
+  environment.run_until(kMinute, [&] { return status.has_value(); });
+  EXPECT_TRUE(absl::IsResourceExhausted(status.value())) << status.value();
+}
+
 TEST(ForecastTest, AnswersReadThatSimulatesLongerThanOneCall) {
   Environment environment(0);
-  const Parameters parameters{.node_count = 1,
-                              .uses_plant = true,
-                              .runs_scenarios = true,
-                              .forecast_horizon = kHour,
-                              .settings = get_default_settings(),
-                              .memory_budget_bytes = std::size_t{512} << 20,
-                              .tick_interval = TwinNode::kTickInterval,
-                              .max_sync_duration = kMillisecond};
+  const Parameters parameters = create_parameters();
   const TestModel model =
       create_plant_model(parameters.lp_count, environment.get_random());
   std::optional<absl::StatusOr<pb::ForecastAnswer>> answer;

@@ -32,6 +32,8 @@ class Forecaster {
   // It exceeds `max_worker_count` only if its memory requires that.
   void start_run(NodePool& pool, Sharing sharing,
                  std::size_t max_worker_count = kMaxWorkerCount);
+  // Whether the forecast alone exceeded the budget in the last start_run.
+  bool exceeds_memory_budget() const { return !last_error_.ok(); }
   ForecastEnsemble& get_ensemble() { return ensemble_; }
 
   absl::StatusOr<pb::ScenarioRecord> read_record(

@@ -346,6 +346,7 @@ void RunDispatcher::start_forecast(NodePool& pool) {
   for (NodePool candidates : {spare_pool, pool, foreground_pool})
     forecaster_.start_run(candidates, Sharing::kNever);
   forecaster_.start_run(foreground_pool, Sharing::kAlways);
+  if (forecaster_.exceeds_memory_budget()) return;
   // What-ifs that fill the memory for runs must not keep the forecast waiting.
   foreground_pool.extend_memory_budget(context_.get_checkpoint_budget_bytes());
   forecaster_.start_run(foreground_pool, Sharing::kAlways,
