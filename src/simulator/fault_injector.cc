@@ -47,6 +47,26 @@ void FaultInjector::end_excess_clock_steps() {
   }
 }
 
+void FaultInjector::supervise_coordinator_clock() {
+  constexpr Duration kCheckInterval = 10 * kSecond;
+  // With a larger lead, ClusterClock::is_bound_behind() is true.
+  constexpr Duration kMaxMonotonicError = kSecond;
+  environment_.schedule_task(kCheckInterval, [this] {
+    if (active_faults_.empty()) return;
+    const NodeIndex node = cluster_.find_newest_configuration().coordinator();
+    if (!budget_.may_fail(node) &&
+        cluster_.get_machine(node).get_monotonic_clock_error() >
+            kMaxMonotonicError) {
+      for (auto next = active_faults_.begin(); next != active_faults_.end();) {
+        const auto& [id, fault] = *next++;
+        if (fault.node == node && fault.type->begin == begin_wrong_clock_source)
+          end_fault(id);
+      }
+    }
+    supervise_coordinator_clock();
+  });
+}
+
 void FaultInjector::end_all_faults() {
   operator_.stop_supervision();
   while (!active_faults_.empty()) end_fault(active_faults_.begin()->first);

@@ -28,6 +28,9 @@ class FaultInjector {
   // Ends the clock step of each machine that is a third faulty one, and whose
   // monotonic clock has jumped too, so that neither clock confirms the time.
   void end_excess_clock_steps();
+  // Every 10 s while faults last, ends the wrong clock source of a coordinator
+  // that is a third faulty machine, and whose clocks have gained over 1 s.
+  void supervise_coordinator_clock();
   // Also waits for the late machines.
   void end_all_faults();
   // Runs the simulation until the machines and links that are already scheduled

@@ -275,6 +275,7 @@ class Simulation {
     if (parameters_.profile == Profile::kFaultModel && random_.draw_one_in(3)) {
       begin_phase("lasting faults");
       injector_.end_excess_clock_steps();
+      injector_.supervise_coordinator_clock();
       wait_for_commit(environment_.get_time());
     }
     begin_phase("healing");
