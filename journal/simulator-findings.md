@@ -239,3 +239,28 @@ A second, separate trace of 110017512 agrees. Node 4 reported a wall-clock 43,97
 The coordinator cannot tell that from two clocks that are 12 h ahead, beside a right wall-clock on a machine whose monotonic clock once jumped.
 `ClockSourceTest.CommitResumesOnceAThirdClockConfirmsTheTime` shows the stall, and that it ends when a machine returns or the wall-clock is corrected.
 With only the simulator's two changes applied to a1a33e9, both seeds pass.
+
+## Seeds from 120,000,000
+
+In three seeds at 4b79a6d, commit did not resume within 60 s while the last faults remained. Each passes all other checks once those faults end.
+
+| Seed | Cause | State |
+|---|---|---|
+| 120046955 | Two control nodes were cut off, and the clocks of the coordinator were 4.1 s ahead. That is three faults. | The check is replaced, and the seed passes. |
+| 120034360 | The same, with 428 s. The stall continues after the wall-clock is corrected. | Open; the seed still fails. |
+| 120036606 | With one machine on slow links and a `memory_budget` of 1 MiB, a bulk step took 35 s. | Open; the seed still fails. |
+
+In the first two, three clocks of which one is ahead do not determine the median, so the coordinator kept its time and set `is_now_behind`.
+Both followed a power cut, so the other nodes did not know the cluster's time either. They refused each watermark, and a holder stopped commit.
+The simulator now checks every 10 s whether a third faulty machine coordinates with clocks that have gained over 1 s, and corrects its wall-clock.
+The deadline is still 60 s.
+
+That resumes 120046955 within 2.1 s. In 120034360 the difference exceeds 5 s, and only two clocks are steady, so `follow_median` takes it for a step
+of the wall-clocks. Only a source could confirm that step, and its watermarks are refused. `ColdStartClockTest.CommitResumesAfterALongJump` shows
+the stall, and that it ends when the two nodes return. We did not let two steady clocks suffice: the quorum ensures that one of them is right.
+
+In 120036606 node 1 was relieved, but each wave still waited for it and took 270 ms. Three engines were short of memory and rolled back nine events
+for each committed one, and GVT advanced at 0.17 times real time. The step from 2.49 s to 8.56 s was too short for `split_slow_step`, which needs two
+segments plus 2 s in each part. It was committed at 64.9 s, 1.4 s after the deadline. A longer deadline would hide the fault: with the links slow
+for 150 s, the commit point advanced by only 16.5 s. `BulkStepsTest.ASlowStepOfMinimumLengthIsCommittedInParts` shows the undivided step; only the seed
+shows the slow GVT. A fix needs waves that skip a relieved node, or spans that end within a segment. Neither is a small change, and we attempted neither.
