@@ -278,6 +278,10 @@ void HoldManager::supervise_sources(bool is_commit_stalled) {
     clock_.accept_step();
     sources_.extend_holds(context_.get_running_time());
   }
+  // After a jump of this node's monotonic clock, directives have is_now_behind.
+  // Restarted nodes then cannot synchronize their clocks, and refuse sources.
+  if (clock_.get_stepped_time() && clock_.is_bound_behind())
+    sources_.extend_holds(context_.get_running_time());
   if (!is_commit_stalled &&
       sources_.expire_holders(clock_.get_bounded_time(),
                               context_.get_running_time())) {

@@ -375,6 +375,34 @@ TEST_F(HoldFaultTest, AHoldThatIsLostDuringAnEditIsLoggedAfterAFailover) {
   EXPECT_TRUE(is_logged);
 }
 
+// The jump precedes the first directive, so no other node has a steady time.
+TEST_F(HoldFaultTest, AHoldSurvivesAClockJumpOfARestartedCoordinator) {
+  constexpr Duration kMaxHold = 2 * kSecond;
+  ClusterOptions options{.node_count = 6};
+  options.settings.set_max_hold(kMaxHold);
+  ScriptedCluster& cluster = start_cluster(options);
+  const auto knows_time = [&](NodeIndex node) {
+    return cluster.get_service(node).get_cluster_time().ok();
+  };
+  send_heartbeat();
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.run_for(10 * kSecond);
+  // The health check waits for node 5, which delays the first directive.
+  cluster.start_nodes({0, 1, 2, 3, 4});
+  ASSERT_TRUE(cluster.run_until(10 * kSecond, [&] { return knows_time(0); }));
+  cluster.get_machine(0).clock_error = 10 * kMinute;
+  cluster.get_machine(0).monotonic_clock_error = 10 * kMinute;
+  cluster.run_for(200 * kMillisecond);
+  cluster.start_nodes({5});
+  cluster.run_for(kSecond);
+  ASSERT_FALSE(knows_time(2));
+  ASSERT_TRUE(cluster.run_until(10 * kSecond, [&] { return knows_time(2); }));
+  cluster.run_for(kMaxHold / 2);
+  EXPECT_EQ(read_source_state(), "behind");
+  cluster.run_for(kMaxHold);
+  EXPECT_EQ(read_source_state(), "expired");
+}
+
 TEST_F(HoldFaultTest, APausedPrimaryAdmitsAReadingThatPrecededTheWaves) {
   ScriptedCluster& cluster = start_cluster();
   cluster.run_for(2 * kSecond);
