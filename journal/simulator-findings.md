@@ -264,3 +264,15 @@ for each committed one, and GVT advanced at 0.17 times real time. The step from 
 segments plus 2 s in each part. It was committed at 64.9 s, 1.4 s after the deadline. A longer deadline would hide the fault: with the links slow
 for 150 s, the commit point advanced by only 16.5 s. `BulkStepsTest.ASlowStepOfMinimumLengthIsCommittedInParts` shows the undivided step; only the seed
 shows the slow GVT. A fix needs waves that skip a relieved node, or spans that end within a segment. Neither is a small change, and we attempted neither.
+
+The same run had three more failures, so 6 of its 100,000 seeds failed.
+
+| Seed | Cause | State |
+|---|---|---|
+| 120074411 | A holding source got `too_late`: its [hold expired](bugs/clock_jump_expires_holds.md) while no node knew the cluster's time. | Fixed, and the seed passes. |
+| 120073487 | As in 120036606, but the relieved machine was slow itself, not its links. | Open. |
+| 120085480 | A drain took the lag past 2 s. As in 100024573, recovery [copied tails](bugs/drain_copies_tail_states.md) while commit was stopped. | Open. |
+
+In 120073487, with a `memory_budget` of 1 MiB, each wave waited about 300 ms for node 0, and GVT advanced at 0.38 times real time.
+The bulk step from 11.98 s to 24.09 s was shorter than two parts of 7.96 s, so it was not split. With a longer deadline, as an experiment,
+commit reached the target after 65 s, and all other checks passed. We did not isolate the effect of the budget: another one changes the seed's faults.
