@@ -20,7 +20,7 @@ PYTHONPATH=tests:python python3 bench/main_job.py --nodes 24 --pin --objects 600
 | CPU time of the whole run, s | 423, 427, 435 | 427, 434, 433 |
 
 The ranges overlap in every row but storage, where states are now deltas. Every run passed `verify`.
-Overload was not measured.
+Overload was not measured. The [large plant](large-plant-cost.md) has its own entry.
 
 The same command with a9e819a, which has the later fixes too:
 

@@ -30,8 +30,15 @@ CPU times are those of four nodes in the 14 s before the kill.
 
 ## What remains
 
-- **The stall is not shown to be within 2 s again.** The only run with the fix had a load average of 94: a stall of 2.3 s,
-  1,750 MiB before the kill and a peak of 1,966 MiB.
+37eeff9 against the fix, alternately, on an idle server:
+
+| Three runs | 37eeff9 | 5c12055 |
+|---|---|---|
+| Commit stall, s | 1.8, 1.6, 1.7 | 1.6, 1.7, 1.5 |
+| Peak memory of a node, MiB | 1,721, 1,694, 1,939 | 1,926, 1,982, 2,084 |
+| CPU time of the whole run, s | 213, 201, 211 | 242, 245, 233 |
+
+- At a load average of 94, one run with the fix stalled for 2.3 s.
 - A node has about 120 MiB more before the kill, and 270 MiB more at its peak. The cause is not isolated. Tails count 157 MiB
   instead of 12, but they now also count their states.
 - After the kill, the encoding and decoding of state deltas are new in the profile: about 2% of the `twinwarp` threads.
